@@ -49,15 +49,15 @@ type AdminClient interface {
 	DeleteLog(ctx context.Context, in *DeleteLogRequest, opts ...grpc.CallOption) (*DeleteLogResponse, error)
 	ListLogs(ctx context.Context, in *ListLogsRequest, opts ...grpc.CallOption) (*ListLogsResponse, error)
 	// Swap seals the open segment and opens one with the given layout. It answers
-	// once that takes appends. The wish is stored first, so the cluster finishes
-	// the swap even if the caller and this node die. A later wish waits three
+	// once that takes appends. The swap request is stored first, so the cluster finishes
+	// the swap even if the caller and this node die. A later swap request waits three
 	// seconds for it, and then takes its place.
 	Swap(ctx context.Context, in *SwapRequest, opts ...grpc.CallOption) (*SwapResponse, error)
 	// GetChain returns the chain as the metadata store has it now.
 	GetChain(ctx context.Context, in *GetChainRequest, opts ...grpc.CallOption) (*GetChainResponse, error)
 	// Status reports what this node can see, with or without the metadata store.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
-	// VouchNode gives the caller's word that a node's folder is as that node left it,
+	// VouchNode gives the caller's word that a node's data directory is as that node left it,
 	// and not an older copy. If that is untrue, acknowledged entries may be lost.
 	// It needs no metadata store.
 	VouchNode(ctx context.Context, in *VouchNodeRequest, opts ...grpc.CallOption) (*VouchNodeResponse, error)
@@ -276,15 +276,15 @@ type AdminServer interface {
 	DeleteLog(context.Context, *DeleteLogRequest) (*DeleteLogResponse, error)
 	ListLogs(context.Context, *ListLogsRequest) (*ListLogsResponse, error)
 	// Swap seals the open segment and opens one with the given layout. It answers
-	// once that takes appends. The wish is stored first, so the cluster finishes
-	// the swap even if the caller and this node die. A later wish waits three
+	// once that takes appends. The swap request is stored first, so the cluster finishes
+	// the swap even if the caller and this node die. A later swap request waits three
 	// seconds for it, and then takes its place.
 	Swap(context.Context, *SwapRequest) (*SwapResponse, error)
 	// GetChain returns the chain as the metadata store has it now.
 	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)
 	// Status reports what this node can see, with or without the metadata store.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
-	// VouchNode gives the caller's word that a node's folder is as that node left it,
+	// VouchNode gives the caller's word that a node's data directory is as that node left it,
 	// and not an older copy. If that is untrue, acknowledged entries may be lost.
 	// It needs no metadata store.
 	VouchNode(context.Context, *VouchNodeRequest) (*VouchNodeResponse, error)

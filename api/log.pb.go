@@ -162,16 +162,16 @@ type Writer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 256 bytes, and never shared by two writers of one log.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The birth from a tail check that ended before the writer first sent any batch
+	// The epoch from a tail check that ended before the writer first sent any batch
 	// that it may still send again. With it, a writer that the log has forgotten is
 	// told EXPIRED, and nothing lands twice. Without it, tokens hold for the log's
 	// deduplication window after the writer's last append.
-	Birth *uint64 `protobuf:"varint,2,opt,name=birth,proto3,oneof" json:"birth,omitempty"`
+	Epoch *uint64 `protobuf:"varint,2,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
 	// The log_id from that tail check. With it, an append fails with NO_SUCH_LOG
 	// rather than reach a later log of the same name.
 	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// The writer may restart and send settled batches again, so the log keeps their
-	// answers too while it has room. A writer without a birth is always taken to.
+	// answers too while it has room. A writer without an epoch is always taken to.
 	Replays       bool `protobuf:"varint,4,opt,name=replays,proto3" json:"replays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -214,9 +214,9 @@ func (x *Writer) GetName() string {
 	return ""
 }
 
-func (x *Writer) GetBirth() uint64 {
-	if x != nil && x.Birth != nil {
-		return *x.Birth
+func (x *Writer) GetEpoch() uint64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
 	}
 	return 0
 }
@@ -1095,7 +1095,7 @@ func (x *ReadResponse) GetRouting() *Routing {
 // Stripes is advice to a reader that one connection or one node may be too slow for. It may ignore that.
 // Otherwise it cuts the log at the multiples of `entries`, has several stripes out at once, each as a read
 // with `stripe`, and orders the entries by position. Readers that ask the same node for a stripe share its work,
-// so the stripe that holds position p should be asked of feeder p / entries, modulo their number, unless that
+// so the stripe that holds position p should be asked of stripe server p / entries, modulo their number, unless that
 // one is empty or slow. A stripe's status says nothing of the stripes before it.
 type Stripes struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1103,7 +1103,7 @@ type Stripes struct {
 	// The log is committed at least up to this position.
 	Committed uint64 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
 	// One for each node: its endpoint, or nothing if it is down or the log's appends need its link.
-	Feeders       []string `protobuf:"bytes,3,rep,name=feeders,proto3" json:"feeders,omitempty"`
+	StripeServers []string `protobuf:"bytes,3,rep,name=stripe_servers,json=stripeServers,proto3" json:"stripe_servers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1152,9 +1152,9 @@ func (x *Stripes) GetCommitted() uint64 {
 	return 0
 }
 
-func (x *Stripes) GetFeeders() []string {
+func (x *Stripes) GetStripeServers() []string {
 	if x != nil {
-		return x.Feeders
+		return x.StripeServers
 	}
 	return nil
 }
@@ -1306,10 +1306,10 @@ type TailResponse struct {
 	// The fence's generation.
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// For a new Writer.
-	Birth uint64 `protobuf:"varint,5,opt,name=birth,proto3" json:"birth,omitempty"`
+	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	LogId uint64 `protobuf:"varint,6,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// How long the log remembers an idle writer. One that has been idle for half of
-	// this takes a new birth before it sends more, so that it is never told EXPIRED.
+	// this takes a new epoch before it sends more, so that it is never told EXPIRED.
 	DedupWindowMs uint64 `protobuf:"varint,7,opt,name=dedup_window_ms,json=dedupWindowMs,proto3" json:"dedup_window_ms,omitempty"`
 	// A log keeps its ID when the metadata is restored, but its cluster gets a new one.
 	ClusterId     string `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1375,9 +1375,9 @@ func (x *TailResponse) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *TailResponse) GetBirth() uint64 {
+func (x *TailResponse) GetEpoch() uint64 {
 	if x != nil {
-		return x.Birth
+		return x.Epoch
 	}
 	return 0
 }
@@ -1996,10 +1996,10 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x17switchyard/v1/log.proto\x12\rswitchyard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"r\n" +
 	"\x06Writer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\x05birth\x18\x02 \x01(\x04H\x00R\x05birth\x88\x01\x01\x12\x15\n" +
+	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x18\n" +
 	"\areplays\x18\x04 \x01(\bR\areplaysB\b\n" +
-	"\x06_birth\"\xe0\x01\n" +
+	"\x06_epoch\"\xe0\x01\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12$\n" +
@@ -2070,11 +2070,11 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\v2\x13.switchyard.v1.SpanR\x05spans\x120\n" +
 	"\astripes\x18\x06 \x01(\v2\x16.switchyard.v1.StripesR\astripes\x120\n" +
 	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\aroutingB\x06\n" +
-	"\x04_end\"[\n" +
+	"\x04_end\"h\n" +
 	"\aStripes\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x04R\aentries\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x18\n" +
-	"\afeeders\x18\x03 \x03(\tR\afeeders\"\xc2\x01\n" +
+	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12%\n" +
+	"\x0estripe_servers\x18\x03 \x03(\tR\rstripeServers\"\xc2\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
@@ -2096,7 +2096,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05birth\x18\x05 \x01(\x04R\x05birth\x12\x15\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06log_id\x18\x06 \x01(\x04R\x05logId\x12&\n" +
 	"\x0fdedup_window_ms\x18\a \x01(\x04R\rdedupWindowMs\x12\x1d\n" +
 	"\n" +

@@ -1,4 +1,4 @@
-// Package blob stores whole objects in a folder or in S3-compatible storage.
+// Package blob stores whole objects in a directory or in S3-compatible storage.
 //
 // A store is named by a URL:
 //
@@ -54,7 +54,7 @@ var openBucket func(context.Context, *url.URL) (Store, error)
 // RegisterS3 says how to open an s3:// URL. Package blob/s3 calls it as the program starts.
 func RegisterS3(open func(context.Context, *url.URL) (Store, error)) { openBucket = open }
 
-// Open returns the store at a URL, without touching it. A folder is made by the
+// Open returns the store at a URL, without touching it. A directory is made by the
 // first Put; a bucket must exist.
 func Open(ctx context.Context, location string) (Store, error) {
 	u, err := parse(location)
@@ -62,7 +62,7 @@ func Open(ctx context.Context, location string) (Store, error) {
 	case err != nil:
 		return nil, err
 	case u.Scheme == "file":
-		return Folder(u.Path), nil
+		return Directory(u.Path), nil
 	case openBucket == nil:
 		return nil, fmt.Errorf("%s: this program has no S3; import github.com/switchyard-log/switchyard/blob/s3", location)
 	}

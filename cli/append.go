@@ -24,7 +24,7 @@ the first line that fails, and after a failed condition no later line lands.
 
 With --writer, the same command can safely be run again after any failure: a line
 that has landed gets its old position, or a dash if the log has forgotten that.
-This holds for the log's deduplication window, and with --birth for ever: a run
+This holds for the log's deduplication window, and with --epoch for ever: a run
 that comes too late then fails instead of appending the lines a second time.
 
 With --expect-tail, each line must land right after the one before.`,
@@ -37,7 +37,7 @@ With --expect-tail, each line must land right after the one before.`,
 	var a appender
 	name := cmd.Flags().String("writer", "", "give the lines tokens under this `name`, so that none lands twice")
 	sequence := cmd.Flags().Uint64("sequence", 0, "the `number` of the first token; a writer's tokens count from 0")
-	birth := cmd.Flags().Uint64("birth", 0, "the writer's birth: the `number` that \"tail --json\" gave before its first run")
+	epoch := cmd.Flags().Uint64("epoch", 0, "the writer's epoch: the `number` that \"tail --json\" gave before its first run")
 	cmd.Flags().Uint64Var(&a.generation, "generation", 0, "the `number` of the generation that --fence belongs to")
 	expectTail := cmd.Flags().Uint64("expect-tail", 0, "append only if the tail is this `position`")
 	cmd.Flags().Uint64Var(&a.fence, "fence", 0, "append only if the log's fence is at most this `value`, and raise it to that")
@@ -51,11 +51,11 @@ With --expect-tail, each line must land right after the one before.`,
 			return withHelpHint(cmd, errors.New("--writer needs a name"))
 		} else if cmd.Flags().Changed("sequence") {
 			return withHelpHint(cmd, errors.New("--sequence needs --writer"))
-		} else if cmd.Flags().Changed("birth") {
-			return withHelpHint(cmd, errors.New("--birth needs --writer"))
+		} else if cmd.Flags().Changed("epoch") {
+			return withHelpHint(cmd, errors.New("--epoch needs --writer"))
 		}
-		if cmd.Flags().Changed("birth") {
-			options = append(options, client.Born(*birth))
+		if cmd.Flags().Changed("epoch") {
+			options = append(options, client.WithEpoch(*epoch))
 		}
 		if cmd.Flags().Changed("expect-tail") {
 			a.expectTail = expectTail

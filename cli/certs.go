@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	certsUsage    = "this process's `folder` from 'switchyard certs'; turns on TLS and access control"
+	certsUsage    = "this process's `directory` from 'switchyard certs'; turns on TLS and access control"
 	insecureUsage = "listen beyond loopback without --certs, so that anyone who can connect can do anything"
 )
 
@@ -22,19 +22,19 @@ func newCertsCommand() *cobra.Command {
 		Use:   "certs NAME=HOST[,HOST...]...",
 		Short: "Make certificates, and the first time their authority",
 		Long: `Make a certificate for each name, good for the hosts at which it is reached. The
-first run on a folder makes the certificate authority, and later runs use it.
+first run on a directory makes the certificate authority, and later runs use it.
 
 Copy DIR/NAME to its machine, and give it as --certs. To renew, run this again and
 copy again: nothing needs a restart. Clients need only DIR/ca.crt.
 
-Whoever has a node's folder, or DIR/ca.key, can do anything to the cluster. Keep
+Whoever has a node's data directory, or DIR/ca.key, can do anything to the cluster. Keep
 ca.key off the nodes.`,
 		Example: `  switchyard certs a=10.0.0.1 b=10.0.0.2 c=10.0.0.3,c.example.com
   switchyard certs --server-only db1=10.0.0.9
   switchyard certs --client kube-apiserver`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	dir := cmd.Flags().String("dir", "certs", "the authority's `folder`")
+	dir := cmd.Flags().String("dir", "certs", "the authority's `directory`")
 	days := cmd.Flags().Uint16("days", 365, "how long the certificates are good for")
 	serverOnly := cmd.Flags().Bool("server-only", false, "for 'switchyard db': good for serving clients, but not for joining the cluster")
 	client := cmd.Flags().Bool("client", false, "for a caller that 'switchyard db --client-grant' names; give no hosts")
@@ -66,11 +66,11 @@ ca.key off the nodes.`,
 			return err
 		}
 		for _, request := range requests {
-			folder, err := authority.Issue(request)
+			dataDir, err := authority.Issue(request)
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "wrote %s, good until %s\n", folder, request.Expires.Format(time.DateOnly))
+			fmt.Fprintf(cmd.OutOrStdout(), "wrote %s, good until %s\n", dataDir, request.Expires.Format(time.DateOnly))
 		}
 		return nil
 	}

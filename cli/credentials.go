@@ -22,7 +22,7 @@ func (f *credentialFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.ca, "ca", "", "the cluster's ca.crt `file`, to use TLS; also SWITCHYARD_CA")
 	flags.StringVar(&f.accessToken, "access-token", "", "an access token's `text`; other users can see flags, so prefer SWITCHYARD_ACCESS_TOKEN")
 	flags.StringVar(&f.accessTokenFile, "access-token-file", "", "a `file` that holds the access token; also SWITCHYARD_ACCESS_TOKEN_FILE")
-	flags.StringVar(&f.asNode, "as-node", "", "a node's --certs `folder`, to use instead of an access token; it may do anything")
+	flags.StringVar(&f.asNode, "as-node", "", "a node's --certs `directory`, to use instead of an access token; it may do anything")
 }
 
 // options reads the environment only now, lest --help show a secret as a default.

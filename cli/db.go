@@ -64,7 +64,7 @@ client certificate instead: see --client-grant.`,
 		RunE: f.run,
 	}
 	cmd.Flags().StringVar(&f.log, "log", "", "the log that holds the database")
-	cmd.Flags().StringVar(&f.dir, "dir", "", "the `folder` for this replica's own snapshots; unused with --snapshots")
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the `directory` for this replica's own snapshots; unused with --snapshots")
 	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:2379", "the `host:port` for etcd's clients")
 	cmd.Flags().StringVar(&f.snapshots, "snapshots", "", "the s3:// or file:// `URL` at which all replicas keep their snapshots")
 	cmd.Flags().Var(&f.snapshotEvery, "snapshot-every", "the `size` of the writes between two snapshots (default: twice the last snapshot, and at least 1GiB)")
@@ -252,7 +252,7 @@ func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error
 		config.Replica.Trim = true
 		config.Replica.Snapshots, err = blob.Open(ctx, f.snapshots)
 	case f.dir != "":
-		config.Replica.Snapshots = blob.Folder(f.dir)
+		config.Replica.Snapshots = blob.Directory(f.dir)
 		config.Replica.Cursor, err = ownCursor(ctx, config.Replica.Snapshots)
 	default:
 		err = errors.New("give --dir or --snapshots")
@@ -260,12 +260,12 @@ func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error
 	return config, err
 }
 
-// ownCursor names the cursor of a replica's own folder, the same at every start.
-func ownCursor(ctx context.Context, folder blob.Store) (string, error) {
-	file, err := folder.Get(ctx, "cursor")
+// ownCursor names the cursor of a replica's own directory, the same at every start.
+func ownCursor(ctx context.Context, dataDir blob.Store) (string, error) {
+	file, err := dataDir.Get(ctx, "cursor")
 	if errors.Is(err, blob.ErrNotFound) {
 		name := "db-" + strings.ToLower(rand.Text()[:12])
-		return name, folder.Put(ctx, "cursor", strings.NewReader(name))
+		return name, dataDir.Put(ctx, "cursor", strings.NewReader(name))
 	}
 	if err != nil {
 		return "", err

@@ -37,8 +37,8 @@ The default rates follow the number of cores. At the highest, the demo needs abo
 	}
 	var d demo
 	cores := runtime.GOMAXPROCS(0)
-	// Not the system's temporary folder, which is often in memory: syncs would be free.
-	parent := cmd.Flags().String("dir", ".", "the `folder` in which to make the cluster's own")
+	// Not the system's temporary directory, which is often in memory: syncs would be free.
+	parent := cmd.Flags().String("dir", ".", "the `directory` in which to make the cluster's own")
 	cmd.Flags().IntVar(&d.rate, "rate", min(400*cores, 10_000), "appends a second at first")
 	cmd.Flags().IntVar(&d.peak, "peak", min(5_000*cores, 150_000), "appends a second once the log is on quorum")
 	cmd.Flags().IntVar(&d.seconds, "seconds", 4, "how long to watch each step")

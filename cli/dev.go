@@ -29,9 +29,9 @@ func newDevCommand() *cobra.Command {
 		Use:   "dev [-- NODE FLAGS]",
 		Short: "Run a whole cluster on this machine, until interrupted",
 		Long: `Run a cluster of separate processes on loopback, until interrupted. Started again
-on the same folder, it resumes that cluster, without the nodes that have retired.
+on the same directory, it resumes that cluster, without the nodes that have retired.
 
-Once all are ready it writes cluster.json in the folder, with each node's pid and
+Once all are ready it writes cluster.json in the directory, with each node's pid and
 command. Kill or freeze a node to see what happens: dev does not revive it.`,
 		Example: `  switchyard dev
   switchyard dev --dir /tmp/other --nodes 3 --port 8400
@@ -44,15 +44,15 @@ command. Kill or freeze a node to see what happens: dev does not revive it.`,
 		},
 	}
 	var config localcluster.Config
-	cmd.Flags().StringVar(&config.Dir, "dir", "switchyard-dev", "the `folder` for the cluster's data and output")
+	cmd.Flags().StringVar(&config.Dir, "dir", "switchyard-dev", "the `directory` for the cluster's data and output")
 	cmd.Flags().IntVar(&config.Nodes, "nodes", localcluster.DefaultNodes, "how many nodes to run")
 	cmd.Flags().IntVar(&config.Port, "port", devPort, fmt.Sprintf("the first of the %d ports that the cluster may use", localcluster.RangeSize))
-	cmd.Flags().BoolVar(&config.Secure, "secure", false, "use TLS and access control, with certificates and an access token made in the folder")
+	cmd.Flags().BoolVar(&config.Secure, "secure", false, "use TLS and access control, with certificates and an access token made in the directory")
 	must(cmd.MarkFlagDirname("dir"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config.NodeArgs = args
 		if localcluster.Exists(config.Dir) {
-			// The folder knows better than a default.
+			// The directory knows better than a default.
 			if !cmd.Flags().Changed("nodes") {
 				config.Nodes = 0
 			}

@@ -21,7 +21,7 @@ import (
 func newInspectCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "inspect DIR",
-		Short: "Check a stopped node's data folder, or dump a copy in it",
+		Short: "Check a stopped node's data directory, or dump a copy in it",
 		Long: `Verify every checksum in a stopped node's copies of segments, and list them. It
 changes nothing, needs no cluster, and fails if any copy is damaged. A copy that is
 torn ends in a write that was never acknowledged, which is normal after a crash.
@@ -35,19 +35,19 @@ may end in entries that were never committed and whose positions went to others.
 	out := addJSONFlag(cmd)
 	dump := cmd.Flags().String("dump", "", "print the entries of this `copy`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		folder, err := node.OpenStopped(args[0])
+		dataDir, err := node.OpenStopped(args[0])
 		if err != nil {
 			return err
 		}
-		defer folder.Close()
+		defer dataDir.Close()
 		if *dump != "" {
-			return dumpCopy(cmd, folder, *dump, out.json)
+			return dumpCopy(cmd, dataDir, *dump, out.json)
 		}
-		var f inspectedFolder
-		if f.Node, f.Cluster, f.Format, err = folder.Owner(); err != nil {
-			return fmt.Errorf("cannot tell whose folder this is: %w", err)
+		var f inspectedDataDir
+		if f.Node, f.Cluster, f.Format, err = dataDir.Owner(); err != nil {
+			return fmt.Errorf("cannot tell whose data directory this is: %w", err)
 		}
-		if f.Copies, err = inspectCopies(cmd, folder, 0, func(batch.Batch) {}); err != nil {
+		if f.Copies, err = inspectCopies(cmd, dataDir, 0, func(batch.Batch) {}); err != nil {
 			return err
 		}
 		return cmp.Or(out.print(cmd, f, f.print), firstDamage(f.Copies))
@@ -55,7 +55,7 @@ may end in entries that were never committed and whose positions went to others.
 	return cmd
 }
 
-type inspectedFolder struct {
+type inspectedDataDir struct {
 	Node    string          `json:"node"`
 	Cluster string          `json:"cluster"`
 	Format  int             `json:"format"`
@@ -85,9 +85,9 @@ func (c *inspectedCopy) add(b batch.Batch) {
 	c.Entries += uint64(c.End - b.Start().Position)
 }
 
-func inspectCopies(cmd *cobra.Command, folder *node.StoppedFolder, only uint64, visit func(batch.Batch)) ([]inspectedCopy, error) {
+func inspectCopies(cmd *cobra.Command, dataDir *node.StoppedDataDir, only uint64, visit func(batch.Batch)) ([]inspectedCopy, error) {
 	var c inspectedCopy
-	reports, err := disk.Check(folder.Segments(), disk.CheckOptions{Only: only, Visit: func(offset loglet.Offset, raw []byte) {
+	reports, err := disk.Check(dataDir.Segments(), disk.CheckOptions{Only: only, Visit: func(offset loglet.Offset, raw []byte) {
 		if b, err := batch.Intact(raw); err != nil {
 			c.Damage = fmt.Sprintf("at offset %d, %v", offset, err)
 		} else {
@@ -128,7 +128,7 @@ func firstDamage(copies []inspectedCopy) error {
 	return nil
 }
 
-func (f *inspectedFolder) print(w io.Writer) {
+func (f *inspectedDataDir) print(w io.Writer) {
 	fmt.Fprintf(w, "Node %s of cluster %s, in format %d.\n\n", f.Node, f.Cluster, f.Format)
 	row(w, "COPY", "SEGMENT", "START", "END", "ENTRIES", "BATCHES", "SIZE", "WRITTEN", "STATE")
 	for _, c := range f.Copies {
@@ -146,13 +146,13 @@ type dumpedEntry struct {
 	Sequence uint64 `json:"sequence"`
 }
 
-func dumpCopy(cmd *cobra.Command, folder *node.StoppedFolder, name string, asJSON bool) error {
+func dumpCopy(cmd *cobra.Command, dataDir *node.StoppedDataDir, name string, asJSON bool) error {
 	id, err := strconv.ParseUint(name, 16, 64)
 	if err != nil || id == 0 {
 		return fmt.Errorf("%q does not name a copy: take one from the COPY column", name)
 	}
 	out := bufio.NewWriter(cmd.OutOrStdout()) // It keeps its first error for Flush.
-	copies, err := inspectCopies(cmd, folder, id, func(b batch.Batch) {
+	copies, err := inspectCopies(cmd, dataDir, id, func(b batch.Batch) {
 		position := b.Start().Position
 		for r := range b.Records() {
 			span := batch.Span{Attributes: r.Attributes(position)}
@@ -172,7 +172,7 @@ func dumpCopy(cmd *cobra.Command, folder *node.StoppedFolder, name string, asJSO
 		}
 	})
 	if err == nil && len(copies) == 0 {
-		err = fmt.Errorf("the folder has no copy %s", name)
+		err = fmt.Errorf("the data directory has no copy %s", name)
 	}
 	return cmp.Or(out.Flush(), err, firstDamage(copies))
 }

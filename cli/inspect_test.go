@@ -39,7 +39,7 @@ func TestInspectListsDumpsAndFindsAFlippedBit(t *testing.T) {
 
 	out, err := inspect("--json")
 	require.NoError(t, err)
-	var listing inspectedFolder
+	var listing inspectedDataDir
 	require.NoError(t, json.Unmarshal([]byte(out), &listing))
 	assert.Equal(t, "n1", listing.Node)
 	require.Len(t, listing.Copies, 1)

@@ -65,7 +65,7 @@ work. Those can be restored with nothing lost.`,
 
 func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore [FILE] --name NAME --dir FOLDER",
+		Use:   "restore [FILE] --name NAME --dir DIR",
 		Short: "Have a stopped node start again with a new metadata store",
 		Long: `Have a stopped node start again in a new cluster, which rebuilds the logs from the
 segments on its nodes and in their archives. That recovers what was appended after the
@@ -74,8 +74,8 @@ costs only the access tokens and the cursors.
 
   1. Stop every node.
   2. Run this, with the same FILE and flags, on each node and on each new machine that
-     is to be a founder.
-  3. Start them all with the same --founders, which need not be the old ones.
+     is to be an initial member.
+  3. Start them all with the same --initial-members, which need not be the old ones.
   4. Do what 'switchyard status' says, and then retire the nodes that are gone.
   5. Unless this is a rehearsal, run 'switchyard metadata take-archives'.
 
@@ -93,7 +93,7 @@ that are gone. You thereby give your word that the old store has not had a major
 	}
 	var options node.RestoreOptions
 	name := cmd.Flags().String("name", "", "the node's name")
-	dir := cmd.Flags().String("dir", "", "the node's data `folder`")
+	dir := cmd.Flags().String("dir", "", "the node's data `directory`")
 	cmd.Flags().BoolVar(&options.StoreLost, "store-lost", false, "the old store has not had a majority since the backup")
 	cmd.Flags().StringArrayVar(&options.Archives, "archive", nil, "take in every log that has segments at this `URL`, if no node remembers it; may be repeated")
 	must(cmd.MarkFlagRequired("name"))

@@ -33,11 +33,11 @@ Readers and writers do not notice.`,
 func newArchiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "archive LOG --before POSITION --to URL",
-		Short: "Move sealed segments to S3-compatible storage or a folder",
+		Short: "Move sealed segments to S3-compatible storage or a directory",
 		Long: `Move the segments that lie wholly before a position to an archive, and free the
 disks that held them. Readers do not notice. To archive by age, see 'log policy'.
 
-Every node must be able to reach the URL: a folder has to be shared, and nodes take
+Every node must be able to reach the URL: a directory has to be shared, and nodes take
 credentials for S3 from where the AWS SDK looks for them.
 
 Without --mirror the archive holds the only copy. With it, a read

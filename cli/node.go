@@ -29,11 +29,11 @@ func newNodeCommand(loglets map[string]func(*loop.Loop) loglet.Loglet) *cobra.Co
 		Long: `Run one node until interrupted. It hands its logs to other nodes before it exits.
 
 A node uses seven ports in a row: for clients, HTTP, other nodes, two for the
-metadata store, which the founders embed at first, and two for the etcd protocol,
+metadata store, which the initial members embed at first, and two for the etcd protocol,
 whose members start when a log first uses it. A member that stays away is replaced
-by another node. Every founder must be up for the first start.`,
+by another node. Every initial member must be up for the first start.`,
 		Example: `  switchyard node --name a --dir /var/lib/switchyard --certs /etc/switchyard/certs --listen 10.0.0.1:7400 \
-      --founders a=10.0.0.1:7400,b=10.0.0.2:7400,c=10.0.0.3:7400
+      --initial-members a=10.0.0.1:7400,b=10.0.0.2:7400,c=10.0.0.3:7400
   switchyard node --name d --dir /var/lib/switchyard --certs /etc/switchyard/certs --listen 10.0.0.4:7400 --join 10.0.0.1:7400`,
 		Args: takes(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -66,15 +66,15 @@ by another node. Every founder must be up for the first start.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Name, "name", "", "the node's name, unique in the cluster")
-	flags.StringVar(&config.Dir, "dir", "", "the node's data `folder`")
+	flags.StringVar(&config.Dir, "dir", "", "the node's data `directory`")
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:7400", "the `host:port` for clients; the next six ports are used too")
 	flags.StringVar(&config.Advertise, "advertise", "", "the `host:port` at which others reach --listen, if that differs")
 	flags.StringVar(&config.Zone, "zone", "", "what the node may fail together with; copies are spread over zones")
-	flags.StringToStringVar(&config.Founders, "founders", nil, "the three or five nodes that embed the metadata store, as `name=host:port,...`")
+	flags.StringToStringVar(&config.InitialMembers, "initial-members", nil, "the three or five nodes that embed the metadata store, as `name=host:port,...`")
 	flags.StringSliceVar(&config.Join, "join", nil, "the `host:port` of any nodes of a running cluster, to join it instead")
 	flags.StringSliceVar(&config.Metadata, "metadata", nil, "`endpoints` of your own etcd, to hold the metadata instead")
 	flags.StringVar(&config.Certs, "certs", "", certsUsage)
-	flags.StringVar(&config.MetadataCerts, "metadata-certs", "", "a `folder` with ca.crt, tls.crt and tls.key for calling the etcd in --metadata")
+	flags.StringVar(&config.MetadataCerts, "metadata-certs", "", "a `directory` with ca.crt, tls.crt and tls.key for calling the etcd in --metadata")
 	flags.BoolVar(&config.Insecure, "insecure", false, insecureUsage)
 	flags.Var(&memory, "memory", "the most that the node may use; when that is short it closes the connections that hold most (default the container's limit, or three quarters of the machine)")
 	flags.IntVar(&cores, "cores", maxProcs, "the most cores that the node runs on at once; lower it for nodes that share a machine")

@@ -19,7 +19,7 @@ func settle(t *testing.T, file string, args ...string) (*cobra.Command, error) {
 	cmd.Flags().String("name", "", "")
 	cmd.Flags().String("zone", "", "")
 	cmd.Flags().String("data-dir", "", "")
-	cmd.Flags().String("founders", "", "")
+	cmd.Flags().String("initial-members", "", "")
 	cmd.Flags().StringSlice("metadata", nil, "")
 	cmd.Flags().Uint64("bytes", 0, "")
 	require.NoError(t, cmd.MarkFlagRequired("name"))
@@ -34,19 +34,19 @@ func TestTheCommandLineWinsOverTheEnvironmentAndThatOverTheFile(t *testing.T) {
 name: file
 zone: file
 data-dir: file
-founders: {n2: "b:2", n1: "a:1"}
+initial-members: {n2: "b:2", n1: "a:1"}
 metadata: ["a:1", "b:2"]
 bytes: 18000000000000000001
 `, "--zone", "line")
 	require.NoError(t, err)
 
 	for flag, want := range map[string]string{
-		"name":     "file",
-		"data-dir": "environment",
-		"zone":     "line",
-		"founders": "n1=a:1,n2=b:2",
-		"metadata": "[a:1,b:2]",
-		"bytes":    "18000000000000000001",
+		"name":            "file",
+		"data-dir":        "environment",
+		"zone":            "line",
+		"initial-members": "n1=a:1,n2=b:2",
+		"metadata":        "[a:1,b:2]",
+		"bytes":           "18000000000000000001",
 	} {
 		require.Equal(t, want, cmd.Flag(flag).Value.String(), flag)
 	}

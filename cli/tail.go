@@ -17,7 +17,7 @@ func newTailCommand() *cobra.Command {
 		Long: `Print a log's tail, the first unwritten position. It covers every append that was
 acknowledged before the command began. To watch entries arrive, use 'read --follow'.`,
 		Example: `  switchyard tail orders
-  switchyard tail orders --json   # with the trim point, the fence, and a birth for a writer`,
+  switchyard tail orders --json   # with the trim point, the fence, and an epoch for a writer`,
 		Args: takes("LOG"),
 	}
 	flags := addLogFlags(cmd)

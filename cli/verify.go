@@ -30,7 +30,7 @@ func newVerifyCommand() *cobra.Command {
 cutting off and swapping its nodes. Then it heals the cluster, and checks all that
 clients sent and got back against each promise. It needs Linux, and not root.
 
-If a promise is broken it fails, and keeps the cluster's folder with the history
+If a promise is broken it fails, and keeps the cluster's directory with the history
 and its timeline. An interrupt ends the faults early.`,
 		Example: `  switchyard verify --seed 7 --duration 5m --timeline run.html
   switchyard verify --rate 150000 --size 1024 --protocols quorum --save run.history
@@ -78,7 +78,7 @@ and its timeline. An interrupt ends the faults early.`,
 	flags.StringVar(&config.DiskRig, "disk-rig", "", "the `program` built from tools/diskrig, which needs FUSE; without it no disk hangs, dies or limps")
 	flags.DurationVar(&config.MaxOutage, "max-outage", verify.DefaultMaxOutage, "how long a cluster that ought to work may leave a client without service")
 	flags.DurationVar(&config.Timeout, "step-timeout", time.Minute, "how long it may take over anything else, such as a repair")
-	flags.StringVar(&config.Dir, "dir", "", "an empty `folder` for the cluster, which is kept (default a temporary one)")
+	flags.StringVar(&config.Dir, "dir", "", "an empty `directory` for the cluster, which is kept (default a temporary one)")
 	flags.StringVar(&save, "save", "", "save the history in this `file`")
 	flags.StringVar(&check, "check", "", "check the history in this `file` instead of making one")
 	flags.StringVar(&timeline, "timeline", "", "draw the waits and faults in this HTML `file`")

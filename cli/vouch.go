@@ -13,11 +13,11 @@ import (
 func newVouchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "vouch NAME",
-		Short: "Give your word that a node's folder is not an older copy",
-		Long: `A node that has restarted votes only once the others have vouched for its folder.
+		Short: "Give your word that a node's data directory is not an older copy",
+		Long: `A node that has restarted votes only once the others have vouched for its data directory.
 When the one that could is gone, 'switchyard status' says so, and you can vouch instead.
 
-Do so only if the folder is as the node left it: not put back from a snapshot or a
+Do so only if the data directory is as the node left it: not put back from a snapshot or a
 backup. If it is older, acknowledged entries may be lost and their positions reused.`,
 		Example: `  switchyard node vouch n1`,
 		Args:    takes("NAME"),

@@ -38,7 +38,7 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 const (
 	requestLog, requestWriter, requestBatches, requestSettled                 = 1, 2, 3, 4
 	requestPipelineStart, requestIndependent                                  = 6, 7
-	writerName, writerBirth, writerLogID, writerReplays                       = 1, 2, 3, 4
+	writerName, writerEpoch, writerLogID, writerReplays                       = 1, 2, 3, 4
 	batchEntries, batchSequence, batchExpectTail, batchFence, batchGeneration = 1, 2, 3, 4, 5
 	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4
 	batchEntriesEach, responseSpans                                           = 6, 5
@@ -65,7 +65,7 @@ func encodedSize(entries [][]byte) (size int) {
 // encodeGreeting encodes the fields that only a stream's first request has.
 func encodeGreeting(log string, writer *api.Writer) []byte {
 	identity := appendBytes(nil, writerName, []byte(writer.Name))
-	identity = appendNumber(appendNumber(identity, writerBirth, *writer.Birth), writerLogID, writer.LogId)
+	identity = appendNumber(appendNumber(identity, writerEpoch, *writer.Epoch), writerLogID, writer.LogId)
 	if writer.Replays {
 		identity = appendNumber(identity, writerReplays, 1)
 	}
@@ -185,7 +185,7 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			if err := (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, &advice); err != nil {
 				return err
 			}
-			r.stripes = &stripe.Advice{Entries: advice.Entries, Committed: advice.Committed, Feeders: advice.Feeders}
+			r.stripes = &stripe.Advice{Entries: advice.Entries, Committed: advice.Committed, Servers: advice.StripeServers}
 		case field == responseRouting && kind == protowire.BytesType:
 			var encoded []byte
 			encoded, n = protowire.ConsumeBytes(rest)

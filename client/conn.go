@@ -98,7 +98,7 @@ func (c *conn) attempt(ctx context.Context, connect func(context.Context) error)
 func (c *conn) Invoke(ctx context.Context, method string, request, response any, opts ...grpc.CallOption) error {
 	if !c.nodes.onlyGRPC && direct.Carries(method) {
 		c.watch.end(ctx)
-		if err := c.direct.Invoke(ctx, method, request, response); !errors.Is(err, direct.ErrNoLine) {
+		if err := c.direct.Invoke(ctx, method, request, response); !errors.Is(err, direct.ErrNoConn) {
 			return err
 		}
 	}
@@ -112,7 +112,7 @@ func (c *conn) Invoke(ctx context.Context, method string, request, response any,
 func (c *conn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
 	if !c.nodes.onlyGRPC && direct.Carries(method) {
 		c.watch.end(ctx)
-		if stream, err := c.direct.NewStream(ctx, desc, method); !errors.Is(err, direct.ErrNoLine) {
+		if stream, err := c.direct.NewStream(ctx, desc, method); !errors.Is(err, direct.ErrNoConn) {
 			return stream, err
 		}
 	}

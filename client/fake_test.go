@@ -28,12 +28,12 @@ import (
 // onlyGRPC is set while the tests run for the second time.
 var onlyGRPC bool
 
-// TestMain runs every test by line, and then by gRPC alone.
+// TestMain runs every test by the direct transport, and then by gRPC alone.
 func TestMain(m *testing.M) {
 	code := m.Run()
 	if onlyGRPC = true; code == 0 && flag.Lookup("test.fuzz").Value.String() == "" {
 		if code = m.Run(); code != 0 {
-			fmt.Println("That was by gRPC alone. By line every test passed.")
+			fmt.Println("That was by gRPC alone. By the direct transport every test passed.")
 		}
 	}
 	os.Exit(code)
@@ -52,7 +52,7 @@ type fakeCluster struct {
 	fence     uint64
 	answers   map[string][]fakeAnswer // by writer, then by sequence
 	forgotten map[string]bool
-	unborn    string        // a writer whose birth is beyond the log's age
+	unborn    string        // a writer whose epoch is beyond the log's age
 	full      bool          // the table has room only for a batch whose predecessors are settled
 	window    time.Duration // that tail checks tell of
 	sequencer string

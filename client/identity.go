@@ -9,8 +9,8 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 )
 
-// ensureBorn gives the writer an identity if it has none, or if the log may have forgotten it.
-func (w *Writer) ensureBorn() error {
+// ensureEpoch gives the writer an identity if it has none, or if the log may have forgotten it.
+func (w *Writer) ensureEpoch() error {
 	w.mu.Lock()
 	stale := w.stale()
 	w.mu.Unlock()
@@ -26,9 +26,9 @@ func (w *Writer) ensureBorn() error {
 		w.identity, w.logID = nil, 0
 		return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", w.log.name)
 	}
-	identity := &api.Writer{Name: w.name, Birth: w.birth, LogId: bounds.LogId, Replays: w.named}
-	if identity.Birth == nil {
-		identity.Birth = &bounds.Birth
+	identity := &api.Writer{Name: w.name, Epoch: w.epoch, LogId: bounds.LogId, Replays: w.named}
+	if identity.Epoch == nil {
+		identity.Epoch = &bounds.Epoch
 	}
 	var used uint64
 	if !w.named {
@@ -65,14 +65,14 @@ func (w *Writer) nextSequence(identity *api.Writer) (uint64, error) {
 	return 0, err
 }
 
-// stale reports whether the writer should take a new birth before it sends more. The lock is held.
+// stale reports whether the writer should take a new epoch before it sends more. The lock is held.
 //
 // Suppose that the log has forgotten an idle writer, and its next append is sent twice
 // because of a failover. The second attempt is EXPIRED, and nobody can tell whether the
-// first one landed. So the writer renews its birth first, while nothing is unresolved.
+// first one landed. So the writer renews its epoch first, while nothing is unresolved.
 // A wrong clock here can cause that error again, but never a wrong answer.
 func (w *Writer) stale() bool {
-	if w.window == 0 || w.birth != nil || len(w.queue.batches) == 0 || w.queue.unresolved() {
+	if w.window == 0 || w.epoch != nil || len(w.queue.batches) == 0 || w.queue.unresolved() {
 		return false
 	}
 	// The monotonic clock stands still while a machine is suspended, and the wall clock does not.

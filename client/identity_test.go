@@ -12,7 +12,7 @@ import (
 // firstWriter is the name in the first request that the cluster received.
 func (f *fakeCluster) firstWriter() string { return f.received()[0].Writer.Name }
 
-func TestAWriterThatWaitsForRoomOutlivesItsBirth(t *testing.T) {
+func TestAWriterThatWaitsForRoomOutlivesItsEpoch(t *testing.T) {
 	var (
 		full     atomic.Bool
 		refusals atomic.Int64
@@ -51,7 +51,7 @@ func TestAWriterThatTheTableHasNoRoomForSendsLittleInVain(t *testing.T) {
 	}
 }
 
-func TestAWriterGoesOnThoughEveryBirthIsOldWhenItArrives(t *testing.T) {
+func TestAWriterGoesOnThoughEveryEpochIsOldWhenItArrives(t *testing.T) {
 	f := startFake(t, 1, func(f *fakeCluster) {
 		f.window = 10 * time.Millisecond
 		f.nodes[0].onTail = func() { time.Sleep(f.window) }
@@ -63,8 +63,8 @@ func TestAWriterGoesOnThoughEveryBirthIsOldWhenItArrives(t *testing.T) {
 	}
 }
 
-// After an accepted loss, a log's age may be below the births that it gave before.
-func TestASharedWriterDropsABirthThatTheLogDoesNotKnow(t *testing.T) {
+// After an accepted loss, a log's age may be below the epochs that it gave before.
+func TestASharedWriterDropsAnEpochThatTheLogDoesNotKnow(t *testing.T) {
 	f := startFake(t, 1)
 	log := f.dial(t).Log("log")
 	_, err := log.Append(bounded(t), []byte("a"))

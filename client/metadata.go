@@ -7,7 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 )
 
-// VouchNode gives the caller's word that a node's folder is as that node left it.
+// VouchNode gives the caller's word that a node's data directory is as that node left it.
 // If it is an older copy, acknowledged entries may be lost.
 func (c *Client) VouchNode(ctx context.Context, name string) error {
 	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.VouchNodeResponse, error) {

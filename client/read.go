@@ -197,7 +197,7 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 			}
 			if r.next >= r.to {
 				defer time.AfterFunc(linger, func() { cancel(nil) }).Stop()
-				_ = stream.RecvMsg(&r.response) // The status is next, and a line left before it is hung up.
+				_ = stream.RecvMsg(&r.response) // The status is next, and a connection left before it is hung up.
 				return nil
 			}
 			if r.response.stripes != nil && !from.nodes.onlyGRPC {

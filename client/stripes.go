@@ -21,7 +21,7 @@ var errSwitch = errors.New("the read changes between one stream and stripes")
 type stripedRead struct {
 	*reader
 	schedule *stripe.Schedule[*readResponse]
-	// conns keeps each feeder's connection open between its stripes.
+	// conns keeps each server's connection open between its stripes.
 	conns    map[string]*conn
 	arrivals chan arrival
 	workers  sync.WaitGroup
@@ -125,7 +125,7 @@ func (s *stripedRead) connect(endpoint string) *conn {
 	if s.conns[endpoint] == nil {
 		ns := s.log.client.nodes
 		c := ns.connect(ns.find(endpoint), nil)
-		// The client's other connections are made one at a time, and one to a frozen feeder would hold up its writers
+		// The client's other connections are made one at a time, and one to a frozen server would hold up its writers
 		// and the hedges. The schedule bounds these instead, and leaves a node alone for a while once it has failed.
 		c.direct.Attempt = nil
 		s.conns[endpoint] = c

@@ -40,7 +40,7 @@ func (l *Log) Tail(ctx context.Context) (uint64, error) {
 	return response.GetTail(), err
 }
 
-// Bounds is [Log.Tail] with the trim point, the fence and a birth for [Born] as well.
+// Bounds is [Log.Tail] with the trim point, the fence and an epoch for [WithEpoch] as well.
 func (l *Log) Bounds(ctx context.Context) (*api.TailResponse, error) {
 	shared, err := l.checkTail(ctx)
 	if err != nil {

@@ -43,7 +43,7 @@ type Writer struct {
 	log                *Log
 	name               string
 	named, independent bool
-	birth              *uint64 // if the caller chose it
+	epoch              *uint64 // if the caller chose it
 	onlyLog            uint64  // likewise
 	limit              int
 
@@ -52,7 +52,7 @@ type Writer struct {
 	wake   chan struct{} // there may be something to open a stream for
 	exited chan struct{}
 
-	// Who the log knows this writer as, and which log that is; nil while it needs a birth.
+	// Who the log knows this writer as, and which log that is; nil while it needs an epoch.
 	// Only the writer's own goroutine touches these.
 	identity *api.Writer
 	logID    uint64
@@ -87,7 +87,7 @@ type WriterOption func(*Writer)
 // A program that restarts can then send the same batches again: those that landed
 // get their old positions, or [ErrAlreadyLanded] if the log no longer keeps those.
 // That holds for the log's deduplication window after the writer's last append; see
-// [Born] for longer. A name starts at sequence 0, and must have one writer at a time.
+// [WithEpoch] for longer. A name starts at sequence 0, and must have one writer at a time.
 // Without this option a writer makes its own tokens, which last as long as it does,
 // and costs the cluster less.
 func Named(name string, firstSequence uint64) WriterOption {
@@ -97,12 +97,12 @@ func Named(name string, firstSequence uint64) WriterOption {
 	}
 }
 
-// Born gives a [Named] writer a birth, which the program took from [Log.Bounds] before
+// WithEpoch gives a [Named] writer an epoch, which the program took from [Log.Bounds] before
 // the name's first append and has kept across its restarts. No batch then lands twice,
 // however late it is sent again: once the log has forgotten the writer, every batch
 // fails with [ErrExpired], and the program must read the log and take a new name.
-func Born(birth uint64) WriterOption {
-	return func(w *Writer) { w.birth = &birth }
+func WithEpoch(epoch uint64) WriterOption {
+	return func(w *Writer) { w.epoch = &epoch }
 }
 
 // Independent makes each batch land or fail by itself, for a writer that unrelated
@@ -134,7 +134,7 @@ func (l *Log) NewWriter(opts ...WriterOption) *Writer {
 		opt(w)
 	}
 	if !w.named {
-		w.birth = nil
+		w.epoch = nil
 	}
 	w.ctx, w.cancel = context.WithCancel(l.client.ctx)
 	if !l.client.spawn(w.run) {
@@ -256,8 +256,8 @@ func (w *Writer) Append(ctx context.Context, b Batch) (position uint64, err erro
 // to its done, so Flush fails only for a batch that had none, or if ctx ends first.
 func (w *Writer) Flush(ctx context.Context) error {
 	w.mu.Lock()
-	goal, pipeline := w.accepted, w.pipeline
-	for ; w.finished < goal; w.mu.Lock() {
+	target, pipeline := w.accepted, w.pipeline
+	for ; w.finished < target; w.mu.Lock() {
 		progress := w.nextProgress()
 		w.mu.Unlock()
 		select {
@@ -267,7 +267,7 @@ func (w *Writer) Flush(ctx context.Context) error {
 		}
 	}
 	defer w.mu.Unlock()
-	if w.accepted == goal { // Otherwise the failure may be a later batch's, which the caller has not seen.
+	if w.accepted == target { // Otherwise the failure may be a later batch's, which the caller has not seen.
 		w.resume(pipeline)
 	}
 	err := w.unreported
@@ -347,7 +347,7 @@ func (w *Writer) run() {
 	var retry retrier
 	for w.awaitWork() {
 		var to *conn
-		err := w.ensureBorn()
+		err := w.ensureEpoch()
 		if err == nil {
 			to, err = cmp.Or(w.router, w.log.client.router).acquire(w.ctx)
 		}

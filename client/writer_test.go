@@ -94,8 +94,8 @@ func TestSendsThatPileUpShareAToken(t *testing.T) {
 	l.send(1)
 	l.wantAllLanded(f)
 	requests := f.received()
-	if requests[0].Writer.Birth == nil {
-		t.Error("the writer gave no birth")
+	if requests[0].Writer.Epoch == nil {
+		t.Error("the writer gave no epoch")
 	}
 	if settled := requests[len(requests)-1].Settled; settled != tokens {
 		t.Errorf("settled is %d after %d answers", settled, tokens)
@@ -419,7 +419,7 @@ func TestNothingLandsBehindAReplayOfOtherBytes(t *testing.T) {
 	first.wantAllLanded(f)
 }
 
-func TestAnIdleWriterRenewsItsBirthBeforeAnythingIsInDoubt(t *testing.T) {
+func TestAnIdleWriterRenewsItsEpochBeforeAnythingIsInDoubt(t *testing.T) {
 	const window = 20 * time.Millisecond
 	f := startFake(t, 2, func(f *fakeCluster) { f.window = window })
 	l := newNumberedWriter(t, f.dial(t))

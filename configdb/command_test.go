@@ -20,7 +20,7 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-func TestCommandWithAFolderOfItsOwn(t *testing.T) {
+func TestCommandWithADirectoryOfItsOwn(t *testing.T) {
 	t.Parallel()
 	binary, cluster := localtest.Binary(t), switchyardtest.Start(t)
 	ctx, log := testContext(t), newLog(t, cluster.Client())

@@ -43,7 +43,7 @@ func TestLinearizableThroughFaults(t *testing.T) {
 		replicas  []*localcluster.Process
 		endpoints []string
 	)
-	port, snapshots := localtest.Ports(t), blobtest.Folder(t)
+	port, snapshots := localtest.Ports(t), blobtest.Directory(t)
 	for i := range 3 {
 		p := localcluster.Database(fmt.Sprint("db", i+1), dir, port+i)
 		p.Command = []string{

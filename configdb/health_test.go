@@ -152,7 +152,7 @@ func (s slowStore) List(ctx context.Context, prefix string) ([]blob.Object, erro
 // To restore 16 GB takes minutes, in which the replica does reach the log.
 func TestCallsLeaveAReplicaThatIsRestoring(t *testing.T) {
 	t.Parallel()
-	ctx, log, store := testContext(t), newLog(t, startCluster(t)), slowStore{blob.Folder(t.TempDir()), new(cable)}
+	ctx, log, store := testContext(t), newLog(t, startCluster(t)), slowStore{blob.Directory(t.TempDir()), new(cable)}
 	endpoint := serve(t, log, configdb.Config{LogTimeout: testTimeout, Replica: replica.Config{Snapshots: store}})
 	c := connect(t, endpoint)
 	must(c.Put(ctx, "skipped", "v"))(t)

@@ -24,7 +24,7 @@ import (
 func TestLargeRequestsAreAtomicOnEveryReplica(t *testing.T) {
 	t.Parallel()
 	ctx, log := testContext(t), newLog(t, startCluster(t))
-	config := configdb.Config{HistoryBytes: 1 << 20, Replica: replica.Config{Snapshots: blob.Folder(t.TempDir()), SnapshotBytes: 1, ReportInterval: 100 * time.Millisecond}}
+	config := configdb.Config{HistoryBytes: 1 << 20, Replica: replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1, ReportInterval: 100 * time.Millisecond}}
 	clients := []*clientv3.Client{connect(t, serve(t, log, config)), connect(t, serve(t, log, config))}
 	var writers errgroup.Group
 	values := make([]string, 6)

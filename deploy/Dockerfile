@@ -12,7 +12,7 @@ FROM scratch
 # For archives in S3.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /src/bin/switchyard /usr/local/bin/
-# A new volume takes its owner from this folder.
+# A new volume takes its owner from this directory.
 COPY --from=build --chown=65532:65532 /out/ /var/lib/
 ENV PATH=/usr/local/bin
 USER 65532:65532

@@ -7,7 +7,7 @@ x-node: &node
   environment:
     SWITCHYARD_DIR: /var/lib/switchyard/data
     SWITCHYARD_LISTEN: 0.0.0.0:7400
-    SWITCHYARD_FOUNDERS: n1=n1:7400,n2=n2:7400,n3=n3:7400,n4=n4:7400,n5=n5:7400
+    SWITCHYARD_INITIAL_MEMBERS: n1=n1:7400,n2=n2:7400,n3=n3:7400,n4=n4:7400,n5=n5:7400
     SWITCHYARD_INSECURE: "true"
 
 services:

@@ -167,7 +167,7 @@ func follow(t *testing.T, env []string, adapt *strings.Replacer, documents ...st
 	}
 }
 
-// run runs a script in a new folder that looks like the repository's root, and then
+// run runs a script in a new directory that looks like the repository's root, and then
 // kills whatever it left running.
 func run(t *testing.T, env []string, script string) (dir, stdout, stderr string) {
 	dir, bin := t.TempDir(), t.TempDir()

@@ -84,7 +84,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 | The metadata store | |
 |---|---|
 | [The metadata store's timing](metadata-timing.md) | Requests, not heartbeats, notice that etcd's leader is lost |
-| [Its members](metadata-members.md) | A first start takes every founder, and the cluster then keeps five voters by itself |
+| [Its members](metadata-members.md) | A first start takes every initial member, and the cluster then keeps five voters by itself |
 | [After an I/O error](member-retry.md) | A wedged etcd server is silenced, and another starts on copies of its files |
 | [New addresses](new-addresses.md) | A member belongs to its node's name, and is called wherever that node is now |
 | [Long chains](long-chains.md) | A change costs the same with 10,000 segments, and an idle node wakes on shared beats |

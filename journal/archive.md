@@ -19,7 +19,7 @@ inside the tests.
 | **Parts of 8 MiB, blocks of 256 KiB, and an index of blocks, written last** | Boundaries are a function of the batches alone, so racing fillers write the same bytes. The index of 512 MiB is 64 KiB |
 
 An interrupted fill starts again, which costs one segment at most. Names start with two digits of the ID rather than with a
-folder for each segment, because a deletion lists a prefix, and a folder store would otherwise leave empty folders behind.
+directory for each segment, because a deletion lists a prefix, and a file system would otherwise leave empty directories behind.
 
 **Three copies are given up for one**, so a move to another protocol reads everything back against the segment's checksum
 before it switches, which doubles its cost. Another node must also read the last batch. That is for the likeliest mistake, a
@@ -39,7 +39,7 @@ How is damage to an archive found, and what repairs it? A `Fill` checks what is 
 
 | A second copy | Why not, or why |
 |---|---|
-| Leave it to the storage's own replication | That copies a deletion or an overwrite too, and a shared folder may have none |
+| Leave it to the storage's own replication | That copies a deletion or an overwrite too, and a shared directory may have none |
 | Keep one copy on a node's disk | The archive exists because the disks are too small. A segment would have two protocols, in every step of repair, retirement and reading |
 | Two placements, one in each archive | The same change to the chain and the repairer |
 | **One placement with two locations** | The objects are a function of the batches, so both locations hold the same bytes under the same names. Only the archive loglet has to know |

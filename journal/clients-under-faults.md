@@ -1,6 +1,6 @@
 # Checking the clients under faults
 
-- **Question.** How do the general checks find a bug that is in a client, such as a birth that outlives its log?
+- **Question.** How do the general checks find a bug that is in a client, such as an epoch that outlives its log?
 - **Answer.** `verify` runs the shipped Go client through bad links, leaves it idle, and deletes its log under it. The simulator does the same to the nodes' side.
 - **Status.** It stands.
 - **Commits.** `1ad6d3a`, `0d7d3cc`, `f2b231b`.

@@ -24,7 +24,7 @@ majority is of all the nodes, not of those that answer: a node that is cut off m
 With one of three nodes down and another 30 days ahead, that date would be safe but 30 days late, and would stay so after the clock was
 fixed. So no date is given while the two bounds are more than 10 s apart, and `status` says that retention may wait.
 
-**Siblings.** A folder archive removed unfinished uploads by comparing the local clock with the file server's, so a node that was ahead failed the
+**Siblings.** A directory archive removed unfinished uploads by comparing the local clock with the file server's, so a node that was ahead failed the
 others' uploads; it now compares two of the server's times. A sealer that was ahead made an incomplete segment look freshly sealed, and so not
 under-replicated. Garbage collection uses no clock: only a change to a chain marks data dead.
 

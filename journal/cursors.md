@@ -44,9 +44,9 @@ The same transaction deletes the oldest records once most of what is stored has 
 | 5,447 KiB of moves, spread over all of them or over only 200 | 5,622 or 7,211 KiB written |
 | One cursor moves 1,000 times | 845 KiB written, since the 9,999 others are carried round |
 
-**A trim never passes a cursor** although they no longer share a key. Each log has a floor beside its cursors. A trim records its wish in the chain, raises the floor as far as the cursors
+**A trim never passes a cursor** although they no longer share a key. Each log has a floor beside its cursors. A trim records its target in the chain, raises the floor as far as the cursors
 allow, and only then raises the trim point. A cursor below the floor is refused. The price is that a held trim follows a cursor within about a second, and not in the same call.
-We first meant to leave retention's wish out of the chain, but then a node with a stale policy could raise the floor.
+We first meant to leave retention's target out of the chain, but then a node with a stale policy could raise the floor.
 
 **Forwarding made a new race.** The writer may freeze with a request in its queue, while the sender writes it by itself and the reader goes on. A late deletion would then remove a cursor
 that had been set again. So a request names the revision at which it began, and does not touch a cursor that has been written since. Our first rule counted such a change as done. That
@@ -65,7 +65,7 @@ wherever a machine's own is more than 10 s out.
 
 ## The other ways to fill the store
 
-A log's admin could name one node a million times in a swap, which was stored, or add a key with each swap or each segment of 4 KiB. A wish now names at most 128 nodes. Once the logs have
+A log's admin could name one node a million times in a swap, which was stored, or add a key with each swap or each segment of 4 KiB. A swap request now names at most 128 nodes. Once the logs have
 300,000 segments, no log is created, and those with more than half the average are not swapped on request and roll only at 512 MiB. Failovers are never held back. The tombstone of a
 deleted log's name still stays for ever.
 

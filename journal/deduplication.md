@@ -12,9 +12,9 @@ The old table was bounded by eviction, and each eviction was a wrong or useless 
 | Seen from outside | Cause |
 |---|---|
 | Appends in flight came back `ALREADY_LANDED`, with no position | One allowance of answers for all writers, taken from the idlest |
-| A named writer landed twice after 65,536 other names | Eviction by count, of writers without a birth |
+| A named writer landed twice after 65,536 other names | Eviction by count, of writers without an epoch |
 | After ten idle minutes, 28 of 300 plain appends failed for good during a swap | A forgotten writer whose first attempt is unresolved cannot be told that it did not land |
-| Three million writers in the table | A birth was a tail, so nobody could be forgotten while the tail stood still |
+| Three million writers in the table | An epoch was a tail, so nobody could be forgotten while the tail stood still |
 | A hole in a pipelined write-ahead log | A stream went on after a failed condition |
 
 ## What was chosen, and over what
@@ -24,7 +24,7 @@ stopped all forgetting for an hour, which with backpressure would be an outage. 
 Ticks every 100 ms were the first try. The simulator's seed 169 stuck with them: refused appends filled small segments in less than that, so no tick was ever written,
 and the table never emptied. A tick now goes with any batch that is a millisecond after the last. A later seed stalled a batch for longer than the window, and its writer was forgotten as it committed. So a tick also gives the longest recent commit, by which the window is extended.
 
-**A birth is an age, not a tail.** The age also counts records without entries. A tail is still a safe birth, only an older one.
+**An epoch is an age, not a tail.** The age also counts records without entries. A tail is still a safe epoch, only an older one.
 
 **Quotas by dynamic threshold.** A fixed quota for each principal bounds nothing when there are 60,000 principals, and suits nobody when there is one. As in a switch's shared buffer,
 an account may grow while it holds less than three times what is free. That alone was not enough: each greedy account took three quarters of what the last had left, and a test with five of them on a
@@ -33,7 +33,7 @@ an account may grow while it holds less than three times what is free. That alon
 **Settled answers of named writers are not protected in the same way.** 60,000 named writers at peak would hold 245 million of them, so refusing their appends is not an option. They are capped by one depth for all,
 which halves when the total is too large. The writers that keep most lose first.
 
-**An idle client renews its birth first.** The alternative was to treat `EXPIRED` as "did not land" if the first attempt was recent. That rests safety on the client's clock. Renewing rests only liveness on it, and costs
+**An idle client renews its epoch first.** The alternative was to treat `EXPIRED` as "did not land" if the first attempt was recent. That rests safety on the client's clock. Renewing rests only liveness on it, and costs
 a round trip after five idle minutes, which the failed attempt used to cost anyway.
 
 **A stopped append uses no sequence number and writes no record.** If it used one, the tokens of a named writer would depend on how many appends happened to be in flight, and a replay would get `TOKEN_REUSED`.
@@ -41,7 +41,7 @@ So the table keeps the number of the last failure, each record says where its pi
 
 **The client's writer stays stopped until its caller has waited.** Resuming when the callback runs would leave a race with a producer that has not yet looked at the callback's result.
 
-**A generation is named in the batch.** Deriving it from the writer's birth needed no new field, but a deposed leader that opens a new writer, or whose birth is renewed, would then join the new generation with its old fence.
+**A generation is named in the batch.** Deriving it from the writer's epoch needed no new field, but a deposed leader that opens a new writer, or whose epoch is renewed, would then join the new generation with its old fence.
 
 ## What the checks found on the way
 
@@ -55,12 +55,12 @@ Someone who had not written the code then attacked it. Each row has a test that 
 | Fault | Fix |
 |---|---|
 | Once the log had forgotten any writer, one append with the highest sequence number wrapped the writer's count to zero. No sequencer could restore the next checkpoint | A stranger may go on with its numbering only from the lower half of the range |
-| A writer that was refused for a whole window was then `EXPIRED`, though nothing had landed | A refusal from the table takes the attempt back, so the writer can renew its birth |
+| A writer that was refused for a whole window was then `EXPIRED`, though nothing had landed | A refusal from the table takes the attempt back, so the writer can renew its epoch |
 | A full table takes one batch at a time, and the client sent its whole queue for each: 45,150 batches to land 300 | After a refusal one batch is in flight, and each answer allows one more |
-| If a tail check took half of the window, the writer renewed its birth for ever and sent nothing | A stream's first request goes in any case |
+| If a tail check took half of the window, the writer renewed its epoch for ever and sent nothing | A stream's first request goes in any case |
 | `Log.Append` sent a batch that had landed in a deleted log on to the next log of the name | The node says whether the batch can have reached the old log, and the client fails those that can with `UNKNOWN` |
 | A replica's proposals could go on to a later log of the name, which is another database | `client.OnlyLog` |
-| After an accepted loss, a birth may be beyond the log's age. `Log.Append` kept it, and failed with `INVALID` for good | Any failure that uses no token makes an unnamed writer take a new identity |
+| After an accepted loss, an epoch may be beyond the log's age. `Log.Append` kept it, and failed with `INVALID` for good | Any failure that uses no token makes an unnamed writer take a new identity |
 | A named writer that was turned away once, as by an expired access token, was `OUT_OF_SEQUENCE` for good | A batch that cannot have landed leaves its token free |
 | An `Append` that failed with `TOO_LARGE` restarted a pipeline whose failure the caller had not seen | Only an answer or `STOPPED` restarts it |
 

@@ -58,7 +58,7 @@ this run has seen damage in it, and that the format is in the file's name, where
 Only the first frame that is missing or flawed is judged. Damage further on, in a recycled file's unused part, has cost nothing. If a new copy happens to end just there,
 it says that it is damaged when it is not, and is made again.
 
-The price is 0.8% of the space, a pass over the bytes each way, and a folder that older builds refuse. All four seeds now pass, on the commits where they failed with only this
+The price is 0.8% of the space, a pass over the bytes each way, and a directory that older builds refuse. All four seeds now pass, on the commits where they failed with only this
 change applied. In 2933039121 the course is the same up to the seal, which now says `n1 has lost data`, and waits.
 Four tests had used a flipped bit to stand for a tear; they now put a sector back to zeros.
 
@@ -98,14 +98,14 @@ arithmetic; it has not been measured on a store of terabytes.
 
 ## What the tests caught
 
-`TestCrashAtEveryOperation` kills the process or cuts the power before each write, sync and change to the folder, about
+`TestCrashAtEveryOperation` kills the process or cuts the power before each write, sync and change to the directory, about
 a thousand in all. It then recovers, writes on and cuts the power again.
 
 One real bug: damage found while reopening was saved with the next sidecar, 2 s later. If the file had been cut short, a
 write in that time made it long enough again, and after a crash the copy no longer said that it was damaged. It is now
 saved before the copy is used.
 
-Twelve bugs were planted, one at a time, and the package's tests caught each: no sync; no sync of the folder on creating,
+Twelve bugs were planted, one at a time, and the package's tests caught each: no sync; no sync of the directory on creating,
 on deleting, or on opening; no rewrite of the last group; no erasing behind a torn frame; no proof from later frames; proof
 from any later frame; no nonce; no batch checksum; a retry after a failed sync; a deletion that does not wait for the write
 in flight. The missing sync on opening and the hasty deletion were caught only by the crash test.

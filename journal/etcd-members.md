@@ -21,17 +21,17 @@ given again, and `status` listed no problem. A destroyed member was never report
 
 The flag for an operator's own etcd went too. It would have kept the unguarded path, and nothing could have reported its members.
 
-The price is two more ports, and that the members share a process, a heap and a disk with the node. The founders are chosen away from the
+The price is two more ports, and that the members share a process, a heap and a disk with the node. The initial members are chosen away from the
 metadata store's members where the zones allow.
 
 ## When the cluster exists
 
 Starting three members in every cluster would be simplest, and would have each of them keep a write-ahead log and send heartbeats for nothing.
 So the first `Place` has a record written to the metadata store by compare-and-swap. It names three nodes *and the identities of their disks*.
-That does the work of the metadata store's tickets: a founder that lost its disk has forgotten that it ever started, but it has another
-identity, so it waits for a majority to give it a new membership. A founder on an older disk has the same identity, and waits for its witnesses like any member.
+That does the work of the metadata store's tickets: an initial member that lost its disk has forgotten that it ever started, but it has another
+identity, so it waits for a majority to give it a new membership. An initial member on an older disk has the same identity, and waits for its witnesses like any member.
 
-A node that is down is a founder only where there is no other, and only beside two that are fit. At first founding waited for three fit nodes, so
+A node that is down is an initial member only where there is no other, and only beside two that are fit. At first founding waited for three fit nodes, so
 the first swap to the protocol hung on a cluster of three with one frozen.
 
 Founding with one member and growing from there was rejected on paper. A disk put back to the time when its member was alone would be a
@@ -66,7 +66,7 @@ write. It does not run the founding, the replacement or the retirement. The race
 
 | Planted bug | The simulator, 500 seeds | `verify`, 20 s |
 |---|---|---|
-| A founder founds again on an empty disk | seed 40, and seed 111 after other faults were added | caught: reads never finished |
+| An initial member founds again on an empty disk | seed 40, and seed 111 after other faults were added | caught: reads never finished |
 | A member keeps its membership when its disk is refuted | missed: that line is in package `node`, which it does not run | caught in both runs with five members, and missed in the one with three |
 
 The two faults were one at first, with a coin to choose the disk, and 20 s of it missed the second bug. It has time for only one or two rounds, so that bug can still get through it.

@@ -1,7 +1,7 @@
 # The metadata store's members
 
 - **Question.** Which nodes are members of the embedded etcd, and who replaces one that is lost?
-- **Answer.** A first start takes every founder. After that the leader's node makes one change at a time, towards five voters on five nodes.
+- **Answer.** A first start takes every initial member. After that the leader's node makes one change at a time, towards five voters on five nodes.
 - **Status.** It stands. [Five members](#five-members-shrinking-and-what-safe-to-remove-means) came later, and so did [changes of address](new-addresses.md) without a restore.
 - **Commits.** `7d9c5ed` keeps three voters, and `3db6679` grows to five.
 
@@ -9,15 +9,15 @@
 
 etcd lets a member vote with whatever its disk holds, and replaces none by itself.
 
-### The first start takes every founder
+### The first start takes every initial member
 
-A founder with an empty folder cannot tell a first start from a lost disk. Nor can a majority: A may have lost its disk after
+An initial member with an empty directory cannot tell a first start from a lost disk. Nor can a majority: A may have lost its disk after
 working with B, while C has never started. etcd's own check asks the peers, and goes ahead if none answers. So each empty
-folder draws a ticket, and a cluster is founded only when all the founders show one and none has a cluster. The hash of the
-tickets is the cluster's identity and etcd's token. A folder whose ticket is not among them never starts a first member: it
+directory draws a ticket, and a cluster is founded only when all the initial members show one and none has a cluster. The hash of the
+tickets is the cluster's identity and etcd's token. A directory whose ticket is not among them never starts a first member: it
 has a live majority remove its old membership, and comes back as a learner.
 
-A node once took up the cluster of a stranger that happened to listen at a founder's address. It now checks the name too.
+A node once took up the cluster of a stranger that happened to listen at an initial member's address. It now checks the name too.
 
 ### One change at a time, by the leader's node
 
@@ -31,7 +31,7 @@ off, since it refuses most of them for five seconds after any member connects.
 - **Removing a retiring member while another was briefly down** left no margin. The exhaustive test caught it.
 
 Replacing a killed member under load took 0.8 to 1.0 s from its removal to its successor's promotion, in three cases. A wiped
-founder had its vote back 0.4 s after it was ready.
+initial member had its vote back 0.4 s after it was ready.
 
 ### Not solved
 

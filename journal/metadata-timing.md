@@ -66,7 +66,7 @@ answers its probes. An operator's own etcd gets this client, but elects on its o
 
 ## Two surprises
 
-- Founders that started together took 2.3 s to be ready. Each opens its peer port, and before serving it asks the others, with
+- Initial members that started together took 2.3 s to be ready. Each opens its peer port, and before serving it asks the others, with
   a timeout of a second, whether the cluster exists. Opening the port after that question gives 0.16 s.
 - A deleted segment of the etcd loglet was never defragmented in an idle cluster, because bbolt counts a page as free only
   after later commits. `TestDeleteFreesDisk` caught it. The leader of a large, idle database now writes a key now and then.

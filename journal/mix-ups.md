@@ -20,7 +20,7 @@ whose latest segment had been on that disk alone then went on. The first fix had
 later, and [has been replaced](restore-seeds.md).
 
 **A namesake's volume.** A volume from another cluster's node of the same name was taken for an older copy, and swept. The volume now names its cluster too. `metadata restore` clears
-that name, since the cluster gets a new ID. A new folder learns its cluster only when it joins, so it leaves the volume's label alone until then. Otherwise the mistake would cost the
+that name, since the cluster gets a new ID. A new directory learns its cluster only when it joins, so it leaves the volume's label alone until then. Otherwise the mistake would cost the
 volume's real node its identity, and on three nodes at once that loses the metadata store.
 
 A rehearsal that cannot see the live cluster is the subject of [archives' owners](archive-owners.md).

@@ -31,7 +31,7 @@ compiling, two runs at once on two cores of a busy machine. All of `make spec` t
 | Model | Size | States | Time |
 |---|---|--:|--:|
 | quorum | 2 batches, 2 sealers | 10,173,904 | 23 s |
-| quorum | 2 batches, 2 sealers, a member born sealed, an old disk | 6,265,923 | 13 s |
+| quorum | 2 batches, 2 sealers, a member sealed from the start, an old disk | 6,265,923 | 13 s |
 | quorum | 2 batches, two damaged disks | 6,125,968 | 15 s |
 | quorum | 2 batches, restarts, an old disk | 4,699,730 | 20 s |
 | quorum | 1 batch, 2 sealers, restarts, an old disk | 3,065,494 | 9 s |

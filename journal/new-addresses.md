@@ -6,7 +6,7 @@
 - **Commits.** `4914d36`.
 
 A member's address is in its cluster's Raft log, and a node's is in the metadata store. Changing either takes a majority, which takes addresses that work. A node did not even recognise
-its own membership at a new address, so `status` blamed its folder. The `etcd` protocol's cluster has the same problem, and holds entries.
+its own membership at a new address, so `status` blamed its directory. The `etcd` protocol's cluster has the same problem, and holds entries.
 
 | Option | Verdict |
 |---|---|

@@ -72,11 +72,11 @@ These were run after the deduplication table was replaced, without the model. Th
 | `full-table-evicts-writers` | seed 1, audit | 1 | no silent drop |
 | `pipeline-goes-on` | seed 3, pipeline stops | 1 | pipeline stops |
 | `stop-is-not-in-the-table` | seed 3, pipeline stops | 1 | honest errors |
-| `birth-outlives-its-log` | missed | missed | honest errors |
-| `idle-writer-keeps-its-birth` | missed | missed | no silent drop |
-| `doubt-goes-to-the-next-log` | missed | missed | at most once |
+| `epoch-outlives-its-log` | missed | missed | honest errors |
+| `idle-writer-keeps-its-epoch` | missed | missed | no silent drop |
+| `unresolved-append-goes-to-the-next-log` | missed | missed | at most once |
 
-At first the scenarios and `verify` missed `forgotten-writer-is-new`, and `verify` missed `full-table-evicts-writers`. The scenario's writer was born at zero,
+At first the scenarios and `verify` missed `forgotten-writer-is-new`, and `verify` missed `full-table-evicts-writers`. The scenario's writer's epoch was zero,
 which expires in any case, and `verify` never paused before a retry. Those two rows are from after both were fixed.
 
 ## The prepared successor

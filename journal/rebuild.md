@@ -31,7 +31,7 @@ Descriptions alone left four questions open, and each wrong answer loses data or
 | Was the log deleted? | Deletions, which the nodes note before the store's compare-and-swap |
 
 Without the last of these every log "may have been deleted", and each would need a confirmation. The notes also have each log's last commit point, at most 10 s old.
-A log whose copies end below it is held, which catches an `etcd` cluster that comes back empty. The notes replace the folder's record of the furthest gap.
+A log whose copies end below it is held, which catches an `etcd` cluster that comes back empty. The notes replace the directory's record of the furthest gap.
 
 The notes had the cursors too at first. A log can have 131,072 of those, so a restore pauses all trimming until `log confirm` instead.
 
@@ -80,7 +80,7 @@ The simulator used to drop three promises after an accepted loss. It now reads b
 - `log accept-loss` passed over a lost segment that had no entries, and the next sequencer waited for its checkpoint for ever. The simulator saw it only once its operator did as the command does.
 - A segment was lost. An archive's scrub timed out under one round's placement and recorded that under the next round's, which condemned the nodes' copies. The last round condemned the archive's. Each round now makes new editions.
 - While a restore held an older log of some name, or changed its mind between two, a writer of the newer one was told that its log had been deleted.
-- A log stayed held for "a damaged copy". The first guess was the successors' empty files. They were trimmed copies, whose sidecars had outlived them in a power cut, so a deletion now syncs the folder between the two.
+- A log stayed held for "a damaged copy". The first guess was the successors' empty files. They were trimmed copies, whose sidecars had outlived them in a power cut, so a deletion now syncs the directory between the two.
 - A round that could not see a segment's description took an earlier round's commit point for the exact end of the segment before it.
 - Nodes that had not yet joined the restored store were chosen as witnesses, with no disk. The others could never finish the next change of witnesses, and restarted.
 

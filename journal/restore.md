@@ -12,7 +12,7 @@ continue the log at positions that were acknowledged, and might show ghosts that
   segment is never sealed: `log accept-loss` ends it at that mark at most, and the log goes on at least 10^12 further.
   What was appended after the backup is lost, even if its copies are intact.
 
-A fixed jump is not enough. One backup restored twice would jump to the same place, so each folder remembers the furthest jump
+A fixed jump is not enough. One backup restored twice would jump to the same place, so each directory remembers the furthest jump
 that it has seen, and tells a restored log as it joins. An old backup adds ten million positions for each second of its age.
 
 ## A lost majority

@@ -35,7 +35,7 @@ thousands of items to list and skip, for as long as it stays away. Now one node 
 and a node empties only its own bin, when its watch says so or when it starts. With 150 items waiting for a dead node, a
 cluster made no request to the store in five simulated minutes.
 
-**Copies that no chain names** are deleted once, when a folder comes back under a new identity: an older disk brings back
+**Copies that no chain names** are deleted once, when a directory comes back under a new identity: an older disk brings back
 files whose deaths have been forgotten. Doing so at every start would be tidier, but after the metadata is restored from a
 backup those files are all that is left of what it forgot. The price is that a file prepared for a handover, by a node that
 crashed before it was used, stays. It is empty.

@@ -44,7 +44,7 @@ every consumer could write. So a reader owns the cursors that are named after it
   whether etcd's leader is alive had its own HTTP transport, without the authority: under TLS a slow leader would have counted as dead.
   Only the log of failed handshakes showed it. A test now requires a healthy cluster's logs to have none.
 - An oversized HTTP header got a reset, not its 431. The connection's wrapper had hidden `CloseWrite` from the server.
-- A node that was restarted without `--certs` started in the clear, on a secure cluster's data. Its folder now remembers.
+- A node that was restarted without `--certs` started in the clear, on a secure cluster's data. Its directory now remembers.
 
 ## What it costs
 

@@ -63,7 +63,7 @@ Each has a scenario test.
 |---|---|
 | A follower exactly at the trim point was told `TRIMMED`, because its place was the end of a segment that had been dropped | *honest errors*, in 1 of the first 300 seeds |
 | A driver paused before its seal, and woke after the segment had been replaced, trimmed and deleted. The seal found the tail 0, and the assertion in `Extend` crashed the node | 4 of 20,000 seeds, two of them read as far as the panic |
-| After a power cut, a replica that was born sealed could not be a witness. With one machine gone the log never resumed | *service resumes*, in 5 of the first 617 seeds with vouching |
+| After a power cut, a replica that was sealed from the start could not be a witness. With one machine gone the log never resumed | *service resumes*, in 5 of the first 617 seeds with vouching |
 | A repairer chose to fill a copy, its node came back with another disk, and the fill's "wait for that node" then blocked the replacement for good | repair never finished, in 1 of 2,000 seeds |
 | A witness that had been cut off for 2 s, and then restarted, stood in for the others, so an older disk cut off an acknowledged entry | a scenario test, after idle witnesses were made to ask less often |
 

@@ -33,7 +33,7 @@ forgotten answer may have been a refusal.
 - Linux ties a child's death signal to the *thread* that started it, and Go ends threads at times, so each child's
   goroutine keeps its thread until the child exits.
 - `go test` caches a result by the test's imports and the files it opens, and a built binary's sources are neither.
-  The helper that builds it lists the source folders, so that a change to them reruns the test.
+  The helper that builds it lists the source directories, so that a change to them reruns the test.
 - Wrong guess: readiness of an etcd member was first its HTTP `/health`. Ours serve only gRPC, so it is now a read.
 - Wrong guess: ports were first found free by listening on them for an instant. In one of 57 end-to-end tests, on a
   very busy machine, a node then could not bind its port. The likely cause is that a child forked in
@@ -70,7 +70,7 @@ The problem: a runbook is read on the worst day, and is the code least often run
 
 `go test ./docs` runs the `console` blocks of a document in one shell, and compares what they print. The pages about real machines could have used
 a `dev` cluster, but would then have tested commands that no operator types. Instead their addresses become loopback ones, and a stand-in for `ssh`
-makes each machine a folder and its service a process, so the same text runs, with TLS and access control on.
+makes each machine a directory and its service a process, so the same text runs, with TLS and access control on.
 
 Following the documents that way, and running the manifests' command lines in network namespaces, found these:
 

@@ -59,7 +59,7 @@ This is one run of `go test -run '^$' -bench Restart -gigabytes 20` in `examples
 | From the start of the process to a linearizable read | 0.44 s at the median, from 0.34 to 1.21 s |
 | The most memory resident, through the restarts | 105 MiB |
 | The same, with a first snapshot and a restore | 178 MiB |
-| That snapshot, into a folder and under the load | 41 s |
+| That snapshot, into a directory and under the load | 41 s |
 | A replica with no state, until its first read | 57 s |
 
 The page cache was warm, and is not counted in the memory. A restart after a reboot was not measured. Separately, three replicas with small states were killed 150 times under load and swaps (`-run Kills -kills 150`), and all their rows agreed.

@@ -57,7 +57,7 @@ A review then compared the code with the model, and found four faults in what th
 - After an operator had given up a successor, nodes ignored every handover from that segment, the next successor's too. That one took over, was never recorded, and the log stayed down. No test had accepted such a loss and then appended.
 - A node that had run the successor that was given up kept its deduplication table, and could follow the replacement, which has the same number. It panicked when it next took over.
 - A reader of that successor likewise went on at its old offset in the replacement, and its node panicked. It now finds its place again, and is told of the gap.
-- A node that clears its folder of unnamed copies took a successor's copy for one, and deleted acknowledged entries of a handover that was not yet recorded.
+- A node that clears its directory of unnamed copies took a successor's copy for one, and deleted acknowledged entries of a handover that was not yet recorded.
 
 A second review found two faults in the standby's invitation, which sends appends to the successor while the open segment may still go on. The model has no gateways, and the sweep had found neither.
 

@@ -8,12 +8,12 @@ import "slices"
 // A Member is one node's part in a placement.
 type Member struct {
 	Node string `json:"node"`
-	// Disk is the identity of the node's data folder. A node with another holds
+	// Disk is the identity of the node's data directory. A node with another holds
 	// nothing that it can answer for.
 	Disk uint64 `json:"disk"`
-	// Run is the only process that takes appends for this member; to any other
-	// the segment is sealed. It is zero for a member that was born sealed.
-	Run uint64 `json:"run,omitempty"`
+	// Incarnation is the only process that takes appends for this member; to any other
+	// the segment is sealed. It is zero for a member that was sealed from the start.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 	// Copy names the member's data. It is never reused, but a later placement of
 	// the same segment may keep it.
 	Copy uint64 `json:"copy"`

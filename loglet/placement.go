@@ -31,7 +31,7 @@ type Request struct {
 	// Stripes is how many children a composed protocol should have.
 	Stripes int
 	// Candidates are the nodes to choose members from, best first, without their Copy.
-	// Those that are down come last and have no Run. Any beyond the first Replicas
+	// Those that are down come last and have no incarnation. Any beyond the first Replicas
 	// are in good health, so a protocol may spread over them all.
 	Candidates []Member
 	// Zones gives the zone of each candidate that has one.

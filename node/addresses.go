@@ -46,7 +46,7 @@ func (b *addressBook) move(name, address string) {
 }
 
 // addressOf returns the address of a node, or nothing if it is unknown or has retired.
-func (r *run) addressOf(name string) string {
+func (r *incarnation) addressOf(name string) string {
 	if name == r.config.Name {
 		return r.config.Advertise
 	}
@@ -54,7 +54,7 @@ func (r *run) addressOf(name string) string {
 }
 
 // sighted takes a node's own word for its address, unless a node of that name answers where it was.
-func (r *run) sighted(name, address string) {
+func (r *incarnation) sighted(name, address string) {
 	if known := r.addressOf(name); known != "" && known != address && name != r.config.Name && !r.engine.Peers.Get(name).Up {
 		r.config.Logger.Info("a node has a new address", "name", name, "address", address)
 		r.book.move(name, address)
@@ -62,7 +62,7 @@ func (r *run) sighted(name, address string) {
 }
 
 // lookAround asks for the node info at each address that might be that of a node which does not answer.
-func (r *run) lookAround(t *loop.Task) {
+func (r *incarnation) lookAround(t *loop.Task) {
 	addresses := slices.Concat(r.config.seeds(), r.book.leads)
 	for _, p := range r.engine.Peers.All() {
 		if p.Up {
@@ -78,9 +78,9 @@ func (r *run) lookAround(t *loop.Task) {
 }
 
 // askAt learns what it can from the node info at an address.
-func (r *run) askAt(t *loop.Task, address string) {
+func (r *incarnation) askAt(t *loop.Task, address string) {
 	nodeInfo, err := loop.Block(t, nodeInfoTimeout, func(ctx context.Context) (nodeInfo, error) { return r.fetchNodeInfo(ctx, address) })
-	if err != nil || nodeInfo.Cluster != r.folder.get().Cluster || !r.members.Lost() {
+	if err != nil || nodeInfo.Cluster != r.dataDir.get().Cluster || !r.members.Lost() {
 		return
 	}
 	r.sighted(nodeInfo.Node, nodeInfo.Address)
@@ -93,7 +93,7 @@ func (r *run) askAt(t *loop.Task, address string) {
 }
 
 // addressProblems tells the operator what to do for a node that has moved, and cannot say so in the store.
-func (r *run) addressProblems() []string {
+func (r *incarnation) addressProblems() []string {
 	c := &r.config
 	if was := r.book.recorded[c.Name]; was != "" && was != c.Advertise && r.members.Lost() {
 		return []string{fmt.Sprintf("node %s has moved from %s to %s, and finds no majority of the metadata store: "+

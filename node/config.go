@@ -34,7 +34,7 @@ const (
 
 // Config describes a node.
 type Config struct {
-	// Name is unique in the cluster, and Dir is the node's own folder.
+	// Name is unique in the cluster, and Dir is the node's data directory.
 	Name, Dir string
 	// Listen is the host and the first of the node's ports. Advertise is the same
 	// as others see it, if that differs.
@@ -48,19 +48,19 @@ type Config struct {
 
 	// A node finds its cluster in one of three ways, and then remembers it.
 	//
-	// Founders gives the advertised address, by name, of each node that embeds one of
+	// InitialMembers gives the advertised address, by name, of each node that embeds one of
 	// the first members of the metadata store. All must be up to found the cluster.
-	Founders map[string]string
+	InitialMembers map[string]string
 	// Join lists the addresses of any nodes of a cluster that is running.
 	Join []string
 	// Metadata lists the endpoints of an operator's own etcd, to hold the metadata.
 	Metadata []string
 
-	// Certs is a folder with ca.crt, tls.crt and tls.key, from `switchyard certs`. It turns on
+	// Certs is a directory with ca.crt, tls.crt and tls.key, from `switchyard certs`. It turns on
 	// TLS and access control. Without it a node listens only on loopback, unless it is Insecure.
 	Certs    string
 	Insecure bool
-	// MetadataCerts is such a folder for calling an operator's own etcd.
+	// MetadataCerts is such a directory for calling an operator's own etcd.
 	MetadataCerts string
 
 	// RepairAfter is how long a node may be away before its segments are copied
@@ -100,10 +100,10 @@ func (c *Config) settle() error {
 		return err
 	}
 	if c.Dir == "" {
-		return errors.New("a node needs a folder")
+		return errors.New("a node needs a directory")
 	}
-	if min(len(c.Founders), 1)+min(len(c.Join), 1)+min(len(c.Metadata), 1) != 1 {
-		return errors.New("a node needs exactly one of --founders, --join and --metadata")
+	if min(len(c.InitialMembers), 1)+min(len(c.Join), 1)+min(len(c.Metadata), 1) != 1 {
+		return errors.New("a node needs exactly one of --initial-members, --join and --metadata")
 	}
 	for _, address := range append([]string{c.Listen, c.Advertise}, c.seeds()...) {
 		_, port, err := net.SplitHostPort(address)
@@ -114,24 +114,24 @@ func (c *Config) settle() error {
 	if host, _, _ := net.SplitHostPort(c.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("others cannot reach this node at %q: advertise an address", c.Advertise)
 	}
-	if address, ok := c.Founders[c.Name]; ok && address != c.Advertise {
-		return fmt.Errorf("the founders have %s at %s, but it advertises %s; if it has moved since the cluster was founded, use --join instead", c.Name, address, c.Advertise)
+	if address, ok := c.InitialMembers[c.Name]; ok && address != c.Advertise {
+		return fmt.Errorf("the initial members have %s at %s, but it advertises %s; if it has moved since the cluster was founded, use --join instead", c.Name, address, c.Advertise)
 	}
 	return nil
 }
 
 // seeds lists the addresses at which a node looks for its cluster.
 func (c *Config) seeds() []string {
-	return slices.AppendSeq(slices.Clone(c.Join), maps.Values(c.Founders))
+	return slices.AppendSeq(slices.Clone(c.Join), maps.Values(c.InitialMembers))
 }
 
-// founding spells the founders in one way.
+// founding spells the initial members in one way.
 func (c *Config) founding() string {
-	var founders []string
-	for _, name := range slices.Sorted(maps.Keys(c.Founders)) {
-		founders = append(founders, name+"="+c.Founders[name])
+	var initialMembers []string
+	for _, name := range slices.Sorted(maps.Keys(c.InitialMembers)) {
+		initialMembers = append(initialMembers, name+"="+c.InitialMembers[name])
 	}
-	return strings.Join(founders, ",")
+	return strings.Join(initialMembers, ",")
 }
 
 // shift returns the address of another of a node's ports.

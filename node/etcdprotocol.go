@@ -11,8 +11,8 @@ import (
 )
 
 // startEtcdProtocol starts this node's part in the cluster behind the etcd protocol.
-func (r *run) startEtcdProtocol() error {
-	c, self := &r.config, r.folder.get()
+func (r *incarnation) startEtcdProtocol() error {
+	c, self := &r.config, r.dataDir.get()
 	r.onClose(func() {
 		r.loop.Stop()
 		r.etcdCluster.Close()
@@ -20,7 +20,7 @@ func (r *run) startEtcdProtocol() error {
 	config := etcdcluster.Config{
 		Members: members.Config{
 			Member: etcd.MemberConfig{
-				Name: c.Name, Dir: r.folder.path(etcdDir), Identity: r.identity, Logger: c.Logger.With("protocol", "etcd"),
+				Name: c.Name, Dir: r.dataDir.path(etcdDir), Identity: r.identity, Logger: c.Logger.With("protocol", "etcd"),
 				ListenPeer: shift(c.Listen, etcdPeerPort), AdvertisePeer: shift(c.Advertise, etcdPeerPort),
 				ListenClient: shift(c.Listen, etcdClientPort), AdvertiseClient: shift(c.Advertise, etcdClientPort),
 			},
@@ -33,8 +33,8 @@ func (r *run) startEtcdProtocol() error {
 		},
 		Disk: self.Disk, Dial: r.etcdProtocol, State: self.Etcd,
 		Save: func(edit func(*etcdcluster.State)) error {
-			return r.folder.update(func(m *memory) {
-				if m.Disk == self.Disk { // Or else this run is about to end.
+			return r.dataDir.update(func(m *memory) {
+				if m.Disk == self.Disk { // Or else this incarnation is about to end.
 					edit(&m.Etcd)
 				}
 			})

@@ -18,7 +18,7 @@ const (
 
 // watchExpiries reports the certificates and access tokens that are about to expire.
 // It looks away from the loop, since that reads files and goes through every token.
-func (r *run) watchExpiries(t *loop.Task) {
+func (r *incarnation) watchExpiries(t *loop.Task) {
 	var problems, warnings []string
 	r.engine.AddProblems(engine.Cause, func() []string { return problems })
 	r.engine.AddWarnings(func() []string { return warnings })
@@ -33,7 +33,7 @@ func (r *run) watchExpiries(t *loop.Task) {
 	}
 }
 
-func (r *run) expiries(now time.Time) (problems, warnings []string) {
+func (r *incarnation) expiries(now time.Time) (problems, warnings []string) {
 	const renew = "renew it with 'switchyard certs'"
 	if at := r.identity.Expires(); at.Before(now) {
 		problems = append(problems, fmt.Sprintf("the certificate of node %s expired at %s, so it can make no new connection: %s", r.config.Name, stamp(at), renew))

@@ -18,7 +18,7 @@ import (
 const statusTimeout = 500 * time.Millisecond
 
 // serveGRPC opens the port before the node is ready, since that is when an operator needs it most.
-func (r *run) serveGRPC() error {
+func (r *incarnation) serveGRPC() error {
 	listener, err := r.listen(clientPort)
 	if err != nil {
 		return err
@@ -28,12 +28,12 @@ func (r *run) serveGRPC() error {
 		leader = r.kv.Leader
 	}
 	r.server = grpcapi.New(grpcapi.Config{
-		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.folder.get().Cluster, Connections: r.connections,
+		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.dataDir.get().Cluster, Connections: r.connections,
 		Gate: &r.gate, Ready: r.isReady,
 	})
 	handshake, options, guards := r.guardClients(r.connections, &r.gate)
 	guards.Ready = r.admit
-	lines := r.server.Lines(guards)
+	lines := r.server.DirectServer(guards)
 	r.onClose(lines.Stop)
 	r.grpc = r.server.GRPC(append(options, grpc.Creds(lines.Beside(handshake)),
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -62,7 +62,7 @@ func (r *run) serveGRPC() error {
 }
 
 // admit has a call wait for its turn at the gate. Until the node is ready, it keeps out all calls but those that help to make it so.
-func (r *run) admit(ctx context.Context, method string) error {
+func (r *incarnation) admit(ctx context.Context, method string) error {
 	if err := admission.Await(ctx); err != nil || r.isReady() {
 		return err
 	}

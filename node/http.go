@@ -10,7 +10,7 @@ import (
 )
 
 // serveHTTP opens the HTTP port, so that probes are answered while the node looks for its cluster.
-func (r *run) serveHTTP() error {
+func (r *incarnation) serveHTTP() error {
 	listener, err := r.listen(httpPort)
 	if err != nil {
 		return err
@@ -34,7 +34,7 @@ func (r *run) serveHTTP() error {
 }
 
 // attachHTTP adds the API and the metrics.
-func (r *run) attachHTTP() error {
+func (r *incarnation) attachHTTP() error {
 	m, err := metrics.Start(r.ctx, r.server, metrics.Metadata{Requests: r.kv.Requests, Usage: r.members.Usage})
 	if err == nil {
 		r.site.Attach(r.server, m)

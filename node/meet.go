@@ -45,17 +45,17 @@ type nodeInfo struct {
 	Moved map[string]string `json:"moved,omitempty"`
 }
 
-func (r *run) serveNodeInfo(w http.ResponseWriter, _ *http.Request) {
-	self := r.folder.get()
+func (r *incarnation) serveNodeInfo(w http.ResponseWriter, _ *http.Request) {
+	self := r.dataDir.get()
 	w.Header().Set("Content-Type", "application/json")
-	c := nodeInfo{self.Node, self.Ticket, r.folder.process, r.config.Advertise, self.charter, self.Members.Size, self.Members.Memberships, nil}
+	c := nodeInfo{self.Node, self.Ticket, r.dataDir.process, r.config.Advertise, self.charter, self.Members.Size, self.Members.Memberships, nil}
 	if moved := r.book.shared.Load(); moved != nil {
 		c.Moved = *moved
 	}
 	_ = json.NewEncoder(w).Encode(c)
 }
 
-func (r *run) fetchNodeInfo(ctx context.Context, address string) (c nodeInfo, err error) {
+func (r *incarnation) fetchNodeInfo(ctx context.Context, address string) (c nodeInfo, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+shift(address, httpPort)+httpapi.NodeInfoPath, nil)
 	if err != nil {
 		return c, err
@@ -81,18 +81,18 @@ func (r *run) fetchNodeInfo(ctx context.Context, address string) (c nodeInfo, er
 	return c, err
 }
 
-// meet ties the folder to a cluster, and makes sure that no other process has this node's name.
-func (r *run) meet() error {
+// meet ties the data directory to a cluster, and makes sure that no other process has this node's name.
+func (r *incarnation) meet() error {
 	c := &r.config
-	if r.folder.get().Cluster == "" && len(c.Metadata) == 0 {
+	if r.dataDir.get().Cluster == "" && len(c.Metadata) == 0 {
 		if err := r.findCluster(); err != nil {
 			return err
 		}
 	}
-	if len(c.Metadata) > 0 && r.folder.get().Members.Size > 0 {
-		return fmt.Errorf("the folder %s belongs to another cluster, which embeds its metadata store", c.Dir)
+	if len(c.Metadata) > 0 && r.dataDir.get().Members.Size > 0 {
+		return fmt.Errorf("the data directory %s belongs to another cluster, which embeds its metadata store", c.Dir)
 	}
-	err := r.folder.update(func(m *memory) {
+	err := r.dataDir.update(func(m *memory) {
 		if len(c.Metadata) > 0 {
 			m.Metadata = c.Metadata
 		}
@@ -100,28 +100,28 @@ func (r *run) meet() error {
 	if err == nil {
 		err = r.dialMetadata()
 	}
-	if err == nil && len(r.folder.get().Metadata) > 0 {
+	if err == nil && len(r.dataDir.get().Metadata) > 0 {
 		err = r.readCharter()
 	}
 	if err != nil {
 		return err
 	}
-	if address := r.folder.get().Nodes[c.Name]; address != "" && address != c.Advertise {
+	if address := r.dataDir.get().Nodes[c.Name]; address != "" && address != c.Advertise {
 		// The old address may lead to this very process.
-		if other, err := r.fetchNodeInfo(r.ctx, address); err == nil && other.Node == c.Name && other.Process != r.folder.process {
+		if other, err := r.fetchNodeInfo(r.ctx, address); err == nil && other.Node == c.Name && other.Process != r.dataDir.process {
 			return fmt.Errorf("node %s is already running, at %s: give this one another name", c.Name, address)
 		}
 	}
 	return nil
 }
 
-// findCluster waits until some node has a cluster, or all the founders have none.
+// findCluster waits until some node has a cluster, or all the initial members have none.
 //
-// A founder with an empty folder cannot tell a first start from the loss of its
+// An initial member with an empty directory cannot tell a first start from the loss of its
 // disk, and nor can a majority of them: one may have lost its disk and the other
-// have never been started. So it takes every founder to found a cluster.
-func (r *run) findCluster() error {
-	c, seeds, backup := &r.config, r.config.seeds(), r.folder.get().Backup
+// have never been started. So it takes every initial member to found a cluster.
+func (r *incarnation) findCluster() error {
+	c, seeds, backup := &r.config, r.config.seeds(), r.dataDir.get().Backup
 	complained, pause := time.Now(), meetPause
 	for {
 		nodeInfos, errs := r.gatherNodeInfos(seeds)
@@ -139,12 +139,12 @@ func (r *run) findCluster() error {
 				tickets[nodeInfo.Node] = nodeInfo.Ticket
 			}
 		}
-		if _, founder := c.Founders[c.Name]; founder && len(tickets) == len(c.Founders) {
-			return r.adopt(found(c.Founders, tickets, backup))
+		if _, initialMember := c.InitialMembers[c.Name]; initialMember && len(tickets) == len(c.InitialMembers) {
+			return r.adopt(found(c.InitialMembers, tickets, backup))
 		}
 		if time.Since(complained) > complainEvery {
 			complained, pause = time.Now(), 10*meetPause
-			c.Logger.Warn("waiting for a node that has a cluster, or for all the founders; if they are gone, use --join",
+			c.Logger.Warn("waiting for a node that has a cluster, or for all the initial members; if they are gone, use --join",
 				"asked", strings.Join(seeds, ","), "silent", strings.Join(silent, ","), "reasons", errors.Join(errs...))
 		}
 		if !sleep.For(r.ctx, pause) {
@@ -155,13 +155,13 @@ func (r *run) findCluster() error {
 
 // suits reports whether the info names a cluster that this node may join. One that has
 // been restored must not fall back into the cluster that it has left.
-func (r *run) suits(c nodeInfo) bool {
-	backup := r.folder.get().Backup
+func (r *incarnation) suits(c nodeInfo) bool {
+	backup := r.dataDir.get().Backup
 	return c.Cluster != "" && (backup == "" || backup == c.Backup)
 }
 
 // gatherNodeInfos asks all the addresses at once, and stops at the first answer that suits.
-func (r *run) gatherNodeInfos(addresses []string) ([]nodeInfo, []error) {
+func (r *incarnation) gatherNodeInfos(addresses []string) ([]nodeInfo, []error) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	nodeInfos, errs := make([]nodeInfo, len(addresses)), make([]error, len(addresses))
@@ -170,8 +170,8 @@ func (r *run) gatherNodeInfos(addresses []string) ([]nodeInfo, []error) {
 		asking.Go(func() {
 			if nodeInfo, err := r.fetchNodeInfo(ctx, address); err != nil {
 				errs[i] = err
-			} else if founders := r.config.Founders; len(founders) > 0 && founders[nodeInfo.Node] != address {
-				errs[i] = fmt.Errorf("%s is node %s, which the founders do not have there", address, nodeInfo.Node)
+			} else if initialMembers := r.config.InitialMembers; len(initialMembers) > 0 && initialMembers[nodeInfo.Node] != address {
+				errs[i] = fmt.Errorf("%s is node %s, which the initial members do not have there", address, nodeInfo.Node)
 			} else if nodeInfos[i] = nodeInfo; r.suits(nodeInfo) {
 				cancel()
 			}
@@ -181,30 +181,30 @@ func (r *run) gatherNodeInfos(addresses []string) ([]nodeInfo, []error) {
 	return nodeInfos, errs
 }
 
-// found describes the cluster of the founders that hold those tickets. Each of
+// found describes the cluster of the initial members that hold those tickets. Each of
 // them works out the same.
-func found(founders map[string]string, tickets map[string]uint64, backup string) nodeInfo {
-	c := nodeInfo{charter: charter{Backup: backup, Tickets: tickets, Nodes: founders}, Size: len(founders)}
+func found(initialMembers map[string]string, tickets map[string]uint64, backup string) nodeInfo {
+	c := nodeInfo{charter: charter{Backup: backup, Tickets: tickets, Nodes: initialMembers}, Size: len(initialMembers)}
 	sum := sha256.New()
-	for _, name := range slices.Sorted(maps.Keys(founders)) {
-		fmt.Fprintln(sum, name, founders[name], tickets[name])
-		c.Memberships = append(c.Memberships, etcd.Membership{Name: name, Peer: peerOf(founders[name])})
+	for _, name := range slices.Sorted(maps.Keys(initialMembers)) {
+		fmt.Fprintln(sum, name, initialMembers[name], tickets[name])
+		c.Memberships = append(c.Memberships, etcd.Membership{Name: name, Peer: peerOf(initialMembers[name])})
 	}
 	c.Cluster = fmt.Sprintf("%x", sum.Sum(nil)[:8])
 	return c
 }
 
-// adopt makes the cluster in a [nodeInfo] this node's. Only the very folder that helped to
+// adopt makes the cluster in a [nodeInfo] this node's. Only the very directory that helped to
 // found it may start one of the first members.
-func (r *run) adopt(c nodeInfo) error {
-	return r.folder.update(func(m *memory) {
+func (r *incarnation) adopt(c nodeInfo) error {
+	return r.dataDir.update(func(m *memory) {
 		m.charter = c.charter
 		m.Members = members.State{Size: c.Size, Memberships: c.Memberships, Founding: c.Tickets[m.Node] == m.Ticket}
 	})
 }
 
 // readCharter asks an operator's own store which cluster it holds.
-func (r *run) readCharter() error {
+func (r *incarnation) readCharter() error {
 	var (
 		cluster string
 		nodes   []metastore.Node
@@ -218,10 +218,10 @@ func (r *run) readCharter() error {
 	if err != nil {
 		return err
 	}
-	if own := r.folder.get().Cluster; own != "" && own != cluster {
-		return fmt.Errorf("the folder %s belongs to another cluster: %s, and this is %s", r.config.Dir, own, cluster)
+	if own := r.dataDir.get().Cluster; own != "" && own != cluster {
+		return fmt.Errorf("the data directory %s belongs to another cluster: %s, and this is %s", r.config.Dir, own, cluster)
 	}
-	return r.folder.update(func(m *memory) {
+	return r.dataDir.update(func(m *memory) {
 		m.Cluster, m.Nodes = cluster, map[string]string{}
 		for _, n := range nodes {
 			if n.State != metastore.Retired {

@@ -19,8 +19,8 @@ func peerOf(address string) string { return shift(address, metadataPeerPort) }
 func endpointOf(peer string) string { return shift(peer, metadataClientPort-metadataPeerPort) }
 
 // dialMetadata does not wait for an answer.
-func (r *run) dialMetadata() (err error) {
-	self := r.folder.get()
+func (r *incarnation) dialMetadata() (err error) {
+	self := r.dataDir.get()
 	endpoints := slices.Concat(self.Metadata, members.Endpoints(self.Members.Memberships, endpointOf))
 	r.kv.shut = self.Backup != ""
 	if r.kv.KV, err = etcd.NewKV(nil, endpoints, "switchyard/", r.metadata); err == nil {
@@ -30,26 +30,26 @@ func (r *run) dialMetadata() (err error) {
 }
 
 // startMembers starts this node's part in the embedded metadata store.
-func (r *run) startMembers() error {
-	c, self := &r.config, r.folder.get()
+func (r *incarnation) startMembers() error {
+	c, self := &r.config, r.dataDir.get()
 	if len(self.Metadata) > 0 {
 		return nil
 	}
-	founders := map[string]string{}
-	for name, address := range c.Founders {
-		founders[name] = peerOf(address)
+	initialMembers := map[string]string{}
+	for name, address := range c.InitialMembers {
+		initialMembers[name] = peerOf(address)
 	}
 	err := r.loop.Do(context.Background(), func(t *loop.Task) error {
 		r.members = members.Start(t.Loop, members.Config{
 			Kind: members.MetadataStore,
 			Member: etcd.MemberConfig{
-				Name: c.Name, Dir: r.folder.path(metadataDir), Token: self.Cluster, Peers: founders, Profile: etcd.Metadata, Logger: c.Logger,
+				Name: c.Name, Dir: r.dataDir.path(metadataDir), Token: self.Cluster, Peers: initialMembers, Profile: etcd.Metadata, Logger: c.Logger,
 				Identity: r.identity, ListenPeer: peerOf(c.Listen), AdvertisePeer: peerOf(c.Advertise),
 				ListenClient: shift(c.Listen, metadataClientPort), AdvertiseClient: shift(c.Advertise, metadataClientPort),
 			},
 			Peer: peerOf, Endpoint: endpointOf, Address: r.addressOf, ReplaceAfter: c.RepairAfter,
 			State: self.Members,
-			Save:  func(state members.State) error { return r.folder.saveMembers(self.Disk, state) },
+			Save:  func(state members.State) error { return r.dataDir.saveMembers(self.Disk, state) },
 
 			Client: r.kv.Client(), Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Logger: c.Logger,
 		})
@@ -68,7 +68,7 @@ func (r *run) startMembers() error {
 }
 
 // search finds the store again for a node that was away while all its members were replaced, or moved.
-func (r *run) search(t *loop.Task) {
+func (r *incarnation) search(t *loop.Task) {
 	for {
 		if t.Sleep(t.UntilBeat(searchEvery)); !r.members.Lost() {
 			continue
@@ -83,4 +83,4 @@ func (r *run) search(t *loop.Task) {
 }
 
 // register records the node in the metadata store, and waits until it has every chain.
-func (r *run) register() error { return r.loop.Do(r.ctx, r.engine.Join) }
+func (r *incarnation) register() error { return r.loop.Do(r.ctx, r.engine.Join) }

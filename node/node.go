@@ -1,4 +1,4 @@
-// Package node wires one Switchyard node together: its folder, its sockets, its
+// Package node wires one Switchyard node together: its data directory, its sockets, its
 // member of the metadata store, and the loglets. Use it to embed a node in
 // another program, or to run one with a loglet of your own.
 package node
@@ -11,13 +11,13 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// errRenewed ends a run that another must follow, as when its folder has been given a new identity.
-var errRenewed = errors.New("the node begins a new run")
+// errRenewed ends an incarnation that another must follow, as when its data directory has been given a new identity.
+var errRenewed = errors.New("the node begins a new incarnation")
 
 // A Node is a running member of a cluster.
 type Node struct {
-	config Config
-	folder *folder
+	config  Config
+	dataDir *dataDir
 
 	ctx    context.Context // ends with the reason why the node stopped
 	cancel context.CancelCauseFunc
@@ -26,8 +26,8 @@ type Node struct {
 	ready     chan struct{}
 	readyOnce sync.Once
 
-	mu  sync.Mutex
-	run *run
+	mu          sync.Mutex
+	incarnation *incarnation
 }
 
 // Start starts a node. It returns before the node has found its cluster, since
@@ -36,32 +36,32 @@ func Start(config Config) (*Node, error) {
 	if err := config.settle(); err != nil {
 		return nil, err
 	}
-	folder, err := openFolder(config.Dir, config.Name, config.founding())
+	dataDir, err := openDataDir(config.Dir, config.Name, config.founding())
 	if err != nil {
 		return nil, err
 	}
-	if err := folder.keepZone(config.Zone); err != nil {
-		folder.close()
+	if err := dataDir.keepZone(config.Zone); err != nil {
+		dataDir.close()
 		return nil, err
 	}
-	n := &Node{config: config, folder: folder, ready: make(chan struct{})}
+	n := &Node{config: config, dataDir: dataDir, ready: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
-	if err := n.beginRun(); err != nil {
-		folder.close()
+	if err := n.beginIncarnation(); err != nil {
+		dataDir.close()
 		return nil, err
 	}
 	n.living.Go(func() {
-		defer folder.close()
+		defer dataDir.close()
 		n.cancel(n.live())
 	})
 	return n, nil
 }
 
-func (n *Node) beginRun() error {
-	r, err := openRun(n.ctx, n.config, n.folder)
+func (n *Node) beginIncarnation() error {
+	r, err := openIncarnation(n.ctx, n.config, n.dataDir)
 	if err == nil {
 		n.mu.Lock()
-		n.run = r
+		n.incarnation = r
 		n.mu.Unlock()
 	}
 	return err
@@ -70,7 +70,7 @@ func (n *Node) beginRun() error {
 // live goes from run to run, and returns the reason why there is no next.
 func (n *Node) live() error {
 	for {
-		r := n.run
+		r := n.incarnation
 		if err := r.join(); err != nil {
 			r.cancel(err)
 		} else {
@@ -81,7 +81,7 @@ func (n *Node) live() error {
 		if err := context.Cause(r.ctx); !errors.Is(err, errRenewed) || n.ctx.Err() != nil {
 			return err
 		}
-		if err := n.beginRun(); err != nil {
+		if err := n.beginIncarnation(); err != nil {
 			return err
 		}
 	}
@@ -99,7 +99,7 @@ func (n *Node) Err() error { return context.Cause(n.ctx) }
 // Shutdown hands the node's work to others, and then closes it.
 func (n *Node) Shutdown(ctx context.Context) {
 	n.mu.Lock()
-	r := n.run
+	r := n.incarnation
 	n.mu.Unlock()
 	r.drain(ctx)
 	n.Close()

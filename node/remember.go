@@ -11,20 +11,20 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// remember updates the folder from the loop, and pauses if that fails.
-func (r *run) remember(t *loop.Task, edit func(*memory)) {
-	err := t.Block(time.Minute, func(context.Context) error { return r.folder.update(edit) })
+// remember updates the data directory from the loop, and pauses if that fails.
+func (r *incarnation) remember(t *loop.Task, edit func(*memory)) {
+	err := t.Block(time.Minute, func(context.Context) error { return r.dataDir.update(edit) })
 	if err != nil {
 		r.config.Logger.Warn("cannot write "+memoryFile, "error", err)
 		t.Sleep(10 * time.Second)
 	}
 }
 
-// followNodes starts from the nodes that the folder remembers, and keeps it up to date.
-func (r *run) followNodes(transport *mesh.Mesh) {
+// followNodes starts from the nodes that the data directory remembers, and keeps it up to date.
+func (r *incarnation) followNodes(transport *mesh.Mesh) {
 	nodes, store := map[string]string{}, r.engine.Store
 	r.book.transport, r.book.recorded, r.book.moved = transport, nodes, map[string]string{}
-	for name, address := range r.folder.get().Nodes {
+	for name, address := range r.dataDir.get().Nodes {
 		r.book.record(name, address)
 	}
 	r.engine.Peers.SetNodes(slices.Collect(maps.Keys(nodes)))
@@ -45,7 +45,7 @@ func (r *run) followNodes(transport *mesh.Mesh) {
 	})
 	r.loop.Go(func(t *loop.Task) {
 		for {
-			for maps.Equal(nodes, r.folder.get().Nodes) {
+			for maps.Equal(nodes, r.dataDir.get().Nodes) {
 				changed.Wait(t)
 			}
 			latest, registered := maps.Clone(nodes), r.isReady()

@@ -44,7 +44,7 @@ type RestoreOptions struct {
 	Archives []string
 }
 
-// Restore takes the folder of a stopped node, or a new one, out of its cluster. At its
+// Restore takes the data directory of a stopped node, or a new one, out of its cluster. At its
 // next start the node founds or joins another, which rebuilds the logs from the copies
 // that its nodes have. Nodes that were not restored cannot speak to it.
 func Restore(name, dir string, o RestoreOptions) (err error) {
@@ -73,16 +73,16 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 	if err := backup.Write(&staged); err != nil {
 		return err
 	}
-	f, err := openFolder(dir, name, "")
+	f, err := openDataDir(dir, name, "")
 	if err != nil {
 		return err
 	}
 	defer f.close()
 	if f.foreignTo(backup) {
-		return fmt.Errorf("the backup is of another cluster than the folder %s, and has none of its logs: give this cluster's own backup, or none", dir)
+		return fmt.Errorf("the backup is of another cluster than the data directory %s, and has none of its logs: give this cluster's own backup, or none", dir)
 	}
 	if trusted && f.servedBeyond(backup) {
-		return fmt.Errorf("the folder %s has served another cluster than the backup's, where its logs may have gone on: "+
+		return fmt.Errorf("the data directory %s has served another cluster than the backup's, where its logs may have gone on: "+
 			"take a new backup, or leave out --store-lost", dir)
 	}
 	if err := renameio.WriteFile(f.path(backupFile), staged.Bytes(), 0o600); err != nil {
@@ -102,19 +102,19 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 	})
 }
 
-// servedBeyond reports whether the folder has served a cluster other than the backup's,
+// servedBeyond reports whether the data directory has served a cluster other than the backup's,
 // as it has if that was restored before. A staged backup goes before the node serves.
-func (f *folder) servedBeyond(b *metastore.Backup) bool {
+func (f *dataDir) servedBeyond(b *metastore.Backup) bool {
 	_, err := os.Stat(f.path(backupFile))
 	cluster := f.get().Cluster
 	return cluster != "" && cluster != b.Cluster && err != nil
 }
 
-// foreignTo reports whether the folder and the backup are of unrelated clusters. A restore gives a cluster
+// foreignTo reports whether the data directory and the backup are of unrelated clusters. A restore gives a cluster
 // a new ID, and its earlier backups stay good. So the two must also have logs, and none in common.
-func (f *folder) foreignTo(b *metastore.Backup) bool {
+func (f *dataDir) foreignTo(b *metastore.Backup) bool {
 	file, _ := f.manifest()
-	manifest, _ := recovery.ReadManifest(file.Found) // A folder that remembers nothing takes any backup.
+	manifest, _ := recovery.ReadManifest(file.Found) // A directory that remembers nothing takes any backup.
 	known := map[uint64]bool{}
 	for _, log := range manifest.Logs {
 		known[log.ID] = true
@@ -150,7 +150,7 @@ func (g *gatedKV) Range(t *loop.Task, prefix string, since metastore.Revision) (
 }
 
 // stagedBackup returns what [Restore] has left for the node's next start, or nil.
-func (f *folder) stagedBackup() (*metastore.Backup, error) {
+func (f *dataDir) stagedBackup() (*metastore.Backup, error) {
 	staged, err := os.ReadFile(f.path(backupFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -162,9 +162,9 @@ func (f *folder) stagedBackup() (*metastore.Backup, error) {
 
 // checkOldCluster keeps a restored node from starting while it can see the backup's cluster run, since
 // both would take appends to the same logs, and clients could reach either.
-func (r *run) checkOldCluster() error {
-	backup, err := r.folder.stagedBackup()
-	if err != nil || backup == nil || backup.Cluster == "" || r.folder.get().Cluster != "" {
+func (r *incarnation) checkOldCluster() error {
+	backup, err := r.dataDir.stagedBackup()
+	if err != nil || backup == nil || backup.Cluster == "" || r.dataDir.get().Cluster != "" {
 		return err
 	}
 	var asking errgroup.Group
@@ -184,17 +184,17 @@ func (r *run) checkOldCluster() error {
 }
 
 // finishRestore waits until a store that began as a backup holds all of it.
-func (r *run) finishRestore() error {
-	id := r.folder.get().Backup
+func (r *incarnation) finishRestore() error {
+	id := r.dataDir.get().Backup
 	if id == "" {
 		return nil
 	}
-	backup, err := r.folder.stagedBackup()
+	backup, err := r.dataDir.stagedBackup()
 	if err != nil {
 		return err
 	}
 	if backup != nil && backupID(backup) != id {
-		return fmt.Errorf("a restore of the folder %s was interrupted: repeat it", r.config.Dir)
+		return fmt.Errorf("a restore of the data directory %s was interrupted: repeat it", r.config.Dir)
 	}
 	err = r.loop.Do(r.ctx, func(t *loop.Task) error {
 		err := metastore.Restore(t, r.kv.KV, id, backup)
@@ -204,11 +204,11 @@ func (r *run) finishRestore() error {
 	if err != nil {
 		return err
 	}
-	return os.RemoveAll(r.folder.path(backupFile))
+	return os.RemoveAll(r.dataDir.path(backupFile))
 }
 
-// manifest returns what a run's recorder starts from, and how it saves. Runs do not overlap.
-func (f *folder) manifest() (recovery.File, error) {
+// manifest returns what an incarnation's recorder starts from, and how it saves. Runs do not overlap.
+func (f *dataDir) manifest() (recovery.File, error) {
 	found, err := os.ReadFile(f.path(manifestFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
@@ -218,7 +218,7 @@ func (f *folder) manifest() (recovery.File, error) {
 	}}, err
 }
 
-func (f *folder) saveUnproven(name string, lines []byte) (path string, err error) {
+func (f *dataDir) saveUnproven(name string, lines []byte) (path string, err error) {
 	dir := f.path(unprovenDir)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err

@@ -31,17 +31,17 @@ type security struct {
 	metadata, etcdProtocol etcd.Dialer
 }
 
-func loadSecurity(c *Config, folder *folder) (s security, err error) {
-	if c.Certs == "" && folder.get().Secure {
-		return s, fmt.Errorf("the folder %s belongs to a secure cluster: give --certs", c.Dir)
+func loadSecurity(c *Config, dataDir *dataDir) (s security, err error) {
+	if c.Certs == "" && dataDir.get().Secure {
+		return s, fmt.Errorf("the data directory %s belongs to a secure cluster: give --certs", c.Dir)
 	}
 	if c.Certs == "" && !c.Insecure {
 		if err := certs.RequireLoopback(c.Listen); err != nil {
 			return s, err
 		}
 	}
-	if c.MetadataCerts != "" && len(c.Founders) > 0 {
-		return s, errors.New("--metadata-certs is for an etcd of your own, and founders embed theirs")
+	if c.MetadataCerts != "" && len(c.InitialMembers) > 0 {
+		return s, errors.New("--metadata-certs is for an etcd of your own, and initial members embed theirs")
 	}
 	if s.identity, err = certs.LoadNode(c.Certs, c.Name, c.Advertise, c.Logger); err != nil {
 		return s, err
@@ -58,8 +58,8 @@ func loadSecurity(c *Config, folder *folder) (s security, err error) {
 }
 
 // rememberSecurity keeps a lost flag from ever opening a cluster's data to all.
-func (r *run) rememberSecurity() error {
-	return r.folder.update(func(m *memory) { m.Secure = r.identity != nil })
+func (r *incarnation) rememberSecurity() error {
+	return r.dataDir.update(func(m *memory) { m.Secure = r.identity != nil })
 }
 
 // guardClients returns what guards the clients' port: the handshake, and the options for each transport.
@@ -85,7 +85,7 @@ func (s security) guardClients(connections *overload.Connections, gate *admissio
 	}
 	guards.Admit = gate.Tap(grpcapi.ClassOf, identify)
 	guards.Unary, guards.Stream, guards.Reserve = overload.Unary(guards.Unary), overload.Stream(guards.Stream), overload.Reserve
-	guards.Park = func(call context.Context, hangUp func()) direct.Meter { return overload.From(call).Park(hangUp) }
+	guards.Poll = func(call context.Context, hangUp func()) direct.Meter { return overload.From(call).Poll(hangUp) }
 	return handshake, append(options, grpc.InTapHandle(guards.Admit)), guards
 }
 

@@ -14,17 +14,17 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// startWitness has the others judge this node's folder, and this node theirs.
-func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
-	self := r.folder.get()
-	found, save := r.folder.counter()
+// startWitness has the others judge this node's data directory, and this node theirs.
+func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) {
+	self := r.dataDir.get()
+	found, save := r.dataDir.counter()
 	recorded, err := vouch.Parse(found)
 	if err != nil {
 		return err
 	}
 	store.Expect(recorded.Parts[vouch.SegmentsPart])
 	r.witness, err = vouch.Start(t, r.engine.Endpoint, vouch.Config{
-		Disk: self.Disk, Run: r.engine.Run, Found: found, Save: save, Timer: r.engine.TimeFsync,
+		Disk: self.Disk, Incarnation: r.engine.Incarnation, Found: found, Save: save, Timer: r.engine.TimeFsync,
 		Writes: func() uint64 { return store.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes() },
 		Witnesses: func() vouch.Witnesses {
 			if r.members.MayPair() {
@@ -38,16 +38,16 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 			r.cancel(errRenewed)
 		},
 		Refuted: func(why string) {
-			r.config.Logger.Warn("this folder is an older copy, and starts again under a new identity", "why", why)
-			r.loop.Offload(func(context.Context) { r.cancel(cmp.Or(r.folder.renew(), errRenewed)) }, func() {})
+			r.config.Logger.Warn("this data directory is an older copy, and starts again under a new identity", "why", why)
+			r.loop.Offload(func(context.Context) { r.cancel(cmp.Or(r.dataDir.renew(), errRenewed)) }, func() {})
 		},
 	})
 	if err != nil {
 		return err
 	}
 	r.witness.Track(vouch.SegmentsPart, store.Extents)
-	r.witness.Track(memoryFile, r.folder.extents)
-	r.witness.SetNodes(slices.Collect(maps.Keys(r.folder.get().Nodes)))
+	r.witness.Track(memoryFile, r.dataDir.extents)
+	r.witness.SetNodes(slices.Collect(maps.Keys(r.dataDir.get().Nodes)))
 	r.engine.AddPassingProblem(func() string {
 		if r.witness.Settled() {
 			return ""
@@ -56,7 +56,7 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	})
 	r.engine.AddProblems(engine.Cause, func() []string {
 		if err := r.witness.Err(); err != nil {
-			return []string{fmt.Sprintf("an older copy of the folder of %s would go unnoticed (%v): check its disk", r.config.Name, err)}
+			return []string{fmt.Sprintf("an older copy of the data directory of %s would go unnoticed (%v): check its disk", r.config.Name, err)}
 		}
 		return nil
 	})
@@ -70,24 +70,26 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	return nil
 }
 
-func (r *run) vouched(run, copyID uint64, nodes []string, majority int) bool {
-	return r.witness != nil && r.witness.Vouched(run, copyID, nodes, majority)
+func (r *incarnation) vouched(incarnation, copyID uint64, nodes []string, majority int) bool {
+	return r.witness != nil && r.witness.Vouched(incarnation, copyID, nodes, majority)
 }
 
 // Compared and Intact implement [recovery.Witness]. The engine starts before the witness does.
-func (r *run) Compared(nodes []string) bool { return r.witness != nil && r.witness.Compared(nodes) }
+func (r *incarnation) Compared(nodes []string) bool {
+	return r.witness != nil && r.witness.Compared(nodes)
+}
 
-func (r *run) Intact(nodes []string) bool { return r.witness != nil && r.witness.Intact(nodes) }
+func (r *incarnation) Intact(nodes []string) bool { return r.witness != nil && r.witness.Intact(nodes) }
 
-func (r *run) writing() {
+func (r *incarnation) writing() {
 	if r.witness != nil {
 		r.witness.Wake()
 	}
 }
 
-func (r *run) appending() func(func()) {
+func (r *incarnation) appending() func(func()) {
 	if r.witness == nil {
-		return func(acknowledge func()) { acknowledge() } // No record of this run names a witness yet.
+		return func(acknowledge func()) { acknowledge() } // No record of this incarnation names a witness yet.
 	}
 	return r.witness.Appending()
 }

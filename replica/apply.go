@@ -144,7 +144,7 @@ func (r *Replica[R]) hear(k kind, body []byte) {
 			r.hearBehind(message)
 		}
 	case kindStuck:
-		if message, ok := parseMessage[stuck](body); ok && r.Position > r.born {
+		if message, ok := parseMessage[stuck](body); ok && r.Position > r.startTail {
 			r.help(message)
 		}
 	}

@@ -46,7 +46,7 @@ func (r *Replica[R]) askForTime() {
 
 // hearBehind takes note of a request. The lock is held for writing.
 func (r *Replica[R]) hearBehind(b behind) {
-	if b.Cursor != r.config.Cursor || r.Position <= r.born {
+	if b.Cursor != r.config.Cursor || r.Position <= r.startTail {
 		return
 	}
 	maps.DeleteFunc(r.behind, func(name string, heard time.Time) bool { return time.Since(heard) > behindFor })

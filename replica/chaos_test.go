@@ -115,7 +115,7 @@ func startChaos(t *testing.T) *chaos {
 	t.Log("-seed", chosen)
 	c.random = rand.New(rand.NewPCG(chosen, 0))
 	c.fragile = newFragileOn(t, replica.Config{
-		Snapshots: blob.Folder(c.store), Trim: true, SnapshotBytes: 16 << 10, RecoveryDelay: 500 * time.Millisecond,
+		Snapshots: blob.Directory(c.store), Trim: true, SnapshotBytes: 16 << 10, RecoveryDelay: 500 * time.Millisecond,
 	}, []string{"n1", "n2", "n3"}, []string{"n4", "n5", "n6"}, switchyardtest.Configure(func(config *node.Config) { c.dirs[config.Name] = config.Dir }))
 	c.ctx, c.segmentBytes = t.Context(), 32<<10
 	c.secure()

@@ -111,7 +111,7 @@ func (r *Replica[R]) openCheck() {
 	own := r.ownReport()
 	c := &check{Position: own.Position, Checksum: own.Checksum, Version: own.Version, For: 1}
 	r.Checks = r.Checks.with(c)
-	if r.Position > r.born {
+	if r.Position > r.startTail {
 		r.checked, r.unchecked = time.Now(), false
 		r.tell(kindReport, own)
 	}
@@ -144,7 +144,7 @@ func (r *Replica[R]) countIn(cs checks, other report) *check {
 	case other.Incarnation == r.proposals.proposer:
 		c.reported = true
 		return nil
-	case other.Name == r.config.Name && c.Position <= r.born:
+	case other.Name == r.config.Name && c.Position <= r.startTail:
 		return nil // This replica reported before it restarted, and must not count twice.
 	case other.Checksum == c.Checksum:
 		c.For++

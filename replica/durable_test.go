@@ -53,7 +53,7 @@ func (db *database) startDisk(name string, d *disk) member {
 func TestADurableMachineResumesWhereItStopped(t *testing.T) {
 	t.Parallel()
 	cluster := switchyardtest.Start(t).Client()
-	db := newDatabase(t, cluster, replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true})
+	db := newDatabase(t, cluster, replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true})
 	applied := 0
 	d := &disk{tally: &tally{onApply: func() { applied++ }}}
 	other, m := db.start(new(tally)), db.startDisk("d", d)

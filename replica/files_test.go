@@ -94,7 +94,7 @@ func randomBytes(n int) []byte {
 
 func TestSnapshotsOfFilesAreIncremental(t *testing.T) {
 	t.Parallel()
-	store := &meteredStore{Store: blob.Folder(t.TempDir())}
+	store := &meteredStore{Store: blob.Directory(t.TempDir())}
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true, SingleReplica: true})
 	c, m := db.startCabinet("a")
 	large := randomBytes(17 << 20) // three pieces
@@ -127,7 +127,7 @@ func TestSnapshotsOfFilesAreIncremental(t *testing.T) {
 func TestDamageToAnyPieceLeavesASnapshotAndIsNotHandedDown(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(dir), Trim: true, SingleReplica: true})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(dir), Trim: true, SingleReplica: true})
 	c, m := db.startCabinet("a")
 	c.file(t, "table", []byte("intact"))
 	long := time.Now().Add(-time.Hour) // so that its hash is remembered
@@ -163,7 +163,7 @@ func TestDamageToAnyPieceLeavesASnapshotAndIsNotHandedDown(t *testing.T) {
 
 func TestASnapshotThatIsOvertakenDuringItsUploadIsGivenUp(t *testing.T) {
 	t.Parallel()
-	store := &meteredStore{Store: blob.Folder(t.TempDir())}
+	store := &meteredStore{Store: blob.Directory(t.TempDir())}
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true})
 	slowFiles, slow := db.startCabinet("slow")
 	quickFiles, quick := db.startCabinet("quick")
@@ -180,7 +180,7 @@ func TestASnapshotThatIsOvertakenDuringItsUploadIsGivenUp(t *testing.T) {
 
 func TestOneDurableReplicaKeepsTheTurn(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SnapshotBytes: 1000, ReportInterval: time.Second})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1000, ReportInterval: time.Second})
 	writers := make(chan string, 100)
 	var members []member
 	for _, name := range []string{"a", "b", "c"} {

@@ -32,7 +32,7 @@ func newFragile(t *testing.T, config replica.Config) *fragile {
 	return newFragileOn(t, config, []string{"n1"}, []string{"n4"})
 }
 
-// newFragileOn starts the three founders, which keep the metadata store's majority, and the doomed nodes after them.
+// newFragileOn starts the three initial members, which keep the metadata store's majority, and the doomed nodes after them.
 func newFragileOn(t *testing.T, config replica.Config, safe, doomed []string, options ...switchyardtest.Option) *fragile {
 	nodes := switchyardtest.Start(t, append(options, switchyardtest.Nodes(3+len(doomed)))...)
 	if config.RecoveryDelay == 0 {
@@ -112,7 +112,7 @@ func TestWithNoSnapshotsReplicasGoOnFromWhatTheLogStillHas(t *testing.T) {
 
 func TestReplicasSaveWhatTheLogHasLost(t *testing.T) {
 	t.Parallel()
-	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, RecoveryDelay: 2 * time.Second})
+	db := newFragile(t, replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true, RecoveryDelay: 2 * time.Second})
 	d := &disk{tally: new(tally)}
 	slow := func() *tally { return &tally{onWriting: func() { time.Sleep(db.config.RecoveryDelay) }} }
 	a, b, early := db.start(slow()), db.start(slow()), db.startDisk("d", d)
@@ -133,7 +133,7 @@ func TestReplicasSaveWhatTheLogHasLost(t *testing.T) {
 
 func TestAStateThatNobodyConfirmsIsNotChosen(t *testing.T) {
 	t.Parallel()
-	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir())})
+	db := newFragile(t, replica.Config{Snapshots: blob.Directory(t.TempDir())})
 	a, b := db.start(new(tally)), db.start(new(tally))
 	a.add(3)
 	db.expose()
@@ -147,9 +147,9 @@ func TestAStateThatNobodyConfirmsIsNotChosen(t *testing.T) {
 	a.Close()
 
 	// A replica that lacks the chosen snapshot says so, and does not choose again.
-	shared := db.config.Snapshots.(blob.Folder)
+	shared := db.config.Snapshots.(blob.Directory)
 	own := t.TempDir()
-	db.config.Snapshots, db.config.Cursor = blob.Folder(own), "own"
+	db.config.Snapshots, db.config.Cursor = blob.Directory(own), "own"
 	_, err := replica.Start(db.ctx, new(tally), db.config)
 	require.ErrorIs(t, err, replica.ErrNoSnapshot)
 	paths, _ := filepath.Glob(filepath.Join(string(shared), "snapshot-*"))
@@ -160,7 +160,7 @@ func TestAStateThatNobodyConfirmsIsNotChosen(t *testing.T) {
 
 func TestASingleReplicaKeepsWhatTheLogHasLost(t *testing.T) {
 	t.Parallel()
-	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, SingleReplica: true, RecoveryDelay: time.Second})
+	db := newFragile(t, replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true, SingleReplica: true, RecoveryDelay: time.Second})
 	d := &disk{tally: new(tally)}
 	m := db.startDisk("d", d)
 	db.expose()
@@ -175,7 +175,7 @@ func TestASingleReplicaKeepsWhatTheLogHasLost(t *testing.T) {
 
 func TestALossThatTheReplicasHavePassedCostsNothing(t *testing.T) {
 	t.Parallel()
-	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir()), RecoveryDelay: 5 * time.Second})
+	db := newFragile(t, replica.Config{Snapshots: blob.Directory(t.TempDir()), RecoveryDelay: 5 * time.Second})
 	a, b := db.start(new(tally)), db.start(new(tally))
 	a.add(3)
 	db.expose()
@@ -193,7 +193,7 @@ func TestALossThatTheReplicasHavePassedCostsNothing(t *testing.T) {
 
 func TestWhatFollowsALossIsKept(t *testing.T) {
 	t.Parallel()
-	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir())})
+	db := newFragile(t, replica.Config{Snapshots: blob.Directory(t.TempDir())})
 	m := db.start(new(tally))
 	m.add(3)
 	db.expose()
@@ -208,7 +208,7 @@ func TestWhatFollowsALossIsKept(t *testing.T) {
 
 func TestALogThatIsTrimmedIntoItsLostEndGoesOn(t *testing.T) {
 	t.Parallel()
-	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, SingleReplica: true})
+	db := newFragile(t, replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true, SingleReplica: true})
 	m := db.start(new(tally))
 	db.expose()
 	m.add(3)

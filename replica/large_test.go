@@ -58,7 +58,7 @@ func TestSnapshotsWaitForAReplicaThatIsFetchingOneAndCommandsDoNot(t *testing.T)
 	fetching, proceed := make(chan struct{}), make(chan struct{})
 	release := sync.OnceFunc(func() { close(proceed) })
 	defer release()
-	store := &slowStore{Store: blob.Folder(t.TempDir()), onPiece: sync.OnceValue(func() error { close(fetching); <-proceed; return nil })}
+	store := &slowStore{Store: blob.Directory(t.TempDir()), onPiece: sync.OnceValue(func() error { close(fetching); <-proceed; return nil })}
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, SnapshotBytes: 1000, Trim: true, SingleReplica: true})
 	files, old := db.startCabinet("old")
 	files.file(t, "table", []byte("rows"))
@@ -93,7 +93,7 @@ func TestSnapshotsWaitForAReplicaThatIsFetchingOneAndCommandsDoNot(t *testing.T)
 func TestAFetchOutlastsBrokenTransfersAndBlocksNoCaller(t *testing.T) {
 	t.Parallel()
 	var gets atomic.Int64
-	store := &slowStore{Store: blob.Folder(t.TempDir()), onPiece: func() error {
+	store := &slowStore{Store: blob.Directory(t.TempDir()), onPiece: func() error {
 		if gets.Add(1) <= 3 {
 			return errors.New("connection reset")
 		}
@@ -125,7 +125,7 @@ func TestAFetchOutlastsBrokenTransfersAndBlocksNoCaller(t *testing.T) {
 
 func TestADurableReplicaRestartsWhileTheStoreIsDown(t *testing.T) {
 	t.Parallel()
-	store := &slowStore{Store: blob.Folder(t.TempDir())}
+	store := &slowStore{Store: blob.Directory(t.TempDir())}
 	db, d := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true, SingleReplica: true}), &disk{tally: new(tally)}
 	m := db.startDisk("d", d)
 	m.add(3)
@@ -136,7 +136,7 @@ func TestADurableReplicaRestartsWhileTheStoreIsDown(t *testing.T) {
 
 func TestCommandsCountTowardsASnapshotAcrossRestarts(t *testing.T) {
 	t.Parallel()
-	config := replica.Config{Snapshots: blob.Folder(t.TempDir()), SnapshotBytes: 1000, SingleReplica: true}
+	config := replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1000, SingleReplica: true}
 	db, d := newDatabase(t, switchyardtest.Start(t).Client(), config), &disk{tally: new(tally)}
 	for life := range 3 {
 		m := db.startDisk("d", d)

@@ -90,10 +90,10 @@ type Replica[R any] struct {
 	proposals        proposals[R]
 	progress         progress
 	trust            atomic.Pointer[trust]
-	// born is the log's tail when the replica started.
-	born    uint64
-	logID   uint64
-	cluster uint64 // as in a snapshot's header
+	// startTail is the log's tail when the replica started.
+	startTail uint64
+	logID     uint64
+	cluster   uint64 // as in a snapshot's header
 	// saved is the position of the newest snapshot that the replica knows its store to
 	// have, or that it is writing.
 	saved atomic.Uint64
@@ -181,7 +181,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 }
 
 func (r *Replica[R]) catchUp(ctx context.Context, bounds *api.TailResponse) error {
-	r.born, r.logID, r.LogID = bounds.Tail, bounds.LogId, bounds.LogId
+	r.startTail, r.logID, r.LogID = bounds.Tail, bounds.LogId, bounds.LogId
 	r.cluster = xxhash.Sum64String(bounds.ClusterId)
 	r.catchingUp.Add(1)
 	defer r.catchingUp.Add(-1)

@@ -66,7 +66,7 @@ func TestAllReplicasSkipAlike(t *testing.T) {
 				t.Parallel()
 				db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
 				if withStore {
-					db.config.Snapshots, db.config.Trim = blob.Folder(t.TempDir()), true
+					db.config.Snapshots, db.config.Trim = blob.Directory(t.TempDir()), true
 				}
 				d := &disk{tally: allergic()}
 				inMemory, onDisk := db.start(allergic()), db.startDisk("d", d)
@@ -101,7 +101,7 @@ func TestAllReplicasSkipAlike(t *testing.T) {
 
 func TestAReplicaThatHasAppliedASkippedEntryTakesItBack(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir())})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir())})
 	a, b := db.startAs("a", new(tally)), db.startDisk("b", &disk{tally: new(tally)})
 	a.add(3)
 	a.snapshot()
@@ -120,7 +120,7 @@ func TestAReplicaThatHasAppliedASkippedEntryTakesItBack(t *testing.T) {
 
 func TestNoForgedMessageEndsADatabase(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, SingleReplica: true})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true, SingleReplica: true})
 	m := db.start(new(tally))
 	m.add(3)
 	m.snapshot()

@@ -73,7 +73,7 @@ func TestNewReplicaStartsFromASnapshot(t *testing.T) {
 		require.Equal(t, 5, replayed)
 		require.Equal(t, first.Status().Checksum, second.Status().Checksum)
 
-		db.config.Snapshots = blob.Folder(t.TempDir())
+		db.config.Snapshots = blob.Directory(t.TempDir())
 		_, err = replica.Start(db.ctx, new(tally), db.config)
 		require.ErrorIs(t, err, replica.ErrNoSnapshot)
 	})
@@ -81,7 +81,7 @@ func TestNewReplicaStartsFromASnapshot(t *testing.T) {
 
 func TestTrimWaitsForADurableSnapshotAndCommandsDoNot(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SingleReplica: true})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SingleReplica: true})
 	writing, finish := make(chan struct{}), make(chan struct{})
 	m := db.start(&tally{onWriting: func() { close(writing); <-finish }})
 	m.add(10)
@@ -132,7 +132,7 @@ func deafness(deaf *atomic.Bool) client.Option {
 func TestOvertakenReplicaRestoresBeforeItAnswers(t *testing.T) {
 	t.Parallel()
 	cluster := switchyardtest.Start(t)
-	db := newDatabase(t, cluster.Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, ReportInterval: math.MaxInt64, SingleReplica: true})
+	db := newDatabase(t, cluster.Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true, ReportInterval: math.MaxInt64, SingleReplica: true})
 	ahead := db.start(new(tally))
 
 	var deaf atomic.Bool
@@ -186,7 +186,7 @@ func (m *cramped) Restore(from *replica.Source) error {
 func TestAnOvertakenReplicaDropsItsStateBeforeItRestores(t *testing.T) {
 	t.Parallel()
 	cluster := switchyardtest.Start(t)
-	db := newDatabase(t, cluster.Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, ReportInterval: math.MaxInt64, SingleReplica: true})
+	db := newDatabase(t, cluster.Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true, ReportInterval: math.MaxInt64, SingleReplica: true})
 	ahead := db.start(new(tally))
 	ahead.add(1)
 
@@ -218,7 +218,7 @@ func TestAnOvertakenReplicaDropsItsStateBeforeItRestores(t *testing.T) {
 func TestDamageToAnyByteFallsBackOnTheOlderSnapshot(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(dir), Trim: true, SingleReplica: true})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(dir), Trim: true, SingleReplica: true})
 	m := db.start(new(tally))
 	for range 2 {
 		m.add(3)
@@ -245,7 +245,7 @@ func TestDamageToAnyByteFallsBackOnTheOlderSnapshot(t *testing.T) {
 
 func TestSnapshotOfAnotherLogIsRefused(t *testing.T) {
 	t.Parallel()
-	cluster, config := switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SingleReplica: true}
+	cluster, config := switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SingleReplica: true}
 	m := newDatabase(t, cluster, config).start(new(tally))
 	m.add(3)
 	m.snapshot()
@@ -263,7 +263,7 @@ func TestSnapshotOfAnotherLogIsRefused(t *testing.T) {
 // Both start while the store is empty, so neither finds the other's snapshots at its start.
 func TestTwoDatabasesThatAreGivenOneStoreLoseNothing(t *testing.T) {
 	t.Parallel()
-	cluster, config := switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SingleReplica: true, Trim: true}
+	cluster, config := switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SingleReplica: true, Trim: true}
 	first, second := newDatabase(t, cluster, config), newDatabase(t, cluster, config)
 	a, b := first.start(new(tally)), second.start(new(tally))
 	for range 2 {
@@ -281,7 +281,7 @@ func TestTwoDatabasesThatAreGivenOneStoreLoseNothing(t *testing.T) {
 
 func TestARehearsalThatIsGivenTheLiveStoreLeavesItsSnapshotsAlone(t *testing.T) {
 	t.Parallel()
-	store := blob.Folder(t.TempDir())
+	store := blob.Directory(t.TempDir())
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, SingleReplica: true})
 	names := func() (names []string) {
 		objects, err := store.List(db.ctx, "snapshot-")
@@ -316,7 +316,7 @@ func TestARehearsalThatIsGivenTheLiveStoreLeavesItsSnapshotsAlone(t *testing.T) 
 
 func TestSnapshotOfAnotherLogIsRefusedWhereTheLogIsTrimmedToIt(t *testing.T) {
 	t.Parallel()
-	cluster, config := switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SingleReplica: true}
+	cluster, config := switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SingleReplica: true}
 	m := newDatabase(t, cluster, config).start(new(tally))
 	m.add(3)
 	position := m.snapshot()
@@ -335,7 +335,7 @@ func TestSnapshotOfAnotherLogIsRefusedWhereTheLogIsTrimmedToIt(t *testing.T) {
 
 func TestReplicasTakeTurnsToSnapshot(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SnapshotBytes: 1000})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1000})
 	var (
 		writes  atomic.Int32
 		members []member
@@ -373,7 +373,7 @@ func TestAReplicaOfADeletedLogDoesNotReadByItsSuccessorsTail(t *testing.T) {
 // The turns here go on for several head starts, so the others' waits end in the middle of later turns.
 func TestAHeadStartHoldsForEachTurn(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SnapshotBytes: 1000, ReportInterval: time.Second})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1000, ReportInterval: time.Second})
 	writers := make(chan string, 100)
 	var members []member
 	for _, name := range []string{"a", "b", "c", "d", "e"} {

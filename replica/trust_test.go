@@ -47,7 +47,7 @@ func (m member) awaitRounds() {
 
 func TestAnOutvotedReplicaSaysNothing(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true})
 	a, b, wrong := db.startAs("a", new(tally)), db.startAs("b", new(tally)), db.startAs("wrong", fullAt(5))
 	a.add(20)
 	wrong.awaitOutvoted()
@@ -90,7 +90,7 @@ func TestAnOutvotedReplicaSaysNothing(t *testing.T) {
 
 func TestAWrongReplicaThatNobodyHasNoticedWritesNoSnapshot(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), ReportInterval: time.Hour})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), ReportInterval: time.Hour})
 	a, _, wrong := db.start(new(tally)), db.start(new(tally)), db.start(fullAt(5))
 	a.add(20)
 	_, err := wrong.Snapshot(db.ctx)
@@ -103,7 +103,7 @@ func TestInATieNobodySnapshotsUntilAnotherReplicaBreaksIt(t *testing.T) {
 	for side := 1; side <= 2; side++ {
 		t.Run(fmt.Sprint(side, " against ", side), func(t *testing.T) {
 			t.Parallel()
-			db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), ReportInterval: time.Hour})
+			db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), ReportInterval: time.Hour})
 			var right, wrong []member
 			for range side {
 				right, wrong = append(right, db.start(new(tally))), append(wrong, db.start(fullAt(5)))
@@ -145,7 +145,7 @@ func TestInATieNobodySnapshotsUntilAnotherReplicaBreaksIt(t *testing.T) {
 
 func TestALoneReplicaSnapshotsOnlyIfSetTo(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true})
 	m := db.startAs("alone", new(tally))
 	m.add(3)
 	soon, cancel := context.WithTimeout(db.ctx, 10*db.config.ReportInterval)
@@ -163,7 +163,7 @@ func TestALoneReplicaSnapshotsOnlyIfSetTo(t *testing.T) {
 // An operator has added replicas to a single one, and has not changed its setting.
 func TestASingleReplicaThatHasHeardOthersWaitsForTheirReports(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), ReportInterval: time.Hour})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), ReportInterval: time.Hour})
 	gate := make(chan struct{})
 	defer close(gate)
 	for range 2 {
@@ -184,7 +184,7 @@ func TestASingleReplicaThatHasHeardOthersWaitsForTheirReports(t *testing.T) {
 
 func TestADigestOfAnotherVersionIsNotCompared(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir())})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir())})
 	old, _ := db.start(new(tally)), db.start(new(tally))
 	old.add(3)
 	old.snapshot()
@@ -202,7 +202,7 @@ func TestAReplicaWhoseApplyFailsSaysNothing(t *testing.T) {
 	for name, fail := range map[string]func() error{"error": func() error { return full }, "panic": func() error { panic(full) }} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir())})
+			db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir())})
 			good, bad := db.start(new(tally)), db.start(&tally{refuse: func(string) error { return fail() }})
 			_, err := bad.Propose(db.ctx, nil)
 			require.ErrorIs(t, err, replica.ErrStopped)
@@ -219,7 +219,7 @@ func TestAReplicaWhoseApplyFailsSaysNothing(t *testing.T) {
 
 func TestASnapshotThatRestoresToAnotherDigestIsPassedOver(t *testing.T) {
 	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, SingleReplica: true})
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true, SingleReplica: true})
 	m := db.start(new(tally))
 	m.add(3)
 	m.snapshot()

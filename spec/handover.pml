@@ -215,7 +215,7 @@ end:	do
 		promise(fixed_position, s == version || seg.commit_point <= max(seg.length, CHECKPOINT - 1))
 	}
 
-	/* The node restarts. Its new run is not the one that the segment names. */
+	/* The node restarts. Its new incarnation is not the one that the segment names. */
 	:: d_step { seg.state != Restarted && version == s -> stop(s, Restarted) }
 	od
 }

@@ -30,8 +30,8 @@
 #ifndef FAILED_WRITES
 #define FAILED_WRITES 0 /* whether a write may fail, as on a full disk, and a later one succeed */
 #endif
-#ifndef BORN_SEALED
-#define BORN_SEALED 0 /* whether the last member was down when the segment was placed */
+#ifndef STARTS_SEALED
+#define STARTS_SEALED 0 /* whether the last member was down when the segment was placed */
 #endif
 
 #define REPLICAS 3
@@ -43,10 +43,10 @@ mtype = { Intact, Old, Damaged };
 
 typedef Replica {
 	/* In memory. */
-	bool stranger; /* not the run that the segment names */
+	bool stranger; /* not the incarnation that the segment names */
 	bool sealed;
 	bool failed;   /* a write of the stream has failed */
-	byte streamed; /* batches of the stream that this run is done with */
+	byte streamed; /* batches of the stream that this incarnation is done with */
 	/* On disk. */
 	byte holds;    /* the set of synced offsets */
 	byte commit;   /* the highest commit point that was synced with one */
@@ -142,7 +142,7 @@ end:	do
 	od
 }
 
-/* A new run has forgotten the seal, and whatever was not synced. */
+/* A new incarnation has forgotten the seal, and whatever was not synced. */
 inline restart(r) {
 	replica[r].stranger = true;
 	replica[r].sealed = false;
@@ -178,12 +178,12 @@ end:	do
  * Whether a replica answers Sure. Vouching is assumed to be sound: it never
  * vouches for a disk that lost data. An intact disk that is still waiting to be
  * vouched for answers Unsure, which only takes decisions away. A member that was
- * born sealed never acknowledged anything, and is Sure even of an old disk.
+ * sealed from the start never acknowledged anything, and is Sure even of an old disk.
  */
 #ifdef BUG_UNSURE_COUNTS
 #define is_sure(r) (replica[r].disk != Damaged)
 #else
-#define is_sure(r) (replica[r].disk == Intact || replica[r].disk == Old && BORN_SEALED && r == REPLICAS - 1)
+#define is_sure(r) (replica[r].disk == Intact || replica[r].disk == Old && STARTS_SEALED && r == REPLICAS - 1)
 #endif
 
 #if defined(BUG_MINORITY_DECIDES)
@@ -309,7 +309,7 @@ end:	do
 init {
 	byte i;
 	atomic {
-		replica[REPLICAS - 1].stranger = BORN_SEALED;
+		replica[REPLICAS - 1].stranger = STARTS_SEALED;
 		for (i : 0 .. REPLICAS - 1) {
 			run Stream(i);
 			run Faults(i)

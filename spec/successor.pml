@@ -3,7 +3,7 @@
  * wait for the metadata store. The code is the variant with ONE_SUCCESSOR and DRAIN.
  *
  * The chain names an open segment and up to two successors: a planned one and the
- * standby's. Each has a placement and one run (an incarnation of a node) that may write
+ * standby's. Each has a placement and one incarnation of a node that may write
  * it. A segment's first batch, its begin, says where the segment before it ends.
  *
  * The loglet is its contract and nothing more: a seal returns any tail from the
@@ -12,7 +12,7 @@
  * nothing, so it is the same as commits that are slow.
  *
  * A message is state that its receiver may act on at any later time, or never. So
- * every run's view of the chain is as stale as it likes.
+ * every incarnation's view of the chain is as stale as it likes.
  *
  * Each bug() is a planted mistake, which check.sh expects to be caught: read it as
  * false. successor_switches.pml lists them, and the switches in capitals.
@@ -22,7 +22,7 @@
 #include "successor_switches.pml"
 #include "successor_state.pml"
 
-/* ---- Ending a segment: a seal of its loglet, or a close by its run. ---- */
+/* ---- Ending a segment: a seal of its loglet, or a close by its incarnation. ---- */
 
 #define seal_tails(s) (segment[s].lost -> 0 : \
 	below(segment[s].sent + 1) & ~below((segment[s].deleted -> 0 : segment[s].committed)))
@@ -68,7 +68,7 @@ inline find_end(x, t) {
 	fi
 }
 
-/* ---- A segment's run. ---- */
+/* ---- A segment's incarnation. ---- */
 
 /* Segment y follows offset n of segment x. An empty x has no begin to lead further back, so it is skipped. */
 inline follow(y, x, n) {
@@ -77,7 +77,7 @@ inline follow(y, x, n) {
 	segment[y].boundary = (n > 0 || bug(NAMES_EMPTY) -> n : segment[x].boundary)
 }
 
-/* The run rebuilds the deduplication table from the last whole copy below the boundary, and writes begin. */
+/* The incarnation rebuilds the deduplication table from the last whole copy below the boundary, and writes begin. */
 inline begin(s) {
 	at = seg.before;
 	reach = (bug(TABLE_WITHOUT_FLIGHT) -> segment[at].published : (bug(TABLE_PAST_END) -> segment[at].sent : seg.boundary));
@@ -122,7 +122,7 @@ inline commit(s) {
 proctype Run(byte s) {
 	byte t;
 end:	do
-	/* The chain has opened the segment. The run may hear of that long after it was sealed. */
+	/* The chain has opened the segment. The incarnation may hear of that long after it was sealed. */
 	:: d_step { waiting(Fresh) -> begin(s) }
 
 	/* Planned: the old sequencer stops, and hands its boundary to a successor that it has seen in the chain. */
@@ -164,12 +164,12 @@ end:	do
 		d_step { follow(s, seg.old, t); begin(s); t = 0 }
 	}
 
-	/* Appends go right behind the begin. A copy of the table comes later, once the run answers. */
+	/* Appends go right behind the begin. A copy of the table comes later, once the incarnation answers. */
 	:: d_step { may_append -> seg.entries = seg.entries | only(seg.sent); seg.sent++ }
 	:: d_step { may_append && TRIM && seg.table_at == 0 && (seg.published > 0 || bug(TABLE_BEFORE_ANSWER)) -> seg.table_at = seg.sent; seg.sent++ }
 	:: d_step { may_append && TABLE_PARTS && seg.published > 0 -> seg.sent++ }
 
-	/* With MARKER, a run that never hears from the old sequencer seals its segment, and writes down that the boundary stands. */
+	/* With MARKER, an incarnation that never hears from the old sequencer seals its segment, and writes down that the boundary stands. */
 	:: atomic {
 		MARKER && may_append && !confirmed && seg.table_at == 0 && contains(ends(seg.old), seg.boundary) ->
 		use(seg.old, seg.boundary);
@@ -177,7 +177,7 @@ end:	do
 		seg.sent++
 	}
 
-	/* A batch commits, perhaps after a seal. Once it may, the run publishes all that has, and answers appends and resends. */
+	/* A batch commits, perhaps after a seal. Once it may, the incarnation publishes all that has, and answers appends and resends. */
 	:: d_step { running && may_commit && !confirmed -> commit(s) }
 	:: d_step {
 		running && (may_commit || seg.published < seg.committed) && (confirmed || wrongly_confirmed) ->
@@ -298,7 +298,7 @@ end:	do
 /*
  * The one decision: a successor that ended at n is kept if it holds a begin whose boundary stands.
  * A tentative one stands if the old segment's tail reaches it, or if a copy of the table follows
- * it, since a run writes none before it is sure.
+ * it, since an incarnation writes none before it is sure.
  */
 #define table_proves (!bug(TABLE_PROVES_NOTHING) && !bug(TRIM_UNRECORDED))
 #define holds_final(s, n) ((n) > 0 && !bug(TESTS_FINAL_BEGIN) && (!segment[s].tentative || has_table(s, n) && table_proves))
@@ -348,7 +348,7 @@ end:	do
 
 /* ---- Tail checks. ---- */
 
-/* A gateway asks the run of any segment that it has heard of. */
+/* A gateway asks the incarnation of any segment that it has heard of. */
 active [TAIL_CHECKS] proctype TailCheck() {
 	byte s, owed;
 

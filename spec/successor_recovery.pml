@@ -19,7 +19,7 @@ end:	d_step { seg.kept && for_later(table_in) && !for_any(watched_by) -> seg.del
 
 /* ---- Lost disks, accepted losses, and restoring the chain. ---- */
 
-/* One loglet is lost for good, and its run may die too. Faults may also cease, so that no recovery can depend on one. */
+/* One loglet is lost for good, and its incarnation may die too. Faults may also cease, so that no recovery can depend on one. */
 active [LOST_DISKS] proctype Faults() {
 	byte s;
 

@@ -6,7 +6,7 @@
 
 #define UNSEALED 7
 
-/* What a run is doing. One that has handed its boundary on still publishes. */
+/* What an incarnation is doing. One that has handed its boundary on still publishes. */
 #define Waiting 0
 #define Open    1
 #define Handed  2
@@ -35,7 +35,7 @@ typedef Segment {
 	bit tentative;          /* the boundary was handed on with batches in flight */
 	unsigned displaces : 3; /* the latest planned successor that a standby has heard of */
 	unsigned start : 5;     /* the position of the first entry */
-	/* The run. */
+	/* The incarnation. */
 	unsigned state : 3;
 	unsigned published : 2; /* its commit point: all below is answered, and may be read */
 	unsigned sequence : 5;  /* the deduplication table at the begin: the writer's next number */

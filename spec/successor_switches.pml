@@ -10,7 +10,7 @@
 #ifndef RACES /* seals and closes are steps of their own, apart from the decisions that use them */
 #define RACES 0
 #endif
-#ifndef CLOSES /* a run may close its own segment, in place of a seal */
+#ifndef CLOSES /* an incarnation may close its own segment, in place of a seal */
 #define CLOSES 1
 #endif
 #ifndef TAIL_CHECKS /* a client checks the tail */

@@ -1,5 +1,5 @@
 /*
- * The quorum of witnesses: one run of one replica, which counts on its disk, has others
+ * The quorum of witnesses: one incarnation of one replica, which counts on its disk, has others
  * keep its count, changes its set of witnesses, and acknowledges writes. At every moment it
  * may stop, get any earlier image of its disk, and ask whichever witnesses are left. If
  * those vouch for the image, the image must have every write that was acknowledged.
@@ -116,7 +116,7 @@ end:
 	:: d_step {
 		for (i : 0 .. count) {
 #ifdef BUG_LATER_RUN_CHOOSES
-			judge(i, (named[i] == 0 -> 0 : 7)) /* the set that a later run has chosen */
+			judge(i, (named[i] == 0 -> 0 : 7)) /* the set that a later incarnation has chosen */
 #else
 			judge(i, named[i])
 #endif

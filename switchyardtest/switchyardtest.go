@@ -16,7 +16,7 @@ import (
 	"github.com/switchyard-log/switchyard/node"
 )
 
-const founders = 3
+const initialMembers = 3
 
 // A Cluster is nodes named n1, n2 and so on. The first three hold the metadata.
 type Cluster struct {
@@ -44,7 +44,7 @@ func Configure(edit func(*node.Config)) Option {
 // Start returns a cluster that is ready, and stops it when the test ends.
 func Start(t testing.TB, options ...Option) *Cluster {
 	t.Helper()
-	s := settings{nodes: founders}
+	s := settings{nodes: initialMembers}
 	for _, option := range options {
 		option(&s)
 	}
@@ -55,10 +55,10 @@ func Start(t testing.TB, options ...Option) *Cluster {
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	for i := range s.nodes {
 		name, address := fmt.Sprint("n", i+1), fmt.Sprint("127.0.0.1:", port+i*node.Ports)
-		if i < founders {
+		if i < initialMembers {
 			founding[name] = address
 		}
-		config := node.Config{Name: name, Dir: filepath.Join(dir, name), Listen: address, Founders: founding, Logger: logger}
+		config := node.Config{Name: name, Dir: filepath.Join(dir, name), Listen: address, InitialMembers: founding, Logger: logger}
 		for _, edit := range s.configure {
 			edit(&config)
 		}
@@ -127,7 +127,7 @@ func (c *Cluster) Shutdown(name string) {
 	delete(c.nodes, name)
 }
 
-// Restart starts nodes again on their folders, killing any that still run, and waits until they are ready.
+// Restart starts nodes again on their directories, killing any that still run, and waits until they are ready.
 func (c *Cluster) Restart(names ...string) {
 	c.t.Helper()
 	c.Kill(names...)

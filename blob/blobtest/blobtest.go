@@ -14,8 +14,8 @@ import (
 	_ "github.com/switchyard-log/switchyard/blob/s3" // for s3:// URLs
 )
 
-// Folder returns the URL of a folder that lasts as long as the test.
-func Folder(t testing.TB) string {
+// Directory returns the URL of a directory that lasts as long as the test.
+func Directory(t testing.TB) string {
 	return (&url.URL{Scheme: "file", Path: t.TempDir()}).String()
 }
 
@@ -47,6 +47,6 @@ func S3(t testing.TB) string {
 
 // Each runs test once with each kind of store.
 func Each(t *testing.T, test func(t *testing.T, location string)) {
-	t.Run("file", func(t *testing.T) { test(t, Folder(t)) })
+	t.Run("file", func(t *testing.T) { test(t, Directory(t)) })
 	t.Run("s3", func(t *testing.T) { test(t, S3(t)) })
 }

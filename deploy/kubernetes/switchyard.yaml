@@ -5,7 +5,7 @@ metadata:
   name: switchyard
 spec:
   clusterIP: None
-  # The founders must find each other before any of them is ready.
+  # The initial members must find each other before any of them is ready.
   publishNotReadyAddresses: true
   selector: {app.kubernetes.io/name: switchyard}
   ports:
@@ -29,7 +29,7 @@ metadata:
 spec:
   serviceName: switchyard
   replicas: 5
-  # A cluster is founded only when all its founders are up.
+  # A cluster is founded only when all its initial members are up.
   podManagementPolicy: Parallel
   # A node that has returned needs a moment to fill in what it missed.
   minReadySeconds: 30
@@ -63,7 +63,7 @@ spec:
             - --certs=/etc/switchyard/certs/$(POD)
             - --listen=0.0.0.0:7400
             - --advertise=$(POD).switchyard:7400
-            - --founders=switchyard-0=switchyard-0.switchyard:7400,switchyard-1=switchyard-1.switchyard:7400,switchyard-2=switchyard-2.switchyard:7400,switchyard-3=switchyard-3.switchyard:7400,switchyard-4=switchyard-4.switchyard:7400
+            - --initial-members=switchyard-0=switchyard-0.switchyard:7400,switchyard-1=switchyard-1.switchyard:7400,switchyard-2=switchyard-2.switchyard:7400,switchyard-3=switchyard-3.switchyard:7400,switchyard-4=switchyard-4.switchyard:7400
             - --http-hosts=$(POD).switchyard.$(NAMESPACE).svc
             - --log-format=json
           env:

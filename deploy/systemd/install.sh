@@ -5,7 +5,7 @@
 #
 # It copies the switchyard that is on the PATH, or $BINARY, and certs/NAME, over ssh as root.
 # Each SETTING is a line of node.yaml, such as 'zone: east'. It replaces the line with the same key, and
-# the other lines stay. 'founders' and 'join' replace each other.
+# the other lines stay. 'initial-members' and 'join' replace each other.
 set -euo pipefail
 name=${1:?usage: install.sh NAME HOST [SETTING...]} host=${2:?usage: install.sh NAME HOST [SETTING...]}
 shift 2
@@ -20,7 +20,7 @@ tar -C "certs/$name" -cf - ca.crt tls.crt tls.key | remote '
 	chown -R switchyard /etc/switchyard/certs'
 if (($# > 0)); then
 	settings=("name: $name" "listen: $host:7400" "$@")
-	keys=$(printf '%s\n' "${settings[@]%%:*}" | sed -E 's/^(founders|join)$/founders|join/' | paste -sd '|')
+	keys=$(printf '%s\n' "${settings[@]%%:*}" | sed -E 's/^(initial-members|join)$/initial-members|join/' | paste -sd '|')
 	# An indented line belongs to the key above it.
 	kept=$(remote 'touch /etc/switchyard/node.yaml && cat /etc/switchyard/node.yaml' </dev/null |
 		awk -v replaced="^($keys):" '/^[^ \t-]/ { drop = $0 ~ replaced } !drop')

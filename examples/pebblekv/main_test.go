@@ -121,8 +121,8 @@ func TestReplicasAgreeThroughKillsAndSwaps(t *testing.T) {
 		})
 	}
 	progress := func(n int64) {
-		goal := answers.Load() + n
-		require.Eventually(t, func() bool { return answers.Load() >= goal }, testTimeout, time.Millisecond)
+		target := answers.Load() + n
+		require.Eventually(t, func() bool { return answers.Load() >= target }, testTimeout, time.Millisecond)
 	}
 	for kill := range *kills {
 		progress(rand.N[int64](200))
@@ -158,7 +158,7 @@ func TestReplicasAgreeThroughKillsAndSwaps(t *testing.T) {
 		s, err := openStore(dir)
 		require.NoError(t, err)
 		defer s.Close()
-		r, err := replica.Start(ctx, s, replica.Config{Log: log, Name: filepath.Base(dir), Snapshots: blob.Folder(snapshots)})
+		r, err := replica.Start(ctx, s, replica.Config{Log: log, Name: filepath.Base(dir), Snapshots: blob.Directory(snapshots)})
 		require.NoError(t, err)
 		defer r.Close()
 		stores, running = append(stores, s), append(running, r)
@@ -210,7 +210,7 @@ func (c *counted) Apply(batch *replica.Batch[[]byte]) error {
 func TestARestartRestoresNothingAndAppliesNothingTwice(t *testing.T) {
 	ctx, cluster, dir := t.Context(), switchyardtest.Start(t).Client(), t.TempDir()
 	require.NoError(t, cluster.CreateLog(ctx, "kv", nil))
-	config := replica.Config{Log: cluster.Log("kv"), Snapshots: blob.Folder(t.TempDir()), Trim: true, SingleReplica: true}
+	config := replica.Config{Log: cluster.Log("kv"), Snapshots: blob.Directory(t.TempDir()), Trim: true, SingleReplica: true}
 	for life := range 3 {
 		s, err := openStore(dir)
 		require.NoError(t, err)

@@ -107,8 +107,8 @@ func startLoad(ctx context.Context, t *testing.T, log *client.Log) *load {
 
 // advance waits for answers to appends that were sent after the call.
 func (l *load) advance(t *testing.T, when string) {
-	goal := l.acked.Load() + 10*writers*inFlight
-	require.Eventually(t, func() bool { return l.acked.Load() >= goal }, 30*time.Second, time.Millisecond, "no progress %s", when)
+	target := l.acked.Load() + 10*writers*inFlight
+	require.Eventually(t, func() bool { return l.acked.Load() >= target }, 30*time.Second, time.Millisecond, "no progress %s", when)
 }
 
 // check ends the load. Every entry must be in the log once, in its writer's order, at the position

@@ -13,7 +13,7 @@ func (e *Engine) SetCursor(t *loop.Task, ref Ref, name string, p batch.Position)
 	switch {
 	case err != nil:
 		return err
-	case c.Held(): // A node that has not answered may show that the position had been trimmed.
+	case c.Recovering(): // A node that has not answered may show that the position had been trimmed.
 		return c.Refusal()
 	case p < c.Trim:
 		return c.Trimmed(p)

@@ -87,7 +87,7 @@ func (e *Engine) replaced(t *loop.Task, name string) bool {
 		return false
 	}
 	for c, s := range e.Repairer.Segments(t) {
-		if c.Held() || !s.Empty() && slices.Contains(s.Nodes(), name) {
+		if c.Recovering() || !s.Empty() && slices.Contains(s.Nodes(), name) {
 			return false
 		}
 	}

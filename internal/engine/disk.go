@@ -81,7 +81,7 @@ func (j *diskJudge) latency() time.Duration {
 
 // judge fills in what a report says of the disk. The nodes are all that this one knows, itself among them.
 func (j *diskJudge) judge(r *health.Report, now time.Time, status disk.Health, nodes []*health.Peer) {
-	stalled, limit := status.Stalled, slowLimit(r.Run, nodes)
+	stalled, limit := status.Stalled, slowLimit(r.Incarnation, nodes)
 	if !j.pending.IsZero() {
 		stalled = max(stalled, now.Sub(j.pending))
 	}
@@ -119,13 +119,13 @@ func (j *diskJudge) judge(r *health.Report, now time.Time, status disk.Health, n
 	r.FailedFor = now.Sub(j.failedAt)
 }
 
-// slowLimit is the latency above which the disk of a run is slow, or zero if none would be.
+// slowLimit is the latency above which the disk of an incarnation is slow, or zero if none would be.
 // It takes two faster disks to make a faster majority. With only one, or where all are alike,
 // there is nowhere better to go.
-func slowLimit(run uint64, nodes []*health.Peer) time.Duration {
+func slowLimit(incarnation uint64, nodes []*health.Peer) time.Duration {
 	var others []time.Duration
 	for _, p := range nodes {
-		if p.Up && p.Run != run && p.Degraded == "" && !p.Draining && p.Fsync > 0 {
+		if p.Up && p.Incarnation != incarnation && p.Degraded == "" && !p.Draining && p.Fsync > 0 {
 			others = append(others, p.Fsync)
 		}
 	}

@@ -47,15 +47,15 @@ type Config struct {
 	SaveUnproven func(name string, lines []byte) (path string, _ error)
 	// Witness, if set, tells a restore whether the disk may be an older copy.
 	Witness recovery.Witness
-	// Protocols makes the loglets. It may use the engine's Run, Peers and Headroom.
+	// Protocols makes the loglets. It may use the engine's Incarnation, Peers and Headroom.
 	Protocols func(*Engine) virtuallog.Protocols
 }
 
 // An Engine is a node's logic. All of it must be used on the loop.
 type Engine struct {
 	*rpc.Endpoint
-	// Run tells this process from every other that has had its name.
-	Run uint64
+	// Incarnation tells this process from every other that has had its name.
+	Incarnation uint64
 
 	Peers      *health.Table
 	Headroom   *headroom.Limiter
@@ -88,14 +88,14 @@ type Engine struct {
 // New starts an engine. It serves its peers at once, and clients after [Engine.Join].
 func New(config Config) *Engine {
 	endpoint := config.Endpoint
-	e := &Engine{Endpoint: endpoint, Run: endpoint.NewID(), config: config}
+	e := &Engine{Endpoint: endpoint, Incarnation: endpoint.NewID(), config: config}
 	e.Peers = health.New(endpoint, e.report)
 	e.Headroom = headroom.New(endpoint.Loop)
 	e.Store = metastore.New(endpoint, config.KV, config.Logger)
 	e.Store.Offload = config.Offload
 	e.Logs = virtuallog.New(endpoint.Loop, e.Store, config.Protocols(e), sequencer.Source{Endpoint: endpoint, Peers: e.Peers})
 	// Each of these hears of a change to a chain after those above it.
-	e.Sequencers = sequencer.NewHost(endpoint, e.Run, e.Logs, e.Peers, config.Limits)
+	e.Sequencers = sequencer.NewHost(endpoint, e.Incarnation, e.Logs, e.Peers, config.Limits)
 	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers, e.Headroom)
 	e.Placer = placement.New(endpoint, e.Logs, e.Peers)
 	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Placer, e.Sequencers, config.Logger)
@@ -141,7 +141,7 @@ func (e *Engine) Join(t *loop.Task) (err error) {
 	err = e.Store.UpdateNode(t, e.Name, func(n *metastore.Node) error {
 		self := e.config.Self
 		if n.State == metastore.Retired {
-			return fmt.Errorf("node %s has been retired: to use this machine again, give it a new name and an empty folder", n.Name)
+			return fmt.Errorf("node %s has been retired: to use this machine again, give it a new name and an empty directory", n.Name)
 		}
 		if n.Zone != "" && self.Zone == "" { // Its data directory is new, and does not remember that.
 			return fmt.Errorf("node %s was in the zone %q, and its settings now name none: start it with --zone %[2]s, or with its new zone", n.Name, n.Zone)
@@ -211,7 +211,7 @@ func (e *Engine) needed() bool {
 func (e *Engine) report() health.Report {
 	status := e.config.Disk.Health()
 	report := health.Report{
-		Run: e.Run, Disk: e.config.Self.Disk, Free: status.Free, Used: status.Used,
+		Incarnation: e.Incarnation, Disk: e.config.Self.Disk, Free: status.Free, Used: status.Used,
 		Load: e.Sequencers.Load(), Draining: e.draining,
 	}
 	e.disk.judge(&report, e.Now(), status, e.Peers.All())

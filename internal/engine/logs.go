@@ -12,12 +12,12 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// CreateLog makes a log with the wish's layout, and waits until it takes appends.
-func (e *Engine) CreateLog(t *loop.Task, name string, wish chain.Wish) error {
+// CreateLog makes a log with the request's layout, and waits until it takes appends.
+func (e *Engine) CreateLog(t *loop.Task, name string, request chain.SwapRequest) error {
 	if e.Store.NearlyFull() && e.Logs.Get(name) == nil {
 		return e.Store.OverShareError()
 	}
-	log, err := e.Controller.Create(t, name, wish)
+	log, err := e.Controller.Create(t, name, request)
 	if err == nil {
 		_, err = e.Gateway.Tail(t, log)
 	}
@@ -33,13 +33,13 @@ func (e *Engine) DeleteLog(t *loop.Task, name string, request uint64) error {
 	return e.Controller.Delete(t, log, request)
 }
 
-// Swap returns the segment that a wish leads to, once the log takes appends again.
-func (e *Engine) Swap(t *loop.Task, name string, wish chain.Wish) (*chain.Segment, error) {
+// Swap returns the segment that a swap request leads to, once the log takes appends again.
+func (e *Engine) Swap(t *loop.Task, name string, request chain.SwapRequest) (*chain.Segment, error) {
 	log, err := e.Logs.Latest(t, name)
 	if err != nil {
 		return nil, err
 	}
-	segment, err := e.Controller.Swap(t, log, wish)
+	segment, err := e.Controller.Swap(t, log, request)
 	if err == nil {
 		// The swap is made, whatever this says: an error would only have it asked for again.
 		_, _ = e.Gateway.Tail(t, log)
@@ -58,7 +58,7 @@ func (r Ref) Check(log *virtuallog.Log) error {
 	switch {
 	case r.ID == 0 || r.ID == log.Chain.ID:
 		return nil
-	case log.Chain.Held(): // It may be the one that was deleted, and a node that has not answered may have the other.
+	case log.Chain.Recovering(): // It may be the one that was deleted, and a node that has not answered may have the other.
 		return log.Chain.Refusal()
 	}
 	return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", r.Name)
@@ -79,14 +79,14 @@ func (e *Engine) Trim(t *loop.Task, ref Ref, before batch.Position) (batch.Posit
 		err = e.reached(t, log, before)
 	}
 	if err == nil {
-		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.WishTrim(before), c.Refusal() })
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.RequestTrim(before), c.Refusal() })
 	}
 	var floor batch.Position
 	if err == nil && log.Chain.Trim < before && !log.Chain.TrimPaused {
 		floor, err = e.Store.RaiseFloor(t, log.Chain)
 	}
 	if err == nil {
-		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(min(floor, c.TrimWish)), nil })
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(min(floor, c.TrimTarget)), nil })
 	}
 	if err != nil {
 		return 0, err

@@ -69,7 +69,7 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 	})
 	storeAnswers, _ := store.Wait(t)
 
-	if err := e.Store.Surveyed(); err != nil {
+	if err := e.Store.Inventoried(); err != nil {
 		s.found.say(Fault, "%v: wait for that", err)
 	}
 	if disabled := len(e.Store.DisabledAccessTokens(t)); disabled > 0 {
@@ -173,9 +173,9 @@ func (e *Engine) describeLogs(s *ClusterStatus, heard []*nodeReport) {
 	for _, c := range e.Store.Chains() {
 		l, open, log := s.Logs[c.Name], c.Open(), e.Logs.Get(c.Name)
 		l.Stopped = true
-		if c.Held() {
+		if c.Recovering() {
 			s.found.say(Fault, "%v", c.Refusal())
-		} else if e.Peers.Lost(open.Sequencer, open.Run, log.Opened) {
+		} else if e.Peers.Lost(open.Sequencer, open.Incarnation, log.Opened) {
 			s.found.say(Symptom, "log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet; if that lasts, bring back the nodes that are down", c.Name, open.Sequencer)
 		} else if err := e.Gateway.NoRoom(log); err != nil {
 			s.found.say(Fault, "%v", err)
@@ -189,14 +189,14 @@ func (e *Engine) describeLogs(s *ClusterStatus, heard []*nodeReport) {
 			s.found.say(Fault, "log %q cannot keep up, and %s entries wait at the nodes alone: send it less, or swap it from %s to a faster protocol or faster nodes",
 				c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol)
 		}
-		if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimWish > c.Trim) {
+		if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimTarget > c.Trim) {
 			s.found.say(Fault, "log %q is not trimmed, since a restore may have set back its policy or lost a cursor: check those, and run 'switchyard log confirm %[1]s'", c.Name)
 		}
 		if warning := e.Placer.PinWarning(c); warning != "" {
 			s.Warnings = append(s.Warnings, warning)
 		}
-		if c.Wish != nil {
-			s.found.say(Symptom, "log %q has not finished its swap to %s: if that lasts, swap it back with 'switchyard swap %[1]s --to %[3]s'", c.Name, c.Wish.Layout.Protocol, open.Placement.Protocol)
+		if c.Swap != nil {
+			s.found.say(Symptom, "log %q has not finished its swap to %s: if that lasts, swap it back with 'switchyard swap %[1]s --to %[3]s'", c.Name, c.Swap.Layout.Protocol, open.Placement.Protocol)
 		}
 	}
 }

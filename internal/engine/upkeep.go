@@ -29,7 +29,7 @@ func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, b
 		return 0, err
 	}
 	if to == (chain.Destination{}) {
-		return 0, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetGoal(chain.Goal{}), nil })
+		return 0, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetMigration(chain.MigrationTarget{}), nil })
 	}
 	if err := e.Repairer.Check(log, to); err != nil {
 		return 0, err
@@ -40,9 +40,9 @@ func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, b
 
 	// The open segment is sealed for the purpose only if all of it is to go. A log that swaps
 	// needs no tail check first, which the protocol that it leaves may be unable to answer.
-	wish, seal := chain.Wish{ID: t.NewID(), By: by, Reason: "moving segments to " + to.Protocol}, true
+	request, seal := chain.SwapRequest{ID: t.NewID(), By: by, Reason: "moving segments to " + to.Protocol}, true
 	if _, err := e.Logs.Protocols.Loglet(to.Protocol); err == nil && before == nil {
-		wish.Layout.Protocol = to.Protocol
+		request.Layout.Protocol = to.Protocol
 	} else {
 		checked, err := e.Gateway.Tail(t, log)
 		if err != nil {
@@ -56,7 +56,7 @@ func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, b
 	}
 	open := log.Chain.Open()
 	if seal && !to.Holds(open.Placement) {
-		if open, err = e.Controller.Swap(t, log, wish); err != nil {
+		if open, err = e.Controller.Swap(t, log, request); err != nil {
 			return 0, err
 		}
 	}
@@ -78,7 +78,7 @@ func (e *Engine) SetPolicy(t *loop.Task, ref Ref, policy chain.Policy) error {
 
 // decided reports whether a rebuild has found where a restored log's last segment ends.
 func decided(c *chain.Chain) bool {
-	return c.Hold != nil && c.Readable() == nil && c.Hold.Doubt == ""
+	return c.Recovery != nil && c.Readable() == nil && c.Recovery.Undecided == ""
 }
 
 // ConfirmLog takes an operator's word for a restored log. See [chain.Chain.Confirm].
@@ -97,7 +97,7 @@ func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.
 	if err != nil {
 		return lost, err
 	}
-	works := number == log.Chain.Open().Number && (!log.Chain.Held() && e.works(t, log) || decided(log.Chain))
+	works := number == log.Chain.Open().Number && (!log.Chain.Recovering() && e.works(t, log) || decided(log.Chain))
 	if s := log.Chain.Segment(number); s != nil && !works {
 		if lost, err = e.Repairer.AcceptLoss(t, log, s, giveUp); err == nil && giveUp != nil && s.End == nil {
 			e.works(t, log) // It may need more nodes first, which is for status to say.

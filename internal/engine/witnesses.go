@@ -55,9 +55,9 @@ func lopsided(nodes []metastore.Node) bool {
 	return zones.Count(all) >= 3 && zones.Survivors(all) < 3
 }
 
-// ExposedCopies lists the copies to which this run may still append together with a node that does not answer.
+// ExposedCopies lists the copies to which this incarnation may still append together with a node that does not answer.
 func (e *Engine) ExposedCopies() (own []loglet.Member) {
-	absent := func(m loglet.Member) bool { return m.Run != 0 && m.Node != e.Name && !e.Peers.Get(m.Node).Up }
+	absent := func(m loglet.Member) bool { return m.Incarnation != 0 && m.Node != e.Name && !e.Peers.Get(m.Node).Up }
 	for _, c := range e.Store.Chains() {
 		placements := []loglet.Placement{c.Open().Placement}
 		if c.Successor != nil {
@@ -65,7 +65,7 @@ func (e *Engine) ExposedCopies() (own []loglet.Member) {
 		}
 		for _, p := range placements {
 			if slices.ContainsFunc(p.AllMembers(), absent) {
-				own = append(own, p.Filter(func(m loglet.Member) bool { return m.Run == e.Run }).AllMembers()...)
+				own = append(own, p.Filter(func(m loglet.Member) bool { return m.Incarnation == e.Incarnation }).AllMembers()...)
 			}
 		}
 	}

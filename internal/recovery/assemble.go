@@ -69,10 +69,10 @@ func (s *traces) assemblies(length loglet.Offset, original loglet.Placement) []a
 // one batch may fit several widths, and in each it has the right batch in the right place.
 func (c foundCopy) stripe(width loglet.Offset) (index loglet.Offset, fits bool) {
 	switch {
-	case len(c.Held) == 0:
+	case len(c.Stored) == 0:
 		return 0, false
 	case c.Lone > 0:
-		first := c.Held[0].From * width
+		first := c.Stored[0].From * width
 		return c.Lone - first, first <= c.Lone && c.Lone < first+width
 	}
 	return c.Index, (c.Width == width || c.Width == 0) && c.Index < width
@@ -98,7 +98,7 @@ func (c foundCopy) whole(length loglet.Offset) bool {
 }
 
 func (c foundCopy) size() (batches loglet.Offset) {
-	for _, held := range c.Held {
+	for _, held := range c.Stored {
 		batches += held.To - held.From
 	}
 	return batches
@@ -109,8 +109,8 @@ func reach(copies []foundCopy, need int) (at loglet.Offset) {
 	for {
 		var ends []loglet.Offset
 		for _, c := range copies {
-			if i := slices.IndexFunc(c.Held, func(held disk.Range) bool { return held.From <= at && at < held.To }); i >= 0 {
-				ends = append(ends, c.Held[i].To)
+			if i := slices.IndexFunc(c.Stored, func(held disk.Range) bool { return held.From <= at && at < held.To }); i >= 0 {
+				ends = append(ends, c.Stored[i].To)
 			}
 		}
 		if len(ends) < need {

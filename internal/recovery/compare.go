@@ -23,13 +23,13 @@ const compareTimeout = time.Second
 var compareMethod = rpc.Method[compareRequest, rpc.Nothing]{Name: "rebuild.compare"}
 
 type compareRequest struct {
-	// Run is the process that gave the inventory.
-	Run   uint64
-	Nodes []string
+	// Incarnation is the process that gave the inventory.
+	Incarnation uint64
+	Nodes       []string
 }
 
 func (r *Rebuilder) serveCompare(t *loop.Task, _ string, req *compareRequest) (*rpc.Nothing, error) {
-	if req.Run != r.peers.Get(r.Name).Run {
+	if req.Incarnation != r.peers.Get(r.Name).Incarnation {
 		return nil, errors.New("the node has restarted")
 	}
 	for began := t.Now(); r.witness != nil && !r.witness.Compared(req.Nodes); t.Sleep(minPause) {
@@ -54,7 +54,7 @@ func (r *Rebuilder) compareDisks(t *loop.Task) {
 		if found.comparedWithAll(answering) || !r.peers.Get(name).Up {
 			return nil
 		}
-		_, err := compareMethod.Call(t, r.Endpoint, name, &compareRequest{s.run, answering}, 2*compareTimeout)
+		_, err := compareMethod.Call(t, r.Endpoint, name, &compareRequest{s.incarnation, answering}, 2*compareTimeout)
 		if err == nil {
 			found.comparedWith = answering
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 // One node lists a copy, a read then finds it damaged, and a second node lists it. Their chains differ for as long as
-// the log is held. If each replaced the other's for that reason alone, they would take turns for ever, and no operator
+// the log is recovering. If each replaced the other's for that reason alone, they would take turns for ever, and no operator
 // could accept a loss in between. Two nodes may also reach different nodes or archives, or pad a group differently.
 //
 // So a node replaces another's chain only once for each view that it has of the log, or else with
@@ -25,8 +25,8 @@ import (
 // heardLess reports whether this node has heard from nobody new, and not from all those that the stored chain's author had.
 // Whoever has answered either of them is taken off the next chain's list of those that have not.
 func (w *walk) heardLess(next *chain.Chain) bool {
-	was, now := w.old.Hold, next.Hold
-	if now == nil || !was.Surveyed || w.old.ID != next.ID || len(now.Unanswered) == 0 || was.Doubt == "" {
+	was, now := w.old.Recovery, next.Recovery
+	if now == nil || !was.Inventoried || w.old.ID != next.ID || len(now.Unanswered) == 0 || was.Undecided == "" {
 		return false
 	}
 	silentHere := len(now.Unanswered)
@@ -37,9 +37,9 @@ func (w *walk) heardLess(next *chain.Chain) bool {
 // same reports whether a chain says what the one in the store does.
 func (w *walk) same(next *chain.Chain) bool {
 	same := *next
-	if same.Version = w.old.Version; next.Hold != nil {
-		same.Hold = new(*next.Hold)
-		same.Hold.By, same.Hold.Beyond = w.old.Hold.By, w.old.Hold.Beyond // The latter rises by the second.
+	if same.Version = w.old.Version; next.Recovery != nil {
+		same.Recovery = new(*next.Recovery)
+		same.Recovery.By, same.Recovery.Beyond = w.old.Recovery.By, w.old.Recovery.Beyond // The latter rises by the second.
 	}
 	a, errA := json.Marshal(same)
 	b, errB := json.Marshal(w.old)
@@ -49,7 +49,7 @@ func (w *walk) same(next *chain.Chain) bool {
 // yields reports whether another node's chain stands, because it was made after this node had had its say.
 func (w *walk) yields(next *chain.Chain, view uint64) bool {
 	weighed, ok := w.weighed[w.id]
-	return ok && weighed == view && w.old.Hold.By != w.Name && !furtherOn(next, w.old)
+	return ok && weighed == view && w.old.Recovery.By != w.Name && !furtherOn(next, w.old)
 }
 
 // view is a digest of what this node has been told about the log. It does not depend on the chain in the store.
@@ -59,7 +59,7 @@ func (w *walk) view() uint64 {
 	for i, s := range w.described {
 		w.t.Breathe(i)
 		for _, c := range s.copies {
-			fmt.Fprintln(digest, c.node, c.ID, c.Held, c.Commit, c.Damaged)
+			fmt.Fprintln(digest, c.node, c.ID, c.Stored, c.Commit, c.Damaged)
 		}
 		for _, p := range s.stored {
 			fmt.Fprintln(digest, p.ID, p.Location, p.Extent)
@@ -68,20 +68,20 @@ func (w *walk) view() uint64 {
 	return digest.Sum64()
 }
 
-// furtherOn reports whether a log is nearer to going on with a chain than with the held one that it has. It is a strict order.
+// furtherOn reports whether a log is nearer to going on with a chain than with the recovering one that it has. It is a strict order.
 func furtherOn(next, held *chain.Chain) bool {
-	if next.Hold == nil {
+	if next.Recovery == nil {
 		return true
 	}
-	heard := cmp.Compare(len(held.Hold.Unanswered), len(next.Hold.Unanswered))
+	heard := cmp.Compare(len(held.Recovery.Unanswered), len(next.Recovery.Unanswered))
 	if next.ID != held.ID {
 		return heard > 0
 	}
 	foundTo := func(c *chain.Chain) batch.Position {
-		return *cmp.Or(c.Hold.Missing, new(batch.Position(math.MaxInt64)))
+		return *cmp.Or(c.Recovery.Missing, new(batch.Position(math.MaxInt64)))
 	}
 	return cmp.Or(heard,
-		compareBools(next.Hold.Doubt == "", held.Hold.Doubt == ""),
+		compareBools(next.Recovery.Undecided == "", held.Recovery.Undecided == ""),
 		compareBools(later(next.Open(), held.Open()), later(held.Open(), next.Open())),
 		cmp.Compare(next.Open().Restored.Offset, held.Open().Restored.Offset),
 		cmp.Compare(foundTo(next), foundTo(held))) > 0

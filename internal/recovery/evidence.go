@@ -154,13 +154,13 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 	return e
 }
 
-// addChains takes the held chains as the mirror has them now.
+// addChains takes the recovering chains as the mirror has them now.
 func (e *evidence) addChains(store *metastore.Store) {
 	for _, l := range e.logs {
 		l.known = nil
 	}
 	for _, c := range store.Chains() {
-		if c.Hold != nil {
+		if c.Recovery != nil {
 			l := e.log(c.ID)
 			l.name, l.known, l.ours = c.Name, c, true
 		}
@@ -233,7 +233,7 @@ func (l *logEvidence) findArchives(t *loop.Task) (places []chain.Destination) {
 		places = l.records[len(l.records)-1].Archives
 	}
 	if newest != nil && (len(l.records) == 0 || l.records[len(l.records)-1].Open.Number < newest.Segment.Number) {
-		places = withArchive(withArchive(places, newest.Policy.Archive), newest.Goal.Destination)
+		places = withArchive(withArchive(places, newest.Policy.Archive), newest.Migration.Destination)
 	}
 	if l.known != nil && (len(l.records) == 0 || l.records[len(l.records)-1].Open.Number < l.known.Open().Number) {
 		for _, place := range archivesOf(t, l.known) {
@@ -247,7 +247,7 @@ func (l *logEvidence) findArchives(t *loop.Task) (places []chain.Destination) {
 // a log with the name has gone on, or has been made or deleted, in the new store.
 func (l *logEvidence) wanted(store *metastore.Store) bool {
 	c := store.Chain(l.name)
-	return l.name != "" && !store.Deleted(l.name) && (c == nil || c.Held())
+	return l.name != "" && !store.Deleted(l.name) && (c == nil || c.Recovering())
 }
 
 // deleted reports whether someone set out to delete the log, and it opened no segment after that.
@@ -308,7 +308,7 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 	return chosen
 }
 
-func (l *logEvidence) confirmed() bool { return l.known != nil && l.known.Hold.Confirmed }
+func (l *logEvidence) confirmed() bool { return l.known != nil && l.known.Recovery.Confirmed }
 
 // findBlindSpots looks for damaged copies that may be all that is left of some log's last segment.
 func (e *evidence) findBlindSpots() {

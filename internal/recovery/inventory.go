@@ -37,8 +37,8 @@ type account struct {
 }
 
 type pageRequest struct {
-	// Run is the process that is asked. Another may have another disk.
-	Run uint64
+	// Incarnation is the process that is asked. Another may have another disk.
+	Incarnation uint64
 	// After is the ID of the last copy on the page before.
 	After uint64
 }
@@ -66,7 +66,7 @@ type copyReport struct {
 	Failed bool
 }
 
-// An inventory is all that one run of a node has said.
+// An inventory is all that one incarnation of a node has said.
 type inventory struct {
 	disk     uint64
 	manifest Manifest
@@ -96,7 +96,7 @@ func (r *Rebuilder) serveAccount(*loop.Task, string, *rpc.Nothing) (*account, er
 }
 
 func (r *Rebuilder) serveCopies(t *loop.Task, _ string, req *pageRequest) (*page, error) {
-	if req.Run != r.peers.Get(r.Name).Run {
+	if req.Incarnation != r.peers.Get(r.Name).Incarnation {
 		return nil, errors.New("the node has restarted")
 	}
 	ids := r.copies.Copies()
@@ -119,11 +119,11 @@ func (r *Rebuilder) examine(t *loop.Task, id uint64) copyReport {
 		contents, err := loop.Await(t, func(done func(disk.Contents, error)) { r.copies.Inspect(id, done) })
 		report.Contents, report.Failed = contents, report.Failed || err != nil
 		report.Damaged = contents.Damaged || report.Failed
-		next := slices.IndexFunc(contents.Held, func(held disk.Range) bool { return held.To > at })
+		next := slices.IndexFunc(contents.Stored, func(held disk.Range) bool { return held.To > at })
 		if next < 0 || len(inner) == 2 || report.Failed {
 			break
 		}
-		at = max(at, contents.Held[next].From)
+		at = max(at, contents.Stored[next].From)
 		b, err := r.readCopy(t, id, at)
 		if err != nil {
 			report.Failed = !errors.Is(err, disk.ErrDamaged)
@@ -144,9 +144,9 @@ func (r *Rebuilder) examine(t *loop.Task, id uint64) copyReport {
 		report.Width = 1
 	case len(inner) == 1:
 		// Its commit point counts batches that it lacks, and those depend on the width.
-		report.Lone, report.Held, report.Commit = outer[0], []disk.Range{{From: inner[0], To: inner[0] + 1}}, 0
+		report.Lone, report.Stored, report.Commit = outer[0], []disk.Range{{From: inner[0], To: inner[0] + 1}}, 0
 	default:
-		report.Held, report.Commit = nil, 0
+		report.Stored, report.Commit = nil, 0
 	}
 	return report
 }
@@ -159,8 +159,8 @@ func (r *Rebuilder) readCopy(t *loop.Task, id uint64, at loglet.Offset) (batch.B
 	return batch.Intact(raw[0])
 }
 
-// takeInventory asks one run of a node for all that it has.
-func (r *Rebuilder) takeInventory(t *loop.Task, node string, run uint64) (*inventory, error) {
+// takeInventory asks one incarnation of a node for all that it has.
+func (r *Rebuilder) takeInventory(t *loop.Task, node string, incarnation uint64) (*inventory, error) {
 	a, err := accountMethod.Call(t, r.Endpoint, node, &rpc.Nothing{}, pageTimeout)
 	if err != nil {
 		return nil, err
@@ -170,7 +170,7 @@ func (r *Rebuilder) takeInventory(t *loop.Task, node string, run uint64) (*inven
 		return nil, err
 	}
 	for more, after := true, uint64(0); more; {
-		p, err := copiesMethod.Call(t, r.Endpoint, node, &pageRequest{run, after}, pageTimeout)
+		p, err := copiesMethod.Call(t, r.Endpoint, node, &pageRequest{incarnation, after}, pageTimeout)
 		if err != nil {
 			return nil, err
 		}

@@ -13,7 +13,7 @@ import (
 
 const (
 	// manifestFormat is the version of a saved manifest.
-	manifestFormat = 1
+	manifestFormat = 2
 	// maxDeletions bounds the deletions that a node remembers. The copies of older ones have long been collected.
 	maxDeletions = 1024
 	// always is the number of a deletion that is known to have happened.
@@ -69,11 +69,11 @@ type LogRecord struct {
 	Open   chain.Link     `json:"open"`
 	Trim   batch.Position `json:"trim,omitempty"`
 	LostTo batch.Position `json:"lost_to,omitempty"`
-	// Resumes is where a successor may have gone on, if the open segment has been forfeited.
-	Resumes batch.Position `json:"resumes,omitempty"`
-	Layout  chain.Layout   `json:"layout"`
-	Policy  chain.Policy   `json:"policy,omitzero"`
-	Goal    chain.Goal     `json:"goal,omitzero"`
+	// Resumes is where a successor may have gone on, if the open segment has been given up.
+	Resumes   batch.Position        `json:"resumes,omitempty"`
+	Layout    chain.Layout          `json:"layout"`
+	Policy    chain.Policy          `json:"policy,omitzero"`
+	Migration chain.MigrationTarget `json:"migration,omitzero"`
 	// Archives are the places, other than the nodes, that hold its segments or are about to.
 	Archives []chain.Destination `json:"archives,omitempty"`
 }

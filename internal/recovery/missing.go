@@ -37,10 +37,10 @@ var epochMethod = rpc.Method[epochRequest, epochReply]{Name: "rebuild.epoch"}
 
 // An epochRequest asks a node to record an epoch, if its disk is vouched for.
 type epochRequest struct {
-	// Run is the process that gave the inventory.
-	Run    uint64
-	Epoch  uint64
-	Roster []string
+	// Incarnation is the process that gave the inventory.
+	Incarnation uint64
+	Epoch       uint64
+	Roster      []string
 }
 
 type epochReply struct{ Unvouched bool }
@@ -87,7 +87,7 @@ func (r *Rebuilder) openEpoch(t *loop.Task, e *evidence) {
 	others := slices.DeleteFunc(slices.Clone(request.Roster), func(name string) bool { return name == missing })
 	err := loop.Each(t, others, func(t *loop.Task, _ int, name string) error {
 		own := request
-		own.Run = r.nodes[name].run
+		own.Incarnation = r.nodes[name].incarnation
 		reply, err := epochMethod.Call(t, r.Endpoint, name, &own, 2*compareTimeout)
 		if err == nil && reply.Unvouched {
 			e.unvouched = append(e.unvouched, name)
@@ -101,7 +101,7 @@ func (r *Rebuilder) openEpoch(t *loop.Task, e *evidence) {
 }
 
 func (r *Rebuilder) serveEpoch(t *loop.Task, _ string, req *epochRequest) (*epochReply, error) {
-	if req.Run != r.peers.Get(r.Name).Run {
+	if req.Incarnation != r.peers.Get(r.Name).Incarnation {
 		return nil, errors.New("the node has restarted")
 	}
 	if r.witness != nil && !r.witness.Intact(req.Roster) {
@@ -129,7 +129,7 @@ func (w *walk) canReopen(last *traces) bool {
 	return len(w.silentPlaces()) == 0 && !w.deleted() && !w.e.moved(last, placement) && w.e.sound(placement, false)
 }
 
-// reopen leaves the last segment as it was opened, with the runs that wrote it, for a seal to end.
+// reopen leaves the last segment as it was opened, with the incarnations that wrote it, for a seal to end.
 func (w *walk) reopen() {
 	last := w.segments[0]
 	if w.e.epoch <= last.Attempt>>epochShift {

@@ -17,7 +17,7 @@
 //
 // Two rules keep ghosts out. A segment ends where its successor says, never where its
 // bytes stop. And the last segment found is taken to be the last only if a later
-// one could not have been missed. Until then the log is held: see [chain.Hold].
+// one could not have been missed. Until then the log is recovering: see [chain.Recovery].
 //
 // So a rebuild keeps three invariants. A log whose tail is unresolved shows no entry that is not known to have committed.
 // Each intact batch that its chain leaves out for that reason is in some segment's [chain.Unproven]. And the rebuild
@@ -57,7 +57,7 @@ type Rebuilder struct {
 	// witness is nil for a node whose disk is taken on trust.
 	witness Witness
 
-	// What the nodes and the places have said is kept between rounds, since a held log's copies do not change.
+	// What the nodes and the places have said is kept between rounds, since a recovering log's copies do not change.
 	nodes  map[string]*source[*inventory]
 	places map[chain.Destination]*source[[]stored]
 	// lastAnswer is when a node or a place last answered for the first time.
@@ -74,9 +74,9 @@ type Rebuilder struct {
 // A source is a node or a place, and its latest answer.
 type source[T any] struct {
 	answer T
-	// run is the process that gave the answer or is being asked, if the source is a node.
-	run    uint64
-	asking *loop.Task
+	// incarnation is the process that gave the answer or is being asked, if the source is a node.
+	incarnation uint64
+	asking      *loop.Task
 	// tried is set once a question has ended, and answered once one has succeeded. err is how the last one ended.
 	tried, answered bool
 	err             error
@@ -105,7 +105,7 @@ func Start(recorder *Recorder, copies *disk.Store, witness Witness) *Rebuilder {
 	r.peers.OnChange(r.wake)
 	r.logs.Store.OnNodes(r.wake)
 	r.logs.Store.OnChain(func(name string) {
-		if c := r.logs.Store.Chain(name); c == nil || c.Hold != nil {
+		if c := r.logs.Store.Chain(name); c == nil || c.Recovery != nil {
 			r.wake()
 		}
 	})
@@ -139,7 +139,7 @@ func (r *Rebuilder) up() []*health.Peer {
 	return slices.DeleteFunc(slices.Clone(r.peers.All()), func(p *health.Peer) bool { return !p.Up })
 }
 
-// round asks whoever has not answered, and rebuilds every log that is held or has no chain yet.
+// round asks whoever has not answered, and rebuilds every log that is recovering or has no chain yet.
 func (r *Rebuilder) round(t *loop.Task) error {
 	store := r.logs.Store
 	if err := store.Sync(t); err != nil || !store.Restoring() {
@@ -183,7 +183,7 @@ func (r *Rebuilder) round(t *loop.Task) error {
 	stage := metastore.Done
 	if slices.ContainsFunc(e.silent, func(name string) bool { n, _ := store.Node(name); return n.State == metastore.Serving }) {
 		stage = metastore.Partial
-	} else if slices.ContainsFunc(store.Chains(), func(c *chain.Chain) bool { return c.Hold != nil }) {
+	} else if slices.ContainsFunc(store.Chains(), func(c *chain.Chain) bool { return c.Recovery != nil }) {
 		stage = metastore.Complete
 	}
 	return store.AdvanceRestoration(t, stage)
@@ -217,20 +217,20 @@ func awaitFirstAnswers[K comparable, T any](t *loop.Task, r *Rebuilder, sources 
 
 func (r *Rebuilder) askNodes(t *loop.Task) {
 	for _, p := range r.up() {
-		name, run := p.Name, p.Run
-		if s := r.nodes[name]; s == nil || s.run != run { // It may have restarted with another disk.
+		name, incarnation := p.Name, p.Incarnation
+		if s := r.nodes[name]; s == nil || s.incarnation != incarnation { // It may have restarted with another disk.
 			if s != nil {
 				s.asking.Cancel()
 			}
-			r.nodes[name] = &source[*inventory]{run: run}
+			r.nodes[name] = &source[*inventory]{incarnation: incarnation}
 		}
 		s := r.nodes[name]
 		ask(r, s, func(t *loop.Task) (*inventory, error) {
-			found, err := r.takeInventory(t, name, run)
+			found, err := r.takeInventory(t, name, incarnation)
 			if err != nil {
 				return s.answer, err
 			}
-			if s.answered { // The same run has the same disk.
+			if s.answered { // The same incarnation has the same disk.
 				found.comparedWith = s.answer.comparedWith
 			}
 			s.stale = slices.ContainsFunc(found.copies, func(c copyReport) bool { return c.Failed })

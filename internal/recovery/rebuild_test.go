@@ -119,7 +119,7 @@ func tell(t *testing.T, script func(*scenario)) {
 	t.Parallel()
 	looptest.Run(t, func(task *loop.Task) {
 		script(&scenario{Task: task, t: t, archive: archive{shelves: map[uint64][]*shelf{}}, manifest: recovery.Manifest{
-			Format: 1, Disk: 1, Complete: true, Nodes: []recovery.NodeRecord{{Name: "a"}},
+			Format: 2, Disk: 1, Complete: true, Nodes: []recovery.NodeRecord{{Name: "a"}},
 			Logs: []recovery.LogRecord{{ID: 1, Name: "log", Archives: []chain.Destination{{Protocol: api.ArchiveProtocol, Location: here}}}},
 		}})
 	})
@@ -167,8 +167,8 @@ func (s *scenario) restore() {
 	require.NoError(s.t, s.engine.Join(s.Task))
 }
 
-// expect waits for the chain to settle, and compares its ranges, of which a missing one has a question mark, and its hold.
-func (s *scenario) expect(ranges, hold string) *chain.Chain {
+// expect waits for the chain to settle, and compares its ranges, of which a missing one has a question mark, and why it is recovering.
+func (s *scenario) expect(ranges, why string) *chain.Chain {
 	s.t.Helper()
 	s.Sleep(12 * time.Second)
 	c := s.engine.Store.Chain("log")
@@ -185,10 +185,10 @@ func (s *scenario) expect(ranges, hold string) *chain.Chain {
 		}
 	}
 	require.Equal(s.t, ranges, strings.Join(got, " "))
-	if hold == "" {
+	if why == "" {
 		require.NoError(s.t, c.Refusal())
 	} else {
-		require.ErrorContains(s.t, c.Refusal(), hold)
+		require.ErrorContains(s.t, c.Refusal(), why)
 		require.Contains(s.t, s.engine.Problems(s.Task), c.Refusal().Error())
 	}
 	return c
@@ -478,13 +478,13 @@ func TestAnotherClustersLogInTheSameArchiveIsLeftAlone(t *testing.T) {
 }
 
 func TestADeletionCountsUnlessTheLogWentOn(t *testing.T) {
-	for number, hold := range map[uint64]string{0: "", 1: "is disabled"} {
+	for number, why := range map[uint64]string{0: "", 1: "is disabled"} {
 		t.Run(fmt.Sprint("at segment ", number), func(t *testing.T) {
 			tell(t, func(s *scenario) {
 				s.write(s.write(chain.Description{}, 3).next(3), 0).commit = 1
 				s.manifest.Deletions = []recovery.Deletion{{Log: 1, Number: number}}
 				s.restore()
-				s.expect("0-3 3-3", hold)
+				s.expect("0-3 3-3", why)
 			})
 		})
 	}

@@ -33,7 +33,7 @@ var (
 
 // A File is where a node keeps its [Manifest].
 type File struct {
-	// Found is the last that Save was given in an earlier run, if anything.
+	// Found is the last that Save was given in an earlier incarnation, if anything.
 	Found []byte
 	// Save replaces that durably and atomically. It is called away from the loop, one
 	// call at a time. If it is nil, nothing is kept.
@@ -93,7 +93,7 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 // urgent reports whether a chain has changed in a way that no copy would show.
 func urgent(was, now *chain.Chain) bool {
 	return was == nil || now == nil || was.ID != now.ID || was.LostTo != now.LostTo || was.Resumes() != now.Resumes() || was.Policy != now.Policy ||
-		was.Goal.Destination != now.Goal.Destination || was.Layout != now.Layout || (was.Hold == nil) != (now.Hold == nil)
+		was.Migration.Destination != now.Migration.Destination || was.Layout != now.Layout || (was.Recovery == nil) != (now.Recovery == nil)
 }
 
 func (b *Recorder) ask() {
@@ -204,7 +204,7 @@ func (b *Recorder) recordNodes(t *loop.Task) {
 		}
 		nodes[i].Address = n.Address
 	}
-	b.manifest.Complete = b.manifest.Complete || store.Surveyed() == nil
+	b.manifest.Complete = b.manifest.Complete || store.Inventoried() == nil
 	if !store.Restoring() {
 		retired := slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.manifest.Retired, store.Retired()))))
 		b.manifest.Retired = slices.DeleteFunc(retired, func(name string) bool {
@@ -244,7 +244,7 @@ func (b *Recorder) recordLogs(t *loop.Task) {
 	)
 	for i, c := range store.Chains() {
 		t.Breathe(i)
-		if recorded[c.Name] = c; c.Hold != nil {
+		if recorded[c.Name] = c; c.Recovery != nil {
 			continue // The record is evidence for the rebuild, and must not be replaced by its guesses.
 		}
 		logs, live[c.ID] = append(logs, b.recordLog(t, c, old[c.ID])), c.Open().Number
@@ -271,13 +271,13 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 	open := c.Open()
 	record := LogRecord{
 		ID: c.ID, Name: c.Name, Version: c.Version, Open: chain.Link{Number: open.Number, ID: open.ID, End: open.Beginning()},
-		Trim: c.Trim, LostTo: c.LostTo, Resumes: c.Resumes(), Layout: c.Layout, Policy: c.Policy, Goal: c.Goal,
+		Trim: c.Trim, LostTo: c.LostTo, Resumes: c.Resumes(), Layout: c.Layout, Policy: c.Policy, Migration: c.Migration,
 	}
 	if log := b.logs.Get(c.Name); log != nil && log.Chain.Open().ID == open.ID {
 		record.Open.End = log.CommitPoint()
 	}
 	if old.Open.ID == open.ID && old.Open.End.Offset > record.Open.End.Offset {
-		record.Open = old.Open // An earlier run had heard more.
+		record.Open = old.Open // An earlier incarnation had heard more.
 	}
 	if was := b.recorded[c.Name]; was == c {
 		record.Archives = old.Archives
@@ -289,7 +289,7 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 
 // archivesOf lists the places with an address of their own that a chain uses, or is about to.
 func archivesOf(t *loop.Task, c *chain.Chain) []chain.Destination {
-	archives := withArchive(withArchive(nil, c.Policy.Archive), c.Goal.Destination)
+	archives := withArchive(withArchive(nil, c.Policy.Archive), c.Migration.Destination)
 	for s := range c.Segments.All() {
 		t.Breathe(int(s.Number-c.First) + 1)
 		for _, p := range s.Placements() {

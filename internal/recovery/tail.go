@@ -28,7 +28,7 @@ import (
 
 // leaveUnresolved keeps the tail from being decided. The first reason stands.
 func (w *walk) leaveUnresolved(format string, args ...any) {
-	w.hold.Doubt = cmp.Or(w.hold.Doubt, fmt.Sprintf(format, args...))
+	w.recovery.Undecided = cmp.Or(w.recovery.Undecided, fmt.Sprintf(format, args...))
 }
 
 // unanswered names the nodes and the places that may hold more of the log.
@@ -53,7 +53,7 @@ func (w *walk) ruleOutSuccessor() {
 			"(if you are sure that it is none, run 'switchyard node vouch %[2]s')", missing, w.e.unvouched[0])
 	}
 	if names := w.unanswered(); len(names) > 0 {
-		w.hold.Unanswered = names
+		w.recovery.Unanswered = names
 		w.leaveUnresolved("%s may hold a later part of it, and has not answered (a node must be restored and started)", strings.Join(names, " or "))
 	}
 	if !w.e.remembers {
@@ -78,14 +78,14 @@ func (w *walk) endLast(last *chain.Segment) {
 	w.segments = []*chain.Segment{last}
 	known, found := w.inKnown(last.Number, last.ID), w.e.segment(last.ID)
 	w.reopening = w.reopening && w.canReopen(found)
-	if known != nil && known.End == nil && known.ID == w.hold.Last && !w.deleted() {
+	if known != nil && known.End == nil && known.ID == w.recovery.Last && !w.deleted() {
 		w.reopening = false
 		last.Restored = nil // By the operator's word it is as the lost store had it, and an ordinary seal ends it.
 		return
 	}
 	end := w.committed(last)
 	last.End, last.Restored, last.Sealed = nil, &end, time.Time{}
-	if known != nil && w.known.Hold.Surveyed && w.known.Hold.Doubt == "" {
+	if known != nil && w.known.Recovery.Inventoried && w.known.Recovery.Undecided == "" {
 		w.reopening = false
 		return // An earlier round has decided, and its witnesses need not answer again.
 	}
@@ -107,7 +107,7 @@ func (w *walk) endLast(last *chain.Segment) {
 	if len(w.records) == 0 && a.stored != nil && a.stored.Protocol == api.ArchiveProtocol {
 		w.leaveUnresolved("its last segment is in an archive, so it must have had a later one")
 	}
-	if w.hold.Doubt != "" {
+	if w.recovery.Undecided != "" {
 		return
 	}
 	tail, err := w.boundaryAt(last, a.tail(1))
@@ -138,7 +138,7 @@ func (w *walk) endLast(last *chain.Segment) {
 // committed says nothing of where its predecessor ends, and that one is read only up to its commit point.
 func (w *walk) setAsideUnproven() {
 	last := w.segments[0]
-	if w.hold.Doubt == "" || w.tookOver(last) {
+	if w.recovery.Undecided == "" || w.tookOver(last) {
 		return
 	}
 	// A link to an earlier segment only repeats the chain, and what is below the trim point is not shown.
@@ -154,11 +154,11 @@ func (w *walk) setAsideUnproven() {
 	if last.Start > link.End.Position && end.Offset >= link.End.Offset {
 		return // An operator has given up what follows the link, which must not come back.
 	}
-	before.End, before.Restored, before.Sealed, before.Forfeit, before.Contested = nil, &end, time.Time{}, nil, false
+	before.End, before.Restored, before.Sealed, before.AcceptedEnd, before.Contested = nil, &end, time.Time{}, nil, false
 	w.locate(before, endless)
 	w.segments[0] = before
 	// The begin may have committed after all, so the log must go on beyond the positions that followed it.
-	w.hold.Beyond = max(w.hold.Beyond, chain.Beyond(last.Start, w.Since(cmp.Or(last.Origin.Time, w.Now()))))
+	w.recovery.Beyond = max(w.recovery.Beyond, chain.Beyond(last.Start, w.Since(cmp.Or(last.Origin.Time, w.Now()))))
 }
 
 // tookOver reports whether a commit point or a node's manifest shows that the last segment's begin has committed.
@@ -285,31 +285,31 @@ func (r *Rebuilder) forget(p loglet.Placement) {
 	}
 }
 
-// judge completes the hold, once the walk has all the segments.
+// judge completes the [chain.Recovery], once the walk has all the segments.
 func (w *walk) judge() {
 	last := w.segments[0]
-	w.hold.Surveyed = true
+	w.recovery.Inventoried = true
 	heardEnough := len(w.unanswered()) == 0 || w.e.epoch > 0 && len(w.silentPlaces()) == 0
 	switch {
-	case w.hold.Confirmed || last.Restored == nil:
+	case w.recovery.Confirmed || last.Restored == nil:
 	case w.deleted():
-		w.hold.Disabled = "its deletion had been asked for"
-	case !w.ours || w.known != nil && w.known.Hold.Disabled == onlyArchived:
-		w.hold.Disabled = onlyArchived
+		w.recovery.Disabled = "its deletion had been asked for"
+	case !w.ours || w.known != nil && w.known.Recovery.Disabled == onlyArchived:
+		w.recovery.Disabled = onlyArchived
 	case len(w.described) == 0 && len(w.unanswered()) == 0:
-		w.hold.Disabled = "no copy of it was found, so it may have been deleted"
+		w.recovery.Disabled = "no copy of it was found, so it may have been deleted"
 	case len(w.records) == 0 && heardEnough && w.e.remembers:
 		// Every node records a log as soon as it hears of it. The records of its deletion may have gone with nodes that were replaced since.
-		w.hold.Disabled = "no node remembers it, so it may have been deleted"
+		w.recovery.Disabled = "no node remembers it, so it may have been deleted"
 	}
 	if len(w.described) == 0 && last.Restored != nil {
 		w.leaveUnresolved("no copy of it was found")
 	}
 	if last.Restored == nil {
-		w.hold = chain.Hold{} // What is missing of it stays so, as it would have without the restore.
+		w.recovery = chain.Recovery{} // What is missing of it stays so, as it would have without the restore.
 		return
 	}
-	if w.hold.Missing != nil { // An archive that is a folder looks empty until it is mounted.
+	if w.recovery.Missing != nil { // An archive that is a directory looks empty until it is mounted.
 		for _, place := range w.archives {
 			if s := w.places[place]; s != nil {
 				s.stale = true
@@ -317,9 +317,9 @@ func (w *walk) judge() {
 		}
 	}
 	opened := cmp.Or(last.Origin.Time, w.Now())
-	w.hold.Beyond = max(w.hold.Beyond, chain.Beyond(max(last.Restored.Position, w.reached()), w.Since(opened)))
+	w.recovery.Beyond = max(w.recovery.Beyond, chain.Beyond(max(last.Restored.Position, w.reached()), w.Since(opened)))
 	for _, record := range w.records {
-		w.hold.Beyond = max(w.hold.Beyond, record.Resumes)
+		w.recovery.Beyond = max(w.recovery.Beyond, record.Resumes)
 	}
 }
 

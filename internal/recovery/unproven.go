@@ -16,7 +16,7 @@ func (w *walk) recordUnproven() {
 	for _, s := range segments {
 		s.Unproven = nil
 	}
-	if !w.held() {
+	if !w.recovering() {
 		return
 	}
 	for i, found := range w.described {
@@ -33,7 +33,7 @@ func (w *walk) recordUnproven() {
 			}
 		}
 		owner := segments[at]
-		if !owner.Unplaced() && (owner.End != nil || w.hold.Doubt == "" || own.Number < owner.Number || own.Era() < owner.Era()) {
+		if !owner.Unplaced() && (owner.End != nil || w.recovery.Undecided == "" || own.Number < owner.Number || own.Era() < owner.Era()) {
 			continue
 		}
 		a, ok := best(found.assemblies(endless, own.Placement), endless, w.head.Layout.Replicas, own.Placement, own.Placement)

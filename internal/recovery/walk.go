@@ -19,8 +19,8 @@ type walk struct {
 	e *evidence
 	t *loop.Task
 
-	head chain.Head
-	hold chain.Hold
+	head     chain.Head
+	recovery chain.Recovery
 	// reopening is set in a walk that tries to do without one machine, and stays set if the last segment allows that.
 	reopening bool
 	// segments are those so far, last first.
@@ -44,8 +44,8 @@ func (r *Rebuilder) walkLog(t *loop.Task, e *evidence, l *logEvidence, reopening
 func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	w := r.walkLog(t, e, l, true)
 	if w.reopening {
-		// A log that is held for another reason stays unresolved too, since the missing machine may return meanwhile.
-		if _, err := w.chain(); err != nil || w.held() {
+		// A log that is recovering for another reason stays unresolved too, since the missing machine may return meanwhile.
+		if _, err := w.chain(); err != nil || w.recovering() {
 			w = r.walkLog(t, e, l, false)
 		} else {
 			w.reopen()
@@ -53,15 +53,15 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	}
 	next, err := w.chain()
 	if err != nil { // The other logs must not wait for this one.
-		w.segments, w.hold.Doubt = w.segments[:1], "its segments do not fit together ("+err.Error()+")"
+		w.segments, w.recovery.Undecided = w.segments[:1], "its segments do not fit together ("+err.Error()+")"
 		w.segments[0].Restored = new(w.committed(w.segments[0]))
 		next, err = w.chain()
 	}
 	if err != nil {
 		return err
 	}
-	if open := next.Open(); next.Hold != nil && open.Restored == nil {
-		panic(fmt.Sprintf("recovery: log %q is held, and nothing limits how far its last segment is read", l.name))
+	if open := next.Open(); next.Recovery != nil && open.Restored == nil {
+		panic(fmt.Sprintf("recovery: log %q is recovering, and nothing limits how far its last segment is read", l.name))
 	}
 	view := w.view()
 	if l.old != nil {
@@ -74,14 +74,14 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 		}
 	}
 	var leftovers []loglet.Placement
-	if next.Hold == nil && len(w.unanswered()) == 0 {
+	if next.Recovery == nil && len(w.unanswered()) == 0 {
 		leftovers = w.leftovers()
 	}
 	if err := r.logs.Store.Replace(t, l.old, next, leftovers); err != nil {
 		return err
 	}
 	r.weighed[l.id] = view
-	r.logger.Info("rebuilt a log", "log", l.name, "segments", next.Segments.Len(), "from", next.Trim, "held", next.Refusal())
+	r.logger.Info("rebuilt a log", "log", l.name, "segments", next.Segments.Len(), "from", next.Trim, "recovering", next.Refusal())
 	return nil
 }
 
@@ -98,7 +98,7 @@ func (w *walk) findLast() *chain.Segment {
 	var last *chain.Segment
 	if w.known != nil {
 		for s := range w.known.Segments.All() {
-			written := s.End != nil && !s.Empty() || s.End == nil && (s.Restored.Offset > 0 || w.known.Hold.Surveyed || s.ID == w.known.Hold.Last)
+			written := s.End != nil && !s.Empty() || s.End == nil && (s.Restored.Offset > 0 || w.known.Recovery.Inventoried || s.ID == w.known.Recovery.Last)
 			if written && !s.Unplaced() {
 				last = s
 			}
@@ -127,7 +127,7 @@ func (w *walk) findLast() *chain.Segment {
 // word. It may have taken over since, but no other can have. The chain keeps it, and an ordinary handover finds out.
 func (w *walk) prepared(s *traces) bool {
 	c := w.known
-	return c != nil && c.Open().ID == c.Hold.Last && c.SuccessorID() == s.description.Segment.ID && !w.deleted()
+	return c != nil && c.Open().ID == c.Recovery.Last && c.SuccessorID() == s.description.Segment.ID && !w.deleted()
 }
 
 // inKnown returns the segment with a number and an ID, if the chain in the store has it.
@@ -146,15 +146,15 @@ func (w *walk) makeHead(last *chain.Segment) {
 	h, d := &w.head, w.e.segment(last.ID).description
 	if w.known != nil {
 		*h = w.known.Head
-		w.hold = chain.Hold{Confirmed: h.Hold.Confirmed, Last: h.Hold.Last, Beyond: h.Hold.Beyond}
+		w.recovery = chain.Recovery{Confirmed: h.Recovery.Confirmed, Last: h.Recovery.Last, Beyond: h.Recovery.Beyond}
 	}
 	current := w.inKnown(last.Number, last.ID) != nil
 	if d != nil && !current {
-		h.Layout, h.Policy, h.Goal = d.Layout, d.Policy, d.Goal
+		h.Layout, h.Policy, h.Migration = d.Layout, d.Policy, d.Migration
 	}
-	if len(w.records) > 0 && !(current && w.known.Hold.Surveyed) {
+	if len(w.records) > 0 && !(current && w.known.Recovery.Inventoried) {
 		if record := w.records[len(w.records)-1]; record.Open.Number >= last.Number {
-			h.Layout, h.Policy, h.Goal = record.Layout, record.Policy, record.Goal
+			h.Layout, h.Policy, h.Migration = record.Layout, record.Policy, record.Migration
 		}
 	}
 	if d != nil {
@@ -163,9 +163,9 @@ func (w *walk) makeHead(last *chain.Segment) {
 	for _, record := range w.records {
 		h.Trim, h.LostTo = max(h.Trim, record.Trim), max(h.LostTo, record.LostTo)
 	}
-	h.ID, h.TrimWish, h.TrimAsked, h.Overrule = w.id, h.Trim, 0, 0
-	if w.known == nil || !w.known.Hold.Surveyed {
-		h.Wish, h.TrimPaused = nil, true
+	h.ID, h.TrimTarget, h.TrimAsked, h.Overrule = w.id, h.Trim, 0, 0
+	if w.known == nil || !w.known.Recovery.Inventoried {
+		h.Swap, h.TrimPaused = nil, true
 	}
 }
 
@@ -203,7 +203,7 @@ func (w *walk) walkBack() {
 			s.Restored = known.Restored // An end that an earlier round took from a commit point is no more exact now.
 		}
 		if w.prepend(s); !whole {
-			w.hold.Missing = &s.Start
+			w.recovery.Missing = &s.Start
 		}
 	}
 }
@@ -253,7 +253,7 @@ func (w *walk) sealed(link chain.Link) (_ *chain.Segment, whole bool) {
 	if s == nil {
 		return nil, false
 	}
-	s.End, s.Restored, s.Forfeit = &link.End, nil, nil
+	s.End, s.Restored, s.AcceptedEnd = &link.End, nil, nil
 	found := w.locate(s, link.End.Offset)
 	return s, found.tail(1) >= link.End.Offset || w.awaited(s.Placement)
 }
@@ -352,11 +352,11 @@ func (w *walk) bridge(link chain.Link) {
 	}
 	if gap.Start < link.End.Position { // Or else the stretch had no entries.
 		w.prepend(gap)
-		w.hold.Missing = &gap.Start
+		w.recovery.Missing = &gap.Start
 	}
 	if before != nil {
 		if w.prepend(before); !whole {
-			w.hold.Missing = &before.Start
+			w.recovery.Missing = &before.Start
 		}
 	}
 }
@@ -378,17 +378,17 @@ func (w *walk) prepend(s *chain.Segment) {
 	w.segments = append(w.segments, s)
 }
 
-func (w *walk) held() bool {
-	return w.hold.Disabled != "" || w.hold.Doubt != "" || w.hold.Missing != nil
+func (w *walk) recovering() bool {
+	return w.recovery.Disabled != "" || w.recovery.Undecided != "" || w.recovery.Missing != nil
 }
 
 // chain puts the walk's result together.
 func (w *walk) chain() (*chain.Chain, error) {
 	change := &chain.Change{Head: w.head, Segments: slices.Clone(w.segments)}
 	slices.Reverse(change.Segments)
-	change.Head.First, change.Head.Hold = change.Segments[0].Number, nil
-	if w.held() {
-		change.Head.Hold, w.hold.By = &w.hold, w.Name
+	change.Head.First, change.Head.Recovery = change.Segments[0].Number, nil
+	if w.recovering() {
+		change.Head.Recovery, w.recovery.By = &w.recovery, w.Name
 	}
 	// Only a last segment that an ordinary handover is to end still needs its successor ended too.
 	if w.segments[0].Restored != nil {

@@ -20,8 +20,8 @@ BINARY = Path(__file__).parents[2] / "bin" / "switchyard"
 
 
 class Cluster:
-    def __init__(self, folder: Path) -> None:
-        self.manifest = json.loads((folder / "cluster.json").read_text())
+    def __init__(self, directory: Path) -> None:
+        self.manifest = json.loads((directory / "cluster.json").read_text())
         self._nodes = {node["name"]: node for node in self.manifest["nodes"]}
 
     def endpoints(self, first: str = "n1") -> list[str]:
@@ -57,14 +57,14 @@ def reserve_ports() -> tuple[int, socket.socket]:
 
 
 @contextlib.contextmanager
-def dev(folder: Path, *flags: str) -> Iterator[Cluster]:
+def dev(directory: Path, *flags: str) -> Iterator[Cluster]:
     port, claim = reserve_ports()
-    with claim, subprocess.Popen([BINARY, "dev", "--dir", folder, "--port", str(port), *flags]) as process:
+    with claim, subprocess.Popen([BINARY, "dev", "--dir", directory, "--port", str(port), *flags]) as process:
         try:
-            while not (folder / "cluster.json").exists():
+            while not (directory / "cluster.json").exists():
                 assert process.poll() is None, "switchyard dev failed"
                 time.sleep(0.05)
-            yield Cluster(folder)
+            yield Cluster(directory)
         finally:
             process.terminate()
 

@@ -30,8 +30,8 @@ class Load:
 
     async def progress(self) -> None:
         """Waits until appends that are sent from now on have been answered."""
-        goal = len(self.answers) + 500
-        while len(self.answers) < goal:
+        target = len(self.answers) + 500
+        while len(self.answers) < target:
             assert not self._task.done(), self._task.exception()
             await asyncio.sleep(0.01)
 

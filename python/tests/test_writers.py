@@ -1,4 +1,4 @@
-"""Pipelines, births, replays and generations."""
+"""Pipelines, epochs, replays and generations."""
 
 import asyncio
 import time
@@ -88,20 +88,20 @@ def test_nothing_lands_behind_a_replay_of_other_bytes(cluster: Cluster, log: swi
     assert contents(log) == [b"a", b"b"]
 
 
-def test_idle_writers_renew_their_births_unless_the_caller_keeps_one(
+def test_idle_writers_renew_their_epochs_unless_the_caller_keeps_one(
     cluster: Cluster, log: switchyard.Log, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     limit_table(cluster, log, "--dedup-window", f"{WINDOW}s", "--dedup-bytes", "16KiB")
-    birth = log.bounds().birth
+    epoch = log.bounds().epoch
     named = log.writer("shipping")
-    log.writer("billing", birth=birth).append(b"once")
+    log.writer("billing", epoch=epoch).append(b"once")
     named.append(b"named 0")
     log.append(b"plain 0")
     for i in range(20):  # Named writers outstay the window while they take little room.
         log.writer(f"other {i}").append(b"busy")
     outlast_window(cluster, log.name)
 
-    # Each append's first answer is lost, as in a failover. Under the old birth the second attempt would be Expired.
+    # Each append's first answer is lost, as in a failover. Under the old epoch the second attempt would be Expired.
     match, lose = Stream._match, False
 
     def lossy(stream: Stream, outcomes: Sequence[log_pb2.Outcome]) -> None:
@@ -114,7 +114,7 @@ def test_idle_writers_renew_their_births_unless_the_caller_keeps_one(
     named.append(b"named 1")
     log.append(b"plain 1")
     with pytest.raises(errors.Expired):
-        log.writer("billing", birth=birth).append(b"once")
+        log.writer("billing", epoch=epoch).append(b"once")
     assert contents(log) == [b"once", b"named 0", b"plain 0", b"named 1", b"plain 1"]
 
 

@@ -72,7 +72,7 @@ func TestAnFSMIsReplicated(t *testing.T) {
 	start := func(fsm raft.FSM, l *list) *replica.Replica[any] {
 		machine, err := raftfsm.New(fsm, l.digest)
 		require.NoError(t, err)
-		r, err := replica.Start(ctx, machine, replica.Config{Log: log, Snapshots: blob.Folder(dir), ReportInterval: 100 * time.Millisecond})
+		r, err := replica.Start(ctx, machine, replica.Config{Log: log, Snapshots: blob.Directory(dir), ReportInterval: 100 * time.Millisecond})
 		require.NoError(t, err)
 		t.Cleanup(func() { r.Close() })
 		return r

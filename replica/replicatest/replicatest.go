@@ -61,7 +61,7 @@ func (r rule[R]) try(t *testing.T, cluster *client.Client, subject Subject[R]) e
 	if err := cluster.CreateLog(ctx, name, nil); err != nil {
 		return err
 	}
-	d := &database[R]{Subject: subject, t: t, ctx: ctx, log: cluster.Log(name), store: blob.Folder(t.TempDir()), random: rand.New(rand.NewPCG(1, 2))}
+	d := &database[R]{Subject: subject, t: t, ctx: ctx, log: cluster.Log(name), store: blob.Directory(t.TempDir()), random: rand.New(rand.NewPCG(1, 2))}
 	done := make(chan error, 1)
 	go func() {
 		err := r.check(d)

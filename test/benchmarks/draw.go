@@ -19,7 +19,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/bench"
 )
 
-// drawAll turns the reports in a folder into a plot for each run, and one table of them all.
+// drawAll turns the reports in a directory into a plot for each run, and one table of them all.
 func drawAll(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err

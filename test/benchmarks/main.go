@@ -21,14 +21,14 @@ import (
 
 var (
 	binary   = flag.String("binary", "bin/switchyard", "the build to measure")
-	out      = flag.String("out", "", "a folder for each run's figures and timeline as JSON, their plots, and a table")
-	drawOnly = flag.Bool("draw", false, "run nothing, and only draw what is already in the -out folder")
+	out      = flag.String("out", "", "a directory for each run's figures and timeline as JSON, their plots, and a table")
+	drawOnly = flag.Bool("draw", false, "run nothing, and only draw what is already in the -out directory")
 	runs     = flag.Int("runs", 1, "how often to run each case")
 	only     = flag.String("phases", "", "run only the phases whose names begin with one of these, separated by commas")
 	scale    = flag.Float64("scale", 1, "multiplies each phase's length, or its number of events")
 	size     = flag.Float64("size", 1, "multiplies the rates, the number of clients where there are thousands, and the cores of confined nodes")
 	secure   = flag.Bool("secure", false, "use TLS everywhere, and an access token for each client")
-	profiles = flag.String("profile", "", "a folder for CPU profiles of every node and load process, in the phases that have no events")
+	profiles = flag.String("profile", "", "a directory for CPU profiles of every node and load process, in the phases that have no events")
 	nodes    = flag.Int("nodes", 0, "how many nodes to run (default five, or up to nine if the clients need them)")
 	readers  = flag.Int("readers", 12, "how many readers follow the log, in the cases that have any")
 	warmup   = flag.Duration("warmup", 10*time.Second, "how long a heavy load runs first; by default until trimming has begun, and files are reused")

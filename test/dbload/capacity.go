@@ -54,7 +54,7 @@ func newCapacityCommand(ctx context.Context, s *settings) *cobra.Command {
 		},
 	}
 	cmd.Flags().IntVar(&c.rate, "rate", 10_000, "puts a second while latency is measured")
-	cmd.Flags().StringVar(&c.snapshots, "snapshots", "", "the folder in which to keep the snapshot during the run (default: on the disk of the nodes)")
+	cmd.Flags().StringVar(&c.snapshots, "snapshots", "", "the directory in which to keep the snapshot during the run (default: on the disk of the nodes)")
 	return cmd
 }
 

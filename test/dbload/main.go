@@ -44,7 +44,7 @@ func main() {
 	var s settings
 	root := &cobra.Command{Use: "dbload", SilenceUsage: true, SilenceErrors: true}
 	root.PersistentFlags().StringVar(&s.binary, "binary", "bin/switchyard", "the switchyard binary")
-	root.PersistentFlags().StringVar(&s.out, "out", "out/kestrel", "the folder for the report, the logs and, during the run, the data")
+	root.PersistentFlags().StringVar(&s.out, "out", "out/kestrel", "the directory for the report, the logs and, during the run, the data")
 	root.PersistentFlags().Float64Var(&s.scale, "scale", min(1, float64(runtime.NumCPU())/32), "the share of the full size")
 	root.PersistentFlags().DurationVar(&s.phase, "phase", 10*time.Second, "how long each steady stretch of load lasts")
 

@@ -223,8 +223,8 @@ func pour(t *testing.T, log *client.Log) *pouring {
 }
 
 func (p *pouring) awaitMore(t *testing.T) {
-	goal := p.acknowledged.Load() + 1000
-	await(t, "more appends are acknowledged", func() bool { return p.acknowledged.Load() > goal })
+	target := p.acknowledged.Load() + 1000
+	await(t, "more appends are acknowledged", func() bool { return p.acknowledged.Load() > target })
 }
 
 // stop returns what each append was told.
@@ -252,8 +252,8 @@ func TestAccessOutlastsTheMetadataStoreAndRestarts(t *testing.T) {
 	check("n5", 0)
 
 	must(c.client.Log("a").Swap(bounded(t), &api.Layout{Nodes: []string{"n4", "n5", "n6"}}))(t)
-	for _, founder := range c.Nodes()[:3] { // a majority of the store, even once it has grown to five voters
-		founder.Kill()
+	for _, initialMember := range c.Nodes()[:3] { // a majority of the store, even once it has grown to five voters
+		initialMember.Kill()
 	}
 	check("n4", 1)
 

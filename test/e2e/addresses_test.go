@@ -11,9 +11,9 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
-// findThrough replaces a node's founders with some addresses to join.
+// findThrough replaces a node's initial members with some addresses to join.
 func findThrough(p *localcluster.Process, endpoints ...string) {
-	i := slices.IndexFunc(p.Command, func(arg string) bool { return arg == "--founders" || arg == "--join" })
+	i := slices.IndexFunc(p.Command, func(arg string) bool { return arg == "--initial-members" || arg == "--join" })
 	p.Command[i], p.Command[i+1] = "--join", strings.Join(endpoints, ",")
 }
 

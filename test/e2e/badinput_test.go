@@ -147,14 +147,14 @@ func sendGarbage(t *testing.T, address string, message []byte) {
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "%s keeps a dead connection", address)
 }
 
-func TestANodeRefusesAFolderThatIsNotItsToUse(t *testing.T) {
+func TestANodeRefusesADirectoryThatIsNotItsToUse(t *testing.T) {
 	t.Parallel()
 	config := localcluster.Config{Nodes: 4}
 	ours, theirs := start(t, config), start(t, config)
 	ours.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n1", "n2"}}, "ours")
 	theirs.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n1", "n2"}}, "theirs")
 
-	// A founder's folder holds a member of the metadata store as well.
+	// An initial member's directory holds a member of the metadata store as well.
 	for _, name := range []string{"n1", "n4"} {
 		node, stranger := ours.Node(name), theirs.Node(name)
 		mistake := slices.Clone(node.Command[1:])

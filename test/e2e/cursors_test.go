@@ -75,8 +75,8 @@ func TestACursorStormHoldsUpNoHandover(t *testing.T) {
 
 	// A starved machine may cause a handover, which changes the chain by itself.
 	await(t, "thousands of moves have left the chain as it was", func() bool {
-		before, goal := version(), moves.Load()+2000
-		await(t, "the cursors move", func() bool { return moves.Load() > goal })
+		before, target := version(), moves.Load()+2000
+		await(t, "the cursors move", func() bool { return moves.Load() > target })
 		return version() == before
 	})
 	began, before, opened := time.Now(), moves.Load(), segments()

@@ -102,7 +102,7 @@ func TestNoAppendEndsADatabase(t *testing.T) {
 func TestADatabaseStartsAgainAfterARestore(t *testing.T) {
 	t.Parallel()
 	c := start(t, localcluster.Config{Nodes: 5})
-	cmd, file, snapshots := c.command(t), filepath.Join(t.TempDir(), "backup"), blob.Folder(t.TempDir())
+	cmd, file, snapshots := c.command(t), filepath.Join(t.TempDir(), "backup"), blob.Directory(t.TempDir())
 	c.createLog(t, "config", on("n1", "n2", "n3"))
 	start := func() *configdb.DB {
 		config := replica.Config{Log: dial(t, c.Endpoints()).Log("config"), Snapshots: snapshots, SingleReplica: true, SnapshotBytes: 1}
@@ -134,7 +134,7 @@ func TestNoFenceEndsADatabase(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, small)
 	log, run := c.createLog(t, "config", nil), c.command(t)
-	snapshots := blob.Folder(t.TempDir())
+	snapshots := blob.Directory(t.TempDir())
 	startReplica := func() (put func() error) {
 		db := must(configdb.Start(bounded(t), configdb.Config{Replica: replica.Config{Log: log, Snapshots: snapshots}}))(t)
 		server, listener := db.NewServer(), must(tcp.Listen("127.0.0.1:0"))(t)

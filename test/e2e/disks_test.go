@@ -244,8 +244,8 @@ func TestAnOperatorVouchesForANodeWhoseWitnessIsGone(t *testing.T) {
 }
 
 // n1 and n2 take an entry and a new log without n3. Then all stop, n2 stays away, and one part of n1's
-// folder goes back. An operator vouches for both disks, so only the node's own record can give it away.
-func TestAPartOfAFolderThatIsPutBackAloneDecidesNothing(t *testing.T) {
+// directory goes back. An operator vouches for both disks, so only the node's own record can give it away.
+func TestAPartOfADirectoryThatIsPutBackAloneDecidesNothing(t *testing.T) {
 	t.Parallel()
 	for part, problem := range map[string]string{
 		"segments":            "n1 has lost data",
@@ -283,7 +283,7 @@ func TestAPartOfAFolderThatIsPutBackAloneDecidesNothing(t *testing.T) {
 	}
 }
 
-func TestAFolderThatLostOnlyItsMetadataGetsANewMembership(t *testing.T) {
+func TestADirectoryThatLostOnlyItsMetadataGetsANewMembership(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
 	log := c.createLog(t, "orders", nil, "first")

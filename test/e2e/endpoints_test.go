@@ -78,7 +78,7 @@ func fullName(method protoreflect.MethodDescriptor) string {
 	return fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
 }
 
-// ownHeaders has a line send the headers that a context carries, as gRPC does.
+// ownHeaders has a direct connection send the headers that a context carries, as gRPC does.
 type ownHeaders struct{}
 
 func (ownHeaders) RequireTransportSecurity() bool { return true }
@@ -274,7 +274,7 @@ func TestNothingListensBeyondLoopbackInTheClear(t *testing.T) {
 	run, first := command{t: t}, localtest.Ports(t)
 	listen, own := fmt.Sprint("0.0.0.0:", first), fmt.Sprint("127.0.0.1:", first)
 	for _, args := range [][]string{
-		{"node", "--name", "a", "--advertise", own, "--founders", "a=" + own},
+		{"node", "--name", "a", "--advertise", own, "--initial-members", "a=" + own},
 		{"db", "--log", "a"},
 	} {
 		assert.Contains(t, run.dies(append(args, "--dir", t.TempDir(), "--listen", listen)...), "--insecure")

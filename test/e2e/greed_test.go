@@ -138,14 +138,14 @@ func field(number byte, value []byte) []byte {
 	return append(binary.AppendUvarint([]byte{number<<3 | 2}, uint64(len(value))), value...)
 }
 
-func lineFrame(kind byte, size int, payload []byte) []byte {
+func directFrame(kind byte, size int, payload []byte) []byte {
 	return append(binary.LittleEndian.AppendUint32([]byte{kind}, uint32(size)), payload...)
 }
 
 var hogs = map[string]func(hog){
-	"requests that never quite arrive, on lines": func(h hog) {
+	"requests that never quite arrive, on direct connections": func(h hog) {
 		const method = api.Log_AppendStream_FullMethodName
-		data := slices.Concat([]byte("switchyard line 1\r\n\r\n\r\n\n"), lineFrame(1, len(method), []byte(method)), lineFrame(2, 4<<20, make([]byte, 4<<20-1)))
+		data := slices.Concat([]byte("switchyard direct 1\r\n\r\n\n"), directFrame(1, len(method), []byte(method)), directFrame(2, 4<<20, make([]byte, 4<<20-1)))
 		h.each(400, func() { h.send(h.node.Endpoint, data) })
 	},
 	"requests that never quite arrive, by HTTP": func(h hog) {

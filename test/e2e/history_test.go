@@ -109,7 +109,7 @@ func TestArchivedHistoryOutlivesItsDisksAndGoesWhenTrimmed(t *testing.T) {
 func TestALostArchiveIsReportedOrRefilledFromItsMirror(t *testing.T) {
 	t.Parallel()
 	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--scrub-archive-every", "1s"}})
-	dir, mirror := t.TempDir(), blobtest.Folder(t)
+	dir, mirror := t.TempDir(), blobtest.Directory(t)
 	location := (&url.URL{Scheme: "file", Path: dir}).String()
 	mirrored, alone := c.createLog(t, "mirrored", on()), c.createLog(t, "alone", on())
 	want := grow(t, mirrored, nil, on())
@@ -148,7 +148,7 @@ func TestAnArchiveThatCannotBeWrittenSaysSoAndLosesNothing(t *testing.T) {
 
 func TestAPolicyReachesAnIdleLog(t *testing.T) {
 	t.Parallel()
-	c, location := start(t, small), blobtest.Folder(t)
+	c, location := start(t, small), blobtest.Directory(t)
 	log := c.createLog(t, "orders", nil, "first", "second")
 	trimPoint := func() uint64 {
 		bounds, err := log.Bounds(bounded(t))
@@ -206,7 +206,7 @@ func TestAReaderFarBehindGetsEveryEntryOrTheTrimPoint(t *testing.T) {
 		require.NoError(t, err)
 		load.advance()
 	}
-	archived, err := log.Archive(bounded(t), chain(t, log)[1].Start, blobtest.Folder(t), client.Confirmed)
+	archived, err := log.Archive(bounded(t), chain(t, log)[1].Start, blobtest.Directory(t), client.Confirmed)
 	require.NoError(t, err)
 	await(t, "the first segment is archived", func() bool { return chain(t, log)[0].Protocol == "archive" })
 	c.Node("n5").Kill()

@@ -56,12 +56,12 @@ func startLoad(t *testing.T, endpoints []string, log string) *load {
 // advance waits until each writer has had answers to batches that it sent after the call.
 func (l *load) advance() {
 	l.t.Helper()
-	var goals []int
+	var targets []int
 	for _, w := range l.writers {
-		goals = append(goals, len(w.answered(l.t))+2*loadWindow)
+		targets = append(targets, len(w.answered(l.t))+2*loadWindow)
 	}
 	for i, w := range l.writers {
-		await(l.t, w.name+" makes progress", func() bool { return len(w.answered(l.t)) >= goals[i] })
+		await(l.t, w.name+" makes progress", func() bool { return len(w.answered(l.t)) >= targets[i] })
 	}
 }
 

@@ -46,7 +46,7 @@ func TestOneOldEntryCostsAtMost128KiBOfDiskReads(t *testing.T) {
 	}
 	each := (localcluster.BytesRead(pids) - before) / lookups
 	if each == 0 {
-		t.Skip("this system does not count the reads of the test's folder")
+		t.Skip("this system does not count the reads of the test's directory")
 	}
 	t.Logf("%d KiB for each entry", each>>10)
 	require.LessOrEqual(t, each, uint64(128<<10))

@@ -46,14 +46,14 @@ func (c *cluster) join(t *testing.T, through *localcluster.Process) *localcluste
 	return p
 }
 
-func TestEveryFounderIsReplacedUnderLoad(t *testing.T) {
+func TestEveryInitialMemberIsReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := start(t, hasty)
-	founders := c.Nodes()
-	sleeper := c.join(t, founders[0])
+	initialMembers := c.Nodes()
+	sleeper := c.join(t, initialMembers[0])
 	sleeper.Kill() // It will find none of the members that it remembers.
-	for range founders {
-		c.Join(founders[2])
+	for range initialMembers {
+		c.Join(initialMembers[2])
 	}
 	successors := c.Nodes()[4:]
 	c.client = dial(t, c.Endpoints())
@@ -61,17 +61,17 @@ func TestEveryFounderIsReplacedUnderLoad(t *testing.T) {
 	load := startLoad(t, c.Endpoints(), "orders")
 
 	members := []string{"n1", "n2", "n3"}
-	for i, founder := range founders {
+	for i, initialMember := range initialMembers {
 		c.restart(t, successors[i])
-		founder.Kill()
-		require.NoError(t, founder.Wipe())
+		initialMember.Kill()
+		require.NoError(t, initialMember.Wipe())
 		members = append(members[1:], successors[i].Name)
 		c.awaitMembers(t, members...)
 		load.advance()
 	}
 	want := load.finish()
 
-	// The founders' addresses now lead nowhere, for a newcomer or after a restart.
+	// The initial members' addresses now lead nowhere, for a newcomer or after a restart.
 	c.join(t, successors[0])
 	c.Kill()
 	sleeper.Command = append(sleeper.Command, "--join", successors[1].Endpoint)

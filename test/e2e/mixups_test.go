@@ -108,7 +108,7 @@ func TestARestoredNodeDoesNotStartBesideTheBackupsCluster(t *testing.T) {
 func TestARehearsalThatCannotSeeTheLiveClusterLeavesItsArchiveAlone(t *testing.T) {
 	t.Parallel()
 	c, spare, file := start(t, small), start(t, small), filepath.Join(t.TempDir(), "backup")
-	archive, mirror, rehearse := blobtest.Folder(t), blobtest.Folder(t), spare.command(t)
+	archive, mirror, rehearse := blobtest.Directory(t), blobtest.Directory(t), spare.command(t)
 	log := c.createLog(t, "orders", on())
 	want := grow(t, log, grow(t, log, nil, on()), on())
 	c.command(t).finishes("archive", "orders", "--to", archive, "--mirror", mirror)

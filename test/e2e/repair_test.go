@@ -97,7 +97,7 @@ func TestANodeThatReturnsEmptyIsFilledAgain(t *testing.T) {
 	log := c.createLog(t, "orders", layout)
 	want := grow(t, log, grow(t, log, nil, layout), layout)
 	c.Node("n5").Kill()
-	want = grow(t, log, grow(t, log, want, layout), layout) // These name it too, born sealed.
+	want = grow(t, log, grow(t, log, want, layout), layout) // These name it too, sealed from the start.
 	require.NoError(t, os.RemoveAll(c.Node("n5").Dir))
 
 	c.restart(t, c.Node("n5"))

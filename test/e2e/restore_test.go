@@ -20,7 +20,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
-// restore stops every node, and starts those given with a new metadata store, with the first three as founders.
+// restore stops every node, and starts those given with a new metadata store, with the first three as initial members.
 func (c *cluster) restore(t *testing.T, nodes []*localcluster.Process, args ...string) {
 	t.Helper()
 	c.Kill()
@@ -30,14 +30,14 @@ func (c *cluster) restore(t *testing.T, nodes []*localcluster.Process, args ...s
 
 func (c *cluster) prepareRestore(t *testing.T, nodes []*localcluster.Process, args ...string) {
 	t.Helper()
-	var founders []string
+	var initialMembers []string
 	for _, p := range nodes[:3] {
-		founders = append(founders, p.Name+"="+p.Endpoint)
+		initialMembers = append(initialMembers, p.Name+"="+p.Endpoint)
 	}
 	for _, p := range nodes {
 		require.NoError(t, os.RemoveAll(filepath.Join(p.Dir, "metadata")))
 		c.command(t).ok(append([]string{"metadata", "restore", "--name", p.Name, "--dir", p.Dir}, args...)...)
-		p.Command[slices.Index(p.Command, "--founders")+1] = strings.Join(founders, ",")
+		p.Command[slices.Index(p.Command, "--initial-members")+1] = strings.Join(initialMembers, ",")
 	}
 }
 
@@ -71,7 +71,7 @@ func requireNoAppend(t *testing.T, log *client.Log) {
 func TestARestoreFindsWhatHasMovedOrBeenAppendedSinceTheBackup(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
-	cmd, file, archive := c.command(t), filepath.Join(t.TempDir(), "backup"), blobtest.Folder(t)
+	cmd, file, archive := c.command(t), filepath.Join(t.TempDir(), "backup"), blobtest.Directory(t)
 	archived, migrated := c.createLog(t, "archived", nil), c.createLog(t, "migrated", nil)
 	var want []string
 	for i := range 100 {
@@ -269,7 +269,7 @@ func TestALogThatMayHaveBeenDeletedStaysDisabled(t *testing.T) {
 func TestNewMachinesTakeInTheLogsOfAnArchive(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
-	cmd, archive := c.command(t), blobtest.Folder(t)
+	cmd, archive := c.command(t), blobtest.Directory(t)
 	log := c.createLog(t, "orders", on())
 	want := grow(t, log, grow(t, log, nil, on()), on())
 	cmd.finishes("archive", "orders", "--to", archive, "--yes")

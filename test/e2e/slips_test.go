@@ -61,7 +61,7 @@ func TestASlipSaysWhatWouldBeLostAndChangesNothing(t *testing.T) {
 func TestDroppingAnArchivesMirrorNeedsAConfirmation(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
-	cmd, first, mirror, second := c.command(t), blobtest.Folder(t), blobtest.Folder(t), blobtest.Folder(t)
+	cmd, first, mirror, second := c.command(t), blobtest.Directory(t), blobtest.Directory(t), blobtest.Directory(t)
 	log := c.createLog(t, "orders", on())
 	want := grow(t, log, nil, on())
 

@@ -82,8 +82,8 @@ func TestAFullTablePushesBackAndAForgottenWriterNeverLandsTwice(t *testing.T) {
 	log := c.createLog(t, "orders", nil)
 	require.NoError(t, log.SetPolicy(bounded(t), &api.Policy{DedupWindow: durationpb.New(time.Hour), DedupBytes: 16 << 10}))
 	swap(t, log, "quorum") // so that the sequencer has the policy
-	birth := client.Born(must(log.Bounds(bounded(t)))(t).Birth)
-	replay(t, log, "billing", 3, birth)
+	epoch := client.WithEpoch(must(log.Bounds(bounded(t)))(t).Epoch)
+	replay(t, log, "billing", 3, epoch)
 	running := log.NewWriter(client.Named("shipping", 0))
 	must(running.Append(bounded(t), entry("first")))(t)
 
@@ -107,7 +107,7 @@ func TestAFullTablePushesBackAndAForgottenWriterNeverLandsTwice(t *testing.T) {
 	require.NoError(t, log.SetPolicy(bounded(t), &api.Policy{DedupWindow: durationpb.New(time.Second), DedupBytes: 16 << 10}))
 	swap(t, log, "quorum")
 	outlastWindow(t, dial(t, c.Endpoints()).Log("orders"), time.Second)
-	_, err := log.NewWriter(client.Named("billing", 0), birth).Append(bounded(t), entry("billing 0"))
+	_, err := log.NewWriter(client.Named("billing", 0), epoch).Append(bounded(t), entry("billing 0"))
 	require.ErrorIs(t, err, client.ErrExpired)
 
 	// This one was told of a longer window, so it learns the hard way, and then goes on with its numbering.

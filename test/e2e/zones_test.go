@@ -22,7 +22,7 @@ func (c *cluster) fullestZone(nodes []string) (most int) {
 	return most
 }
 
-// The founders are in only two zones, and the third is away for long enough to be repaired.
+// The initial members are in only two zones, and the third is away for long enough to be repaired.
 func TestZonesAreSpreadAgainAndAnyOneCanBeLost(t *testing.T) {
 	t.Parallel()
 	c := start(t, localcluster.Config{Nodes: 6, Zones: []string{"a", "a", "b", "b", "c", "c"}, NodeArgs: []string{"--repair-after", "2s"}})

@@ -15,7 +15,7 @@ import (
 
 const module = "github.com/switchyard-log/switchyard/"
 
-// layers are folders, highest first. A package imports only from its own layer and from those below it.
+// layers are directories, highest first. A package imports only from its own layer and from those below it.
 var layers = [][]string{
 	{"cmd", "examples", "docs", "spec"},
 	{"cli"},
@@ -46,7 +46,7 @@ type pkg struct {
 	GoFiles, IgnoredGoFiles, Imports, Deps []string
 }
 
-// name is the package's folder in the tree.
+// name is the package's directory in the tree.
 func (p pkg) name() string { return strings.TrimPrefix(p.ImportPath, module) }
 
 // packages lists the product's, without those that only help tests, such as loglettest.
@@ -74,12 +74,12 @@ func watch(t *testing.T, p pkg) {
 
 func helpsTests(path string) bool { return strings.HasSuffix(path, "test") }
 
-func within(name string, folders ...string) bool {
-	return slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(name+"/", folder+"/") })
+func within(name string, dirs ...string) bool {
+	return slices.ContainsFunc(dirs, func(dir string) bool { return strings.HasPrefix(name+"/", dir+"/") })
 }
 
 func layerOf(name string) int {
-	return slices.IndexFunc(layers, func(folders []string) bool { return within(name, folders...) })
+	return slices.IndexFunc(layers, func(dirs []string) bool { return within(name, dirs...) })
 }
 
 func TestImportsGoDownwards(t *testing.T) {

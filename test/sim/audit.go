@@ -62,8 +62,8 @@ type auditedLog struct {
 	chain *chain.Chain
 	// table has had every batch of every sealed segment, and never a checkpoint.
 	table *dedup.Table
-	// forfeited is set once a loss has been accepted, after which the table is not followed.
-	forfeited bool
+	// lossAccepted is set once a loss has been accepted, after which the table is not followed.
+	lossAccepted bool
 }
 
 func newAuditor(w *world) *auditor {
@@ -95,7 +95,7 @@ func (a *auditor) chainChanged(name string) {
 		delete(a.named, name)
 		return
 	}
-	if c.Hold == nil {
+	if c.Recovery == nil {
 		a.named[name] = c.ID
 	}
 	a.versions[version{name, c.Version}] = c
@@ -142,10 +142,10 @@ func (a *auditor) chainChanged(name string) {
 	}
 	if c.Open().ID != old.Open().ID {
 		was := c.Segment(old.Open().Number)
-		if log.forfeited = was.Forfeit != nil && *was.End == *was.Forfeit; !log.forfeited {
+		if log.lossAccepted = was.AcceptedEnd != nil && *was.End == *was.AcceptedEnd; !log.lossAccepted {
 			a.sealed(log, was)
 		} else if d, end := a.dossiers[was.Placement.ID], *was.End; end.Offset > 0 && (int(end.Offset) > len(d.batches) || d.batches[end.Offset-1].End() != end) {
-			w.violate("segment %d of log %s is forfeited at %+v, which is not the end of a batch that it was sent", was.Number, name, end)
+			w.violate("segment %d of log %s is given up at %+v, which is not the end of a batch that it was sent", was.Number, name, end)
 		}
 		a.opened(log)
 	}
@@ -190,7 +190,7 @@ func (a *auditor) opened(log *auditedLog) {
 	a.checkCheckpoint(d)
 	a.w.reachIf(PromotedByOther, open.Attempt > 0 && open.Origin.Pause == 0)
 	a.w.reachIf(StandbyTookOver, open.Attempt > 0 && open.Origin.Kind == chain.ForTakeover && d.forStandby)
-	a.w.reachIf(BornSealed, slices.ContainsFunc(open.Placement.AllMembers(), func(m loglet.Member) bool { return m.Run == 0 }))
+	a.w.reachIf(StartedSealed, slices.ContainsFunc(open.Placement.AllMembers(), func(m loglet.Member) bool { return m.Incarnation == 0 }))
 	a.w.tracef(Outline, d.log, "opens segment %d at position %d: %s on %v, sequencer %s, standby %s (%s)",
 		open.Number, open.Start, open.Placement.Protocol, open.Placement.Nodes(), open.Sequencer, open.Standby, open.Origin.Reason)
 }
@@ -209,7 +209,7 @@ func (a *auditor) began(d *dossier, first batch.Batch) {
 
 // checkCheckpoint is called when a segment has written its checkpoint, and when the chain has opened it, in either order.
 func (a *auditor) checkCheckpoint(d *dossier) {
-	if d.checkpointed && d.checkpoint != nil && !bytes.Equal(d.written, d.checkpoint) && !a.logs[d.logID].forfeited {
+	if d.checkpointed && d.checkpoint != nil && !bytes.Equal(d.written, d.checkpoint) && !a.logs[d.logID].lossAccepted {
 		a.w.violate("a segment of log %s opens with a deduplication table that a replay of the whole log does not give", d.log)
 	}
 }
@@ -331,7 +331,7 @@ func (m *machine) durable(id uint64) []disk.Range {
 		panic(err)
 	}
 	for report := range reports {
-		return report.Held
+		return report.Stored
 	}
 	return nil
 }

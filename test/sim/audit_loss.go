@@ -94,7 +94,7 @@ func (a *auditor) surviving(p loglet.Placement) (batches []batch.Batch, commit l
 			}})
 			must(err)
 			for report := range reports {
-				if len(report.Held) > 1 || len(report.Held) == 1 && report.Held[0].To-report.Held[0].From > 1 {
+				if len(report.Stored) > 1 || len(report.Stored) == 1 && report.Stored[0].To-report.Stored[0].From > 1 {
 					highest = max(highest, report.Commit) // A single batch does not show which stripe its commit point counts.
 				}
 			}
@@ -133,10 +133,10 @@ func (a *auditor) checkLoss(name string, remnants []*remnant) {
 		}
 		kept := r.segment.Start
 		if s := c.Segment(r.segment.Number); s != nil && s.ID == r.segment.ID {
-			if s.End == nil && s.Forfeit == nil {
+			if s.End == nil && s.AcceptedEnd == nil {
 				continue // A seal is to end it.
 			}
-			kept = cmp.Or(s.End, s.Forfeit).Position
+			kept = cmp.Or(s.End, s.AcceptedEnd).Position
 		}
 		kept = max(kept, trim, r.segment.Start) // A missing stretch has the ID of its last segment, and an earlier start.
 		if r.proven > 0 && kept < r.ends[r.proven-1].Position {

@@ -18,7 +18,7 @@ func (a *auditor) loseStore() {
 	a.w.store.observe = func([]metastore.Pair) {}
 	maps.DeleteFunc(a.lost, func(name string, _ *chain.Chain) bool { return a.truth.Deleted(name) })
 	for _, c := range a.truth.Chains() {
-		if c.Hold == nil {
+		if c.Recovery == nil {
 			a.lost[c.Name] = c
 		}
 	}
@@ -67,22 +67,22 @@ func (a *auditor) restoring(log *auditedLog, c *chain.Chain) bool {
 		return true
 	}
 	if log == nil || log.chain.Open().Restored == nil && c.Open().Restored == nil {
-		return log != nil && log.forfeited && a.follow(log, c)
+		return log != nil && log.lossAccepted && a.follow(log, c)
 	}
 	old := log.chain
 	log.chain = c
 	switch {
 	case c.Open().Restored == nil:
-		a.resumed(log, c.Segment(old.Open().Number), old.Open().Forfeit != nil)
-	case c.Hold != nil && !c.Hold.Surveyed || log.forfeited:
+		a.resumed(log, c.Segment(old.Open().Number), old.Open().AcceptedEnd != nil)
+	case c.Recovery != nil && !c.Recovery.Inventoried || log.lossAccepted:
 	case c.Rebuild != old.Rebuild:
 		a.rebuilt(c)
-	case old.Hold != nil && c.Hold != nil && old.Hold.Surveyed && (c.First != old.First || c.Trim != old.Trim):
-		a.w.violate("log %s is trimmed while it is held", c.Name)
-	case c.Hold != nil:
+	case old.Recovery != nil && c.Recovery != nil && old.Recovery.Inventoried && (c.First != old.First || c.Trim != old.Trim):
+		a.w.violate("log %s is trimmed while it is recovering", c.Name)
+	case c.Recovery != nil:
 		for s := range c.Segments.All() {
 			if was := old.Segment(s.Number); was != nil && !s.Empty() && s.Placement.ID != was.Placement.ID {
-				a.w.violate("segment %d of log %s is moved while the log is held", s.Number, c.Name)
+				a.w.violate("segment %d of log %s is moved while the log is recovering", s.Number, c.Name)
 			}
 		}
 	}
@@ -93,7 +93,7 @@ func (a *auditor) restoring(log *auditedLog, c *chain.Chain) bool {
 func (a *auditor) reopened(log *auditedLog, c *chain.Chain) {
 	w, open := a.w, c.Open()
 	w.reach(RebuiltWithoutOne)
-	if log.chain = c; log.forfeited {
+	if log.chain = c; log.lossAccepted {
 		return
 	}
 	a.rebuilt(c)
@@ -125,10 +125,10 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 	w, open := a.w, c.Open()
 	w.tracef(Outline, c.Name, "is rebuilt: segments %d to %d, from position %d to %+v: %v", c.First, open.Number, c.Trim, open.Restored, c.Refusal())
 	lost := a.lost[c.Name]
-	if (lost == nil || lost.ID != c.ID) && c.Readable() == nil && (c.Hold == nil || !c.Hold.Confirmed && len(c.Hold.Unanswered) == 0 && !slices.ContainsFunc(w.machines, w.mayBeMissing)) {
+	if (lost == nil || lost.ID != c.ID) && c.Readable() == nil && (c.Recovery == nil || !c.Recovery.Confirmed && len(c.Recovery.Unanswered) == 0 && !slices.ContainsFunc(w.machines, w.mayBeMissing)) {
 		w.violate("log %s had been deleted, and a restore has enabled it", c.Name)
 	}
-	decided := c.Hold == nil || c.Hold.Doubt == ""
+	decided := c.Recovery == nil || c.Recovery.Undecided == ""
 	// One older disk may be the missing machine, and then a seal ends the last segment.
 	older := slices.DeleteFunc(slices.Clone(a.older), func(m *machine) bool { return m.leaving })
 	if decided && (len(older) > 1 || len(older) == 1 && open.Restored != nil) {
@@ -169,14 +169,14 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 			// A begin that may not have committed is believed here, since what it adds has no entries, and cannot be read.
 		case end.Offset > max(truth, d.decided, d.filled):
 			w.violate("a rebuild shows %d batches of segment %d of log %s, and only %d were in the log", end.Offset, s.Number, c.Name, truth)
-		case s.End != nil && end.Offset < truth && c.Hold == nil:
+		case s.End != nil && end.Offset < truth && c.Recovery == nil:
 			w.violate("a rebuild ends segment %d of log %s at offset %d, and it had ended at %d", s.Number, c.Name, end.Offset, truth)
-		case s.End != nil && c.Hold == nil:
+		case s.End != nil && c.Recovery == nil:
 			a.checkReadable(s)
 			w.reachIf(RebuiltMoved, s.Placement.ID != d.placement.ID)
 		}
 	}
-	if c.Hold == nil && c.Segments.At(0).Start > c.Trim || lost != nil && lost.ID == c.ID && c.Trim > lost.Trim {
+	if c.Recovery == nil && c.Segments.At(0).Start > c.Trim || lost != nil && lost.ID == c.ID && c.Trim > lost.Trim {
 		w.violate("a rebuild has trimmed log %s to %d, and it starts at %d", c.Name, c.Trim, c.Segments.At(0).Start)
 	}
 }
@@ -257,8 +257,8 @@ func (a *auditor) checkReadable(s *chain.Segment) {
 }
 
 // resumed follows the handover that ends a restored log's last segment.
-func (a *auditor) resumed(log *auditedLog, s *chain.Segment, forfeited bool) {
-	if log.forfeited = log.forfeited || forfeited; !log.forfeited {
+func (a *auditor) resumed(log *auditedLog, s *chain.Segment, lossAccepted bool) {
+	if log.lossAccepted = log.lossAccepted || lossAccepted; !log.lossAccepted {
 		d := a.bySegment[s.ID]
 		if s.End.Offset != d.decided || !a.replay(log, d, *s.End) {
 			a.w.violate("restored log %s ends segment %d at offset %d, and the rebuild had decided on %d", log.chain.Name, s.Number, s.End.Offset, d.decided)

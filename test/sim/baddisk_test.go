@@ -112,7 +112,7 @@ func TestALogIsDeletedThoughOneNodesDiskIsBad(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{nodes: 4}, func(s *scenario) {
 				s.operate(func(t *loop.Task, e *engine.Engine) error {
-					return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID()})
+					return e.CreateLog(t, "scratch", chain.SwapRequest{ID: t.NewID()})
 				})
 				s.wait(5 * time.Second)
 				s.mending(harm(s))

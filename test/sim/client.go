@@ -33,9 +33,9 @@ type client struct {
 	tail    batch.Position
 	fence   uint64
 	writers uint32
-	// birth is the highest that a tail check has given, and birthTime when that check began.
-	birth     uint64
-	birthTime time.Duration
+	// epoch is the highest that a tail check has given, and epochTime when that check began.
+	epoch     uint64
+	epochTime time.Duration
 	// times are some that readers have been told.
 	times []batch.Time
 }
@@ -79,8 +79,8 @@ func askLog[T any](t *loop.Task, c *client, m *machine, timeout time.Duration, f
 	})
 }
 
-func (c *client) create(t *loop.Task, m *machine, wish chain.Wish) error {
-	_, err := ask(t, m, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.CreateLog(t, c.name, wish) })
+func (c *client) create(t *loop.Task, m *machine, request chain.SwapRequest) error {
+	_, err := ask(t, m, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.CreateLog(t, c.name, request) })
 	return err
 }
 
@@ -91,14 +91,14 @@ func (c *client) checkTail(t *loop.Task, m *machine, timeout time.Duration) (bat
 		if err != nil {
 			return nil, err
 		}
-		return &api.TailResponse{Tail: uint64(tail.CommitPoint.Position), TrimPoint: uint64(min(log.Chain.Trim, tail.CommitPoint.Position)), Fence: tail.Fence, Birth: tail.Birth}, nil
+		return &api.TailResponse{Tail: uint64(tail.CommitPoint.Position), TrimPoint: uint64(min(log.Chain.Trim, tail.CommitPoint.Position)), Fence: tail.Fence, Epoch: tail.Epoch}, nil
 	})
 	c.record.EndTail(id, c.now, answer, err)
 	c.tracef(Calls, c.name, "tail check at %s: %d, error %v", m.name, answer.GetTail(), err)
 	tail := batch.Position(answer.GetTail())
 	c.tail, c.fence = max(c.tail, tail), max(c.fence, answer.GetFence())
-	if err == nil && answer.Birth >= c.birth {
-		c.birth, c.birthTime = answer.Birth, max(c.birthTime, began)
+	if err == nil && answer.Epoch >= c.epoch {
+		c.epoch, c.epochTime = answer.Epoch, max(c.epochTime, began)
 	}
 	return tail, err
 }
@@ -163,10 +163,10 @@ func (c *client) readChunks(t *loop.Task, m *machine, r gateway.Range, timeout t
 	return err
 }
 
-func (c *client) swap(t *loop.Task, m *machine, wish chain.Wish, timeout time.Duration) error {
-	wish.ID = t.NewID()
-	c.tracef(Calls, c.name, "swap at %s to %+v on %v", m.name, wish.Layout, wish.Nodes)
-	_, err := ask(t, m, timeout, func(t *loop.Task, n *node) (*chain.Segment, error) { return n.engine.Swap(t, c.name, wish) })
+func (c *client) swap(t *loop.Task, m *machine, request chain.SwapRequest, timeout time.Duration) error {
+	request.ID = t.NewID()
+	c.tracef(Calls, c.name, "swap at %s to %+v on %v", m.name, request.Layout, request.Nodes)
+	_, err := ask(t, m, timeout, func(t *loop.Task, n *node) (*chain.Segment, error) { return n.engine.Swap(t, c.name, request) })
 	return err
 }
 

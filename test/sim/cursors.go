@@ -69,10 +69,10 @@ func (l *workload) changeCursor(t *loop.Task, held *heldCursor) {
 
 func (a *auditor) checkCursors(c *chain.Chain) {
 	for _, held := range a.cursors {
-		if held.log != c.Name || held.position == nil || c.TrimPaused || c.Hold != nil {
+		if held.log != c.Name || held.position == nil || c.TrimPaused || c.Recovery != nil {
 			continue
 		}
-		a.w.reachIf(CursorHeld, c.Trim == *held.position && c.TrimWish > c.Trim)
+		a.w.reachIf(CursorHeld, c.Trim == *held.position && c.TrimTarget > c.Trim)
 		if c.Trim > *held.position {
 			a.w.violate("%s: log %s is trimmed to %d, past %s at %d", checker.StaysReadable, c.Name, c.Trim, held.name, *held.position)
 		}

@@ -64,7 +64,7 @@ func (o *ordeal) holdsMajorities(machines []*machine, c *chain.Chain) bool {
 	return !slices.ContainsFunc(placements, func(p loglet.Placement) bool {
 		held := p.Filter(func(member loglet.Member) bool {
 			m := o.machine(member.Node)
-			return slices.Contains(machines, m) && member.Run == m.node.engine.Run
+			return slices.Contains(machines, m) && member.Incarnation == m.node.engine.Incarnation
 		})
 		return len(p.Members) > 0 && 2*len(held.Members) <= len(p.Members)
 	})

@@ -96,8 +96,8 @@ func TestRandomCutsHeldInPlace(t *testing.T) {
 			}
 			result := w.play(func() {
 				w.await(w.outside.loop.Go(func(t *loop.Task) {
-					l, wish := &workload{client: w.newClient("log")}, w.drawWish()
-					for wish.ID = t.NewID(); l.create(t, pick(w.dice, w.machines...), wish) != nil; {
+					l, request := &workload{client: w.newClient("log")}, w.drawSwapRequest()
+					for request.ID = t.NewID(); l.create(t, pick(w.dice, w.machines...), request) != nil; {
 						t.Sleep(5 * time.Millisecond)
 					}
 					o := &ordeal{world: w, loads: []*workload{l}}

@@ -48,18 +48,18 @@ func (m *machine) slowDisk(delay time.Duration) (mend func()) {
 // wipe gives a machine that is down an empty disk.
 func (m *machine) wipe() {
 	m.w.tracef(Outline, m.name, "gets an empty disk")
-	m.folder, m.lossy = m.w.newFolder(), true
+	m.dataDir, m.lossy = m.w.newDataDir(), true
 }
 
-// backUp returns the folder as a power cut would leave it now.
-func (m *machine) backUp() folder {
-	return folder{m.fs.Crash(m.w.Rand), m.disk, m.counter, m.etcd, m.manifest}
+// backUp returns the directory as a power cut would leave it now.
+func (m *machine) backUp() dataDir {
+	return dataDir{m.fs.Crash(m.w.Rand), m.disk, m.counter, m.etcd, m.manifest}
 }
 
 // restore gives a machine that is down its disk as it once was.
-func (m *machine) restore(earlier folder) {
+func (m *machine) restore(earlier dataDir) {
 	m.w.tracef(Outline, m.name, "gets an older disk")
-	m.folder, m.lossy = earlier, true
+	m.dataDir, m.lossy = earlier, true
 	m.fs = earlier.fs.Clone()
 	m.fs.SetCapacity(terabyte) // Whatever filled it then is not part of the copy, and nobody would free it.
 }
@@ -80,7 +80,7 @@ func (m *machine) corrupt(share float64) {
 }
 
 // restoreAndRestart is restore, followed by many runs that each die before they meet a witness.
-func (m *machine) restoreAndRestart(earlier folder) {
+func (m *machine) restoreAndRestart(earlier dataDir) {
 	const runs = 100
 	m.restore(earlier)
 	for range runs {
@@ -95,8 +95,8 @@ func (m *machine) restoreAndRestart(earlier folder) {
 	}
 }
 
-// restorePart gives a machine that is down an older copy of one part of its folder.
-func (m *machine) restorePart(earlier folder) {
+// restorePart gives a machine that is down an older copy of one part of its directory.
+func (m *machine) restorePart(earlier dataDir) {
 	if earlier.disk != m.disk {
 		return // Package node tells a part of another identity by its label.
 	}
@@ -104,16 +104,16 @@ func (m *machine) restorePart(earlier folder) {
 	pick(m.w.dice, (*machine).restoreSegments, (*machine).restoreCopy, (*machine).restoreCounter)(m, earlier)
 }
 
-func (m *machine) restoreSegments(earlier folder) {
-	m.restore(folder{earlier.fs, m.disk, m.counter, m.etcd, m.manifest})
+func (m *machine) restoreSegments(earlier dataDir) {
+	m.restore(dataDir{earlier.fs, m.disk, m.counter, m.etcd, m.manifest})
 }
 
-func (m *machine) restoreCounter(earlier folder) {
-	m.restore(folder{m.fs, m.disk, earlier.counter, m.etcd, m.manifest})
+func (m *machine) restoreCounter(earlier dataDir) {
+	m.restore(dataDir{m.fs, m.disk, earlier.counter, m.etcd, m.manifest})
 }
 
 // restoreCopy puts back all the files of one copy, or removes them if it had none then.
-func (m *machine) restoreCopy(earlier folder) {
+func (m *machine) restoreCopy(earlier dataDir) {
 	fs := m.fs.Clone()
 	files, _ := fs.List()
 	if len(files) == 0 {
@@ -132,7 +132,7 @@ func (m *machine) restoreCopy(earlier folder) {
 			fs.CopyFrom(earlier.fs, f.Name)
 		}
 	}
-	m.restore(folder{fs, m.disk, m.counter, m.etcd, m.manifest})
+	m.restore(dataDir{fs, m.disk, m.counter, m.etcd, m.manifest})
 }
 
 func must(err error) {

@@ -12,10 +12,10 @@ import (
 
 // bookkeeper#2908, and Kafka's KIP-966.
 func TestAReplicaThatLostAnEntryCannotCutItOff(t *testing.T) {
-	for name, harm := range map[string]func(m *machine, earlier folder){
-		"an empty disk":  func(m *machine, _ folder) { m.wipe() },
+	for name, harm := range map[string]func(m *machine, earlier dataDir){
+		"an empty disk":  func(m *machine, _ dataDir) { m.wipe() },
 		"an older disk":  (*machine).restore,
-		"a damaged disk": func(m *machine, _ folder) { m.corrupt(1) },
+		"a damaged disk": func(m *machine, _ dataDir) { m.corrupt(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{}, func(s *scenario) {
@@ -81,7 +81,7 @@ func TestAnOlderDiskIsRefutedByAWitnessThatLacksTheEntry(t *testing.T) {
 
 // writeAfterARest has an idle n2 acknowledge an entry that n3 lacks, and returns its disk as it was before.
 // Each phase puts the write at another point between the counts of nodes that rest.
-func (s *scenario) writeAfterARest(phase int) (earlier folder) {
+func (s *scenario) writeAfterARest(phase int) (earlier dataDir) {
 	s.wait(time.Second + time.Duration(phase)*vouch.Tick/2)
 	s.drop(messages("quorum.append", "n1", "n3"))
 	earlier = s.n2.backUp()
@@ -142,7 +142,7 @@ func TestAReplicaThatWasBornSealedIsAWitness(t *testing.T) {
 		s.write(s.n1)
 		s.n3.start()
 		s.wait(4 * vouch.Tick)
-		s.expect(s.result.Reached[BornSealed] == 1 && s.chain().Open().Number == 1, "n3 is not a sealed member of the open segment")
+		s.expect(s.result.Reached[StartedSealed] == 1 && s.chain().Open().Number == 1, "n3 is not a sealed member of the open segment")
 		for _, m := range s.machines {
 			m.cutPower()
 		}
@@ -173,10 +173,10 @@ func TestAWriteAfterOneThatFailedAcknowledgesNeither(t *testing.T) {
 
 // Everything loses power and n1 stays away, so n2 would be vouched for: its count is intact.
 func TestAPartThatIsPutBackAloneCannotCutOffAnEntry(t *testing.T) {
-	for name, harm := range map[string]func(m *machine, earlier folder){
+	for name, harm := range map[string]func(m *machine, earlier dataDir){
 		"the segments": (*machine).restoreSegments,
 		"one copy":     (*machine).restoreCopy,
-		"no copy":      func(m *machine, _ folder) { m.restoreCopy(m.w.newFolder()) },
+		"no copy":      func(m *machine, _ dataDir) { m.restoreCopy(m.w.newDataDir()) },
 		"the counter":  (*machine).restoreCounter,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -218,7 +218,7 @@ func TestASealedCopyThatIsPutBackIsMadeWholeAgain(t *testing.T) {
 		s.n2.start()
 		s.soon(10*time.Second, "the copy is whole again", func() bool {
 			reports, _ := disk.CheckFS(s.n2.fs.Clone(), disk.CheckOptions{Only: id})
-			return slices.Equal(slices.Collect(reports)[0].Held, []disk.Range{{To: s.chain().Segment(0).End.Offset}})
+			return slices.Equal(slices.Collect(reports)[0].Stored, []disk.Range{{To: s.chain().Segment(0).End.Offset}})
 		})
 	})
 }

@@ -173,7 +173,7 @@ func (o *ordeal) canLose(machines ...*machine) bool {
 		return slices.ContainsFunc(stripes(s.Placement), func(p loglet.Placement) bool {
 			intact := p.Filter(func(member loglet.Member) bool {
 				m := o.machine(member.Node)
-				return slices.Contains(left, m) && member.Disk == m.disk && (s.End != nil || member.Run == m.node.engine.Run)
+				return slices.Contains(left, m) && member.Disk == m.disk && (s.End != nil || member.Incarnation == m.node.engine.Incarnation)
 			})
 			return len(intact.Members) <= len(p.Members)/2
 		})

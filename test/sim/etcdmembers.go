@@ -15,13 +15,13 @@ import (
 type etcdMembers struct {
 	w      *world
 	record metastore.EtcdCluster
-	// memberships has the ID of each member's membership. Those of the founders are zero.
+	// memberships has the ID of each member's membership. Those of the initial members are zero.
 	memberships [3]int
 	committed   int
 }
 
-// An etcdFolder is what a machine's disk holds for its member.
-type etcdFolder struct {
+// An etcdDataDir is what a machine's disk holds for its member.
+type etcdDataDir struct {
 	// adopted is set once the node has read the record of the founding.
 	adopted bool
 	// disk is the identity under which it took its membership, or zero.
@@ -38,14 +38,14 @@ func (e *etcdMembers) step() {
 	group := vouch.Group{Majority: 2}
 	for _, m := range machines {
 		group.Members = append(group.Members, m.name)
-		if len(e.record.Founders) < len(e.memberships) {
-			e.record.Founders = append(e.record.Founders, metastore.Founder{Name: m.name, Disk: m.disk})
+		if len(e.record.InitialMembers) < len(e.memberships) {
+			e.record.InitialMembers = append(e.record.InitialMembers, metastore.InitialMember{Name: m.name, Disk: m.disk})
 		}
 	}
 	var voters, behind []string
 	for i, m := range machines {
 		if m.ready() && !m.etcd.adopted {
-			m.etcd = etcdFolder{adopted: true}
+			m.etcd = etcdDataDir{adopted: true}
 			if e.record.MayFound(m.name, m.disk) {
 				m.etcd.disk = m.disk
 			}
@@ -68,7 +68,7 @@ func (e *etcdMembers) step() {
 		if m.ready() && !e.isMember(i) {
 			e.w.reach(EtcdRejoined)
 			e.memberships[i]++
-			m.etcd = etcdFolder{adopted: true, disk: m.disk, membership: e.memberships[i], applied: e.committed}
+			m.etcd = etcdDataDir{adopted: true, disk: m.disk, membership: e.memberships[i], applied: e.committed}
 		} else if e.votes(i, group) {
 			m.etcd.applied = e.committed
 		}

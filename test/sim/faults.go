@@ -176,8 +176,8 @@ func (w *world) replace(old *machine) {
 	})
 }
 
-// putBack is a fault that, when it ends, restarts a machine from some of an earlier folder.
-func putBack(restore func(*machine, folder)) func(*world, *machine) func() {
+// putBack is a fault that, when it ends, restarts a machine from some of an earlier directory.
+func putBack(restore func(*machine, dataDir)) func(*world, *machine) func() {
 	return func(w *world, m *machine) func() {
 		// Witnesses may miss a step back that is short, or that comes amid other faults.
 		earlier := m.backup

@@ -57,9 +57,9 @@ func (w *world) checkReadersLeft(t *loop.Task, loads []*workload, machines []*ma
 		}
 	}
 	for _, m := range machines {
-		for began := w.now; m.node.engine.Logs.HeldForReaders() > 0; t.Sleep(20 * time.Millisecond) {
+		for began := w.now; m.node.engine.Logs.ReservedForReaders() > 0; t.Sleep(20 * time.Millisecond) {
 			if w.now-began > livenessLimit {
-				w.violate("%s: %s holds %d bytes for readers that have left", checker.NoneStopsAnother, m.name, m.node.engine.Logs.HeldForReaders())
+				w.violate("%s: %s holds %d bytes for readers that have left", checker.NoneStopsAnother, m.name, m.node.engine.Logs.ReservedForReaders())
 				return
 			}
 		}

@@ -34,7 +34,7 @@ func (s *scenario) bytesRead() (n int64) {
 func TestAShortReadOfOldEntriesCostsLittleOfTheDisks(t *testing.T) {
 	for _, layout := range []chain.Layout{{Protocol: "quorum"}, {Protocol: "striped", Stripes: 2}, {Protocol: "striped", Stripes: 5}} {
 		tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
-			s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: layout}, forever))
+			s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: layout}, forever))
 			s.writeBatches(6, 250)
 			s.writeBatches(40, 1)
 			s.writeBatches(20, 10)
@@ -64,7 +64,7 @@ func TestStalledReadersHoldBoundedMemoryAndStopNoOtherClient(t *testing.T) {
 		}
 		for range 10 {
 			s.write(s.n4)
-			held := s.n4.node.engine.Logs.HeldForReaders()
+			held := s.n4.node.engine.Logs.ReservedForReaders()
 			s.expect(held < 128<<20, "n4 holds %d MiB for its readers", held>>20)
 		}
 		s.soon(100*time.Millisecond, "the follower is at the tail", func() bool { return follower.next >= s.tail })

@@ -47,7 +47,7 @@ func (s *scenario) outcome(task *loop.Task, failure *error) error {
 	return *failure
 }
 
-// appendAt is write for a log with a short window, which would expire a writer that has an old birth. It returns the position.
+// appendAt is write for a log with a short window, which would expire a writer that has an old epoch. It returns the position.
 func (s *scenario) appendAt(m *machine) batch.Position {
 	w := s.newWriter(false)
 	a := w.add(checker.Batch{Entries: 1}, 0)
@@ -92,7 +92,7 @@ func TestAnAppendThatASuccessorHoldsIsNotRefused(t *testing.T) {
 	})
 }
 
-// A writer without a birth is forgotten after the window, so a copy that waited for a later takeover would land again.
+// A writer without an epoch is forgotten after the window, so a copy that waited for a later takeover would land again.
 func TestAStandbyThatGivesUpATakeoverKeepsNoAppends(t *testing.T) {
 	for _, late := range []bool{false, true} {
 		tell(t, setting{nodes: 5, limits: smallTable()}, func(s *scenario) {

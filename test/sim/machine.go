@@ -25,7 +25,7 @@ type machine struct {
 	w    *world
 	name string
 	zone string
-	folder
+	dataDir
 	// A machine that is powered refuses connections while no node runs. Any other is silent.
 	powered bool
 	node    *node
@@ -39,24 +39,24 @@ type machine struct {
 	leaving bool
 	// absent is set while nobody starts it, after the metadata store was lost.
 	absent bool
-	// backup is its folder at a time since which every witness has heard from it.
-	backup folder
+	// backup is its directory at a time since which every witness has heard from it.
+	backup dataDir
 }
 
-// A folder is all that a machine keeps.
-type folder struct {
+// A dataDir is all that a machine keeps.
+type dataDir struct {
 	fs   *memfs.FS
 	disk uint64
 	// counter is its witness's record.
 	counter []byte
-	etcd    etcdFolder
+	etcd    etcdDataDir
 	// manifest is what it remembers of the metadata store.
 	manifest []byte
 }
 
-func (w *world) newFolder() folder { return folder{fs: memfs.New(), disk: w.Uint64() | 1} }
+func (w *world) newDataDir() dataDir { return dataDir{fs: memfs.New(), disk: w.Uint64() | 1} }
 
-// A node is one run of the engine.
+// A node is one incarnation of the engine.
 type node struct {
 	*process
 	engine  *engine.Engine
@@ -73,7 +73,7 @@ type node struct {
 }
 
 func (w *world) addMachine() *machine {
-	m := &machine{w: w, name: fmt.Sprint("n", len(w.machines)+1), folder: w.newFolder()}
+	m := &machine{w: w, name: fmt.Sprint("n", len(w.machines)+1), dataDir: w.newDataDir()}
 	if w.plan.Lopsided && len(w.machines) >= w.plan.Zones {
 		m.zone = "z1"
 	} else if w.plan.Zones > 0 {
@@ -127,7 +127,7 @@ func (m *machine) start() {
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
 		Manifest: m.manifestFile(), SaveUnproven: w.saveUnproven, Witness: n,
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
-			n.replica = &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Headroom: e.Headroom, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
+			n.replica = &quorum.Replica{Incarnation: e.Incarnation, Disk: m.disk, Store: store, Headroom: e.Headroom, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
 			n.replica.Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
 			if w.plan.Relaying {
@@ -165,7 +165,7 @@ func (m *machine) start() {
 
 func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	witness, err := vouch.Start(t, n.engine.Endpoint, vouch.Config{
-		Disk: m.disk, Run: n.engine.Run, Found: m.counter, Timer: n.engine.TimeFsync,
+		Disk: m.disk, Incarnation: n.engine.Incarnation, Found: m.counter, Timer: n.engine.TimeFsync,
 		Writes:      func() uint64 { return store.Writes() + uint64(m.etcd.applied) },
 		Witnesses:   n.engine.Witnesses,
 		SealExposed: func() []uint64 { return n.replica.SealOwn(n.engine.ExposedCopies()) },
@@ -220,8 +220,8 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	n.engine.Store.OnNodes(meet)
 }
 
-func (n *node) vouched(run, copyID uint64, nodes []string, majority int) bool {
-	return n.witness != nil && n.witness.Vouched(run, copyID, nodes, majority)
+func (n *node) vouched(incarnation, copyID uint64, nodes []string, majority int) bool {
+	return n.witness != nil && n.witness.Vouched(incarnation, copyID, nodes, majority)
 }
 
 func (n *node) Intact(nodes []string) bool { return n.witness != nil && n.witness.Intact(nodes) }

@@ -134,7 +134,7 @@ func (c *combination) requireService(t *loop.Task, l *workload, up []*machine) {
 				t.Sleep(5 * time.Millisecond)
 			}
 			if served = !w.expired; !served {
-				_, _ = l.checkTail(t, through(), time.Second) // The next writer needs a later birth.
+				_, _ = l.checkTail(t, through(), time.Second) // The next writer needs a later epoch.
 			}
 		}
 		c.retry(t, func() error {
@@ -169,7 +169,7 @@ func (c *combination) majoritiesLive(client *client, up int) bool {
 		return false
 	}
 	if s := client.chain().Successor; s != nil && lacksMajority(&s.Segment) {
-		if m := c.machine(s.Sequencer); c.lost(m) || m.node.engine.Run != s.Run {
+		if m := c.machine(s.Sequencer); c.lost(m) || m.node.engine.Incarnation != s.Incarnation {
 			return false
 		}
 	}

@@ -48,7 +48,9 @@ func (s *scenario) added(gateway *machine, unit time.Duration, event func(*loop.
 
 func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 	swapTo := func(nodes ...string) func(*scenario, *loop.Task) error {
-		return func(s *scenario, t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{Nodes: nodes}, forever) }
+		return func(s *scenario, t *loop.Task) error {
+			return s.swap(t, s.n1, chain.SwapRequest{Nodes: nodes}, forever)
+		}
 	}
 	for _, test := range []struct {
 		name               string

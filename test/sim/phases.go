@@ -25,8 +25,8 @@ func (w *world) direct(t *loop.Task) {
 	var loads []*workload
 	w.within(t, "start", func(t *loop.Task) {
 		for i := range w.plan.Logs {
-			c, wish := w.newClient(fmt.Sprint("log", i+1)), w.drawWish()
-			for wish.ID = t.NewID(); c.create(t, pick(w.dice, w.machines...), wish) != nil; {
+			c, request := w.newClient(fmt.Sprint("log", i+1)), w.drawSwapRequest()
+			for request.ID = t.NewID(); c.create(t, pick(w.dice, w.machines...), request) != nil; {
 				t.Sleep(5 * time.Millisecond)
 			}
 			c.retainLong(t)
@@ -120,13 +120,13 @@ func (w *world) settle(t *loop.Task) {
 		if m.leaving {
 			await("retire "+m.name, func(t *loop.Task, e *engine.Engine) (repair.Progress, error) { return e.Repairer.Retirement(t, m.name) })
 			m.cutPower()
-			m.folder = w.newFolder()
+			m.dataDir = w.newDataDir()
 			w.reach(Retired)
 		}
 	}
 	for _, c := range w.audit.truth.Chains() {
 		await("move the segments of "+c.Name, func(t *loop.Task, e *engine.Engine) (repair.Progress, error) {
-			if log := e.Logs.Get(c.Name); log != nil && log.Chain.Goal.Protocol != "" {
+			if log := e.Logs.Get(c.Name); log != nil && log.Chain.Migration.Protocol != "" {
 				return e.Repairer.Sending(t, log)
 			}
 			return repair.Progress{Done: true}, nil
@@ -218,7 +218,7 @@ func (w *world) canDoWithout(away []string) bool {
 	for _, d := range w.audit.proposals[oldest:] {
 		for _, p := range stripes(d.placement) {
 			sure := p.Filter(func(m loglet.Member) bool {
-				return !slices.Contains(away, m.Node) && (m.Run == 0 || m.Run == w.machine(m.Node).node.engine.Run)
+				return !slices.Contains(away, m.Node) && (m.Incarnation == 0 || m.Incarnation == w.machine(m.Node).node.engine.Incarnation)
 			})
 			if len(sure.Members) <= len(p.Members)/2 {
 				return false
@@ -234,7 +234,7 @@ func (c *client) finish(t *loop.Task, machines []*machine, followers []*follower
 	for _, m := range machines {
 		c.within(t, "serve "+c.name+" through "+m.name, func(t *loop.Task) { c.serve(t, m) })
 	}
-	c.within(t, "finish its swap of "+c.name, func(t *loop.Task) { c.until(t, func() bool { return c.chain().Wish == nil }) })
+	c.within(t, "finish its swap of "+c.name, func(t *loop.Task) { c.until(t, func() bool { return c.chain().Swap == nil }) })
 	c.within(t, "answer all calls", func(t *loop.Task) {
 		c.until(t, func() bool { return !slices.ContainsFunc(machines, func(m *machine) bool { return m.node.owed > 0 }) })
 	})
@@ -274,7 +274,7 @@ func (c *client) readThrough(t *loop.Task, through func() *machine, to *batch.Po
 
 // serve returns once a machine has answered a tail check and an append.
 func (c *client) serve(t *loop.Task, m *machine) {
-	// A writer that waits for room in a small table may outlive its birth, and another then takes its place.
+	// A writer that waits for room in a small table may outlive its epoch, and another then takes its place.
 	for w := (*writer)(nil); w == nil || w.expired; {
 		c.retry(t, func() error { _, err := c.checkTail(t, m, forever); return err })
 		w = c.newWriter(true)

@@ -10,8 +10,8 @@ import (
 )
 
 func (s *scenario) tryPin(pin *bool, protocol string, nodes ...string) error {
-	wish := chain.Wish{Layout: chain.Layout{Protocol: protocol}, Nodes: nodes, Pin: pin}
-	return s.swap(s.task, s.machine(s.chain().Open().Sequencer), wish, forever)
+	request := chain.SwapRequest{Layout: chain.Layout{Protocol: protocol}, Nodes: nodes, Pin: pin}
+	return s.swap(s.task, s.machine(s.chain().Open().Sequencer), request, forever)
 }
 
 // isOn reports whether the open segment has exactly these nodes, and the first as its sequencer.

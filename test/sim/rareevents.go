@@ -17,7 +17,7 @@ var (
 	Handover      = rareEvent("a handover")
 	SealInFlight  = rareEvent("a seal cut through appends in flight")
 	ProtocolSwap  = rareEvent("a handover changed the protocol")
-	BornSealed    = rareEvent("a segment opened with a member down")
+	StartedSealed = rareEvent("a segment opened with a member down")
 	EmptySegment  = rareEvent("a segment was sealed empty")
 	Ghosts        = rareEvent("a chain left out batches that had been sent")
 	Adopted       = rareEvent("a chain took in batches that had not committed")
@@ -55,7 +55,7 @@ var (
 	DiedWriting = rareEvent("a node died in the middle of a write")
 	DiskFailed  = rareEvent("a write or a sync failed")
 	Refuted     = rareEvent("an older disk was refuted")
-	OlderPart   = rareEvent("a part of a folder was put back alone")
+	OlderPart   = rareEvent("a part of a directory was put back alone")
 
 	EtcdRejoined = rareEvent("a member of the etcd protocol got a new membership for a lesser disk")
 
@@ -79,7 +79,7 @@ var (
 	RebuiltFromBackup = rareEvent("the logs went on after a restore from an old backup")
 	RebuiltFromCopies = rareEvent("the logs went on after a restore with no backup")
 	RebuiltMoved      = rareEvent("a rebuild found a segment that had moved")
-	ReadOnly          = rareEvent("a restored log was held short of what had been acknowledged")
+	ReadOnly          = rareEvent("a restored log was left in recovery short of what had been acknowledged")
 	Disabled          = rareEvent("a restored log was disabled")
 	OlderDiskRestored = rareEvent("a restore began with a disk that a witness could refute")
 	RebuiltWithoutOne = rareEvent("a restored log went on by itself although one machine was missing")

@@ -169,7 +169,7 @@ func TestANodeThatHasNotHeardOfADeletionServesNothingOfTheOldLog(t *testing.T) {
 		tell(t, setting{nodes: 4}, func(s *scenario) {
 			const name = "scratch"
 			c := s.newClient(name)
-			s.succeed(c.create(s.task, s.n1, chain.Wish{ID: 2, Nodes: []string{"n1", "n2", "n3"}}))
+			s.succeed(c.create(s.task, s.n1, chain.SwapRequest{ID: 2, Nodes: []string{"n1", "n2", "n3"}}))
 			c.finish(s.task, s.machines, nil)
 			s.wait(time.Second)
 			s.hold(func(m *message) bool {

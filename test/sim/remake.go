@@ -12,11 +12,11 @@ import (
 )
 
 // A tenant is the only writer of entries to a log that is deleted and made again under it.
-// It is pinned to the log in which it was born, as the clients' writers are.
+// It is pinned to the log in which it took its epoch, as the clients' writers are.
 type tenant struct {
 	*workload
 	ref engine.Ref
-	// next is sent until it is answered, and must land at tail. It has no birth while the tenant needs one.
+	// next is sent until it is answered, and must land at tail. It has no epoch while the tenant needs one.
 	next batch.Record
 	tail uint64
 	// unsure is set if an earlier writer's append to this log may still land.
@@ -24,8 +24,8 @@ type tenant struct {
 }
 
 func (x *tenant) step(t *loop.Task) {
-	if !x.next.Born {
-		x.takeBirth(t)
+	if !x.next.HasEpoch {
+		x.takeEpoch(t)
 		return
 	}
 	deletedBefore, ref, record := x.deleted(), x.ref, x.next
@@ -55,13 +55,13 @@ func (x *tenant) step(t *loop.Task) {
 		if x.reach(LogRemade); !x.deleted() {
 			x.violate("a writer was told that log %s is deleted, and it is not", ref.Name)
 		}
-		x.next.Born = false
+		x.next.HasEpoch = false
 	case err != nil:
 	case deletedBefore:
 		x.violate("a writer's append was answered %v, though its log had been deleted before it was sent", answer)
 	case answer.Code == api.Error_REFUSED:
 	case answer.Code == api.Error_EXPIRED && x.plan.Limits.Window < forever:
-		x.next.Born = false
+		x.next.HasEpoch = false
 	case answer.Code != 0 || answer.Value < x.tail || answer.Value > x.tail && !x.unsure:
 		x.violate("the only writer of log %s was answered %v when the tail was %d", ref.Name, answer, x.tail)
 	case x.chance(0.7): // Otherwise the answer is lost, and the append is sent again.
@@ -69,18 +69,18 @@ func (x *tenant) step(t *loop.Task) {
 	}
 }
 
-func (x *tenant) takeBirth(t *loop.Task) {
-	type birth struct{ log, age, tail uint64 }
-	b, err := ask(t, x.anyMachine(), x.drawTimeout(), func(t *loop.Task, n *node) (birth, error) {
+func (x *tenant) takeEpoch(t *loop.Task) {
+	type epoch struct{ log, age, tail uint64 }
+	b, err := ask(t, x.anyMachine(), x.drawTimeout(), func(t *loop.Task, n *node) (epoch, error) {
 		log, err := n.engine.Logs.Find(t, x.ref.Name)
 		if err != nil {
-			return birth{}, err
+			return epoch{}, err
 		}
 		tail, err := owe(t, n, n.engine.Gateway.CheckTail, log)
 		if err != nil {
-			return birth{}, err
+			return epoch{}, err
 		}
-		return birth{log.Chain.ID, tail.Birth, uint64(tail.CommitPoint.Position)}, nil
+		return epoch{log.Chain.ID, tail.Epoch, uint64(tail.CommitPoint.Position)}, nil
 	})
 	if err != nil {
 		return
@@ -90,7 +90,7 @@ func (x *tenant) takeBirth(t *loop.Task) {
 	}
 	x.ref.ID, x.tail = b.log, b.tail
 	x.next = batch.Record{
-		Writer: batch.NameWriter("tenant", fmt.Sprint(t.NewID())), Born: true, Birth: b.age,
+		Writer: batch.NameWriter("tenant", fmt.Sprint(t.NewID())), HasEpoch: true, Epoch: b.age,
 		Count: 1, Entries: batch.PackEntries([][]byte{[]byte("rent")}),
 	}
 	x.next.Sign()

@@ -18,7 +18,7 @@ func (s *scenario) moveAll(m *machine, protocol string) {
 
 func TestADiskThatIsReplacedInTheMiddleOfARoundIsRefilled(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
-		answer := s.hold(messages("quorum.held.reply", "n3", ""))
+		answer := s.hold(messages("quorum.stored.reply", "n3", ""))
 		for range 8 {
 			s.swapTo("quorum")
 		}

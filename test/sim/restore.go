@@ -61,7 +61,7 @@ func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemes
 		late := w.restoreMetadata(restored)
 		t.Sleep(w.between(50*time.Millisecond, 3*time.Second))
 		for _, l := range loads {
-			l.readHeld(t)
+			l.readRecovering(t)
 		}
 		wentOn, awaited := true, false
 		if left == 1 || w.chance(0.7) { // Or else the store is lost again before the logs have gone on.
@@ -193,7 +193,7 @@ func (w *world) awaitRebuild(t *loop.Task) (wentOn bool) {
 	truth, missing := w.audit.truth, slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !w.mayBeMissing(m) })
 	for began := w.now; !w.rebuilt(); t.Sleep(20 * time.Millisecond) {
 		for _, c := range truth.Chains() {
-			if c.Hold != nil && c.Hold.Disabled != "" && w.audit.mayBeDeleted(c) {
+			if c.Recovery != nil && c.Recovery.Disabled != "" && w.audit.mayBeDeleted(c) {
 				w.reach(Disabled)
 				_ = w.command(t, func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, c.Name, t.NewID()) })
 			}
@@ -255,7 +255,7 @@ func (w *world) canRestoreWithout(missing *machine) bool {
 		}
 	}
 	return len(names) >= 3 && !slices.ContainsFunc(w.audit.truth.Chains(), func(c *chain.Chain) bool {
-		if c.Hold == nil {
+		if c.Recovery == nil {
 			return false
 		}
 		d := w.audit.bySegment[c.Open().ID]
@@ -303,16 +303,16 @@ func (w *world) listed(name string) bool {
 	})
 }
 
-// readHeld reads all that a held log offers, so that the history shows any ghost in it.
-func (c *client) readHeld(t *loop.Task) {
+// readRecovering reads all that a recovering log offers, so that the history shows any ghost in it.
+func (c *client) readRecovering(t *loop.Task) {
 	held := c.audit.truth.Chain(c.name)
-	if held == nil || !held.Held() {
+	if held == nil || !held.Recovering() {
 		return
 	}
 	_, _ = ask(t, pick(c.dice, c.machines...), time.Second, func(t *loop.Task, n *node) (any, error) {
 		problems := n.engine.Problems(t)
 		if now := n.engine.Store.Chain(c.name); now != nil && now.Version == held.Version && len(problems) == 0 {
-			c.violate("log %s is held, and the status at %s is healthy", c.name, n.name)
+			c.violate("log %s is recovering, and the status at %s is healthy", c.name, n.name)
 		}
 		return nil, nil
 	})
@@ -373,7 +373,7 @@ func (w *world) acceptLosses(t *loop.Task, loads []*workload, absent []*machine)
 		for _, l := range loads {
 			if round == 0 {
 				given[l.name] = w.audit.highestPosition(l.name)
-				l.readHeld(t)
+				l.readRecovering(t)
 			}
 			kept := l.acceptLoss(t)
 			if round == 0 {
@@ -402,9 +402,9 @@ func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
 		c.violate("%s: the loss of log %s cannot be accepted: %v", checker.ServiceResumes, c.name, c.chain().Refusal())
 	})()
 	ref, truth, kept := engine.Ref{Name: c.name}, c.audit.truth, c.tail
-	for ; truth.Chain(c.name) == nil || truth.Chain(c.name).Held(); t.Sleep(200 * time.Millisecond) {
+	for ; truth.Chain(c.name) == nil || truth.Chain(c.name).Recovering(); t.Sleep(200 * time.Millisecond) {
 		held := truth.Chain(c.name)
-		if held == nil || truth.Surveyed() != nil {
+		if held == nil || truth.Inventoried() != nil {
 			continue
 		}
 		_ = c.command(t, func(t *loop.Task, e *engine.Engine) error {

@@ -20,7 +20,7 @@ func TestANodeThatRemembersOnlyAnUnfinishedRestoreDoesNotEndTheNext(t *testing.T
 			s.replaceStore(s.fillStore(s.task, nil))
 			s.n1.start()
 			s.wait(5 * time.Second)
-			s.expect(s.audit.truth.Restoration().Stage == metastore.Surveying, "the restore has got on without any node of the old cluster")
+			s.expect(s.audit.truth.Restoration().Stage == metastore.Inventorying, "the restore has got on without any node of the old cluster")
 		}
 		s.bringBack(s.machines)
 		s.soon(rebuildLimit, "the log is found", func() bool { return s.audit.truth.Chain(s.name) != nil })
@@ -31,7 +31,7 @@ func TestANodeThatRemembersOnlyAnUnfinishedRestoreDoesNotEndTheNext(t *testing.T
 
 func TestARestoreFindsTheOnlyBatchOfACopyInTheMiddleOfItsStripe(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
-		s.drop(messages("quorum.held", "", "")) // Repair has not got round to it.
+		s.drop(messages("quorum.stored", "", "")) // Repair has not got round to it.
 		mend := s.drop(messages("quorum.append", "", "n3"))
 		s.swapTo("striped")
 		striped := s.chain().Open()
@@ -83,7 +83,7 @@ func TestATrimOutlivesTheDiskOfTheNodeThatDeletedASharedSegment(t *testing.T) {
 		deleter.wipe()
 		s.restore(nil)
 		s.wait(5 * time.Second)
-		s.expect(s.chain().Trim == s.tail && (s.chain().Hold == nil || s.chain().Hold.Missing == nil), "the log is trimmed to %d of %d: %v", s.chain().Trim, s.tail, s.chain().Refusal())
+		s.expect(s.chain().Trim == s.tail && (s.chain().Recovery == nil || s.chain().Recovery.Missing == nil), "the log is trimmed to %d of %d: %v", s.chain().Trim, s.tail, s.chain().Refusal())
 		s.record.GaveUp(0)
 		s.over = true
 	})

@@ -46,15 +46,15 @@ func (s *scenario) loseABatchWithoutEntries() {
 	s.swapTo("quorum", "n1", "n2", "n3")
 	s.write(s.n1)
 	s.write(s.n1)
-	s.drop(messages("quorum.held", "", "")) // Repair has not got round to it.
+	s.drop(messages("quorum.stored", "", "")) // Repair has not got round to it.
 	mend := s.drop(messages("quorum.append", "", "n3"))
 	w := s.newWriter(true)
 	w.add(checker.Batch{Entries: 1, ExpectTail: new(uint64(7))}, 0)
 	s.expect(w.flush(s.task, s.n1, forever), "the append has no answer")
-	wish := chain.Wish{Nodes: []string{"n4", "n5", "n1"}}
+	request := chain.SwapRequest{Nodes: []string{"n4", "n5", "n1"}}
 	s.n3.kill()
 	mend()
-	s.succeed(s.swap(s.task, s.n1, wish, forever))
+	s.succeed(s.swap(s.task, s.n1, request, forever))
 	s.write(s.n1)
 	s.wait(15 * time.Second)
 	s.restore(nil, s.n1, s.n2)

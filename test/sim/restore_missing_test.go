@@ -23,14 +23,14 @@ import (
 func (s *scenario) restoreWithout(absent ...*machine) {
 	tail := s.tail
 	s.restore(nil, absent...)
-	s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Hold == nil })
+	s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
 	s.expect(s.write(s.n2).position() == tail, "the log does not go on at %d", tail)
 }
 
-// expectHeld gives a restored log time to go on, and requires it not to.
-func (s *scenario) expectHeld(because string) {
+// expectRecovering gives a restored log time to go on, and requires it not to.
+func (s *scenario) expectRecovering(because string) {
 	s.wait(rebuildLimit)
-	s.expect(s.chain().Held() && strings.Contains(s.chain().Hold.Doubt, because), "the log is not held because %s: %v", because, s.chain().Refusal())
+	s.expect(s.chain().Recovering() && strings.Contains(s.chain().Recovery.Undecided, because), "the log is not recovering because %s: %v", because, s.chain().Refusal())
 }
 
 func TestARestoreWithoutAnyOneMachineLosesNothing(t *testing.T) {
@@ -67,7 +67,7 @@ func TestARestoreWithoutTwoMachinesSavesWhatItGivesUp(t *testing.T) {
 		s.wait(15 * time.Second)
 		s.write(s.n1)
 		s.restore(nil, s.n4, s.n5)
-		s.expectHeld("n4 or n5 may hold a later part")
+		s.expectRecovering("n4 or n5 may hold a later part")
 		s.acceptLosses(s.task, []*workload{{client: s.client}}, []*machine{s.n4, s.n5})
 		s.expect(s.result.Reached[UnprovenSaved] == 1, "%d entries were saved", s.result.Reached[UnprovenSaved])
 		s.over = true
@@ -77,7 +77,7 @@ func TestARestoreWithoutTwoMachinesSavesWhatItGivesUp(t *testing.T) {
 func TestALogCannotGoDownToOneReplica(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (*chain.Segment, error) {
-			return n.engine.Swap(t, s.name, chain.Wish{ID: t.NewID(), Layout: chain.Layout{Replicas: 1}})
+			return n.engine.Swap(t, s.name, chain.SwapRequest{ID: t.NewID(), Layout: chain.Layout{Replicas: 1}})
 		})
 		s.expect(api.AsError(err).GetCode() == api.Error_INVALID, "the swap was answered: %v", err)
 	})
@@ -89,7 +89,7 @@ func TestALogWithOneReplicaWaitsForEveryMachine(t *testing.T) {
 		s.swapToOnly(s.n4)
 		s.write(s.n1)
 		s.restore(nil, s.n4)
-		s.expectHeld("n4 may hold a later part")
+		s.expectRecovering("n4 may hold a later part")
 		s.bringBack(s.machines)
 		s.expect(s.awaitRebuild(s.task), "the log does not go on")
 	})
@@ -110,7 +110,7 @@ func TestARestoreWithoutOneMachineNeedsTheOthersVouchedFor(t *testing.T) {
 		s.n1.absent = true
 		s.heal()
 		s.restore(nil, s.n1)
-		s.expectHeld("switchyard node vouch n2")
+		s.expectRecovering("switchyard node vouch n2")
 		s.record.GaveUp(0)
 		s.over = true
 	})
@@ -122,7 +122,9 @@ func TestABeginThatAMissingMachineHidDoesNotWinTheNextRestore(t *testing.T) {
 		s.wait(3 * time.Second)
 		hidden := s.chain().Successor
 		s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to != "n1" })
-		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{Nodes: []string{"n1"}}, time.Second) })
+		s.inBackground(func(t *loop.Task) error {
+			return s.swap(t, s.n1, chain.SwapRequest{Nodes: []string{"n1"}}, time.Second)
+		})
 		s.soon(time.Second, "n1 has a begin", func() bool {
 			hidden = s.chain().Successor
 			return hidden != nil && hidden.Sequencer == "n1" && len(s.n1.durable(hidden.Placement.Members[0].Copy)) > 0
@@ -148,7 +150,7 @@ func TestANodeTakesNoCopyUntilAMajorityHasNotedIt(t *testing.T) {
 		}
 		s.wait(10 * time.Second)
 		s.awaitProblemWith(s.n1, "n4 takes no copies until")
-		s.expect(s.swap(s.task, s.n1, chain.Wish{Nodes: []string{"n1", "n4"}}, forever) != nil, "a swap to n4 has succeeded")
+		s.expect(s.swap(s.task, s.n1, chain.SwapRequest{Nodes: []string{"n1", "n4"}}, forever) != nil, "a swap to n4 has succeeded")
 		s.n3.kill() // Neither the next segment nor the repair of this one may use a newcomer.
 		s.wait(time.Minute)
 		s.write(s.n1)
@@ -169,7 +171,7 @@ func TestANodeTakesNoCopyUntilAMajorityHasNotedIt(t *testing.T) {
 func TestALogIsNotDeletedWhileOnlyOneNodeWouldRememberIt(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		s.operate(func(t *loop.Task, e *engine.Engine) error {
-			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID()})
+			return e.CreateLog(t, "scratch", chain.SwapRequest{ID: t.NewID()})
 		})
 		s.drop(messages("rebuild.deletion", "n1", "n2"))
 		s.drop(messages("rebuild.deletion", "n1", "n3"))
@@ -226,13 +228,13 @@ func TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry(t *testing.T) {
 		manifests := map[*machine][]byte{} // as they were before the log went on
 		s.mending(s.net.addRule(func(*message) bool {
 			for _, m := range s.machines {
-				if c := s.audit.truth.Chain(s.name); c != nil && c.Hold != nil {
+				if c := s.audit.truth.Chain(s.name); c != nil && c.Recovery != nil {
 					manifests[m] = m.manifest
 				}
 			}
 			return false
 		}))
-		s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Hold == nil })
+		s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
 		s.expect(s.chain().Open().Start == 2, "the first restore ends the segment at %d", s.chain().Open().Start)
 		next := batch.Position(1)
 		_ = s.read(s.task, s.n2, gateway.Range{From: new(next), Follow: true}, 200*time.Millisecond, &next)
@@ -244,7 +246,7 @@ func TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry(t *testing.T) {
 		mend()
 		noSeals()
 		s.restore(nil, s.n2)
-		s.expectHeld("n2 may hold a later part")
+		s.expectRecovering("n2 may hold a later part")
 		s.acceptLosses(s.task, []*workload{{client: s.client, tasks: []*loop.Task{entry.task}}}, []*machine{s.n2})
 		s.over = true
 	})

@@ -44,8 +44,8 @@ func (s *scenario) awaitDeletion(p loglet.Placement) {
 
 // swapToOnly moves a log that has one replica to a machine.
 func (s *scenario) swapToOnly(m *machine) {
-	wish := chain.Wish{Layout: chain.Layout{Protocol: "quorum", Replicas: 1}, Nodes: []string{m.name}}
-	s.succeed(s.swap(s.task, m, wish, forever))
+	request := chain.SwapRequest{Layout: chain.Layout{Protocol: "quorum", Replicas: 1}, Nodes: []string{m.name}}
+	s.succeed(s.swap(s.task, m, request, forever))
 }
 
 func TestARestoreFindsASegmentThatHasMovedSinceTheBackup(t *testing.T) {
@@ -73,12 +73,12 @@ func TestARestoreRightAfterATrimDoesNotMissWhatWasTrimmed(t *testing.T) {
 	})
 }
 
-func TestAReaderOfAHeldLogGoesOnWhenALateNodeHasTheRest(t *testing.T) {
+func TestAReaderOfARecoveringLogGoesOnWhenALateNodeHasTheRest(t *testing.T) {
 	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
 		s.write(s.n1)
 		s.swapToOnly(s.n4)
 		s.write(s.n1)
-		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{Replicas: 3}, Nodes: []string{"n1", "n2", "n3"}}, forever))
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{Replicas: 3}, Nodes: []string{"n1", "n2", "n3"}}, forever))
 		s.write(s.n1)
 		s.restore(nil, s.n4)
 		s.wait(time.Second)
@@ -92,7 +92,7 @@ func TestAReaderOfAHeldLogGoesOnWhenALateNodeHasTheRest(t *testing.T) {
 	})
 }
 
-func TestAHeldLogDoesNotEndASegmentWhereADroppedSuccessorSays(t *testing.T) {
+func TestARecoveringLogDoesNotEndASegmentWhereADroppedSuccessorSays(t *testing.T) {
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		next := s.standby()
 		// One batch is on n2 alone, and the standby's seal finds it. So is the standby's begin.
@@ -110,7 +110,7 @@ func TestAHeldLogDoesNotEndASegmentWhereADroppedSuccessorSays(t *testing.T) {
 		s.restore(nil, s.n3)
 		s.heal()
 		s.wait(5 * time.Second)
-		s.expect(s.chain().Held() && s.chain().Open().Restored.Position <= 1, "the log shows an entry that never committed: %v", s.chain().Refusal())
+		s.expect(s.chain().Recovering() && s.chain().Open().Restored.Position <= 1, "the log shows an entry that never committed: %v", s.chain().Refusal())
 		s.bringBack([]*machine{s.n3})
 		s.expect(s.awaitRebuild(s.task), "the log does not go on")
 		s.awaitAnswer(ghost)
@@ -147,10 +147,10 @@ func TestNodesThatComeLateToARestoreCostTheOthersNoRestart(t *testing.T) {
 	})
 }
 
-func TestAHeldLogDoesNotTellAWriterThatANewerOneIsDeleted(t *testing.T) {
+func TestARecoveringLogDoesNotTellAWriterThatANewerOneIsDeleted(t *testing.T) {
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		create := func(t *loop.Task, e *engine.Engine) error {
-			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Replicas: 3}})
+			return e.CreateLog(t, "scratch", chain.SwapRequest{ID: t.NewID(), Layout: chain.Layout{Replicas: 3}})
 		}
 		s.operate(create)
 		s.wait(time.Second)
@@ -181,7 +181,7 @@ func TestAHeldLogDoesNotTellAWriterThatANewerOneIsDeleted(t *testing.T) {
 func TestARestorePrefersAnArchiveToTheCopiesThatWereBeingDeletedForIt(t *testing.T) {
 	tell(t, setting{nodes: 5, replicas: 5}, func(s *scenario) {
 		first := s.chain().Open()
-		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{Replicas: 3}, Nodes: []string{"n1", "n2", "n3"}}, forever))
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{Replicas: 3}, Nodes: []string{"n1", "n2", "n3"}}, forever))
 		s.soon(time.Minute, "the segment is whole", func() bool { return s.chain().Segment(0).Whole })
 		// Two copies of five are left, which would be a majority of the three that the log has now.
 		reconnect := s.drop(func(m *message) bool { return m.to == storeName && (m.from == "n4" || m.from == "n5") })
@@ -223,7 +223,7 @@ func TestNoCursorIsSetWhereALateNodeShowsTheLogToBeTrimmed(t *testing.T) {
 func TestADeletedLogStaysDisabledWhenTheNodesThatRememberedItAreGone(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		s.operate(func(t *loop.Task, e *engine.Engine) error {
-			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
+			return e.CreateLog(t, "scratch", chain.SwapRequest{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
 		})
 		s.drop(messages("central.delete", "", "")) // Its segment outlives it.
 		s.operate(func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) })
@@ -239,7 +239,7 @@ func TestADeletedLogStaysDisabledWhenTheNodesThatRememberedItAreGone(t *testing.
 		s.restore(nil, s.n1, s.n2, s.n3)
 		s.soon(rebuildLimit, "the deleted log is found, and disabled", func() bool {
 			c := s.audit.truth.Chain("scratch")
-			return c != nil && c.Hold != nil && c.Hold.Disabled != ""
+			return c != nil && c.Recovery != nil && c.Recovery.Disabled != ""
 		})
 		s.expect(s.awaitRebuild(s.task), "the other log does not go on")
 	})
@@ -262,7 +262,7 @@ func TestARestoreDoesNotGoOnFromAnOlderDiskThatOnlyALateNodeRefutes(t *testing.T
 		release := s.hold(func(m *message) bool { return strings.HasPrefix(m.method, "vouch.") && m.from == "n3" })
 		s.bringBack(s.machines)
 		s.wait(10 * time.Second)
-		s.expect(s.chain().Held(), "the log goes on from a disk that nobody has compared with what n3 heard")
+		s.expect(s.chain().Recovering(), "the log goes on from a disk that nobody has compared with what n3 heard")
 		release()
 		s.expect(!s.awaitRebuild(s.task), "the log goes on without its last segment")
 		s.record.GaveUp(0)
@@ -272,7 +272,7 @@ func TestARestoreDoesNotGoOnFromAnOlderDiskThatOnlyALateNodeRefutes(t *testing.T
 
 func TestARestoreThatFindsAReplacedCopyMakesNoGroupOfFour(t *testing.T) {
 	tell(t, setting{nodes: 5, upkeep: repair.Options{RepairAfter: time.Second}}, func(s *scenario) {
-		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{Replicas: 5}}, forever))
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{Replicas: 5}}, forever))
 		s.soon(time.Minute, "the segment is whole", func() bool { return s.chain().Segment(0).Whole })
 		s.n3.kill()
 		s.soon(time.Minute, "n3's copy is replaced", func() bool { return !slices.Contains(s.chain().Segment(0).Nodes(), "n3") })
@@ -288,7 +288,7 @@ func TestTheCopiesThatARebuildNamedAreNoTestOfASeal(t *testing.T) {
 		earlier := s.n5.backUp()
 		s.wait(3 * vouch.Tick)
 		// The last batch is on a bare majority, of which one disk goes back as the restored log goes on.
-		s.drop(messages("quorum.held", "", "")) // Repair has not got round to it.
+		s.drop(messages("quorum.stored", "", "")) // Repair has not got round to it.
 		mend := s.drop(func(m *message) bool { return m.method == "quorum.append" && (m.to == "n3" || m.to == "n4") })
 		s.write(s.n1)
 		failOver := s.hold(messages("quorum.check", "", "")) // The store is lost before the standby has sealed.
@@ -335,7 +335,7 @@ func TestANodeThatHadNotJoinedTheRestoredStoreIsNotTakenToHaveLostData(t *testin
 func TestARestoreDoesNotReviveALogWhoseCopiesOutlivedItsDeletion(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		s.operate(func(t *loop.Task, e *engine.Engine) error {
-			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
+			return e.CreateLog(t, "scratch", chain.SwapRequest{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
 		})
 		s.wait(time.Second)
 		s.n3.kill() // Its manifest still has the log.
@@ -344,7 +344,7 @@ func TestARestoreDoesNotReviveALogWhoseCopiesOutlivedItsDeletion(t *testing.T) {
 		s.restore(nil)
 		s.soon(rebuildLimit, "the deleted log is found, and disabled", func() bool {
 			c := s.audit.truth.Chain("scratch")
-			return c != nil && c.Hold != nil && c.Hold.Disabled != ""
+			return c != nil && c.Recovery != nil && c.Recovery.Disabled != ""
 		})
 		s.expect(s.awaitRebuild(s.task), "the other log does not go on")
 	})

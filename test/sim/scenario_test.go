@@ -90,11 +90,11 @@ func begin(w *world, task *loop.Task, replicas int) *scenario {
 	s := &scenario{client: w.newClient("log"), task: task}
 	s.n1, s.n2, s.n3, s.n4, s.n5 = w.machine("n1"), w.machine("n2"), w.machine("n3"), w.machine("n4"), w.machine("n5")
 	s.wait(100 * time.Millisecond)
-	wish := chain.Wish{ID: 1, Layout: chain.Layout{Replicas: replicas}}
+	request := chain.SwapRequest{ID: 1, Layout: chain.Layout{Replicas: replicas}}
 	for _, m := range w.machines[:replicas] {
-		wish.Nodes = append(wish.Nodes, m.name)
+		request.Nodes = append(request.Nodes, m.name)
 	}
-	s.succeed(s.create(task, s.n1, wish))
+	s.succeed(s.create(task, s.n1, request))
 	s.write(s.n2)
 	s.wait(3 * vouch.Tick)
 	return s
@@ -183,7 +183,7 @@ func (s *scenario) retry(a sending, m *machine) dedup.Answer {
 }
 
 func (s *scenario) swapTo(protocol string, nodes ...string) {
-	s.succeed(s.swap(s.task, s.machine(s.chain().Open().Sequencer), chain.Wish{Layout: chain.Layout{Protocol: protocol}, Nodes: nodes}, forever))
+	s.succeed(s.swap(s.task, s.machine(s.chain().Open().Sequencer), chain.SwapRequest{Layout: chain.Layout{Protocol: protocol}, Nodes: nodes}, forever))
 }
 
 // trimAll trims to the tail, and waits until only the open segment is left.

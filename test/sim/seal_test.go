@@ -158,7 +158,7 @@ func tellOfALateSealer(t *testing.T, trimmer string) {
 			})
 			return true
 		})
-		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.Wish{Nodes: []string{"n4"}}, forever) })
+		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.SwapRequest{Nodes: []string{"n4"}}, forever) })
 		s.awaitSegment(1)
 		s.trimAll(s.n2)
 		s.wait(time.Second)
@@ -185,7 +185,7 @@ func TestASegmentThatIsSealedEmptyLosesNoToken(t *testing.T) {
 			return messages("quorum.append.reply", "", "n2")(m) && s.chain().Open().Number == 0 ||
 				m.to == "n2" && (m.method == "sequencer.progress" || m.method == "sequencer.close") && m.from != "n2"
 		})
-		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.Wish{Nodes: []string{"n2"}}, forever) })
+		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.SwapRequest{Nodes: []string{"n2"}}, forever) })
 		s.wait(50 * time.Millisecond)
 		mend := s.drop(messages("peers.ping", "n1", "n2"))
 		s.awaitSegment(1)
@@ -237,7 +237,7 @@ func TestASequencerThatHasClosedItsSegmentNeverResumes(t *testing.T) {
 			s.depose(s.n1)
 			return false
 		})
-		s.succeed(s.swap(s.task, s.n2, chain.Wish{Nodes: []string{"n2", "n3"}}, forever))
+		s.succeed(s.swap(s.task, s.n2, chain.SwapRequest{Nodes: []string{"n2", "n3"}}, forever))
 		s.write(s.n2)
 
 		commit() // n1 and n3 are still unsealed.
@@ -250,7 +250,7 @@ func TestASequencerThatHasClosedItsSegmentNeverResumes(t *testing.T) {
 }
 
 // restate#5033.
-func TestASwapWhoseDriverDiesIsFinishedAsWished(t *testing.T) {
+func TestASwapWhoseDriverDiesIsFinishedAsRequested(t *testing.T) {
 	recorded := func(s *scenario) bool { return s.chain().Successor != nil && s.chain().Successor.Sequencer == "n1" }
 	for step, last := range map[string]func(*scenario, *message) bool{
 		"before it records its successor": func(_ *scenario, m *message) bool { return m.method == "store.commit" },
@@ -263,8 +263,8 @@ func TestASwapWhoseDriverDiesIsFinishedAsWished(t *testing.T) {
 					s.n1.kill()
 					return true
 				})
-				s.succeed(s.swap(s.task, s.n3, chain.Wish{Layout: chain.Layout{Protocol: centralName}}, 3*time.Second))
-				s.expect(s.n1.node == nil && s.chain().Open().Placement.Protocol == centralName && s.chain().Wish == nil, "the swap was not finished as wished")
+				s.succeed(s.swap(s.task, s.n3, chain.SwapRequest{Layout: chain.Layout{Protocol: centralName}}, 3*time.Second))
+				s.expect(s.n1.node == nil && s.chain().Open().Placement.Protocol == centralName && s.chain().Swap == nil, "the swap was not finished as requested")
 			})
 		})
 	}
@@ -299,7 +299,7 @@ func TestASwapThatWinsAfterItsTimeoutIsTheOneThatCounts(t *testing.T) {
 		a := s.send(s.n1)
 		s.hold(messages("quorum.seal", "n2", "n1"))
 		win := s.hold(messages("store.commit", "n2", storeName))
-		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n3, chain.Wish{Nodes: []string{"n2"}}, forever) })
+		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n3, chain.SwapRequest{Nodes: []string{"n2"}}, forever) })
 		s.wait(2 * storeTimeout)
 		s.expect(s.seal(s.n3).Position == 2 || s.seal(s.n1).Position == 2, "no later seal finds a higher tail")
 

@@ -32,7 +32,7 @@ func (l *workload) slip(t *loop.Task) {
 	if call(func(t *loop.Task, e *engine.Engine) error { return e.SetCursor(t, ref, cursor, from) }) == nil {
 		failed := call(mistake) != nil
 		t.Sleep(l.between(5*time.Millisecond, 300*time.Millisecond))
-		l.reachIf(SlipUndone, !failed && l.chain().TrimWish > l.chain().Trim)
+		l.reachIf(SlipUndone, !failed && l.chain().TrimTarget > l.chain().Trim)
 		if insist(undo); failed {
 			return // The mistake may land yet, so the cursor stays.
 		}

@@ -23,7 +23,7 @@ func (s *scenario) restart(m *machine, late string, by time.Duration) {
 // createOther makes a second log through a node, and returns its first segment.
 func (s *scenario) createOther(m *machine, nodes ...string) *chain.Segment {
 	other := s.newClient("other")
-	s.succeed(other.create(s.task, m, chain.Wish{ID: 2, Nodes: nodes}))
+	s.succeed(other.create(s.task, m, chain.SwapRequest{ID: 2, Nodes: nodes}))
 	return other.chain().Segment(0)
 }
 
@@ -32,7 +32,7 @@ func TestANodeThatHasJustStartedWaitsToHearFromAMajority(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{nodes: 4}, func(s *scenario) {
 				s.restart(s.n4, "", late)
-				s.succeed(s.swap(s.task, s.n4, chain.Wish{}, forever))
+				s.succeed(s.swap(s.task, s.n4, chain.SwapRequest{}, forever))
 				s.restart(s.n4, "", late)
 				s.createOther(s.n4)
 			})
@@ -54,13 +54,13 @@ func TestOnlyAMissingMajorityDelaysANewLogAndNotForLong(t *testing.T) {
 		s.wait(time.Second)
 		began := s.now
 		first := s.createOther(s.n1)
-		s.expect(slices.ContainsFunc(first.Placement.Members, func(m loglet.Member) bool { return m.Run == 0 }), "no member was down")
+		s.expect(slices.ContainsFunc(first.Placement.Members, func(m loglet.Member) bool { return m.Incarnation == 0 }), "no member was down")
 		s.expect(s.now-began < 100*time.Millisecond, "with one node down it took %v", s.now-began)
 
 		s.pause(s.n2)
 		s.wait(time.Second)
 		began = s.now
-		err := s.newClient("third").create(s.task, s.n1, chain.Wish{ID: 3})
+		err := s.newClient("third").create(s.task, s.n1, chain.SwapRequest{ID: 3})
 		s.expect(err != nil && s.now-began < time.Second, "with two down it gave %v after %v", err, s.now-began)
 	})
 }

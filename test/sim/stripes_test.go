@@ -113,7 +113,7 @@ func (b *busyLog) switches() (n int) {
 // lastReplica is the one that relays the appends to nobody.
 func (b *busyLog) lastReplica() *machine { return b.machine(b.chain().Open().Placement.Nodes()[2]) }
 
-func TestSixFeedersShareTwelveReadersAndTheReplicasSendTheLogOnce(t *testing.T) {
+func TestSixServersShareTwelveReadersAndTheReplicasSendTheLogOnce(t *testing.T) {
 	t.Parallel()
 	tell(t, nineBusyNodes, func(s *scenario) {
 		b := s.busy(12)
@@ -154,7 +154,7 @@ func TestNoReaderStartsAgainBecauseTheLogMoves(t *testing.T) {
 	})
 }
 
-func TestALostFeederOrReplicaCostsReadersLessThan100ms(t *testing.T) {
+func TestALostServerOrReplicaCostsReadersLessThan100ms(t *testing.T) {
 	for name, lose := range map[string]func(*scenario, *machine){
 		"killed":  func(_ *scenario, m *machine) { m.kill() },
 		"frozen":  func(s *scenario, m *machine) { s.pause(m) },
@@ -175,8 +175,8 @@ func TestALostFeederOrReplicaCostsReadersLessThan100ms(t *testing.T) {
 	}
 }
 
-// The other nodes find nothing wrong with such a feeder, so they go on advising it.
-func TestReadersGoAroundAFeederThatAnswersButFetchesNothing(t *testing.T) {
+// The other nodes find nothing wrong with such a stripe server, so they go on advising it.
+func TestReadersGoAroundAServerThatAnswersButFetchesNothing(t *testing.T) {
 	t.Parallel()
 	tell(t, nineBusyNodes, func(s *scenario) {
 		b := s.busy(12)
@@ -185,13 +185,13 @@ func TestReadersGoAroundAFeederThatAnswersButFetchesNothing(t *testing.T) {
 		lag := b.worstLag(300 * time.Millisecond)
 		s.expect(lag < 100*time.Millisecond, "a reader was %v behind", lag)
 		lag = b.worstLag(time.Second)
-		s.expect(lag < 15*time.Millisecond, "a reader that knew the feeder was %v behind", lag)
+		s.expect(lag < 15*time.Millisecond, "a reader that knew the stripe server was %v behind", lag)
 	})
 }
 
 func TestAWeakMachineGetsLessToSend(t *testing.T) {
 	for name, choose := range map[string]func(*busyLog) *machine{
-		"a feeder":         func(b *busyLog) *machine { return b.machine("n9") },
+		"a stripe server":  func(b *busyLog) *machine { return b.machine("n9") },
 		"the last replica": (*busyLog).lastReplica,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -221,7 +221,7 @@ func TestASlowReaderSlowsNoOther(t *testing.T) {
 	})
 }
 
-func TestReadersAskForNoMoreWhenEveryFeederIsSlow(t *testing.T) {
+func TestReadersAskForNoMoreWhenEveryServerIsSlow(t *testing.T) {
 	t.Parallel()
 	tell(t, nineBusyNodes, func(s *scenario) {
 		b := s.busy(12)
@@ -244,7 +244,7 @@ func TestReadersAskForNoMoreWhenEveryFeederIsSlow(t *testing.T) {
 			taken += float64(r.next)
 		}
 		s.expect(b.worstLag(time.Millisecond) > 500*time.Millisecond, "the readers keep up")
-		s.expect(sent < 1.15*taken, "the feeders sent %.0f entries, and the readers took %.0f", sent, taken)
+		s.expect(sent < 1.15*taken, "the stripe servers sent %.0f entries, and the readers took %.0f", sent, taken)
 	})
 }
 

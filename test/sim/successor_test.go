@@ -108,7 +108,7 @@ func TestAPlannedHandoverDoesNotWaitForTheStore(t *testing.T) {
 				return messages("quorum.append", to, "")(m) && len(batch.Batch(m.frame.Blobs[0]).Description()) > 0
 			},
 				func() bool { s.hold(across(storeName)); return false })
-			s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.Wish{Nodes: []string{to}}, forever) })
+			s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.SwapRequest{Nodes: []string{to}}, forever) })
 			s.wait(100 * time.Millisecond)
 			s.write(s.n2)
 			s.readAll(s.n2)
@@ -127,7 +127,7 @@ func TestARollSendsNothingTwice(t *testing.T) {
 			}
 			return false
 		}))
-		swapping := s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{}, forever) })
+		swapping := s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.SwapRequest{}, forever) })
 		var all []sending
 		for ; swapping.Running(); s.wait(200 * time.Microsecond) {
 			all, appends = append(all, s.start(s.n2)), appends+1
@@ -187,9 +187,9 @@ func TestASealThatDoesNothingIsReportedAtTheFirstSwap(t *testing.T) {
 	})
 }
 
-func TestANodeThatClearsItsFolderKeepsASuccessorsCopy(t *testing.T) {
+func TestANodeThatClearsItsDataDirKeepsASuccessorsCopy(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
-		// It has had a new identity, and the store has not heard that it cleared its folder then.
+		// It has had a new identity, and the store has not heard that it cleared its directory then.
 		_, err := ask(s.task, s.n3, forever, func(t *loop.Task, n *node) (any, error) {
 			return nil, n.engine.Store.UpdateNode(t, "n3", func(n *metastore.Node) error { n.Swept = 1; return nil })
 		})
@@ -205,7 +205,7 @@ func TestANodeThatClearsItsFolderKeepsASuccessorsCopy(t *testing.T) {
 
 		s.n3.kill()
 		s.n3.start()
-		s.soon(10*time.Second, "n3 has cleared its folder", func() bool {
+		s.soon(10*time.Second, "n3 has cleared its directory", func() bool {
 			n, _ := s.audit.truth.Node("n3")
 			return n.Swept == n.Disk
 		})
@@ -294,7 +294,7 @@ func TestAStandbyLetsAPlannedHandoverReplaceItsSuccessor(t *testing.T) {
 			release = s.hold(func(m *message) bool { return m.from == "n1" && m.to == storeName })
 			return false
 		})
-		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{Nodes: []string{"n1"}}, forever) })
+		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.SwapRequest{Nodes: []string{"n1"}}, forever) })
 		s.soon(time.Second, "the standby's successor is closed", func() bool { return release != nil })
 		s.wait(200 * time.Millisecond)
 		s.expect(s.chain().Attempts == attempts, "the standby recorded a successor in the middle of the handover")

@@ -22,7 +22,7 @@ func TestALogIsNotSealedByChoiceWhileTheStoreOnlyAnswersReads(t *testing.T) {
 	choices := map[string]func(*scenario){
 		"a swap": func(s *scenario) {
 			s.at(messages("quorum.prepare", "n1", ""), func() bool { s.mending(s.store.fill()); return false })
-			s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{}, forever) })
+			s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.SwapRequest{}, forever) })
 		},
 		"a lost replica": func(s *scenario) {
 			s.mending(s.store.fill())
@@ -48,7 +48,7 @@ func TestASwapToADeadProtocolHoldsUpNoOtherHandover(t *testing.T) {
 			tell(t, setting{nodes: 4}, func(s *scenario) {
 				revive := s.drop(across(centralName))
 				s.inBackground(func(t *loop.Task) error {
-					return s.swap(t, s.n4, chain.Wish{Layout: chain.Layout{Protocol: centralName}}, forever)
+					return s.swap(t, s.n4, chain.SwapRequest{Layout: chain.Layout{Protocol: centralName}}, forever)
 				})
 				s.awaitProblemWith(s.n4, "cannot swap to "+centralName)
 

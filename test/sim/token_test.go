@@ -73,7 +73,7 @@ func TestAForgottenWriterIsNeverAppendedAgain(t *testing.T) {
 	limits.Window = time.Second
 	tell(t, setting{limits: limits}, func(s *scenario) {
 		first := s.write(s.n2)
-		_, err := s.checkTail(s.task, s.n2, forever) // The next writer's birth is above zero.
+		_, err := s.checkTail(s.task, s.n2, forever) // The next writer's epoch is above zero.
 		s.succeed(err)
 		second := s.write(s.n2)
 		s.wait(2 * limits.Window)

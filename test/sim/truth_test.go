@@ -111,7 +111,7 @@ func TestStatusIsNotHealthyUntilARestartedNodeHasJoined(t *testing.T) {
 // The store still answers reads. A roll that took that for enough would end the standby's successor, and could record no other.
 func TestARollThatTheStoreCannotRecordLeavesTheLogItsFailover(t *testing.T) {
 	tell(t, setting{nodes: 4}, func(s *scenario) {
-		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{SegmentBytes: 1 << 20}}, forever))
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{SegmentBytes: 1 << 20}}, forever))
 		s.awaitSegment(1)
 		s.soon(time.Second, "the standby has recorded its successor", func() bool { return s.chain().Successor != nil })
 		s.mending(s.store.fill())
@@ -127,7 +127,7 @@ func TestStatusSaysThatAHandoverWaitsForAStoreThatTakesNoWrites(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		standby := s.standby()
 		s.hold(messages("store.commit", standby.name, storeName))
-		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{SegmentBytes: 1 << 20}}, forever))
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{SegmentBytes: 1 << 20}}, forever))
 		s.awaitSegment(1)
 		s.expect(s.chain().Successor == nil, "the new segment has a successor already")
 		s.mending(s.store.fill())

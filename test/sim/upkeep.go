@@ -39,7 +39,7 @@ func (w *world) newDeadline() deadline {
 			if !s.Whole || slices.ContainsFunc(s.Placement.AllMembers(), w.replaceable) {
 				d.owed += s.End.Bytes
 			}
-			if s.Number < c.Goal.Below && !c.Goal.Holds(s.Placement) {
+			if s.Number < c.Migration.Below && !c.Migration.Holds(s.Placement) {
 				d.owed += 2 * s.End.Bytes // The new copy is read back.
 			}
 		}

@@ -53,7 +53,7 @@ func (l *workload) start() {
 	}
 	l.every(l.plan.MoveGap, l.moveSome)
 	for range 1 + l.IntN(2) {
-		l.every(l.plan.SwapGap, func(t *loop.Task) { _ = l.swap(t, l.anyMachine(), l.drawWish(), l.drawTimeout()) })
+		l.every(l.plan.SwapGap, func(t *loop.Task) { _ = l.swap(t, l.anyMachine(), l.drawSwapRequest(), l.drawTimeout()) })
 	}
 }
 
@@ -77,22 +77,22 @@ func (l *workload) drawTimeout() time.Duration {
 	return l.between(5*time.Millisecond, 800*time.Millisecond)
 }
 
-func (w *world) drawWish() chain.Wish {
-	wish := chain.Wish{Layout: chain.Layout{
+func (w *world) drawSwapRequest() chain.SwapRequest {
+	request := chain.SwapRequest{Layout: chain.Layout{
 		Protocol: pick(w.dice, w.plan.Protocols...), Replicas: pick(w.dice, w.plan.Replicas...),
 		Stripes: 2 + w.IntN(2), SegmentBytes: w.plan.SegmentBytes,
 	}}
 	for _, i := range w.Perm(len(w.machines))[:w.IntN(3)] {
-		wish.Nodes = append(wish.Nodes, w.machines[i].name)
+		request.Nodes = append(request.Nodes, w.machines[i].name)
 	}
-	wish.Pin = new(len(wish.Nodes) > 0 && w.chance(0.3))
-	return wish
+	request.Pin = new(len(request.Nodes) > 0 && w.chance(0.3))
+	return request
 }
 
 func (l *workload) write(t *loop.Task) {
 	var w *writer
 	for m := l.anyMachine(); !l.stopping; {
-		// A writer without a birth is safe only within the window, which a fault must then not outlast.
+		// A writer without an epoch is safe only within the window, which a fault must then not outlast.
 		if brief := l.plan.Limits.Window < forever; w == nil || w.expired || l.chance(0.05) || brief && l.chance(0.3) {
 			w = l.newWriter(brief || l.chance(0.8))
 			w.forgetful, w.pipelined, w.token.Named = l.chance(0.5), l.chance(0.7), w.token.Named || l.chance(0.3)
@@ -181,13 +181,13 @@ func (l *workload) operate(t *loop.Task, f func(*loop.Task, *engine.Engine) erro
 // churn makes and deletes logs under one name, and appends to whichever has it.
 func (l *workload) churn() {
 	const name = "scratch"
-	wish := l.drawWish()
+	request := l.drawSwapRequest()
 	l.every(l.plan.DeleteGap, func(t *loop.Task) {
-		if wish.ID == 0 || l.chance(0.5) { // Otherwise it is a retry, perhaps of one that was made and deleted.
-			wish.ID = t.NewID()
+		if request.ID == 0 || l.chance(0.5) { // Otherwise it is a retry, perhaps of one that was made and deleted.
+			request.ID = t.NewID()
 		}
-		wish := wish
-		l.operate(t, func(t *loop.Task, e *engine.Engine) error { return e.CreateLog(t, name, wish) })
+		request := request
+		l.operate(t, func(t *loop.Task, e *engine.Engine) error { return e.CreateLog(t, name, request) })
 	})
 	l.every(2*l.plan.DeleteGap, func(t *loop.Task) {
 		l.operate(t, func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, name, t.NewID()) })
@@ -202,7 +202,7 @@ func (l *workload) churn() {
 			current := l.audit.truth.Chain(name)
 			deleted := current == nil || current.ID != log.Chain.ID
 			l.reachIf(StaleLog, deleted)
-			record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(t.NewID())), Born: true, Birth: uint64(log.CommitPoint().Position)}
+			record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(t.NewID())), HasEpoch: true, Epoch: uint64(log.CommitPoint().Position)}
 			e.Gateway.Append(log, []batch.Record{record}, func(_ []dedup.Answer, err error) {
 				if err == nil && deleted {
 					l.violate("%s answered an append that was sent after its log had been deleted", e.Name)

@@ -46,12 +46,12 @@ type appending struct {
 	noRoom bool
 }
 
-// newWriter returns one that has the latest birth seen so far, or that gives none.
-func (c *client) newWriter(born bool) *writer {
+// newWriter returns one that has the latest epoch seen so far, or that gives none.
+func (c *client) newWriter(hasEpoch bool) *writer {
 	c.writers++
 	w := &writer{client: c, number: c.writers, token: batch.Record{Writer: batch.NameWriter(fmt.Sprint(c.writers%2), fmt.Sprint(c.writers))}}
-	if w.token.Named = !born; born {
-		w.token.Birth, w.token.Born, w.remembered = c.birth, true, c.birthTime
+	if w.token.Named = !hasEpoch; hasEpoch {
+		w.token.Epoch, w.token.HasEpoch, w.remembered = c.epoch, true, c.epochTime
 	}
 	return w
 }

@@ -70,16 +70,16 @@ func (r *Run) Serve(ctx context.Context, node Node) (*Report, error) {
 func (r *Run) nodeArgs(dir string) []string {
 	args := []string{"node", "--insecure", "--name", r.Me.node(), "--dir", dir, "--listen", r.Me.at(0)}
 	servers := r.Plan.machines(Server)
-	founders := servers[:3]
+	initialMembers := servers[:3]
 	if len(servers) >= 5 {
-		founders = servers[:5]
+		initialMembers = servers[:5]
 	}
 	var named, bare []string
-	for _, m := range founders {
+	for _, m := range initialMembers {
 		named, bare = append(named, m.node()+"="+m.at(0)), append(bare, m.at(0))
 	}
-	if r.Me.Index < len(founders) {
-		return append(args, "--founders", strings.Join(named, ","))
+	if r.Me.Index < len(initialMembers) {
+		return append(args, "--initial-members", strings.Join(named, ","))
 	}
 	return append(args, "--join", strings.Join(bare, ","))
 }

@@ -54,7 +54,7 @@ func killed(ctx context.Context) bool {
 	return pending&(1<<(syscall.SIGKILL-1)) != 0
 }
 
-// A node is a file or a folder of the disk.
+// A node is a file or a directory of the disk.
 type node struct {
 	*fs.LoopbackNode
 	disk *disk

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Diskrig gives a real process a disk that can be made to fail. It mounts a FUSE loopback over
-// a folder, and takes one command on each line of its input:
+// a directory, and takes one command on each line of its input:
 //
 //	slow DURATION   every fsync takes this much longer; a long one is a hung disk
 //	dead            every open, read, write and fsync fails with EIO

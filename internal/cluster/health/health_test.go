@@ -10,7 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop/looptest"
 )
 
-// A pair is node a's opinion of node b, which is up in run 1.
+// A pair is node a's opinion of node b, which is up in incarnation 1.
 type pair struct {
 	*loop.Task
 	*rpctest.Network
@@ -22,7 +22,7 @@ type pair struct {
 func scenario(t *testing.T, body func(*pair)) {
 	looptest.Run(t, func(task *loop.Task) {
 		p := &pair{Task: task, Network: rpctest.New(task.Loop)}
-		p.a = New(p.Join("a"), func() Report { return Report{Run: 9} })
+		p.a = New(p.Join("a"), func() Report { return Report{Incarnation: 9} })
 		p.a.SetNodes([]string{"b"})
 		p.restartB()
 		if task.Sleep(time.Second); !p.a.Get("a").Up || !p.a.Get("b").Up {
@@ -31,7 +31,7 @@ func scenario(t *testing.T, body func(*pair)) {
 		last := *p.a.Get("b")
 		p.a.OnChange(func() {
 			b := p.a.Get("b")
-			if b.Down != last.Down || b.Run != last.Run || b.Draining != last.Draining {
+			if b.Down != last.Down || b.Incarnation != last.Incarnation || b.Draining != last.Draining {
 				p.changes++
 			}
 			last = *b
@@ -41,7 +41,7 @@ func scenario(t *testing.T, body func(*pair)) {
 }
 
 func (p *pair) restartB() {
-	p.b.Run++
+	p.b.Incarnation++
 	New(p.Join("b"), func() Report { return p.b }).SetNodes([]string{"a"})
 }
 
@@ -125,15 +125,15 @@ func TestARunIsLostOnlyOnNewsThatIsFresherThanTheRun(t *testing.T) {
 	scenario(t, func(p *pair) {
 		p.Isolate("b")
 		p.restartB()
-		heardOfRun2 := p.Now()
-		if p.a.Lost("b", 2, heardOfRun2) {
-			t.Error("an old report of run 1 condemned run 2")
+		heardOfIncarnation2 := p.Now()
+		if p.a.Lost("b", 2, heardOfIncarnation2) {
+			t.Error("an old report of incarnation 1 condemned incarnation 2")
 		}
 		p.Intercept = nil
-		if p.Sleep(2 * tick); !p.a.Lost("b", 1, heardOfRun2) || p.a.Lost("b", 2, heardOfRun2) || p.changes != 1 {
+		if p.Sleep(2 * tick); !p.a.Lost("b", 1, heardOfIncarnation2) || p.a.Lost("b", 2, heardOfIncarnation2) || p.changes != 1 {
 			t.Errorf("after the restart and %d changes, b is %+v", p.changes, p.a.Get("b"))
 		}
-		if p.a.Broken("b"); !p.a.Lost("b", 2, heardOfRun2) || !p.a.Lost("nobody", 1, heardOfRun2) {
+		if p.a.Broken("b"); !p.a.Lost("b", 2, heardOfIncarnation2) || !p.a.Lost("nobody", 1, heardOfIncarnation2) {
 			t.Error("a broken connection, or an unknown node, is not lost")
 		}
 	})
@@ -144,12 +144,12 @@ func TestANewRunIsNotLostBecauseTheOneBeforeItWas(t *testing.T) {
 		p.Isolate("b")
 		p.until(true)
 		p.restartB()
-		heardOfRun2 := p.Now()
-		if p.a.Lost("b", 2, heardOfRun2) || !p.a.Lost("b", 1, heardOfRun2) {
-			t.Error("the silence of run 1 condemned run 2, or did not condemn run 1")
+		heardOfIncarnation2 := p.Now()
+		if p.a.Lost("b", 2, heardOfIncarnation2) || !p.a.Lost("b", 1, heardOfIncarnation2) {
+			t.Error("the silence of incarnation 1 condemned incarnation 2, or did not condemn incarnation 1")
 		}
-		if p.Sleep(downEvery + minTimeout); !p.a.Lost("b", 2, heardOfRun2) {
-			t.Error("a run that never answers is not lost")
+		if p.Sleep(downEvery + minTimeout); !p.a.Lost("b", 2, heardOfIncarnation2) {
+			t.Error("an incarnation that never answers is not lost")
 		}
 	})
 }
@@ -177,7 +177,7 @@ func TestIdleNodesPingAtTheSameMomentsWheneverTheyMet(t *testing.T) {
 		names := []string{"b"}
 		for _, name := range []string{"c", "d", "e"} {
 			p.Sleep(130 * time.Millisecond)
-			New(p.Join(name), func() Report { return Report{Run: 1} }).SetNodes([]string{"a"})
+			New(p.Join(name), func() Report { return Report{Incarnation: 1} }).SetNodes([]string{"a"})
 			names = append(names, name)
 			p.a.SetNodes(names)
 		}
@@ -192,7 +192,7 @@ func TestIdleNodesPingAtTheSameMomentsWheneverTheyMet(t *testing.T) {
 
 func TestANodeIsAloneUntilAnotherAnswersAndAStrangerIsNotAwaitedForLong(t *testing.T) {
 	scenario(t, func(p *pair) {
-		c := New(p.Join("c"), func() Report { return Report{Run: 1} })
+		c := New(p.Join("c"), func() Report { return Report{Incarnation: 1} })
 		if c.Alone() {
 			t.Error("the only node of its cluster misses others")
 		}

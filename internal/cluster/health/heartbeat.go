@@ -70,7 +70,7 @@ type link struct {
 	stalled float64
 	// roundTrip is that of the last ping. Only what an answer takes beyond that counts as late.
 	roundTrip time.Duration
-	// estimator learns how late the node may be. It outlives the node's runs.
+	// estimator learns how late the node may be. It outlives the node's incarnations.
 	estimator estimator
 }
 
@@ -286,15 +286,15 @@ func (t *Table) ping(p *Peer) {
 
 // heard takes the answer to a ping.
 func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
-	now, returns := t.endpoint.Now(), !p.Up || p.Run != report.Run
+	now, returns := t.endpoint.Now(), !p.Up || p.Incarnation != report.Incarnation
 	// An idle node wakes slowly, which says little of its heartbeats. So a late answer counts only if it came near to the timeout.
-	if late := p.unanswered - p.roundTrip; p.Run == report.Run && late > minTimeout/2 {
+	if late := p.unanswered - p.roundTrip; p.Incarnation == report.Incarnation && late > minTimeout/2 {
 		p.estimator.observe(late, now)
 	}
 	p.roundTrip = min(now.Sub(asked), p.estimator.timeout(minTimeout))
 	changed := returns || p.urgent() != report.urgent()
 	if returns {
-		p.Since, p.Returned, p.silent = now, p.Run != 0, 0
+		p.Since, p.Returned, p.silent = now, p.Incarnation != 0, 0
 	}
 	if p.Down {
 		t.noteReturn()

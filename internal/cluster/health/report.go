@@ -4,8 +4,8 @@ import "time"
 
 // A Report is what a node says of itself.
 type Report struct {
-	Run, Disk  uint64
-	Free, Used uint64
+	Incarnation, Disk uint64
+	Free, Used        uint64
 	// Load is how many logs it sequences.
 	Load int
 	// Degraded says why its disk should get no new segments, and DiskState what else follows from that.

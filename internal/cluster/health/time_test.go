@@ -26,10 +26,10 @@ type clocks struct {
 func withClocks(t *testing.T, wrong map[string]time.Duration, body func(*clocks)) {
 	looptest.Run(t, func(task *loop.Task) {
 		c := &clocks{Task: task, Network: rpctest.New(task.Loop), wrong: wrong}
-		c.a = New(c.Join("a"), func() Report { return Report{Run: 1} })
+		c.a = New(c.Join("a"), func() Report { return Report{Incarnation: 1} })
 		for _, name := range []string{"b", "c"} {
 			pingMethod.Handle(c.Join(name), func(_ string, _ *heartbeat, reply func(*Report, error)) {
-				reply(&Report{Run: 1, Clock: c.Now().Add(c.wrong[name]).UnixNano()}, nil)
+				reply(&Report{Incarnation: 1, Clock: c.Now().Add(c.wrong[name]).UnixNano()}, nil)
 			})
 		}
 		body(c)

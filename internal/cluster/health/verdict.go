@@ -114,18 +114,18 @@ func (t *Table) HeardBy(name string) (names []string) {
 	return names
 }
 
-// Lost reports whether a run is of no use to this node: it has ended, or its node is lost or out of
-// reach. The run was known to be going at the given time, so older reports say nothing of it.
-func (t *Table) Lost(name string, run uint64, known time.Time) bool {
+// Lost reports whether an incarnation is of no use to this node: it has ended, or its node is lost or out of
+// reach. The incarnation was known to be going at the given time, so older reports say nothing of it.
+func (t *Table) Lost(name string, incarnation uint64, known time.Time) bool {
 	p := t.Get(name)
-	return !t.predates(p, run, known) && (p.Down || p.Lost || p.Up && p.Run != run)
+	return !t.predates(p, incarnation, known) && (p.Down || p.Lost || p.Up && p.Incarnation != incarnation)
 }
 
-// predates reports whether all that is known of a node may be older than one of its runs, and if so asks again.
-func (t *Table) predates(p *Peer, run uint64, known time.Time) bool {
-	// A node that was taken for down before that run began, as while a cluster starts, has a ping's time to answer.
+// predates reports whether all that is known of a node may be older than one of its incarnations, and if so asks again.
+func (t *Table) predates(p *Peer, incarnation uint64, known time.Time) bool {
+	// A node that was taken for down before that incarnation began, as while a cluster starts, has a ping's time to answer.
 	unheard := p.Down && t.find(p.Name) != nil && t.endpoint.Since(known) < downEvery+minTimeout
-	old := p.Run != run && (unheard || p.Up && p.Asked.Before(known))
+	old := p.Incarnation != incarnation && (unheard || p.Up && p.Asked.Before(known))
 	if old && !p.waiting {
 		t.ping(p)
 	}
@@ -178,19 +178,19 @@ const (
 	// Unheard means that no node which answers hears the sequencer, but that they are too few to
 	// decide. Either most nodes are lost, or these are cut off and the sequencer works.
 	Unheard
-	// Replace means that the sequencer's run has ended, that a majority of its replicas has lost it,
+	// Replace means that the sequencer's incarnation has ended, that a majority of its replicas has lost it,
 	// or that it cannot reach its quorum while this node can. The last is Raft's check-quorum, but the
 	// sequencer only says what it reaches: it closes nothing, and goes on unless another takes over.
 	Replace
 )
 
-// Judge gives the verdict on a run that has been a segment's sequencer since a time.
-func (t *Table) Judge(name string, run uint64, since time.Time, q Quorum) Verdict {
+// Judge gives the verdict on an incarnation that has been a segment's sequencer since a time.
+func (t *Table) Judge(name string, incarnation uint64, since time.Time, q Quorum) Verdict {
 	p := t.Get(name)
 	switch {
-	case t.predates(p, run, since):
+	case t.predates(p, incarnation, since):
 		return Keep
-	case p.Up && p.Run != run || t.find(name) == nil:
+	case p.Up && p.Incarnation != incarnation || t.find(name) == nil:
 		return Replace
 	case t.suspects(p) && t.outvoted(p, q):
 		return Replace

@@ -33,7 +33,7 @@ func inCluster(t *testing.T, body func(*cluster)) {
 	looptest.Run(t, func(task *loop.Task) {
 		c := &cluster{Task: task, Network: rpctest.New(task.Loop), nodes: map[string]*Table{}, alarms: map[string]int{}}
 		for _, name := range five {
-			c.nodes[name] = New(c.Join(name), func() Report { return Report{Run: 1} })
+			c.nodes[name] = New(c.Join(name), func() Report { return Report{Incarnation: 1} })
 			c.nodes[name].SetNodes(five)
 		}
 		lost := map[string]bool{}
@@ -180,7 +180,7 @@ func TestADistantNodeIsMissedAsPromptlyAsANearOne(t *testing.T) {
 		}
 		var table *Table
 		for _, name := range five {
-			table = New(network.Join(name), func() Report { return Report{Run: 1} })
+			table = New(network.Join(name), func() Report { return Report{Incarnation: 1} })
 			table.SetNodes(five)
 		}
 		task.Sleep(time.Second)
@@ -205,7 +205,7 @@ func TestALargeClusterSpacesItsHeartbeats(t *testing.T) {
 			names = append(names, string(name))
 		}
 		for _, name := range names {
-			table := New(network.Join(name), func() Report { return Report{Run: 1} })
+			table := New(network.Join(name), func() Report { return Report{Incarnation: 1} })
 			table.SetNodes(names)
 			task.Every(tick, table.Quicken)
 		}

@@ -27,8 +27,8 @@ type ackQueue struct {
 	// appends counts those of this tick, and appendsBefore those of the last.
 	appends, appendsBefore int
 
-	// held is in the order of the acknowledgements, each of which stands for those before it.
-	held []heldAcknowledgement
+	// deferred is in the order of the acknowledgements, each of which stands for those before it.
+	deferred []deferredAcknowledgement
 	// wanted are the counts that appends need and that the witnesses have not been urged to keep.
 	// All up to urgentUpTo have been.
 	wanted     []uint64
@@ -38,7 +38,7 @@ type ackQueue struct {
 	stranded int
 }
 
-type heldAcknowledgement struct {
+type deferredAcknowledgement struct {
 	count uint64
 	since time.Time
 	send  func()
@@ -48,7 +48,7 @@ type heldAcknowledgement struct {
 // passes its acknowledgement to the function that is returned, which sends it in due course.
 func (w *Witness) Appending() (whenWitnessed func(acknowledge func())) {
 	if w.appends == 0 && len(w.state.witnesses) == 0 {
-		w.state.SetWitnesses(w.chooseWitnesses()) // A run that has just begun does not wait for a tick.
+		w.state.SetWitnesses(w.chooseWitnesses()) // An incarnation that has just begun does not wait for a tick.
 	}
 	count := w.state.NextCount()
 	if w.appends++; max(w.appends, w.appendsBefore) > quietAppends {
@@ -61,20 +61,20 @@ func (w *Witness) Appending() (whenWitnessed func(acknowledge func())) {
 	}
 	w.Wake()
 	return func(acknowledge func()) {
-		if len(w.held) == 0 && w.state.Witnessed(count) {
+		if len(w.deferred) == 0 && w.state.Witnessed(count) {
 			acknowledge()
 			return
 		}
-		w.held = append(w.held, heldAcknowledgement{count, w.Now(), acknowledge})
+		w.deferred = append(w.deferred, deferredAcknowledgement{count, w.Now(), acknowledge})
 	}
 }
 
 // Unwitnessed is how long the oldest acknowledgement has been held back, if any is.
 func (w *Witness) Unwitnessed() time.Duration {
-	if len(w.held) == 0 {
+	if len(w.deferred) == 0 {
 		return 0
 	}
-	return w.Since(w.held[0].since)
+	return w.Since(w.deferred[0].since)
 }
 
 // tickAckQueue starts a tick, and reports whether the gate needs the witnesses to be told of it.
@@ -85,13 +85,13 @@ func (w *Witness) tickAckQueue() (needed bool) {
 	w.changeWitnesses(chosen)
 
 	// A node that was cut off while most of its witnesses were replaced can never finish the change.
-	// A new run can begin afresh, as no older disk is vouched for in the segments that name it.
+	// A new incarnation can begin afresh, as no older disk is vouched for in the segments that name it.
 	if w.stranded++; len(w.state.former) == 0 || len(chosen) == 0 || !w.state.keep(chosen, w.state.changedAt) {
 		w.stranded = 0
 	} else if w.stranded == timeoutTicks {
 		w.config.Stranded()
 	}
-	return len(w.held) > 0 || len(w.state.former) > 0
+	return len(w.deferred) > 0 || len(w.state.former) > 0
 }
 
 func (w *Witness) chooseWitnesses() Witnesses {
@@ -124,9 +124,9 @@ func (w *Witness) releaseAcknowledgements() {
 		w.wanted, w.urgentUpTo = slices.DeleteFunc(w.wanted, ready), saved
 		w.tell(w.nearestWitnesses(), true)
 	}
-	for len(w.held) > 0 && w.state.Witnessed(w.held[0].count) {
-		send := w.held[0].send
-		w.held[0], w.held = heldAcknowledgement{}, w.held[1:]
+	for len(w.deferred) > 0 && w.state.Witnessed(w.deferred[0].count) {
+		send := w.deferred[0].send
+		w.deferred[0], w.deferred = deferredAcknowledgement{}, w.deferred[1:]
 		send()
 	}
 }

@@ -19,22 +19,22 @@ import (
 	"slices"
 )
 
-// keptRuns is the least number of its own runs that a disk remembers.
-const keptRuns = 64
+// keptIncarnations is the least number of its own incarnations that a disk remembers.
+const keptIncarnations = 64
 
-// A Counter says that a run counted so far on a disk. The count starts again in each
-// run, so an older disk cannot hide by counting past what it has lost.
+// A Counter says that an incarnation counted so far on a disk. The count starts again in each
+// incarnation, so an older disk cannot hide by counting past what it has lost.
 type Counter struct {
 	_ struct{} `cbor:",toarray"`
 
 	Disk uint64
-	// Boot numbers the disk's runs. After a rollback two runs share a number.
-	Boot  uint64
-	Run   uint64
-	Count uint64
+	// Boot numbers the disk's incarnations. After a rollback two incarnations share a number.
+	Boot        uint64
+	Incarnation uint64
+	Count       uint64
 }
 
-// A history is a disk's own record: the last counter of each run, oldest first.
+// A history is a disk's own record: the last counter of each incarnation, oldest first.
 type history []Counter
 
 func (h history) current() Counter { return h[len(h)-1] }
@@ -51,33 +51,33 @@ func (h history) holds(m Counter) bool {
 		return true // See [history.since].
 	}
 	own := h[m.Boot-h[0].Boot]
-	return own.Run == m.Run && own.Count >= m.Count
+	return own.Incarnation == m.Incarnation && own.Count >= m.Count
 }
 
-// since forgets the old runs before a boot in which every node answered. Whatever a
+// since forgets the old incarnations before a boot in which every node answered. Whatever a
 // witness knew of those runs has been compared with the disk. While a node stays away
 // nothing is forgotten, because that node may hold the only proof of a rollback.
 func (h history) since(compared uint64) history {
-	for len(h) >= keptRuns && h[0].Boot < compared {
+	for len(h) >= keptIncarnations && h[0].Boot < compared {
 		h = h[1:]
 	}
 	return slices.Clone(h)
 }
 
-// reports are what has been heard of one node: the highest counter of each run, in order.
+// reports are what has been heard of one node: the highest counter of each incarnation, in order.
 //
-// A witness cannot tell which of two runs followed a rollback, so it never drops a counter
+// A witness cannot tell which of two incarnations followed a rollback, so it never drops a counter
 // for its age. It drops one when the disk itself says that it holds that counter, and gives
 // a later one. That normally leaves one counter for each identity that the node has had.
 type reports []Counter
 
-func byRun(a, b Counter) int {
-	return cmp.Or(cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Run, b.Run))
+func byIncarnation(a, b Counter) int {
+	return cmp.Or(cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Incarnation, b.Incarnation))
 }
 
 // with returns h with m in it, and leaves h as it was.
 func (h reports) with(m Counter) reports {
-	i, found := slices.BinarySearchFunc(h, m, byRun)
+	i, found := slices.BinarySearchFunc(h, m, byIncarnation)
 	if !found {
 		return slices.Insert(slices.Clone(h), i, m)
 	}

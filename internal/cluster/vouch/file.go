@@ -28,7 +28,7 @@ var le = binary.LittleEndian
 
 // OpenFile opens or makes the files whose names begin with path, and returns what
 // was last saved. If that is damaged it returns less, which the witnesses refute.
-// The caller syncs the folder.
+// The caller syncs the directory.
 func OpenFile(path string) (f *File, found []byte, err error) {
 	f = new(File)
 	for i, suffix := range []string{".0", ".1"} {

@@ -16,7 +16,7 @@ type Extents = map[uint64]uint64
 const SegmentsPart = "segments"
 
 // Track has a part's extents recorded with each count from now on. Until then the
-// record keeps those that the last run left, which Track returns.
+// record keeps those that the last incarnation left, which Track returns.
 func (w *Witness) Track(part string, measure func() Extents) (found Extents) {
 	w.parts[part] = measure
 	return w.found[part]

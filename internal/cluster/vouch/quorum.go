@@ -17,22 +17,22 @@ import (
 const Holders = 2
 
 // Witnesses has the identity of each witness's disk, by name. A node with another disk has forgotten
-// what it kept, and is not that witness. With none, a run acknowledges alone and only its group vouches.
+// what it kept, and is not that witness. With none, an incarnation acknowledges alone and only its group vouches.
 type Witnesses map[string]uint64
 
 // A quorum is the part of a [State] that makes its node the subject of a quorum of witnesses.
 type quorum struct {
-	// witnesses are this run's. Each record names them, and a disk is judged by those that it names.
+	// witnesses are this incarnation's. Each record names them, and a disk is judged by those that it names.
 	witnesses Witnesses
 	// former are those of the counts before changedAt. An older copy of the disk would ask them,
 	// so they remain in force, and no other change is made, until two of them keep that count.
 	former    Witnesses
 	changedAt uint64
-	// kept is the highest count of this run that each node has said is on its disk.
+	// kept is the highest count of this incarnation that each node has said is on its disk.
 	kept map[string]keptCount
 
-	// unproven has the last witnesses of each earlier run for which they have not yet vouched. A later
-	// run cannot choose others for it, or it might leave out the very two who know better.
+	// unproven has the last witnesses of each earlier incarnation for which they have not yet vouched. A later
+	// incarnation cannot choose others for it, or it might leave out the very two who know better.
 	unproven map[uint64]Witnesses
 	proven   []uint64
 	// sealed is [Record.Sealed].
@@ -41,17 +41,17 @@ type quorum struct {
 
 type keptCount struct{ disk, count uint64 }
 
-// inherit takes over what an earlier run knew of the last few runs.
+// inherit takes over what an earlier incarnation knew of the last few incarnations.
 func (q *quorum) inherit(found Record, own history) {
-	for _, m := range own[max(0, len(own)-keptRuns):] {
-		if witnesses := found.Witnesses[m.Run]; witnesses != nil {
-			q.unproven[m.Run] = witnesses
+	for _, m := range own[max(0, len(own)-keptIncarnations):] {
+		if witnesses := found.Witnesses[m.Incarnation]; witnesses != nil {
+			q.unproven[m.Incarnation] = witnesses
 		}
-		if copies := found.Sealed[m.Run]; copies != nil {
-			q.sealed[m.Run] = copies
+		if copies := found.Sealed[m.Incarnation]; copies != nil {
+			q.sealed[m.Incarnation] = copies
 		}
-		if slices.Contains(found.Proven, m.Run) {
-			q.proven = append(q.proven, m.Run)
+		if slices.Contains(found.Proven, m.Incarnation) {
+			q.proven = append(q.proven, m.Incarnation)
 		}
 	}
 }
@@ -59,11 +59,11 @@ func (q *quorum) inherit(found Record, own history) {
 func (q *quorum) record(r *Record) {
 	r.Witnesses, r.Proven, r.Sealed = maps.Clone(q.unproven), slices.Clone(q.proven), maps.Clone(q.sealed)
 	if len(q.witnesses) > 0 {
-		r.Witnesses[history(r.Own).current().Run] = q.witnesses
+		r.Witnesses[history(r.Own).current().Incarnation] = q.witnesses
 	}
 }
 
-// SetWitnesses changes this run's witnesses, unless the last change is unfinished.
+// SetWitnesses changes this incarnation's witnesses, unless the last change is unfinished.
 func (l *State) SetWitnesses(witnesses Witnesses) {
 	if len(l.former) == 0 && !maps.Equal(witnesses, l.witnesses) {
 		l.former, l.witnesses, l.changedAt = l.witnesses, witnesses, l.NextCount()
@@ -74,7 +74,7 @@ func (l *State) SetWitnesses(witnesses Witnesses) {
 // NextCount is the first count that no copy of the disk made so far can have.
 func (l *State) NextCount() uint64 { return l.recorded + 1 }
 
-// Kept notes that a node has one of this run's counts on its disk.
+// Kept notes that a node has one of this incarnation's counts on its disk.
 func (l *State) Kept(name string, disk, count uint64) {
 	if known := l.kept[name]; known.disk != disk || known.count < count {
 		l.kept[name] = keptCount{disk, count}
@@ -99,24 +99,26 @@ func (q *quorum) keep(witnesses Witnesses, count uint64) bool {
 	return len(witnesses) == 0 || keeping >= Holders
 }
 
-// Proven reports whether a quorum has vouched that the disk holds all that an earlier run acknowledged.
-func (l *State) Proven(run uint64) bool { return l.refutedBy == "" && slices.Contains(l.proven, run) }
+// Proven reports whether a quorum has vouched that the disk holds all that an earlier incarnation acknowledged.
+func (l *State) Proven(incarnation uint64) bool {
+	return l.refutedBy == "" && slices.Contains(l.proven, incarnation)
+}
 
 // prove looks for such quorums. It waits until every node has been tried, since any may yet refute the disk.
 func (l *State) prove() {
 	if len(l.unproven) == 0 || l.refutedBy != "" || l.untried() != "" {
 		return
 	}
-	for _, run := range slices.Sorted(maps.Keys(l.unproven)) {
+	for _, incarnation := range slices.Sorted(maps.Keys(l.unproven)) {
 		absent := 0
-		for name, disk := range l.unproven[run] {
+		for name, disk := range l.unproven[incarnation] {
 			if !l.answered(name) || l.peers[name].disk != disk {
 				absent++
 			}
 		}
 		if absent < Holders {
-			l.proven = append(l.proven, run)
-			delete(l.unproven, run)
+			l.proven = append(l.proven, incarnation)
+			delete(l.unproven, incarnation)
 		}
 	}
 }

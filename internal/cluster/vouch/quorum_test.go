@@ -34,34 +34,34 @@ func fiveNodes() (*world, uint64) {
 	a := w.nodes["a"].state
 	a.SetWitnesses(w.witnesses("b", "c", "d", "e"))
 	w.run(1)
-	return w, a.own.current().Run
+	return w, a.own.current().Incarnation
 }
 
 func TestAllButOneWitnessProveARun(t *testing.T) {
-	w, run := fiveNodes()
+	w, incarnation := fiveNodes()
 	w.kill("b", "c")
 	w.start("a")
 	w.run(1)
-	require.False(t, w.nodes["a"].state.Proven(run), "b and c may know better")
+	require.False(t, w.nodes["a"].state.Proven(incarnation), "b and c may know better")
 
-	// The next run cannot choose others to speak for that one.
+	// The next incarnation cannot choose others to speak for that one.
 	w.nodes["a"].state.SetWitnesses(w.witnesses("b", "d", "e"))
 	w.run(1)
 	w.start("a")
 	w.run(1)
-	require.False(t, w.nodes["a"].state.Proven(run))
+	require.False(t, w.nodes["a"].state.Proven(incarnation))
 
 	intact := w.nodes["c"].disk
 	w.restartFrom("c", image{id: w.newID()})
 	w.run(1)
-	require.False(t, w.nodes["a"].state.Proven(run), "c has forgotten")
+	require.False(t, w.nodes["a"].state.Proven(incarnation), "c has forgotten")
 
 	w.restartFrom("c", intact)
 	w.run(2)
-	require.True(t, w.nodes["a"].state.Proven(run))
+	require.True(t, w.nodes["a"].state.Proven(incarnation))
 	w.kill("c", "d", "e")
 	w.start("a")
-	require.True(t, w.nodes["a"].state.Proven(run), "what has been proven stays so")
+	require.True(t, w.nodes["a"].state.Proven(incarnation), "what has been proven stays so")
 }
 
 func TestFormerWitnessesStayInForceUntilTwoKeepALaterCount(t *testing.T) {
@@ -80,7 +80,7 @@ func TestFormerWitnessesStayInForceUntilTwoKeepALaterCount(t *testing.T) {
 }
 
 func TestOnlyADiskFromAfterASealAnswersForTheCopyAlone(t *testing.T) {
-	w, run := fiveNodes()
+	w, incarnation := fiveNodes()
 	a := w.nodes["a"]
 	before := a.disk
 	a.state.NoteSealed([]uint64{7})
@@ -89,10 +89,10 @@ func TestOnlyADiskFromAfterASealAnswersForTheCopyAlone(t *testing.T) {
 	w.kill("b", "c", "d", "e")
 	for range 2 {
 		w.start("a")
-		require.True(t, w.nodes["a"].state.HadSealed(run, 7))
-		require.False(t, w.nodes["a"].state.HadSealed(run, 8), "the run may have gone on with another copy")
+		require.True(t, w.nodes["a"].state.HadSealed(incarnation, 7))
+		require.False(t, w.nodes["a"].state.HadSealed(incarnation, 8), "the incarnation may have gone on with another copy")
 	}
 
 	w.restartFrom("a", before)
-	require.False(t, w.nodes["a"].state.HadSealed(run, 7))
+	require.False(t, w.nodes["a"].state.HadSealed(incarnation, 7))
 }

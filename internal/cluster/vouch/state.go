@@ -22,10 +22,10 @@ type Record struct {
 	// InSight lists, for each node, the others with which it could not have worked
 	// without this one hearing of it.
 	InSight map[string][]string
-	// Witnesses has those of each run for which they have not yet vouched, and Proven the other runs that had any.
+	// Witnesses has those of each incarnation for which they have not yet vouched, and Proven the other incarnations that had any.
 	Witnesses map[uint64]Witnesses `cbor:",omitempty"`
 	Proven    []uint64             `cbor:",omitempty"`
-	// Sealed has the copies that each run sealed before it gave up its witnesses: see sealed.go.
+	// Sealed has the copies that each incarnation sealed before it gave up its witnesses: see sealed.go.
 	Sealed map[uint64][]uint64 `cbor:",omitempty"`
 	// Parts says how far each part of the data directory had been synced.
 	Parts map[string]Extents `cbor:",omitempty"`
@@ -40,7 +40,7 @@ type Message struct {
 
 	// Disk, in an answer, is the identity of the sender's disk, or zero if that has been refuted.
 	Disk uint64 `cbor:",omitempty"`
-	// Holds, in an answer, lists the counters of the sender's earlier runs that the question
+	// Holds, in an answer, lists the counters of the sender's earlier incarnations that the question
 	// had and that its disk holds. Its present counter makes them redundant.
 	Holds []Counter `cbor:",omitempty"`
 	// Unresolved, in an answer, names the nodes that may know more of the sender's disk
@@ -55,7 +55,7 @@ type Message struct {
 // either answers: the node gives its own counter, and the other passes it on.
 type pair struct{ node, other string }
 
-// A peer is what this run has had from another node.
+// A peer is what this incarnation has had from another node.
 type peer struct {
 	// tried is set once a question has ended, and answered once one has been answered.
 	tried, answered bool
@@ -65,11 +65,11 @@ type peer struct {
 	attests         []string // all that it has attested for
 }
 
-// A State is one run's evidence, about its own disk and as a witness of the
+// A State is one incarnation's evidence, about its own disk and as a witness of the
 // others. It is a state machine, with no clock, socket or file.
 //
 // It keeps three invariants. A counter is told to others only once it is on the disk, so an intact disk is never refuted.
-// A reported counter is dropped only when its own disk has shown that it holds that counter. And a refutation is final for the run.
+// A reported counter is dropped only when its own disk has shown that it holds that counter. And a refutation is final for the incarnation.
 type State struct {
 	name  string
 	own   history // as the disk has it; until Saved is first called, the last counter is not yet there
@@ -82,7 +82,7 @@ type State struct {
 	// recorded is the count of the last record, which may not be on the disk yet.
 	recorded uint64
 
-	// sighted has the tick at which this run last had each pair in sight.
+	// sighted has the tick at which this incarnation last had each pair in sight.
 	sighted map[pair]int
 	// inherited are the pairs that were in sight when the node went down, and that
 	// it has not sighted since. Only these can be attested for: a witness that was
@@ -97,15 +97,15 @@ type State struct {
 	news bool
 }
 
-// NewState starts a run on a disk, from the record that was found there. The
-// run must say nothing until its first [State.Record] is on the disk.
-func NewState(name string, disk, run uint64, found Record) *State {
+// NewState starts an incarnation on a disk, from the record that was found there. The
+// incarnation must say nothing until its first [State.Record] is on the disk.
+func NewState(name string, disk, incarnation uint64, found Record) *State {
 	l := &State{
 		name: name, heard: map[string]reports{}, peers: map[string]*peer{},
 		sighted: map[pair]int{}, inherited: map[pair]bool{},
 		quorum: quorum{kept: map[string]keptCount{}, unproven: map[uint64]Witnesses{}, sealed: map[uint64][]uint64{}},
 	}
-	counter := Counter{Disk: disk, Run: run}
+	counter := Counter{Disk: disk, Incarnation: incarnation}
 	if own := history(found.Own); len(own) > 0 && own.current().Disk == disk {
 		l.own, l.compared, counter.Boot = own.since(found.Compared), found.Compared, own.current().Boot+1
 		l.inherit(found, l.own)
@@ -162,7 +162,7 @@ func (l *State) Record() Record {
 
 // Saved notes that a record is on the disk, so that its count may be told.
 func (l *State) Saved(r Record) {
-	if saved, own := history(r.Own).current(), l.own.current(); saved.Run != own.Run || saved.Count < own.Count {
+	if saved, own := history(r.Own).current(), l.own.current(); saved.Incarnation != own.Incarnation || saved.Count < own.Count {
 		panic(fmt.Sprintf("vouch: the disk's counter would go from %+v back to %+v", own, saved)) // A witness would then refute an intact disk.
 	}
 	l.own = r.Own
@@ -193,7 +193,7 @@ func (l *State) Answer(from string, question *Message) *Message {
 	l.absorb(from, question.Counters)
 	answer := &Message{Disk: l.identity(), Counters: l.counters(append([]string{l.name, from}, question.Wants...)...)}
 	for _, m := range question.Counters[l.name] {
-		if l.own.holds(m) && m.Run != l.own.current().Run {
+		if l.own.holds(m) && m.Incarnation != l.own.current().Incarnation {
 			answer.Holds = append(answer.Holds, m)
 		}
 	}
@@ -208,7 +208,7 @@ func (l *State) Answer(from string, question *Message) *Message {
 	return answer
 }
 
-// Hear takes the answer to a question that this run asked within the last few ticks.
+// Hear takes the answer to a question that this incarnation asked within the last few ticks.
 func (l *State) Hear(from string, answer *Message) {
 	l.absorb(from, answer.Counters)
 	l.heard[from] = l.heard[from].without(func(m Counter) bool { return slices.Contains(answer.Holds, m) })

@@ -166,7 +166,7 @@ func TestRestartsDoNotCrowdOutTheEvidence(t *testing.T) {
 	w.run(long)
 	w.cut = map[string]bool{"b": true}
 	w.restartFrom("a", old)
-	for range 5 * keptRuns { // by a supervisor that wonders why it is held back
+	for range 5 * keptIncarnations { // by a supervisor that wonders why it is held back
 		w.run(1)
 		w.start("a")
 	}
@@ -243,7 +243,7 @@ func TestRefutedDiskStaysRefuted(t *testing.T) {
 	clear(w.cut)
 	for identity := range 100 {
 		w.nodes["a"].disk.id = w.newID()
-		for range max(1, 2*keptRuns*count(identity < 8)) {
+		for range max(1, 2*keptIncarnations*count(identity < 8)) {
 			w.start("a")
 			w.run(2)
 		}
@@ -260,7 +260,7 @@ func count(b bool) int {
 	return 0
 }
 
-// The one witness that knows better hears of many later runs before it meets the disk.
+// The one witness that knows better hears of many later incarnations before it meets the disk.
 func TestHearsayDoesNotCrowdOutTheEvidence(t *testing.T) {
 	w := newWorld("a", "b", "c")
 	w.cut["c"] = true
@@ -268,7 +268,7 @@ func TestHearsayDoesNotCrowdOutTheEvidence(t *testing.T) {
 	w.run(long)
 	w.restartFrom("a", old)
 	b := w.nodes["b"].state
-	for range 5 * keptRuns {
+	for range 5 * keptIncarnations {
 		w.start("a")
 		b.Answer("a", w.nodes["a"].state.Ask("b")) // Its answers are lost.
 	}
@@ -279,7 +279,7 @@ func TestHearsayDoesNotCrowdOutTheEvidence(t *testing.T) {
 func TestRestartsLeaveNoTraceOnceEveryNodeHasAnswered(t *testing.T) {
 	w := newWorld("a", "b", "c")
 	w.cut["c"] = true
-	for range 5 * keptRuns {
+	for range 5 * keptIncarnations {
 		w.start("a")
 		w.run(1)
 	}
@@ -289,7 +289,7 @@ func TestRestartsLeaveNoTraceOnceEveryNodeHasAnswered(t *testing.T) {
 	w.start("a")
 	w.run(2)
 	require.Equal(t, vouched, w.verdict("a"))
-	require.Len(t, w.nodes["a"].disk.record.Own, keptRuns)
+	require.Len(t, w.nodes["a"].disk.record.Own, keptIncarnations)
 	for _, m := range w.nodes {
 		require.Len(t, m.disk.record.Heard["a"], 1)
 	}
@@ -308,7 +308,7 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 		awake, blind := map[string]bool{"b": true, "c": true}, map[string]bool{}
 		var (
 			old          *image
-			met          *State // a's last run that reached a witness
+			met          *State // a's last incarnation that reached a witness
 			worked, lost bool
 			scenario     []string
 			seenBy       = map[string]bool{} // since old was taken

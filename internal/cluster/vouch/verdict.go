@@ -58,24 +58,24 @@ func (l *State) Verdict(g Group) Verdict {
 	return Verdict{Vouched: true}
 }
 
-// VouchByHand takes an operator's word for the disk, in every group, for this run.
+// VouchByHand takes an operator's word for the disk, in every group, for this incarnation.
 // It does not outweigh a refutation.
 func (l *State) VouchByHand() { l.byHand = true }
 
-// Compared reports whether all those nodes have answered this run, and nobody has refuted the disk.
+// Compared reports whether all those nodes have answered this incarnation, and nobody has refuted the disk.
 func (l *State) Compared(names []string) bool {
 	return l.refutedBy == "" && !slices.ContainsFunc(names, func(name string) bool { return name != l.name && !l.answered(name) })
 }
 
 // Intact reports whether the disk holds all that it acknowledged together with any one of some nodes. Either
-// those nodes vouch for it as a group, or a quorum of witnesses has found no count beyond that of its last run.
+// those nodes vouch for it as a group, or a quorum of witnesses has found no count beyond that of its last incarnation.
 func (l *State) Intact(names []string) bool {
-	return l.Verdict(Group{Members: names, Majority: 2}).Vouched || len(l.own) > 1 && l.Proven(l.own[len(l.own)-2].Run)
+	return l.Verdict(Group{Members: names, Majority: 2}).Vouched || len(l.own) > 1 && l.Proven(l.own[len(l.own)-2].Incarnation)
 }
 
-// Ran reports whether the disk remembers a run.
-func (l *State) Ran(run uint64) bool {
-	return slices.ContainsFunc(l.own, func(m Counter) bool { return m.Run == run })
+// HadIncarnation reports whether the disk remembers an incarnation.
+func (l *State) HadIncarnation(incarnation uint64) bool {
+	return slices.ContainsFunc(l.own, func(m Counter) bool { return m.Incarnation == incarnation })
 }
 
 func (l *State) answered(name string) bool { return l.peers[name] != nil && l.peers[name].answered }
@@ -84,7 +84,7 @@ func (l *State) inTouch(name string) bool {
 	return l.answered(name) && l.now-l.peers[name].heard <= restTicks
 }
 
-// untried names a node to which no question of this run has ended yet, if there is one.
+// untried names a node to which no question of this incarnation has ended yet, if there is one.
 func (l *State) untried() string {
 	for _, name := range l.nodes {
 		if !l.peers[name].tried {
@@ -94,7 +94,7 @@ func (l *State) untried() string {
 	return ""
 }
 
-// accounts reports whether, with a witness's help, this run needs no more from a node.
+// accounts reports whether, with a witness's help, this incarnation needs no more from a node.
 func (l *State) accounts(witness, name string) bool {
 	return l.byHand || l.answered(name) || l.answered(witness) && slices.Contains(l.peers[witness].attests, name)
 }

@@ -18,7 +18,7 @@ const (
 	tickPerNode = 10 * time.Millisecond
 
 	// format is the version of a saved record.
-	format = 2
+	format = 3
 )
 
 var (
@@ -28,8 +28,8 @@ var (
 
 // Config says which disk a witness is on, and how to reach it.
 type Config struct {
-	Disk, Run uint64
-	// Found is the last that Save was given in an earlier run, if anything.
+	Disk, Incarnation uint64
+	// Found is the last that Save was given in an earlier incarnation, if anything.
 	Found []byte
 	// Save replaces that durably and atomically. It is called away from the loop, one call at a time.
 	Save func([]byte) error
@@ -40,13 +40,13 @@ type Config struct {
 	Writes func() uint64
 	// Witnesses, if set, says at each tick who should keep this node's count: see quorum.go.
 	Witnesses func() Witnesses
-	// SealExposed, if set, is called before the run gives up its witnesses. It seals each open copy that
+	// SealExposed, if set, is called before the incarnation gives up its witnesses. It seals each open copy that
 	// the node shares with one that is down, and returns their IDs: see sealed.go.
 	SealExposed func() []uint64
-	// Stranded is called if too few of those that it named before are left. The node must then begin a new run.
+	// Stranded is called if too few of those that it named before are left. The node must then begin a new incarnation.
 	Stranded func()
 	// Refuted is called once, on the loop, if the disk is refuted. The node must then
-	// give it a new identity and begin a new run.
+	// give it a new identity and begin a new incarnation.
 	Refuted func(why string)
 }
 
@@ -69,7 +69,7 @@ type Witness struct {
 	owed []func(*receipt, error)
 	ackQueue
 
-	// found is what the last run recorded of each part, and parts measures those that this run tracks.
+	// found is what the last incarnation recorded of each part, and parts measures those that this incarnation tracks.
 	found map[string]Extents
 	parts map[string]func() Extents
 }
@@ -94,14 +94,14 @@ func Parse(saved []byte) (r Record, err error) {
 	return r, nil
 }
 
-// Start records the new run on the disk, and then begins to speak.
+// Start records the new incarnation on the disk, and then begins to speak.
 func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 	found, err := Parse(config.Found)
 	if err != nil {
 		return nil, err
 	}
 	w := &Witness{
-		Endpoint: e, config: config, state: NewState(e.Name, config.Disk, config.Run, found), asking: map[string]bool{},
+		Endpoint: e, config: config, state: NewState(e.Name, config.Disk, config.Incarnation, found), asking: map[string]bool{},
 		found: found.Parts, parts: map[string]func() Extents{},
 	}
 	for w.save(); w.saving; {
@@ -130,9 +130,9 @@ func (w *Witness) SetNodes(names []string) {
 // Verdict judges this node's disk, for its part in a group.
 func (w *Witness) Verdict(g Group) Verdict { return w.state.Verdict(g) }
 
-// Vouched reports whether the disk holds all that an earlier run acknowledged in a copy, as one of a group.
-func (w *Witness) Vouched(run, copyID uint64, members []string, majority int) bool {
-	return w.state.Ran(run) && w.Verdict(Group{members, majority}).Vouched || w.state.Proven(run) || w.state.HadSealed(run, copyID)
+// Vouched reports whether the disk holds all that an earlier incarnation acknowledged in a copy, as one of a group.
+func (w *Witness) Vouched(incarnation, copyID uint64, members []string, majority int) bool {
+	return w.state.HadIncarnation(incarnation) && w.Verdict(Group{members, majority}).Vouched || w.state.Proven(incarnation) || w.state.HadSealed(incarnation, copyID)
 }
 
 // Compared is [State.Compared].

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A segment is not replaced by choice, other than by a wish or for its size, while it is this young.
+	// A segment is not replaced by choice, other than by a swap request or for its size, while it is this young.
 	minLifetime = 200 * time.Millisecond
 )
 
@@ -33,7 +33,7 @@ type cause struct {
 
 // assess says whether this node should replace the open segment now.
 func (s *logState) assess() *cause {
-	if s.log.Chain.Held() {
+	if s.log.Chain.Recovering() {
 		return nil // Only a rebuild or an operator can end it.
 	}
 	if own := s.sequencers.Sequencer(s.log); own != nil {
@@ -51,7 +51,7 @@ func (s *logState) assessOwn(own *sequencer.Sequencer) *cause {
 		}
 	}
 	s.reviewLink(own)
-	wish := s.wish()
+	request := s.pendingSwap()
 	switch {
 	case len(own.Segment.Placement.Nodes()) > 0 && s.peers.Unwitnessed(s.Witnesses):
 		// No segment of this node's could commit. And its successor might be on nodes that
@@ -65,20 +65,20 @@ func (s *logState) assessOwn(own *sequencer.Sequencer) *cause {
 	case own.Err != nil:
 		// A sequencer whose appends have failed still serves readers. With no room anywhere the next
 		// would fail likewise, and each one's begin would take a little more of the disks' reserve.
-		if s.Since(s.log.Opened) < minLifetime || own.State() == sequencer.Failed && wish == nil && s.noRoom() {
+		if s.Since(s.log.Opened) < minLifetime || own.State() == sequencer.Failed && request == nil && s.noRoom() {
 			return nil
 		}
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet failed", Since: own.Stopped}
-	case wish == nil && s.relief(own) != "":
+	case request == nil && s.relief(own) != "":
 		return &cause{Kind: chain.ForSlow, Reason: fmt.Sprintf("sequencer %s could not keep up", s.Name)}
 	case own.Stalled() > timeouts.Stall:
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
 	case own.Started.IsZero():
 		return nil
-	case wish != nil && wish.Reason == "":
+	case request != nil && request.Reason == "":
 		return &cause{Kind: chain.ForSwap, Reason: "swap"}
-	case wish != nil:
-		return &cause{Kind: chain.ForUpkeep, Reason: wish.Reason}
+	case request != nil:
+		return &cause{Kind: chain.ForUpkeep, Reason: request.Reason}
 	case own.Full():
 		return &cause{Kind: chain.ForFull, Reason: "the segment was full"}
 	case s.Since(s.log.Opened) < minLifetime:
@@ -105,7 +105,7 @@ func (s *logState) improvement(own *sequencer.Sequencer) *cause {
 	for _, m := range open.Placement.AllMembers() {
 		if why := s.degraded(m.Node); why != nil {
 			fault = why
-		} else if m.Run == 0 || s.replicaLost(own, m) {
+		} else if m.Incarnation == 0 || s.replicaLost(own, m) {
 			fault = &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s was lost", m.Node)}
 		} else if slices.Contains(own.Failing(), m.Node) {
 			fault = &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s dropped out", m.Node)}
@@ -153,21 +153,21 @@ func (s *logState) degraded(name string) *cause {
 // each log that the node has, and a copy to repair. A restart, a lost connection or a failed write is proof at once.
 func (s *logState) replicaLost(own *sequencer.Sequencer, m loglet.Member) bool {
 	p := s.peers.Get(m.Node)
-	proven := p.Up && p.Run != m.Run || p.Disconnected || slices.Contains(own.Failing(), m.Node)
-	return s.peers.Lost(m.Node, m.Run, s.log.Opened) && (proven || p.Down && s.Since(p.Since) > timeouts.ReplicaLag)
+	proven := p.Up && p.Incarnation != m.Incarnation || p.Disconnected || slices.Contains(own.Failing(), m.Node)
+	return s.peers.Lost(m.Node, m.Incarnation, s.log.Opened) && (proven || p.Down && s.Since(p.Since) > timeouts.ReplicaLag)
 }
 
 // AbsentWriters names the replicas that took part in an open segment and are down, if enough are up to open another.
 //
 // Such a segment is worth replacing even with no spare node. If another replica restarted, nobody could
-// say what the two had acknowledged together. In the next segment the absent one is born sealed.
+// say what the two had acknowledged together. In the next segment the absent one is sealed from the start.
 func (c *Controller) AbsentWriters(open *chain.Segment) []string {
 	var absent []string
 	members, up := open.Placement.AllMembers(), 0
 	for _, m := range members {
 		if p := c.peers.Get(m.Node); p.Up {
 			up++
-		} else if p.Down && m.Run != 0 {
+		} else if p.Down && m.Incarnation != 0 {
 			absent = append(absent, m.Node)
 		}
 	}

@@ -29,16 +29,16 @@ func (s *logState) attempt(t *loop.Task, assess func() *cause) error {
 	if next := s.nextSequencer(cause); next != s.Name {
 		return s.delegate(t, next, cause)
 	}
-	if err := s.handOver(t, cause, s.wish(), false); err == nil || errors.Is(err, handover.ErrRival) || s.wish() == nil || !s.broken() {
+	if err := s.handOver(t, cause, s.pendingSwap(), false); err == nil || errors.Is(err, handover.ErrRival) || s.pendingSwap() == nil || !s.broken() {
 		return err
 	}
-	// A wish that cannot be met must not keep a broken log from mending.
+	// A swap request that cannot be met must not keep a broken log from mending.
 	return s.handOver(t, cause, nil, false)
 }
 
 // handOver makes this node the sequencer of a new segment. If recorded is set, that is the successor
 // which the chain has already. It returns only if it has not succeeded, since a new open segment ends the task.
-func (s *logState) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorded bool) error {
+func (s *logState) handOver(t *loop.Task, cause *cause, request *chain.SwapRequest, recorded bool) error {
 	old := s.log.Chain.Open()
 	plan := handover.Plan{
 		Origin:  chain.Origin{Kind: cause.Kind, Reason: cause.Reason, By: s.Name, Retry: s.stuck != nil},
@@ -46,11 +46,11 @@ func (s *logState) handOver(t *loop.Task, cause *cause, wish *chain.Wish, record
 		Broken:  s.broken,
 		Standby: func(next *chain.Segment) string { return s.placer.ChooseStandby(next, old.Standby, old.Sequencer) },
 	}
-	if wish != nil {
-		plan.Origin.Wish, plan.Origin.By = wish.ID, wish.By
+	if request != nil {
+		plan.Origin.Swap, plan.Origin.By = request.ID, request.By
 	}
 	if !recorded {
-		next, err := s.planNext(cause, wish)
+		next, err := s.planNext(cause, request)
 		if err != nil {
 			return err
 		}

@@ -151,7 +151,7 @@ func (s *logState) begin(assess func() *cause, failed func(error)) {
 		s.neededSince = s.Now()
 	}
 	s.handover = s.Go(func(t *loop.Task) {
-		wished := s.wish() != nil
+		swapping := s.pendingSwap() != nil
 		err := s.attempt(t, assess)
 		if !t.Running() {
 			return
@@ -159,7 +159,7 @@ func (s *logState) begin(assess func() *cause, failed func(error)) {
 		if failed(err); errors.Is(err, handover.ErrRival) {
 			err = nil
 		}
-		if wished && err != nil {
+		if swapping && err != nil {
 			s.preflight.passed = 0 // Its protocol may have died since.
 		}
 		if err != nil && (s.stuck == nil || s.stuck.Error() != err.Error()) {

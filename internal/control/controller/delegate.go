@@ -20,7 +20,7 @@ type takeOverRequest struct {
 	Kind    chain.Kind
 	Reason  string
 	Busy    bool
-	// Tried is the ID of the last wish that has passed its preflight.
+	// Tried is the ID of the last swap request that has passed its preflight.
 	Tried uint64
 }
 
@@ -31,8 +31,8 @@ func (s *logState) nextSequencer(cause *cause) string {
 	if own == nil || own.Err != nil {
 		return s.Name
 	}
-	if wish := s.wish(); wish != nil && len(wish.Nodes) > 0 {
-		if name := wish.Nodes[0]; s.placer.Health(name) <= placement.OnProbation && !s.declined[name] {
+	if request := s.pendingSwap(); request != nil && len(request.Nodes) > 0 {
+		if name := request.Nodes[0]; s.placer.Health(name) <= placement.OnProbation && !s.declined[name] {
 			return name
 		}
 	}
@@ -97,7 +97,7 @@ func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverReque
 	}
 	if s := c.byLog[log]; s != nil && s.segment == req.Segment && !s.handover.Running() {
 		if req.Kind == chain.ForSlow {
-			c.placer.Charge(from, log.Chain.Open().Run, placement.SlowSequencer) // Before the replicas are chosen.
+			c.placer.Charge(from, log.Chain.Open().Incarnation, placement.SlowSequencer) // Before the replicas are chosen.
 		}
 		s.preflight.passed = req.Tried
 		s.begin(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason, Busy: req.Busy} }, func(failure error) {

@@ -21,11 +21,11 @@ const (
 	minSegmentBytes = 4 << 10
 	maxSegmentBytes = 16 << 30
 	maxStripes      = 16
-	// A wish is stored in the chain, so its size must be bounded.
-	maxWishedNodes = 128
+	// A swap request is stored in the chain, so its size must be bounded.
+	maxRequestedNodes = 128
 	// A swap waits this long for each earlier one, before it takes its place.
-	wishTimeout = 3 * time.Second
-	// A wish waits this long for enough nodes to answer, before it is refused.
+	swapTimeout = 3 * time.Second
+	// A swap request waits this long for enough nodes to answer, before it is refused.
 	nodeTimeout = 500 * time.Millisecond
 )
 
@@ -43,10 +43,10 @@ func CheckName(kind, name string) error {
 	return nil
 }
 
-// settle fills the blanks of a wish from a layout, checks that it can be met, and
+// settle fills the blanks of a swap request from a layout, checks that it can be met, and
 // returns the nodes to meet it with.
-func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]placement.Candidate, error) {
-	l := &wish.Layout
+func (c *Controller) settle(request *chain.SwapRequest, base chain.Layout) ([]placement.Candidate, error) {
+	l := &request.Layout
 	l.Protocol, l.Replicas = cmp.Or(l.Protocol, base.Protocol), cmp.Or(l.Replicas, base.Replicas)
 	l.Stripes, l.SegmentBytes = cmp.Or(l.Stripes, base.Stripes), cmp.Or(l.SegmentBytes, base.SegmentBytes)
 	switch {
@@ -56,22 +56,22 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]placement.Ca
 		return nil, api.Errorf(api.Error_INVALID, "a log that has %d replicas cannot go down to one: a restore relies on every later segment being on two machines", base.Replicas)
 	case l.SegmentBytes < minSegmentBytes || l.SegmentBytes > maxSegmentBytes:
 		return nil, api.Errorf(api.Error_INVALID, "a segment holds between 4 KiB and 16 GiB, not %d bytes", l.SegmentBytes)
-	case len(wish.Nodes) > maxWishedNodes:
-		return nil, api.Errorf(api.Error_INVALID, "a layout names at most %d nodes, not %d", maxWishedNodes, len(wish.Nodes))
+	case len(request.Nodes) > maxRequestedNodes:
+		return nil, api.Errorf(api.Error_INVALID, "a layout names at most %d nodes, not %d", maxRequestedNodes, len(request.Nodes))
 	case l.Stripes < 0 || l.Stripes > maxStripes:
 		return nil, api.Errorf(api.Error_INVALID, "a log has at most %d stripes, not %d", maxStripes, l.Stripes)
 	}
-	for _, name := range wish.Nodes {
+	for _, name := range request.Nodes {
 		if n, ok := c.logs.Store.Node(name); !ok || n.State != metastore.Serving {
 			return nil, api.Errorf(api.Error_NO_SUCH_NODE, "there is no node %q that takes segments", name)
 		} else if n.Joining {
 			return nil, fmt.Errorf("%s is still joining, and takes no copies yet", name)
 		}
 	}
-	if err := placement.SettlePin(wish, base.Pin); err != nil {
+	if err := placement.SettlePin(request, base.Pin); err != nil {
 		return nil, err
 	}
-	candidates := c.placer.CandidatesFor(l.Pin, wish.Nodes...)
+	candidates := c.placer.CandidatesFor(l.Pin, request.Nodes...)
 	if len(candidates) == 0 || candidates[0].Health == placement.Down {
 		return nil, errors.New("no node is ready")
 	}
@@ -79,7 +79,7 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]placement.Ca
 	return candidates, err
 }
 
-// awaitNodes returns judge's verdict on a wish, once it does not rest on an opinion that is about
+// awaitNodes returns judge's verdict on a swap request, once it does not rest on an opinion that is about
 // to change. Just after a start some nodes have yet to answer, and others were tried before they
 // listened. A handover never waits here: it makes do with the nodes that it has, or tries again.
 func (c *Controller) awaitNodes(t *loop.Task, judge func() error) error {
@@ -90,41 +90,41 @@ func (c *Controller) awaitNodes(t *loop.Task, judge func() error) error {
 	}
 }
 
-// Create makes a log. Repeating a wish is not an error.
-func (c *Controller) Create(t *loop.Task, name string, wish chain.Wish) (*virtuallog.Log, error) {
+// Create makes a log. Repeating a request is not an error.
+func (c *Controller) Create(t *loop.Task, name string, request chain.SwapRequest) (*virtuallog.Log, error) {
 	if err := CheckName("log", name); err != nil {
 		return nil, err
 	}
 	log, err := c.logs.Latest(t, name)
 	if errors.Is(err, metastore.NoSuchLog(name)) {
-		log, err = c.create(t, name, wish)
+		log, err = c.create(t, name, request)
 	}
-	if err == nil && log.Chain.Request != wish.ID {
+	if err == nil && log.Chain.Request != request.ID {
 		return nil, api.Errorf(api.Error_LOG_EXISTS, "log %q exists already", name)
 	}
 	return log, err
 }
 
-func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtuallog.Log, error) {
+func (c *Controller) create(t *loop.Task, name string, request chain.SwapRequest) (*virtuallog.Log, error) {
 	// In a cluster that is just starting, this node may not have heard of the others.
 	if err := c.logs.Store.Sync(t); err != nil {
 		return nil, err
 	}
 	var candidates []placement.Candidate
-	anywhere := len(wish.Nodes) == 0 && (wish.Pin == nil || !*wish.Pin)
+	anywhere := len(request.Nodes) == 0 && (request.Pin == nil || !*request.Pin)
 	err := c.awaitNodes(t, func() (err error) {
 		if anywhere {
-			wish.Nodes = c.leastLoaded()
+			request.Nodes = c.leastLoaded()
 		}
 		base := defaultLayout
-		base.Replicas = cmp.Or(wish.Layout.Replicas, base.Replicas) // A new log may have any number.
-		candidates, err = c.settle(&wish, base)
+		base.Replicas = cmp.Or(request.Layout.Replicas, base.Replicas) // A new log may have any number.
+		candidates, err = c.settle(&request, base)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	first, protocol, err := c.placer.Plan(wish.Layout, candidates, chain.Origin{Time: t.Now(), Reason: "created", By: wish.By})
+	first, protocol, err := c.placer.Plan(request.Layout, candidates, chain.Origin{Time: t.Now(), Reason: "created", By: request.By})
 	if err == nil {
 		first.Standby = c.placer.ChooseStandby(&first)
 		err = protocol.Prepare(t, first.Placement)
@@ -132,7 +132,7 @@ func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtua
 	if err != nil {
 		return nil, err
 	}
-	created, err := c.logs.Store.Create(t, name, chain.Create(wish, first))
+	created, err := c.logs.Store.Create(t, name, chain.Create(request, first))
 	if err != nil {
 		return nil, err
 	}
@@ -161,38 +161,38 @@ func (c *Controller) leastLoaded() []string {
 	return best
 }
 
-// Swap stores a wish, and returns the segment with which some node fulfils it.
-func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*chain.Segment, error) {
+// Swap stores a swap request, and returns the segment with which some node fulfils it.
+func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, request chain.SwapRequest) (*chain.Segment, error) {
 	var (
-		ahead uint64 // the wish that this one waits for
+		ahead uint64 // the swap request that this one waits for
 		began time.Time
 	)
-	if c.logs.Store.OverShare(log.Chain) && !log.Chain.Heard(wish.ID) {
+	if c.logs.Store.OverShare(log.Chain) && !log.Chain.Heard(request.ID) {
 		return nil, c.logs.Store.OverShareError()
 	}
 	// A refusal is final, so it must not rest on a list of nodes that is behind.
-	if _, err := c.settle(new(wish), log.Chain.Layout); err != nil {
+	if _, err := c.settle(new(request), log.Chain.Layout); err != nil {
 		if err := c.logs.Store.Sync(t); err != nil {
 			return nil, err
 		}
 	}
-	for !log.Chain.Heard(wish.ID) {
-		settled, asked := wish, false
+	for !log.Chain.Heard(request.ID) {
+		settled, asked := request, false
 		err := c.awaitNodes(t, func() error {
-			settled = wish
+			settled = request
 			_, err := c.settle(&settled, log.Chain.Layout)
 			return err
 		})
-		if log.Chain.Heard(wish.ID) {
+		if log.Chain.Heard(request.ID) {
 			break // An earlier try got through meanwhile.
 		} else if err != nil {
 			return nil, err
 		}
 		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
-			if c.Wish != nil && c.Wish.ID != ahead {
-				ahead, began = c.Wish.ID, t.Now()
+			if c.Swap != nil && c.Swap.ID != ahead {
+				ahead, began = c.Swap.ID, t.Now()
 			}
-			if asked = c.Wish == nil || t.Since(began) >= wishTimeout; !asked {
+			if asked = c.Swap == nil || t.Since(began) >= swapTimeout; !asked {
 				return nil, nil
 			}
 			return c.Ask(settled), nil
@@ -203,19 +203,19 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 		if asked {
 			break
 		}
-		if log.Chain.Wish.ID != wish.ID {
+		if log.Chain.Swap.ID != request.ID {
 			log.Changed.WaitFor(t, pollEvery)
 		}
 	}
 	for {
-		switch segment := log.Chain.Fulfilment(wish.ID); {
+		switch segment := log.Chain.Fulfilment(request.ID); {
 		case log.Deleted:
 			return nil, log.Gone()
 		case segment != nil:
 			return segment, c.logs.Store.Record(t, log.Name()) // So that every node shows it.
-		case slices.Contains(log.Chain.Superseded, wish.ID):
+		case slices.Contains(log.Chain.Superseded, request.ID):
 			return nil, api.Errorf(api.Error_SUPERSEDED, "a later swap of log %q has taken the place of this one", log.Name())
-		case log.Chain.Wish == nil || log.Chain.Wish.ID != wish.ID:
+		case log.Chain.Swap == nil || log.Chain.Swap.ID != request.ID:
 			return log.Chain.Open(), nil // Its segment has been trimmed away already.
 		}
 		log.Changed.Wait(t)
@@ -234,7 +234,7 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 		if errors.Is(err, handover.ErrRival) {
 			log.Changed.WaitFor(t, pollEvery)
 			continue
-		} else if err == nil || successor.Forfeit != nil {
+		} else if err == nil || successor.AcceptedEnd != nil {
 			// A silent standby takes a timeout to end, and the store may have stopped taking writes meanwhile.
 			if err := c.logs.Store.CheckWritable(t); err != nil {
 				return err

@@ -18,8 +18,8 @@ func (s *logState) possibleSuccessors() []placement.Candidate {
 // all. So a log that works moves only up the list, even if the nodes differ in their opinions of each other.
 func (s *logState) pinnedSequencer() string {
 	layout := s.log.Chain.Layout
-	if wish := s.wish(); wish != nil {
-		layout = wish.Layout
+	if request := s.pendingSwap(); request != nil {
+		layout = request.Layout
 	}
 	for _, name := range layout.Pin.Nodes() {
 		if f := s.placer.Health(name); f == placement.Healthy && !s.declined[name] || name == s.Name && f <= placement.OnProbation {

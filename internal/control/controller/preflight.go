@@ -14,43 +14,43 @@ import (
 // to another protocol is first tried beside the handovers, on a placement that is thrown away. Until
 // that has worked, every handover goes on as if the swap had not been asked for.
 type preflight struct {
-	// task tries the wish with this ID again and again, and err is how it last failed.
+	// task tries the swap request with this ID again and again, and err is how it last failed.
 	task *loop.Task
-	wish uint64
+	swap uint64
 	err  error
-	// passed is the ID of the last wish whose protocol answered.
+	// passed is the ID of the last swap request whose protocol answered.
 	passed uint64
 }
 
-// wish returns the swap that the next handover should make, or nil.
-func (s *logState) wish() *chain.Wish {
+// pendingSwap returns the swap that the next handover should make, or nil.
+func (s *logState) pendingSwap() *chain.SwapRequest {
 	c := s.log.Chain
-	if c.Wish != nil && c.Wish.Layout.Protocol != c.Open().Placement.Protocol && c.Wish.ID != s.preflight.passed {
+	if c.Swap != nil && c.Swap.Layout.Protocol != c.Open().Placement.Protocol && c.Swap.ID != s.preflight.passed {
 		return nil
 	}
-	return c.Wish
+	return c.Swap
 }
 
 // needsPreflight reports whether it is for this node to try a pending swap: it is the
 // sequencer, or it has failed to take over on the protocol that the log has now.
 func (s *logState) needsPreflight() bool {
-	return !s.log.Deleted && s.log.Chain.Wish != s.wish() && (s.sequencers.Sequencer(s.log) != nil || s.stuck != nil)
+	return !s.log.Deleted && s.log.Chain.Swap != s.pendingSwap() && (s.sequencers.Sequencer(s.log) != nil || s.stuck != nil)
 }
 
 // reviewPreflight starts one if it is needed. A later swap does not wait for the preflight of an earlier.
 func (s *logState) reviewPreflight() {
-	if wish := s.log.Chain.Wish; wish == nil || wish.ID != s.preflight.wish {
+	if request := s.log.Chain.Swap; request == nil || request.ID != s.preflight.swap {
 		s.preflight.task.Cancel()
 	}
 	if s.preflight.task.Running() || !s.needsPreflight() {
 		return
 	}
-	wish := s.log.Chain.Wish
-	s.preflight.wish, s.preflight.err = wish.ID, nil
+	request := s.log.Chain.Swap
+	s.preflight.swap, s.preflight.err = request.ID, nil
 	s.preflight.task = s.Go(func(t *loop.Task) {
 		for backoff := (loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}); s.needsPreflight(); backoff.Wait(t) {
-			if s.preflight.err = s.try(t, wish); s.preflight.err == nil {
-				s.preflight.passed = wish.ID
+			if s.preflight.err = s.try(t, request); s.preflight.err == nil {
+				s.preflight.passed = request.ID
 				s.Soon(s.review)
 				return
 			}
@@ -58,12 +58,12 @@ func (s *logState) reviewPreflight() {
 	})
 }
 
-func (s *logState) try(t *loop.Task, wish *chain.Wish) error {
-	candidates := s.placer.Candidates(append([]string{s.Name}, wish.Nodes...)...)
+func (s *logState) try(t *loop.Task, request *chain.SwapRequest) error {
+	candidates := s.placer.Candidates(append([]string{s.Name}, request.Nodes...)...)
 	if len(candidates) == 0 {
 		return errors.New("this node is not in the cluster")
 	}
-	scratch, protocol, err := s.placer.Plan(wish.Layout, candidates, chain.Origin{})
+	scratch, protocol, err := s.placer.Plan(request.Layout, candidates, chain.Origin{})
 	if err != nil {
 		return err
 	}
@@ -78,5 +78,5 @@ func (s *logState) preflightProblem() string {
 	}
 	c := s.log.Chain
 	return fmt.Sprintf("log %q cannot swap to %s, and stays on %s meanwhile: %v; to call the swap off: switchyard swap %[1]s --to %[3]s",
-		c.Name, c.Wish.Layout.Protocol, c.Open().Placement.Protocol, s.preflight.err)
+		c.Name, c.Swap.Layout.Protocol, c.Open().Placement.Protocol, s.preflight.err)
 }

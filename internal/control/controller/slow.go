@@ -133,8 +133,8 @@ func (c *Controller) pardon() {
 func (s *logState) noteDropout(open *chain.Segment, name string) {
 	s.lastDropout = s.Now()
 	for _, m := range open.Placement.AllMembers() {
-		if m.Node == name && name != s.Name && !s.peers.Lost(name, m.Run, s.log.Opened) && s.degraded(name) == nil {
-			s.placer.Charge(name, m.Run, placement.DroppedOut)
+		if m.Node == name && name != s.Name && !s.peers.Lost(name, m.Incarnation, s.log.Opened) && s.degraded(name) == nil {
+			s.placer.Charge(name, m.Incarnation, placement.DroppedOut)
 			return
 		}
 	}
@@ -145,6 +145,6 @@ func (s *logState) noteDropout(open *chain.Segment, name string) {
 func (s *logState) noteHandover(open *chain.Segment) {
 	if last := s.log.Chain.Segment(open.Number - 1); open.Origin.Kind == chain.ForSlow && last != nil && s.segment != 0 {
 		s.moves.Charge(placement.SlowSequencer, s.Now())
-		s.placer.Charge(last.Sequencer, last.Run, placement.SlowSequencer)
+		s.placer.Charge(last.Sequencer, last.Incarnation, placement.SlowSequencer)
 	}
 }

@@ -67,7 +67,7 @@ func (s *logState) lacksSuccessor() bool {
 	c, own := s.log.Chain, s.sequencers.Successor(s.log)
 	open := c.Open()
 	switch {
-	case open.Standby != s.Name || open.Restored != nil || open.Forfeit != nil || s.peers.Lost(open.Sequencer, open.Run, s.log.Opened):
+	case open.Standby != s.Name || open.Restored != nil || open.AcceptedEnd != nil || s.peers.Lost(open.Sequencer, open.Incarnation, s.log.Opened):
 		return false
 	case slices.Equal(open.Placement.Nodes(), []string{open.Sequencer}):
 		return false // The only copy would be lost with the sequencer.
@@ -95,14 +95,14 @@ func (s *logState) prepareTakeover(t *loop.Task) error {
 	if err != nil {
 		return err
 	}
-	segment.Sequencer, segment.Run, segment.Placement.Busy = s.Name, s.peers.Get(s.Name).Run, s.busy()
+	segment.Sequencer, segment.Incarnation, segment.Placement.Busy = s.Name, s.peers.Get(s.Name).Incarnation, s.busy()
 	return s.Handovers.RecordSuccessor(t, s.log, &chain.Successor{Segment: segment, Layout: s.log.Chain.Layout}, s.broken)
 }
 
 // standbyIsReady reports whether this node has a successor that would take appends now.
 func (s *logState) standbyIsReady(t *loop.Task) bool {
 	own := s.sequencers.Successor(s.log)
-	if own == nil || !own.Waiting() || own.Segment.Origin.Kind != "" || s.log.Chain.Successor.Forfeit != nil {
+	if own == nil || !own.Waiting() || own.Segment.Origin.Kind != "" || s.log.Chain.Successor.AcceptedEnd != nil {
 		return false
 	}
 	protocol, err := s.logs.Protocols.Loglet(own.Segment.Placement.Protocol)
@@ -110,12 +110,12 @@ func (s *logState) standbyIsReady(t *loop.Task) bool {
 }
 
 // planNext places the segment with which this node would take over.
-func (s *logState) planNext(cause *cause, wish *chain.Wish) (*chain.Successor, error) {
+func (s *logState) planNext(cause *cause, request *chain.SwapRequest) (*chain.Successor, error) {
 	layout, preferred := s.log.Chain.Layout, []string{s.Name}
-	if wish != nil {
-		layout, preferred = wish.Layout, append(preferred, wish.Nodes...)
+	if request != nil {
+		layout, preferred = request.Layout, append(preferred, request.Nodes...)
 	}
-	if layout.Replicas == 1 { // The wish may have been made before an earlier one gave the log more.
+	if layout.Replicas == 1 { // The swap request may have been made before an earlier one gave the log more.
 		layout.Replicas = s.log.Chain.Layout.Replicas
 	}
 	candidates := s.placer.CandidatesFor(layout.Pin, preferred...)

@@ -18,7 +18,7 @@ import (
 func (s *logState) assessOther() *cause {
 	open := s.log.Chain.Open()
 	quorum := health.Quorum{Replicas: open.Placement.Nodes(), Witnesses: s.Witnesses}
-	verdict := s.peers.Judge(open.Sequencer, open.Run, s.log.Opened, quorum)
+	verdict := s.peers.Judge(open.Sequencer, open.Incarnation, s.log.Opened, quorum)
 	if verdict == health.Keep {
 		if !s.lostSince.IsZero() {
 			s.lostSince = time.Time{}
@@ -53,7 +53,7 @@ func (s *logState) turn(quorum health.Quorum) (wait time.Duration) {
 	for i, name := range line[:slices.Index(line, s.Name)] {
 		p := s.peers.Get(name)
 		// A sequencer that answers may have restarted, and can then succeed itself.
-		passed := name == open.Sequencer && (!p.Up || p.Run == open.Run)
+		passed := name == open.Sequencer && (!p.Up || p.Incarnation == open.Incarnation)
 		if slices.Index(line, name) == i && !passed && !p.Down && !p.Lost && s.peers.CanServe(p, quorum) {
 			wait += timeouts.Turn
 		}

@@ -18,11 +18,11 @@ import (
 // the seal afterwards. A mismatch is reported, and changes no boundary.
 func (d *Driver) auditSeal(t *loop.Task, log *virtuallog.Log, s *chain.Segment) {
 	protocol, err := d.logs.Protocols.Loglet(s.Placement.Protocol)
-	if err != nil || s.Empty() || s.Forfeit != nil {
+	if err != nil || s.Empty() || s.AcceptedEnd != nil {
 		return
 	}
-	// A rebuild names copies for no run, so each answers as if it could not have forgotten. That is no fault of the protocol's.
-	if members := s.Placement.AllMembers(); len(members) > 0 && !slices.ContainsFunc(members, func(m loglet.Member) bool { return m.Run != 0 }) {
+	// A rebuild names copies for no incarnation, so each answers as if it could not have forgotten. That is no fault of the protocol's.
+	if members := s.Placement.AllMembers(); len(members) > 0 && !slices.ContainsFunc(members, func(m loglet.Member) bool { return m.Incarnation != 0 }) {
 		return
 	}
 	tail, err := protocol.Seal(t, s.Placement)

@@ -8,19 +8,19 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// EndOpen returns an end for the open segment. An operator's forfeit counts only when there is no other.
+// EndOpen returns an end for the open segment. An end that an operator has accepted counts only when there is no other.
 func (d *Driver) EndOpen(t *loop.Task, log *virtuallog.Log, old *chain.Segment, drainFor *chain.Successor) (batch.Boundary, error) {
 	switch {
-	case old.Forfeit != nil && (old.Restored != nil || old.Contested):
-		return *old.Forfeit, nil
-	case log.Chain.Held():
+	case old.AcceptedEnd != nil && (old.Restored != nil || old.Contested):
+		return *old.AcceptedEnd, nil
+	case log.Chain.Recovering():
 		return batch.Boundary{}, log.Chain.Refusal()
 	case old.Restored != nil:
-		return *old.Restored, nil // The rebuild has decided, and no run that could append to it is left.
+		return *old.Restored, nil // The rebuild has decided, and no incarnation that could append to it is left.
 	}
 	end, err := d.end(t, log, old, drainFor)
-	if err != nil && old.Forfeit != nil {
-		return *old.Forfeit, nil
+	if err != nil && old.AcceptedEnd != nil {
+		return *old.AcceptedEnd, nil
 	}
 	return end, err
 }

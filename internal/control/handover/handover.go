@@ -158,15 +158,15 @@ func (h *handover) begin(t *loop.Task, next chain.Successor) error {
 // boundary returns where the successor begins. That is the end which was found for the
 // old segment, unless an operator has accepted a loss or the log has been trimmed meanwhile.
 func boundary(c *chain.Chain, old *chain.Segment, end batch.Boundary) (batch.Boundary, error) {
-	switch forfeit := c.Open().Forfeit; {
-	case c.Successor != nil && c.Successor.Forfeit != nil:
+	switch accepted := c.Open().AcceptedEnd; {
+	case c.Successor != nil && c.Successor.AcceptedEnd != nil:
 		// Its replacement would go on at the same position.
 		return end, errors.New("an operator has given up the successor")
 	case c.Open().Contested:
-		return *forfeit, nil
-	case old.Forfeit != nil && forfeit != nil && *old.Forfeit != *forfeit:
+		return *accepted, nil
+	case old.AcceptedEnd != nil && accepted != nil && *old.AcceptedEnd != *accepted:
 		return end, errors.New("an operator has given up more of the segment meanwhile")
-	case end.Position < c.Trim && forfeit == nil:
+	case end.Position < c.Trim && accepted == nil:
 		// This chain is stale, and the segment has been deleted since.
 		return end, fmt.Errorf("the seal found the tail %d, below the trim point %d", end.Position, c.Trim)
 	}

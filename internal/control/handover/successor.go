@@ -43,7 +43,7 @@ func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor
 	if err := protocol.Prepare(t, next.Placement); err != nil {
 		return fmt.Errorf("preparing a %s segment: %w", next.Layout.Protocol, err)
 	}
-	if !broken() && !d.peers.Lost(open.Sequencer, open.Run, log.Opened) {
+	if !broken() && !d.peers.Lost(open.Sequencer, open.Incarnation, log.Opened) {
 		d.sequencers.Warm(t, log)
 	}
 	// With no store to record this successor, ending the standby's would only cost the log its failover.
@@ -57,15 +57,15 @@ func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor
 	for log.Chain.Open().ID == open.ID {
 		replaced := log.Chain.Successor
 		err := d.EndSuccessor(t, log)
-		forfeited := errors.Is(err, ErrUnended) && replaced.Forfeit != nil
-		if err == nil || forfeited {
+		givenUp := errors.Is(err, ErrUnended) && replaced.AcceptedEnd != nil
+		if err == nil || givenUp {
 			_, err = other.Wait(t)
 		}
 		if err != nil {
 			return err
 		}
 		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
-			change := c.Propose(open.ID, replaced, forfeited, *next)
+			change := c.Propose(open.ID, replaced, givenUp, *next)
 			if change != nil {
 				proposedTo = c
 			}
@@ -88,7 +88,7 @@ func (d *Driver) EndSuccessor(t *loop.Task, log *virtuallog.Log) error {
 	if s == nil {
 		return nil
 	}
-	if s.Sequencer != d.Name && !d.peers.Lost(s.Sequencer, s.Run, log.Opened) {
+	if s.Sequencer != d.Name && !d.peers.Lost(s.Sequencer, s.Incarnation, log.Opened) {
 		if progress, err := sequencer.Ask(t, d.Endpoint, log, s); err == nil && (progress.Working || progress.Decided != nil) {
 			return ErrRival
 		}

@@ -73,23 +73,23 @@ func (p *Penalty) Next(now time.Time) time.Duration {
 // Clean reports whether the record has decayed to nothing.
 func (p *Penalty) Clean(now time.Time) bool { return p.Next(now) == MinBackoff }
 
-// A nodePenalty belongs to one run of a node. A node that restarts may be another machine, and starts clean.
+// A nodePenalty belongs to one incarnation of a node. A node that restarts may be another machine, and starts clean.
 type nodePenalty struct {
-	run uint64
+	incarnation uint64
 	Penalty
 }
 
 // Penalty returns that of a node's present run.
 func (pl *Placer) Penalty(name string) *Penalty {
-	if run := pl.peers.Get(name).Run; pl.penalties[name] == nil || pl.penalties[name].run != run {
-		pl.penalties[name] = &nodePenalty{run: run}
+	if incarnation := pl.peers.Get(name).Incarnation; pl.penalties[name] == nil || pl.penalties[name].incarnation != incarnation {
+		pl.penalties[name] = &nodePenalty{incarnation: incarnation}
 	}
 	return &pl.penalties[name].Penalty
 }
 
-// Charge records a fault of a run, unless that run is over.
-func (pl *Placer) Charge(name string, run uint64, f Fault) {
-	if pl.peers.Get(name).Run == run {
+// Charge records a fault of an incarnation, unless that incarnation is over.
+func (pl *Placer) Charge(name string, incarnation uint64, f Fault) {
+	if pl.peers.Get(name).Incarnation == incarnation {
 		pl.Penalty(name).Charge(f, pl.Now())
 	}
 }

@@ -15,20 +15,20 @@ import (
 // other would be, and the log returns to it once its penalty has ended. Failovers take no notice of it,
 // and the spread over zones comes first.
 
-// SettlePin gives a wish's layout its pin, given the one that the log has.
-func SettlePin(wish *chain.Wish, had chain.Pin) error {
+// SettlePin gives a swap request's layout its pin, given the one that the log has.
+func SettlePin(request *chain.SwapRequest, had chain.Pin) error {
 	switch {
-	case wish.Pin == nil:
-		if wish.Layout.Pin = had; slices.ContainsFunc(wish.Nodes, func(name string) bool { return !PinAllows(had, name) }) {
+	case request.Pin == nil:
+		if request.Layout.Pin = had; slices.ContainsFunc(request.Nodes, func(name string) bool { return !PinAllows(had, name) }) {
 			return api.Errorf(api.Error_INVALID, "the log is pinned to %s, and would return there: "+
 				"add --pin to pin it to the new nodes, or --pin=false to unpin it", had)
 		}
-	case !*wish.Pin:
-		wish.Layout.Pin = ""
-	case len(wish.Nodes) == 0:
+	case !*request.Pin:
+		request.Layout.Pin = ""
+	case len(request.Nodes) == 0:
 		return api.Errorf(api.Error_INVALID, "name the nodes to pin the log to")
 	default:
-		wish.Layout.Pin = chain.PinTo(wish.Nodes...)
+		request.Layout.Pin = chain.PinTo(request.Nodes...)
 	}
 	return nil
 }

@@ -117,7 +117,7 @@ func (pl *Placer) CandidatesFor(pin chain.Pin, preferred ...string) []Candidate 
 		p := pl.peers.Get(n.Name)
 		candidate := Candidate{loglet.Member{Node: n.Name, Disk: n.Disk}, n.Zone, p.Free, p.Load, pl.Health(n.Name), 1 + slices.Index(pinned, n.Name)}
 		if p.Up {
-			candidate.Run, candidate.Disk = p.Run, p.Disk
+			candidate.Incarnation, candidate.Disk = p.Incarnation, p.Disk
 		}
 		all = append(all, candidate)
 	}
@@ -188,7 +188,7 @@ func (pl *Placer) Plan(layout chain.Layout, candidates []Candidate, origin chain
 	request := loglet.Request{Replicas: layout.Replicas, Stripes: layout.Stripes, Zones: map[string]string{}}
 	for i, candidate := range candidates {
 		if node, _ := pl.logs.Store.Node(candidate.Node); node.Joining {
-			candidate.Run = 0 // The segment is sealed to it from the start, as to a node that is down.
+			candidate.Incarnation = 0 // The segment is sealed to it from the start, as to a node that is down.
 		}
 		// A segment that spread onto a degraded node would be replaced at once, by another that did.
 		if i < layout.Replicas || candidate.Health == Healthy && PinAllows(layout.Pin, candidate.Node) {
@@ -201,7 +201,7 @@ func (pl *Placer) Plan(layout chain.Layout, candidates []Candidate, origin chain
 	}
 	placement.Protocol = layout.Protocol
 	segment := chain.Segment{
-		ID: pl.NewID(), Placement: placement, Sequencer: candidates[0].Node, Run: candidates[0].Run, Origin: origin,
+		ID: pl.NewID(), Placement: placement, Sequencer: candidates[0].Node, Incarnation: candidates[0].Incarnation, Origin: origin,
 	}
 	return segment, protocol, nil
 }

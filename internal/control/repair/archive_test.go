@@ -32,7 +32,7 @@ func (r *rig) moveTo(to chain.Destination) {
 	})
 }
 
-// objectsIn returns the contents of a folder's objects, by name.
+// objectsIn returns the contents of a directory's objects, by name.
 func objectsIn(t *testing.T, dir string) map[string]string {
 	files, err := filepath.Glob(filepath.Join(dir, "[0-9a-f]*", "*"))
 	require.NoError(t, err)

@@ -133,7 +133,7 @@ func (k *Repairer) spend(bytes uint64) time.Duration {
 }
 
 // verify reads all of a segment from a placement in another protocol, before every
-// old copy is given up for it. Another node must be able to read it too: a folder
+// old copy is given up for it. Another node must be able to read it too: a directory
 // that only this machine has is no archive.
 func (k *Repairer) verify(t *loop.Task, w *logState, s *chain.Segment, p loglet.Placement) error {
 	moved := *s

@@ -82,7 +82,7 @@ func TestACursorStormLeavesTheChainAlone(t *testing.T) {
 func TestCursorsAreLimitedForEachLogAndGoWithIt(t *testing.T) {
 	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{})
-		require.NoError(t, r.home().CreateLog(r.Task, "other", chain.Wish{ID: r.NewID()}))
+		require.NoError(t, r.home().CreateLog(r.Task, "other", chain.SwapRequest{ID: r.NewID()}))
 		fill := func(log, owner string) (made int) {
 			for ; ; made++ {
 				if err := r.home().SetCursor(r.Task, engine.Ref{Name: log}, fmt.Sprint(owner, ".", made), 0); err != nil {

@@ -37,5 +37,5 @@ func (k *Repairer) holdersMissing(s *chain.Segment, h loglet.Holders) bool {
 		return !h.Majority && !slices.ContainsFunc(h.Nodes, func(name string) bool { return k.peers.Get(name).Up })
 	}
 	sequencer := k.peers.Get(s.Sequencer)
-	return !h.Majority && (!sequencer.Up || sequencer.Run != s.Run)
+	return !h.Majority && (!sequencer.Up || sequencer.Incarnation != s.Incarnation)
 }

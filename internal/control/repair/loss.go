@@ -45,7 +45,7 @@ func (l Loss) Any() bool { return l.From < l.To || l.Batches > 0 }
 // one that is cut off.
 func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position) (lost Loss, err error) {
 	rebuild := log.Chain.Rebuild
-	if err := k.surveyed(log.Chain); err != nil {
+	if err := k.inventoried(log.Chain); err != nil {
 		return Loss{}, err
 	}
 	var (
@@ -57,8 +57,8 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 			return Loss{}, err
 		}
 	}
-	// An earlier forfeit has allowed for a successor that it gave up, and for any that came after one.
-	end := k.salvage(t, log, s, !ended && successor.Forfeit == nil && !s.Contested)
+	// An earlier accepted loss has allowed for a successor that it gave up, and for any that came after one.
+	end := k.salvage(t, log, s, !ended && successor.AcceptedEnd == nil && !s.Contested)
 	if lost.From = end.Position; s.End == nil {
 		lost.To = log.Chain.Resumption(end, ended)
 	} else if lost.To, lost.Batches = s.End.Position, uint64(s.End.Offset-end.Offset); end == *s.End {
@@ -84,13 +84,13 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		switch now := c.Segment(s.Number); {
 		case now == nil && c.Rebuild == rebuild, now != nil && now.End != nil && *now.End == end:
 			return nil, nil
-		case now != nil && now.End == nil && now.Forfeit != nil && *now.Forfeit == end && (ended || c.Successor == nil || c.Successor.Forfeit != nil):
+		case now != nil && now.End == nil && now.AcceptedEnd != nil && *now.AcceptedEnd == end && (ended || c.Successor == nil || c.Successor.AcceptedEnd != nil):
 			return nil, nil
 		case c.Rebuild != rebuild || now.Version != s.Version || (now.End == nil) != (s.End == nil),
-			now.End == nil && (now.Forfeit != nil && now.Forfeit.Offset < end.Offset || c.SuccessorID() != successor.Identity()):
+			now.End == nil && (now.AcceptedEnd != nil && now.AcceptedEnd.Offset < end.Offset || c.SuccessorID() != successor.Identity()):
 			return nil, api.Errorf(api.Error_UNKNOWN, "segment %d has changed meanwhile", s.Number)
 		case s.End == nil:
-			return c.Forfeit(end, ended), nil
+			return c.AcceptLoss(end, ended), nil
 		}
 		return c.Cut(s, end), nil
 	})
@@ -100,13 +100,13 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	return lost, err
 }
 
-// surveyed fails if a restored log is disabled, or may be about to gain what a node has not yet listed.
-func (k *Repairer) surveyed(c *chain.Chain) error {
-	if err := c.Readable(); err != nil || !c.Held() {
+// inventoried fails if a restored log is disabled, or may be about to gain what a node has not yet listed.
+func (k *Repairer) inventoried(c *chain.Chain) error {
+	if err := c.Readable(); err != nil || !c.Recovering() {
 		return err
 	}
-	if i := slices.IndexFunc(c.Hold.Unanswered, func(name string) bool { return k.peers.Get(name).Up }); i >= 0 {
-		return api.Errorf(api.Error_REFUSED, "%s is up, and has not yet listed its copies: wait for it, or stop it", c.Hold.Unanswered[i])
+	if i := slices.IndexFunc(c.Recovery.Unanswered, func(name string) bool { return k.peers.Get(name).Up }); i >= 0 {
+		return api.Errorf(api.Error_REFUSED, "%s is up, and has not yet listed its copies: wait for it, or stop it", c.Recovery.Unanswered[i])
 	}
 	return nil
 }
@@ -156,8 +156,8 @@ func (k *Repairer) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, 
 			limit.Offset = max(limit.Offset, loglet.Committed(t, protocol, s.Placement))
 		}
 	}
-	if s.End == nil && s.Forfeit != nil {
-		limit.Offset = min(limit.Offset, s.Forfeit.Offset) // What has been given up does not come back.
+	if s.End == nil && s.AcceptedEnd != nil {
+		limit.Offset = min(limit.Offset, s.AcceptedEnd.Offset) // What has been given up does not come back.
 	}
 	for batches := range k.readable(t, s, 0, limit.Offset) {
 		read = batches[len(batches)-1].End()

@@ -156,5 +156,5 @@ func (k *Repairer) handoverDue(w *logState) bool {
 		return true
 	}
 	open := w.Chain.Open()
-	return w.Chain.Wish != nil || k.peers.Lost(open.Sequencer, open.Run, w.Opened)
+	return w.Chain.Swap != nil || k.peers.Lost(open.Sequencer, open.Incarnation, w.Opened)
 }

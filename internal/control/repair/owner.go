@@ -93,7 +93,7 @@ func (k *Repairer) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 			found[place] = true
 		}
 	}
-	if err := cmp.Or(store.Sync(t), store.Surveyed()); err != nil {
+	if err := cmp.Or(store.Sync(t), store.Inventoried()); err != nil {
 		return nil, err
 	}
 	for _, c := range store.Chains() {

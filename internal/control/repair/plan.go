@@ -25,7 +25,7 @@ const (
 
 func (k *Repairer) nextAction(w *logState, s *chain.Segment) action {
 	switch {
-	case s.End == nil || s.Empty() || s.Unplaced() || w.Chain.Hold != nil || k.outOfReach(s.Placement):
+	case s.End == nil || s.Empty() || s.Unplaced() || w.Chain.Recovery != nil || k.outOfReach(s.Placement):
 		return rest
 	case replacing(s) || anyGroup(s.Placement, k.improvable):
 		return replace
@@ -68,9 +68,9 @@ func (k *Repairer) staying(group []loglet.Member) []string {
 	return names
 }
 
-// destination is where the log's goal or policy wants a sealed segment, or zero if it may stay.
+// destination is where the log's migration target or policy wants a sealed segment, or zero if it may stay.
 func (k *Repairer) destination(c *chain.Chain, s *chain.Segment) chain.Destination {
-	if to := k.goal(c, s); to != (chain.Destination{}) {
+	if to := k.migrationTarget(c, s); to != (chain.Destination{}) {
 		return to
 	}
 	if k.awaitsArchive(c, s) && s.Age(k.peers.Reached()) >= c.Policy.ArchiveAfter {
@@ -79,14 +79,14 @@ func (k *Repairer) destination(c *chain.Chain, s *chain.Segment) chain.Destinati
 	return chain.Destination{}
 }
 
-// goal is the part of destination that an operator asked for. It never brings a
+// migrationTarget is the part of destination that an operator asked for. It never brings a
 // segment back from an archive, to which the policy would only return it.
-func (k *Repairer) goal(c *chain.Chain, s *chain.Segment) chain.Destination {
-	if s.Number >= c.Goal.Below || s.Empty() || c.Goal.Holds(s.Placement) ||
-		k.isArchive(s.Placement.Protocol) && !k.isArchive(c.Goal.Protocol) {
+func (k *Repairer) migrationTarget(c *chain.Chain, s *chain.Segment) chain.Destination {
+	if s.Number >= c.Migration.Below || s.Empty() || c.Migration.Holds(s.Placement) ||
+		k.isArchive(s.Placement.Protocol) && !k.isArchive(c.Migration.Protocol) {
 		return chain.Destination{}
 	}
-	return c.Goal.Destination
+	return c.Migration.Destination
 }
 
 func (k *Repairer) awaitsArchive(c *chain.Chain, s *chain.Segment) bool {

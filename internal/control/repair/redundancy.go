@@ -91,7 +91,7 @@ func (k *Repairer) groups(s *chain.Segment) (groups []group) {
 	anyGroup(s.Placement, func(members []loglet.Member) bool {
 		g := group{placed: true}
 		for _, m := range members {
-			writes := m.Run != 0 && m.Run == k.peers.Get(m.Node).Run
+			writes := m.Incarnation != 0 && m.Incarnation == k.peers.Get(m.Node).Incarnation
 			if g.zones = append(g.zones, k.view.nodes[m.Node].zone); k.present(m) && (s.End != nil || writes) {
 				g.reachable++
 			}

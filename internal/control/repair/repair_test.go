@@ -179,7 +179,7 @@ func TestAMoveThatIsOvertakenLeaksNothing(t *testing.T) {
 func TestAFailingDiskLosesTheLogAndGetsNoCopies(t *testing.T) {
 	faults := map[string]func(*node){
 		"full":    func(n *node) { n.fs.SetCapacity(0) },
-		"stalled": func(n *node) { n.run.stalled = true },
+		"stalled": func(n *node) { n.incarnation.stalled = true },
 		"failed sync": func(n *node) {
 			n.fs.Intercept(func(op memfs.Op, _ string) error {
 				if op == memfs.Sync {
@@ -288,18 +288,18 @@ func TestAMoveWhoseTargetIsDamagedIsWrittenAgainOrPlacedAnew(t *testing.T) {
 				r.create(chain.Layout{}, "n1")
 				r.grow(1, 200)
 				r.awaitRepaired()
-				folder := t.TempDir()
-				_, err := r.home().MoveSegments(r.Task, "log", chain.Destination{Protocol: "archive", Location: "file://" + folder}, nil, "")
+				dir := t.TempDir()
+				_, err := r.home().MoveSegments(r.Task, "log", chain.Destination{Protocol: "archive", Location: "file://" + dir}, nil, "")
 				require.NoError(t, err)
 				objects := func(suffix string) []string {
-					found, _ := filepath.Glob(filepath.Join(folder, "*", "*."+suffix))
+					found, _ := filepath.Glob(filepath.Join(dir, "*", "*."+suffix))
 					return found
 				}
 				r.await("the copy is written", func() bool { return len(objects("index")) > 0 })
 				corrupt := r.sealed()[0].Moving.ID
 				path := objects(object)[0]
 				require.NoError(t, os.WriteFile(path, []byte("rot"), 0o600))
-				if forGood { // No file can take the place of a folder.
+				if forGood { // No file can take the place of a directory.
 					require.NoError(t, os.Remove(path))
 					require.NoError(t, os.Mkdir(path, 0o700))
 				}
@@ -443,7 +443,7 @@ func TestOldSegmentsGetMoreCopiesWhenTheLogAsksForThemLater(t *testing.T) {
 		r.create(chain.Layout{Replicas: 1}, "n1")
 		r.grow(2, 4, "n1")
 		r.Sleep(time.Minute) // The repairer has seen these segments, and found nothing to do.
-		_, err := r.home().Swap(r.Task, "log", chain.Wish{ID: r.NewID(), Layout: chain.Layout{Replicas: 3}})
+		_, err := r.home().Swap(r.Task, "log", chain.SwapRequest{ID: r.NewID(), Layout: chain.Layout{Replicas: 3}})
 		require.NoError(r.t, err)
 		r.await("the first segment has three copies", func() bool { return len(r.sealed()[0].Placement.Members) == 3 })
 		r.awaitTidy()

@@ -154,10 +154,10 @@ func (k *Repairer) chainChanged(log *virtuallog.Log) {
 		}
 		w.changed = k.Now()
 		was, now := w.head, log.Chain.Head
-		if now.Goal.Destination != was.Goal.Destination || now.Policy.Archive != was.Policy.Archive {
+		if now.Migration.Destination != was.Migration.Destination || now.Policy.Archive != was.Policy.Archive {
 			w.retryStates = nil
 		}
-		if now.Goal != was.Goal || now.Policy != was.Policy || now.Layout.Replicas != was.Layout.Replicas || now.Hold == nil && was.Hold != nil {
+		if now.Migration != was.Migration || now.Policy != was.Policy || now.Layout.Replicas != was.Layout.Replicas || now.Recovery == nil && was.Recovery != nil {
 			k.reviewAll(w)
 		}
 		w.forget(now.First)

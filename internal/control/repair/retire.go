@@ -133,7 +133,7 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 		p.Stuck = append(p.Stuck, name+" is still a member of the etcd protocol, until another node has taken its place and its entries")
 	}
 	if k.logs.Store.Holding() {
-		p.Stuck = append(p.Stuck, "no node retires while a restored log is held, since the node may have copies that the log needs: see 'switchyard status'")
+		p.Stuck = append(p.Stuck, "no node retires while a restored log is recovering, since the node may have copies that the log needs: see 'switchyard status'")
 	}
 	p.Stuck = append(p.Stuck, k.gather(t, topic{Node: name})...)
 	p.Done = n.State == metastore.Retired && p.Segments == 0

@@ -62,11 +62,11 @@ type rig struct {
 // A node is a machine, and the engine that runs on it unless that is nil.
 type node struct {
 	*engine.Engine
-	name, zone string
-	fs         *memfs.FS
-	identity   uint64
-	run        *run
-	// clockError is how wrong the wall clock of its next run will be.
+	name, zone  string
+	fs          *memfs.FS
+	identity    uint64
+	incarnation *incarnation
+	// clockError is how wrong the wall clock of its next incarnation will be.
 	clockError time.Duration
 }
 
@@ -89,8 +89,8 @@ func scenario(t *testing.T, options repair.Options, zones []string, body func(*r
 
 func nodes(n int) []string { return make([]string, n) }
 
-// A run is the driver of one engine, which can end or have its disk stall.
-type run struct {
+// An incarnation is the driver of one engine, which can end or have its disk stall.
+type incarnation struct {
 	loop.Driver
 	ended, stalled bool
 	// readings counts the looks at the clock.
@@ -98,12 +98,12 @@ type run struct {
 	clockError time.Duration
 }
 
-func (d *run) Now() time.Time {
+func (d *incarnation) Now() time.Time {
 	d.readings++
 	return d.Driver.Now().Add(d.clockError)
 }
 
-func (d *run) guard(f func()) func() {
+func (d *incarnation) guard(f func()) func() {
 	return func() {
 		if !d.ended {
 			f()
@@ -111,11 +111,13 @@ func (d *run) guard(f func()) func() {
 	}
 }
 
-func (d *run) Soon(f func()) { d.Driver.Soon(d.guard(f)) }
+func (d *incarnation) Soon(f func()) { d.Driver.Soon(d.guard(f)) }
 
-func (d *run) After(delay time.Duration, f func()) func() { return d.Driver.After(delay, d.guard(f)) }
+func (d *incarnation) After(delay time.Duration, f func()) func() {
+	return d.Driver.After(delay, d.guard(f))
+}
 
-func (d *run) Offload(work func(context.Context), done func()) {
+func (d *incarnation) Offload(work func(context.Context), done func()) {
 	d.After(time.Millisecond, func() {
 		if d.stalled {
 			d.After(100*time.Millisecond, func() { d.Offload(work, done) })
@@ -126,16 +128,16 @@ func (d *run) Offload(work func(context.Context), done func()) {
 	})
 }
 
-// A port is a run's way to the others and to the store.
+// A port is an incarnation's way to the others and to the store.
 type port struct {
 	metastoretest.Client
 	*rig
-	from string
-	run  *run
+	from        string
+	incarnation *incarnation
 }
 
 func (p *port) Send(to string, f rpc.Frame) {
-	p.run.After(100*time.Microsecond, func() {
+	p.incarnation.After(100*time.Microsecond, func() {
 		if n := p.nodes[to]; n.Engine != nil && (to == p.isolated) == (p.from == p.isolated) {
 			n.Receive(p.from, f)
 		}
@@ -149,17 +151,17 @@ func (p *port) Range(t *loop.Task, prefix string, since metastore.Revision) ([]m
 
 func (r *rig) start(name string) {
 	n := r.nodes[name]
-	n.run = &run{Driver: r.Driver, clockError: n.clockError}
-	l := loop.New(n.run, rand.NewPCG(r.NewID(), 0))
+	n.incarnation = &incarnation{Driver: r.Driver, clockError: n.clockError}
+	l := loop.New(n.incarnation, rand.NewPCG(r.NewID(), 0))
 	store, err := disk.Open(l, n.fs, memfs.SmallOptions())
 	require.NoError(r.t, err)
-	p := &port{metastoretest.Client{Store: &r.store}, r, name, n.run}
+	p := &port{metastoretest.Client{Store: &r.store}, r, name, n.incarnation}
 	n.Engine = engine.New(engine.Config{
 		Self:     metastore.Node{Name: name, Zone: n.zone, Disk: n.identity},
 		Endpoint: rpc.NewEndpoint(l, name, p), KV: p, Disk: store,
 		Limits: dedup.DefaultLimits, Upkeep: r.options, Logger: slog.New(slog.DiscardHandler),
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
-			(&quorum.Replica{Run: e.Run, Disk: n.identity, Store: store}).Serve(e.Endpoint)
+			(&quorum.Replica{Incarnation: e.Incarnation, Disk: n.identity, Store: store}).Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
 			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": archive.New(l, "cluster")}
 		},
@@ -169,7 +171,7 @@ func (r *rig) start(name string) {
 
 func (r *rig) kill(name string) {
 	if n := r.nodes[name]; n.Engine != nil {
-		n.run.ended, n.fs = true, n.fs.Clone()
+		n.incarnation.ended, n.fs = true, n.fs.Clone()
 		n.Halt()
 		n.Engine = nil
 	}
@@ -183,11 +185,11 @@ func (r *rig) sealed() []*chain.Segment {
 }
 
 func (r *rig) create(layout chain.Layout, on ...string) {
-	require.NoError(r.t, r.home().CreateLog(r.Task, "log", chain.Wish{ID: r.NewID(), Layout: layout, Nodes: on}))
+	require.NoError(r.t, r.home().CreateLog(r.Task, "log", chain.SwapRequest{ID: r.NewID(), Layout: layout, Nodes: on}))
 }
 
 func (r *rig) swap(on ...string) {
-	_, err := r.home().Swap(r.Task, "log", chain.Wish{ID: r.NewID(), Nodes: on})
+	_, err := r.home().Swap(r.Task, "log", chain.SwapRequest{ID: r.NewID(), Nodes: on})
 	require.NoError(r.t, err)
 }
 

@@ -17,26 +17,26 @@ func TestALogsAdminCannotFillTheMetadataStore(t *testing.T) {
 		for _, n := range r.nodes {
 			n.Store.MaxSegments = most
 		}
-		swap := func(log string, wish chain.Wish) error {
-			wish.ID = r.NewID()
-			_, err := r.home().Swap(r.Task, log, wish)
+		swap := func(log string, request chain.SwapRequest) error {
+			request.ID = r.NewID()
+			_, err := r.home().Swap(r.Task, log, request)
 			return err
 		}
-		require.NoError(t, r.home().CreateLog(r.Task, "modest", chain.Wish{ID: r.NewID()}))
+		require.NoError(t, r.home().CreateLog(r.Task, "modest", chain.SwapRequest{ID: r.NewID()}))
 		r.create(chain.Layout{SegmentBytes: 4 << 10})
-		require.ErrorContains(t, swap("log", chain.Wish{Nodes: slices.Repeat([]string{"n1"}, 100_000)}), "at most")
+		require.ErrorContains(t, swap("log", chain.SwapRequest{Nodes: slices.Repeat([]string{"n1"}, 100_000)}), "at most")
 
 		for range 3 * most {
 			r.append(1)
 			r.Sleep(100 * time.Millisecond)
 		}
 		require.InDelta(t, most, r.chain().Segments.Len(), 2)
-		require.ErrorContains(t, swap("log", chain.Wish{}), "trim or delete")
-		require.ErrorContains(t, r.home().CreateLog(r.Task, "another", chain.Wish{ID: r.NewID()}), "trim or delete")
+		require.ErrorContains(t, swap("log", chain.SwapRequest{}), "trim or delete")
+		require.ErrorContains(t, r.home().CreateLog(r.Task, "another", chain.SwapRequest{ID: r.NewID()}), "trim or delete")
 		require.Contains(t, r.home().Problems(r.Task)[0], "trim or delete")
-		require.NoError(t, swap("modest", chain.Wish{}))
+		require.NoError(t, swap("modest", chain.SwapRequest{}))
 
 		r.trim(r.tail)
-		r.await("there is room again", func() bool { return swap("log", chain.Wish{}) == nil })
+		r.await("there is room again", func() bool { return swap("log", chain.SwapRequest{}) == nil })
 	})
 }

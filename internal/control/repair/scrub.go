@@ -90,7 +90,7 @@ func (k *Repairer) takeStock(t *loop.Task) {
 		delete(unnamed, h.copy)
 	}
 
-	// A folder that has been given a new identity may be an old one, with copies whose
+	// A directory that has been given a new identity may be an old one, with copies whose
 	// deaths have been forgotten. In any other, an unnamed copy may be all that is left
 	// of what a restored metadata store has forgotten, and it stays.
 	self := k.awaitJoined(t)
@@ -136,7 +136,7 @@ func (k *Repairer) settleExtents(t *loop.Task) {
 	}
 }
 
-// awaitJoined returns this node's record, once that has the identity of its folder.
+// awaitJoined returns this node's record, once that has the identity of its directory.
 func (k *Repairer) awaitJoined(t *loop.Task) metastore.Node {
 	for backoff := (loop.Backoff{Min: 100 * time.Millisecond, Max: time.Minute}); ; backoff.Wait(t) {
 		if self, ok := k.logs.Store.Node(k.Name); ok && self.Disk == k.peers.Get(k.Name).Disk {

@@ -70,9 +70,9 @@ func (k *Repairer) UnderReplicated(s *chain.Segment) bool {
 		case !k.present(m):
 			return true
 		case s.End == nil:
-			return m.Run == 0 || k.peers.Get(m.Node).Run != m.Run
+			return m.Incarnation == 0 || k.peers.Get(m.Node).Incarnation != m.Incarnation
 		}
-		fresh := s.Version == 0 && m.Run == k.peers.Get(m.Node).Run && k.Since(s.Sealed).Abs() < freshFor
+		fresh := s.Version == 0 && m.Incarnation == k.peers.Get(m.Node).Incarnation && k.Since(s.Sealed).Abs() < freshFor
 		return !s.Whole && !fresh
 	})
 }
@@ -130,7 +130,7 @@ func (k *Repairer) missing(s *chain.Segment) bool {
 		return s.Unplaced() || k.outOfReach(s.Placement)
 	}
 	sequencer := k.peers.Get(s.Sequencer)
-	return (!sequencer.Up || sequencer.Run != s.Run) && anyGroup(s.Placement, func(group []loglet.Member) bool {
+	return (!sequencer.Up || sequencer.Incarnation != s.Incarnation) && anyGroup(s.Placement, func(group []loglet.Member) bool {
 		return len(slices.DeleteFunc(slices.Clone(group), k.present)) > len(group)/2
 	})
 }

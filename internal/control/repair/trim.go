@@ -33,17 +33,17 @@ func (k *Repairer) reviewTrim(w *logState) {
 // trims reports whether it falls to this node to trim a log. That is its sequencer,
 // but a log that has none must still be able to free the disks that keep it so.
 func (k *Repairer) trims(w *logState) bool {
-	if w.Chain.Hold != nil {
+	if w.Chain.Recovery != nil {
 		return false
 	}
 	open := w.Chain.Open()
 	return k.sequencers.Sequencer(w.Log) != nil ||
-		k.peers.Lost(open.Sequencer, open.Run, w.Opened) && k.caretaker(open) == k.Name
+		k.peers.Lost(open.Sequencer, open.Incarnation, w.Opened) && k.caretaker(open) == k.Name
 }
 
 // watchful reports whether appends, cursors or time alone can call for a trim or a roll.
 func (k *Repairer) watchful(w *logState) bool {
-	return w.Chain.Policy != chain.Policy{} || w.Chain.Trim > w.Chain.Open().Start || w.Chain.TrimWish > w.Chain.Trim
+	return w.Chain.Policy != chain.Policy{} || w.Chain.Trim > w.Chain.Open().Start || w.Chain.TrimTarget > w.Chain.Trim
 }
 
 func (k *Repairer) trim(t *loop.Task, w *logState) error {
@@ -78,14 +78,14 @@ func (k *Repairer) trim(t *loop.Task, w *logState) error {
 // first, so that a trim which a cursor holds back for days costs the store nothing.
 func (k *Repairer) followCursors(t *loop.Task, w *logState) error {
 	c := w.Chain
-	if c.TrimWish <= c.Trim || c.TrimPaused || k.logs.Store.Cursors.Reach(c) <= c.Trim {
+	if c.TrimTarget <= c.Trim || c.TrimPaused || k.logs.Store.Cursors.Reach(c) <= c.Trim {
 		return nil
 	}
 	floor, err := k.logs.Store.RaiseFloor(t, c)
 	if err != nil {
 		return err
 	}
-	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.TrimBefore(min(floor, c.TrimWish)) }) // The policy may have changed meanwhile.
+	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.TrimBefore(min(floor, c.TrimTarget)) }) // The policy may have changed meanwhile.
 }
 
 var errNoDate = errors.New("no majority of the nodes' clocks agrees")
@@ -128,7 +128,7 @@ func (k *Repairer) overdue(w *logState, own *sequencer.Sequencer) string {
 		return "most of the segment was trimmed"
 	}
 	limits := []chain.Limit{c.Policy.Retain}
-	if c.TrimWish > c.Trim {
+	if c.TrimTarget > c.Trim {
 		limits = append(limits, c.Policy.Cursors)
 	}
 	// A log holds its limit, the segment that straddles it, and an open segment that has yet to roll.
@@ -145,6 +145,6 @@ func (k *Repairer) overdue(w *logState, own *sequencer.Sequencer) string {
 
 // roll asks for a segment to be sealed, if it is still open.
 func (k *Repairer) roll(t *loop.Task, w *logState, open *chain.Segment, reason string) error {
-	wish := chain.Wish{ID: t.NewID(), By: k.Name, Reason: reason}
-	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.Roll(open.ID, wish) })
+	request := chain.SwapRequest{ID: t.NewID(), By: k.Name, Reason: reason}
+	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.Roll(open.ID, request) })
 }

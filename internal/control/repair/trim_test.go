@@ -142,10 +142,10 @@ func TestAChangeCostsNoMoreLooksAtALongChainThanAtAShortOne(t *testing.T) {
 		cost := func(more int) int {
 			r.grow(more, 1, "n1")
 			r.Sleep(10 * time.Second)
-			before := r.home().run.readings
+			before := r.home().incarnation.readings
 			r.grow(1, 1, "n1")
 			r.Sleep(time.Second)
-			return r.home().run.readings - before
+			return r.home().incarnation.readings - before
 		}
 		short := cost(10)
 		require.InEpsilon(t, short, cost(500), 0.25)

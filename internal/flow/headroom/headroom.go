@@ -5,7 +5,7 @@
 // do not, as with LEDBAT (RFC 6817). A node that takes no appends has no limit.
 //
 // Reads must finish too, so there is a share that is sent whatever the limit is: one for the node's own clients, one for other
-// nodes' reads of history, and one for their followers. The last is a little more than the log's own rate, which is what all its feeders need together.
+// nodes' reads of history, and one for their followers. The last is a little more than the log's own rate, which is what all its stripe servers need together.
 package headroom
 
 import (
@@ -30,7 +30,7 @@ const (
 	// Readers of history fill any link. So when a node that serves them becomes a replica, after
 	// restartAfter without appends, its limit starts from the bottom and not from wherever it was.
 	restartAfter = time.Second
-	// The feeders may fetch each appended byte so many times. A batch that two stripes share is fetched twice.
+	// The stripe servers may fetch each appended byte so many times. A batch that two stripes share is fetched twice.
 	fetchesPerAppend = 1.25
 )
 
@@ -68,7 +68,7 @@ type Limiter struct {
 func New(l *loop.Loop) *Limiter { return &Limiter{Share: DefaultShare, loop: l, limit: math.Inf(1)} }
 
 // Appended takes note of an append, and of how long its segment's appends have lately queued on the
-// network. The bytes are zero if this node has to send them on, since it then has less room for feeders.
+// network. The bytes are zero if this node has to send them on, since it then has less room for stripe servers.
 func (l *Limiter) Appended(bytes int, queued time.Duration) {
 	if l == nil {
 		return

@@ -69,7 +69,7 @@ func TestANodeThatTakesNoMoreAppendsHasNoLimit(t *testing.T) {
 	})
 }
 
-func TestFeedersGetTheWholeLogHoweverLongAppendsQueue(t *testing.T) {
+func TestServersGetTheWholeLogHoweverLongAppendsQueue(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		l, peak := New(task.Loop), load{appends: true, appended: 150 * mb / 1000, queued: time.Second, class: loglet.Follow}
 		peak.run(task, l, time.Second)

@@ -14,13 +14,13 @@ type Quota struct {
 	Size int
 
 	total int
-	held  map[uint64]int // by log, and never zero
+	inUse map[uint64]int // by log, and never zero
 }
 
 // Allows reports whether a log may take n more bytes.
 func (q *Quota) Allows(log uint64, n int) bool {
 	free := q.Size - q.total
-	return n <= free && q.held[log] < free
+	return n <= free && q.inUse[log] < free
 }
 
 // Take adds n bytes to what a log holds, if the quota allows it.
@@ -34,23 +34,23 @@ func (q *Quota) Take(log uint64, n int) bool {
 
 // Add changes what a log holds by n bytes, whatever the quota allows. A negative n gives bytes back.
 func (q *Quota) Add(log uint64, n int) {
-	if q.held == nil {
-		q.held = map[uint64]int{}
+	if q.inUse == nil {
+		q.inUse = map[uint64]int{}
 	}
 	q.total += n
-	switch q.held[log] += n; {
-	case q.held[log] == 0:
-		delete(q.held, log)
-	case q.held[log] < 0:
+	switch q.inUse[log] += n; {
+	case q.inUse[log] == 0:
+		delete(q.inUse, log)
+	case q.inUse[log] < 0:
 		panic("quota: a log gave back more than it took")
 	}
 }
 
 // Room is about how much more a log may take, if no other takes or gives back any.
-func (q *Quota) Room(log uint64) int { return (q.Size - q.total - q.held[log]) / 2 }
+func (q *Quota) Room(log uint64) int { return (q.Size - q.total - q.inUse[log]) / 2 }
 
 // Of is what one log holds.
-func (q *Quota) Of(log uint64) int { return q.held[log] }
+func (q *Quota) Of(log uint64) int { return q.inUse[log] }
 
-// Held is what all logs hold together.
-func (q *Quota) Held() int { return q.total }
+// InUse is what all logs hold together.
+func (q *Quota) InUse() int { return q.total }

@@ -16,7 +16,7 @@ func TestGreedyLogsLeaveAsMuchFreeAsEachOfThemHolds(t *testing.T) {
 			}
 		}
 		share := q.Size / int(greedy+1)
-		require.Equal(t, share*int(greedy), q.Held())
+		require.Equal(t, share*int(greedy), q.InUse())
 		require.False(t, q.Allows(99, share+1))
 		require.True(t, q.Take(99, share))
 	}
@@ -27,6 +27,6 @@ func TestWhatIsGivenBackIsForgotten(t *testing.T) {
 	q.Add(1, 12)
 	require.False(t, q.Allows(2, 1))
 	q.Add(1, -12)
-	require.Empty(t, q.held)
+	require.Empty(t, q.inUse)
 	require.Panics(t, func() { q.Add(1, -1) })
 }

@@ -2,15 +2,15 @@
 //
 // Twelve readers of a busy log need twelve times its bytes. No one machine can send that, and often one pair of
 // machines cannot even carry the log once. So a heavy reader cuts the log into stripes of consecutive positions,
-// reads each with an ordinary ranged read from one of the feeders, and puts them back in order. The feeders are the
+// reads each with an ordinary ranged read from one of the stripe servers, and puts them back in order. The servers are the
 // nodes that hold no copy of the open segment.
 //
-//	              ┌── stripes 0, 3, 6 ──▶ feeder ──┐
-//	last replica ─┼── stripes 1, 4, 7 ──▶ feeder ──┼──▶ every reader
-//	              └── stripes 2, 5, 8 ──▶ feeder ──┘
+//	              ┌── stripes 0, 3, 6 ──▶ server ──┐
+//	last replica ─┼── stripes 1, 4, 7 ──▶ server ──┼──▶ every reader
+//	              └── stripes 2, 5, 8 ──▶ server ──┘
 //
-// All readers try the feeders in the same order for a stripe, so its feeder fetches it once for all of them, and the
-// replicas send the log about once. Each reader passes over a feeder at which its own queue is long. A weak machine or a
+// All readers try the servers in the same order for a stripe, so its server fetches it once for all of them, and the
+// replicas send the log about once. Each reader passes over a server at which its own queue is long. A weak machine or a
 // weak link therefore gets less, with nobody to blame it, and a slow reader holds up no other.
 //
 // The nodes keep no state for any of this, and each stripe is a read like any other, so a bad schedule costs only time.
@@ -52,9 +52,9 @@ type Advice struct {
 	Entries uint64
 	// Committed is a position up to which the log is.
 	Committed uint64
-	// Feeders has a place for each node of the cluster, which is empty if that node should not be asked.
-	// So most stripes keep their feeder when the log moves, and a reader that trails the others still finds them cached.
-	Feeders []string
+	// Servers has a place for each node of the cluster, which is empty if that node should not be asked.
+	// So most stripes keep their server when the log moves, and a reader that trails the others still finds them cached.
+	Servers []string
 }
 
 // A Request is a read of a stripe, or of the rest of one, from one node.
@@ -103,7 +103,7 @@ type Schedule[T any] struct {
 	now, completed time.Duration
 }
 
-// New schedules a range. If none of the feeders is usable, as behind a load balancer, all stripes are asked of home.
+// New schedules a range. If none of the servers is usable, as behind a load balancer, all stripes are asked of home.
 func New[T any](from, to uint64, advice Advice, home string, usable func(node string) bool) *Schedule[T] {
 	return &Schedule[T]{advice: advice, home: home, usable: usable, dealt: from, to: to, window: ahead}
 }
@@ -167,7 +167,7 @@ func (s *Schedule[T]) serving(st *stripe[T]) (requests []*Request) {
 // choose returns the first node, in the order of a position's stripe, whose queue is not much longer than the shortest.
 // To take the very shortest would make the readers disagree, and each stripe would then be fetched several times.
 func (s *Schedule[T]) choose(position uint64, idle bool) (node string, ok bool) {
-	order := slices.DeleteFunc(Order(s.advice.Feeders, position/max(s.advice.Entries, 1)), func(node string) bool { return !s.usable(node) })
+	order := slices.DeleteFunc(Order(s.advice.Servers, position/max(s.advice.Entries, 1)), func(node string) bool { return !s.usable(node) })
 	if len(order) == 0 {
 		order = []string{s.home}
 	}
@@ -205,17 +205,17 @@ func (s *Schedule[T]) queue(node string) (owed int) {
 	return owed
 }
 
-// Order returns the feeders in the order in which to ask them for the nth stripe of a log. They take turns at
+// Order returns the servers in the order in which to ask them for the nth stripe of a log. They take turns at
 // being first. The rest are shuffled alike by all readers, so the stripes that pass over one are spread over the others.
-func Order(feeders []string, nth uint64) []string {
-	if len(feeders) == 0 {
+func Order(servers []string, nth uint64) []string {
+	if len(servers) == 0 {
 		return nil
 	}
-	order, first := slices.Clone(feeders), nth%uint64(len(feeders))
+	order, first := slices.Clone(servers), nth%uint64(len(servers))
 	order[0], order[first] = order[first], order[0]
 	rest := order[1:]
 	rand.New(rand.NewPCG(nth, nth)).Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
-	return slices.DeleteFunc(order, func(feeder string) bool { return feeder == "" })
+	return slices.DeleteFunc(order, func(server string) bool { return server == "" })
 }
 
 func (s *Schedule[T]) avoid(r *Request) {

@@ -15,7 +15,7 @@ const size = 100
 type chunk [2]uint64
 
 func schedule(from, to, committed uint64) *Schedule[chunk] {
-	advice := Advice{Entries: size, Committed: committed, Feeders: []string{"a", "", "b", "c", "unknown"}}
+	advice := Advice{Entries: size, Committed: committed, Servers: []string{"a", "", "b", "c", "unknown"}}
 	return New[chunk](from, to, advice, "home", func(node string) bool { return node != "unknown" })
 }
 
@@ -52,7 +52,7 @@ func TestEveryEntryComesOnceAndInOrderWhateverTheNodesDo(t *testing.T) {
 				case event == 20:
 					s.Failed(out[random.IntN(len(out))])
 				case event == 21:
-					s.Advise(Advice{Entries: size << random.IntN(3) / 2, Committed: to, Feeders: []string{"c", "d"}})
+					s.Advise(Advice{Entries: size << random.IntN(3) / 2, Committed: to, Servers: []string{"c", "d"}})
 				default:
 					r := out[random.IntN(len(out))]
 					send(s, r, 1+random.Uint64N(r.To-r.next))
@@ -67,7 +67,7 @@ func TestEveryEntryComesOnceAndInOrderWhateverTheNodesDo(t *testing.T) {
 	}
 }
 
-func TestAStripeKeepsItsFeederWhenAnotherNodeBecomesAReplica(t *testing.T) {
+func TestAStripeKeepsItsServerWhenAnotherNodeBecomesAReplica(t *testing.T) {
 	shares := map[string]int{}
 	for nth := range uint64(4000) {
 		before, after := Order([]string{"a", "b", "c", "d"}, nth)[0], Order([]string{"a", "", "c", "d"}, nth)[0]

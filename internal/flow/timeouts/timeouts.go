@@ -54,8 +54,8 @@ const (
 	Read = 2 * Stall
 	// Write bounds one call to a loglet's replicas that waits for their disks.
 	Write = 10 * Stall / 3
-	// Hold is when a gateway fails its appends as unknown, which frees their memory and sends their clients elsewhere.
-	Hold = Write
+	// GiveUp is when a gateway fails its appends as unknown, which frees their memory and sends their clients elsewhere.
+	GiveUp = Write
 	// Submit bounds a gateway's call to a sequencer. It is only a backstop, since a submission may queue behind a slow loglet.
 	Submit = 20 * Stall
 )

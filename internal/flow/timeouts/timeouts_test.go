@@ -20,9 +20,9 @@ func TestTheCheaperRemedyComesFirst(t *testing.T) {
 		"another node would take a log whose sequencer is replacing it":     {Stall, Coping},
 		"a reader would be sent away before the log has been mended":        {Stall + HalfDone, Read},
 		"a write would fail before the slower handover has replaced it":     {Coping, Write},
-		"a gateway would give up before another node has taken over":        {Coping + Ask, Hold},
-		"a gateway would give up before its connections are made again":     {Reconnect + Resend, Hold},
-		"a gateway would stop waiting for appends that it still holds":      {Hold, Submit},
+		"a gateway would give up before another node has taken over":        {Coping + Ask, GiveUp},
+		"a gateway would give up before its connections are made again":     {Reconnect + Resend, GiveUp},
+		"a gateway would stop waiting for appends that it still holds":      {GiveUp, Submit},
 		"a sequencer would give up on a successor that may yet begin":       {Close + Stall, Delegation},
 	} {
 		require.Less(t, order[0], order[1], why)

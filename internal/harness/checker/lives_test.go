@@ -77,7 +77,7 @@ func TestEachCheckOfALogsLivesCatchesItsLie(t *testing.T) {
 		}},
 		"an entry moves":                 {FixedPosition, func(s *saga) { s.Got(0, 1, s.append(false, nil)) }},
 		"nobody sent an entry":           {WholeEntries, func(s *saga) { s.Got(0, 0, 7) }},
-		"an old birth is kept":           {HonestErrors, func(s *saga) { s.append(false, failure(api.Error_INVALID, 0)) }},
+		"an old epoch is kept":           {HonestErrors, func(s *saga) { s.append(false, failure(api.Error_INVALID, 0)) }},
 		"a shared writer does not go on": {HonestErrors, func(s *saga) { s.append(false, noSuchLog) }},
 		"a failed append is read":        {HonestErrors, func(s *saga) { s.Got(0, 0, s.append(true, noSuchLog)) }},
 		"a writer keeps failing": {HonestErrors, func(s *saga) {

@@ -131,7 +131,7 @@ func (c *Cluster) leaderThrough(endpoints ...string) *Member {
 
 func (m *Member) logPath() string { return m.Config.Dir + ".log" }
 
-// Start starts the member's process, on whatever its folder holds.
+// Start starts the member's process, on whatever its directory holds.
 func (m *Member) Start() {
 	config, err := json.Marshal(m.Config)
 	m.check(err)

@@ -1,13 +1,13 @@
 // Package localcluster runs a cluster of real processes on this machine.
 //
-// A cluster owns a folder and a range of ports:
+// A cluster owns a directory and a range of ports:
 //
 //	NAME/, NAME.log   each process's data and output
 //	certs/, admin.token   if it is secure
 //	shape.json        what a later start must keep, since nodes remember their peers' addresses
 //	cluster.json      how to reach and restart each node; there from when all are ready until they stop
 //
-//	+0, +10, ...      nodes n1, n2, ..., of which the first three or five are founders
+//	+0, +10, ...      nodes n1, n2, ..., of which the first three or five are initial members
 package localcluster
 
 import (
@@ -75,7 +75,7 @@ type Cluster struct {
 	nodes  []*Process
 	// slots is how many nodes have been given ports, retired ones too.
 	slots int
-	// nodeArgs end the command of every node that knows the founders.
+	// nodeArgs end the command of every node that knows the initial members.
 	nodeArgs []string
 	// asNode is n1's certificate, if the cluster is secure.
 	asNode *tls.Config
@@ -143,7 +143,7 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 	return writeJSON(filepath.Join(c.dir, ManifestFile), c.Manifest())
 }
 
-// claim locks the folder, and removes the manifest so that whoever waits for it
+// claim locks the directory, and removes the manifest so that whoever waits for it
 // does not find that of an earlier start.
 func (c *Cluster) claim(dir string) (err error) {
 	if c.dir, err = filepath.Abs(dir); err != nil {
@@ -170,18 +170,18 @@ func (c *Cluster) chooseShape(config Config) (shape, error) {
 		return shape{}, err
 	}
 	s := shape{Nodes: cmp.Or(config.Nodes, old.Nodes, DefaultNodes), Port: cmp.Or(config.Port, old.Port), Secure: config.Secure || old.Secure}
-	if s.Founders = cmp.Or(old.Founders, minNodes); old.Founders == 0 && s.Nodes >= DefaultNodes {
-		s.Founders = DefaultNodes // The metadata store would grow to as many anyway.
+	if s.InitialMembers = cmp.Or(old.InitialMembers, minNodes); old.InitialMembers == 0 && s.Nodes >= DefaultNodes {
+		s.InitialMembers = DefaultNodes // The metadata store would grow to as many anyway.
 	}
 	switch {
 	case old.Nodes > 0 && s.Secure != old.Secure:
-		return s, fmt.Errorf("%s holds a cluster that is not secure; use another folder", c.dir)
+		return s, fmt.Errorf("%s holds a cluster that is not secure; use another directory", c.dir)
 	case s.Nodes < minNodes || s.Nodes > maxNodes:
 		return s, fmt.Errorf("a local cluster has %d to %d nodes, not %d", minNodes, maxNodes, s.Nodes)
 	case s.Port < 0 || s.Port+RangeSize > 1<<16:
 		return s, fmt.Errorf("there are not %d ports from %d", RangeSize, s.Port)
 	case s.Nodes < old.Nodes || old.Port != 0 && s.Port != old.Port:
-		return s, fmt.Errorf("%s holds a cluster of %d nodes at port %d; resume it as that, or use another folder", c.dir, old.Nodes, old.Port)
+		return s, fmt.Errorf("%s holds a cluster of %d nodes at port %d; resume it as that, or use another directory", c.dir, old.Nodes, old.Port)
 	case s.Port == 0:
 		ports, err := ReservePorts()
 		if err != nil {
@@ -202,7 +202,7 @@ func (c *Cluster) plan(config Config, s shape) {
 	if len(config.Metadata) > 0 {
 		shared = append(shared, "--metadata", strings.Join(config.Metadata, ","))
 	} else {
-		shared = append(shared, "--founders", strings.Join(members[:s.Founders], ","))
+		shared = append(shared, "--initial-members", strings.Join(members[:s.InitialMembers], ","))
 	}
 	c.nodeArgs = slices.Concat(shared, config.NodeArgs)
 	for _, p := range c.nodes {
@@ -225,7 +225,7 @@ func (c *Cluster) StartGuest(name string) (*Process, error) {
 func (c *Cluster) nextNode(name string) *Process {
 	p := newProcess(name, c.dir, c.shape.Port+c.slots*nodeSpacing, portsPerNode)
 	if c.config.DiskRig != "" {
-		p.Dir = filepath.Join(p.Dir, "data") // The folder is inside the disk, so that it can be removed or replaced.
+		p.Dir = filepath.Join(p.Dir, "data") // The directory is inside the disk, so that it can be removed or replaced.
 	}
 	web := loopback(p.port + 1)
 	if c.config.Machine != nil {
@@ -264,7 +264,7 @@ func (c *Cluster) Join(through *Process) *Process {
 	return p
 }
 
-// Dir returns the absolute path of the cluster's folder.
+// Dir returns the absolute path of the cluster's directory.
 func (c *Cluster) Dir() string { return c.dir }
 
 // Endpoints returns where each node serves clients, whether or not it is running.
@@ -296,7 +296,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 // started again.
 func (c *Cluster) Kill() { together(c.Processes(), (*Process).Kill) }
 
-// Stop ends every process, and gives up the folder and the ports. The data stays.
+// Stop ends every process, and gives up the directory and the ports. The data stays.
 func (c *Cluster) Stop() {
 	if c.lock != nil && c.lock.Locked() {
 		_ = os.Remove(filepath.Join(c.dir, ManifestFile)) // or the next start does

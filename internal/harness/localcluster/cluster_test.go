@@ -59,7 +59,7 @@ func reserve(t *testing.T) int {
 	return ports.First
 }
 
-func TestAFolderResumesInTheShapeItHad(t *testing.T) {
+func TestADirResumesInTheShapeItHad(t *testing.T) {
 	dir, port := t.TempDir(), reserve(t)
 	first, err := start(t, Config{Dir: dir, Nodes: 4, Port: port})
 	require.NoError(t, err)

@@ -22,7 +22,7 @@ type Disk struct {
 	answers  *bufio.Scanner
 }
 
-// MountDisk mounts a disk over a folder, which it makes if need be. The caller must call Unmount.
+// MountDisk mounts a disk over a directory, which it makes if need be. The caller must call Unmount.
 func MountDisk(rig, dir string) (*Disk, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -62,7 +62,7 @@ func (d *Disk) Fill() error { return d.tell("full") }
 // Heal ends the fault.
 func (d *Disk) Heal() error { return d.tell("heal") }
 
-// Unmount ends the rig. The data stays in the folder.
+// Unmount ends the rig. The data stays in the directory.
 func (d *Disk) Unmount() {
 	d.commands.Close()
 	_ = d.rig.Wait()

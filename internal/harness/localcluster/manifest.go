@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// ManifestFile is the name of the Manifest in a cluster's folder.
+	// ManifestFile is the name of the Manifest in a cluster's directory.
 	ManifestFile = "cluster.json"
 	shapeFile    = "shape.json"
 )
@@ -53,10 +53,10 @@ func (c *Cluster) Manifest() Manifest {
 }
 
 type shape struct {
-	Nodes    int  `json:"nodes"`
-	Founders int  `json:"founders"`
-	Port     int  `json:"port"`
-	Secure   bool `json:"secure,omitempty"`
+	Nodes          int  `json:"nodes"`
+	InitialMembers int  `json:"initial_members"`
+	Port           int  `json:"port"`
+	Secure         bool `json:"secure,omitempty"`
 }
 
 // writeJSON replaces the file in one step, since scripts poll for it.

@@ -26,11 +26,11 @@ type Process struct {
 	Endpoint string
 	// HTTP is the URL of a node's HTTP server.
 	HTTP string
-	// Dir is its data folder, and Log the file that all its runs write their output to.
+	// Dir is its data directory, and Log the file that all its incarnations write their output to.
 	Dir, Log string
 	// Command is the argv that Start runs. It may be changed between runs.
 	Command []string
-	// Certs is its folder of certificates, if the cluster is secure.
+	// Certs is its directory of certificates, if the cluster is secure.
 	Certs string
 	// Zone and Disk are set if the cluster has zones, and a disk rig.
 	Zone string
@@ -39,8 +39,8 @@ type Process struct {
 	port, ports int // it listens on [port, port+ports)
 	probe       func(context.Context) error
 
-	mu  sync.Mutex
-	run *run // the latest, or nil before the first
+	mu          sync.Mutex
+	incarnation *incarnation // the latest, or nil before the first
 }
 
 func newProcess(name, dir string, port, ports int) *Process {
@@ -54,13 +54,13 @@ func (p *Process) MoveTo(port int) {
 	p.Endpoint, p.port = loopback(port), port
 }
 
-// A run is one life of a Process.
-type run struct {
+// An incarnation is one life of a Process.
+type incarnation struct {
 	cmd    *exec.Cmd
 	exited chan struct{}
 }
 
-func (r *run) alive() bool {
+func (r *incarnation) alive() bool {
 	if r == nil {
 		return false
 	}
@@ -77,7 +77,7 @@ func (r *run) alive() bool {
 func (p *Process) Start() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.run.alive() {
+	if p.incarnation.alive() {
 		return fmt.Errorf("%s is already running", p.Name)
 	}
 	output, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
@@ -86,7 +86,7 @@ func (p *Process) Start() error {
 	}
 	defer output.Close()
 
-	r := &run{cmd: exec.Command(p.Command[0], p.Command[1:]...), exited: make(chan struct{})}
+	r := &incarnation{cmd: exec.Command(p.Command[0], p.Command[1:]...), exited: make(chan struct{})}
 	r.cmd.Stdout, r.cmd.Stderr, r.cmd.SysProcAttr = output, output, ChildAttributes()
 	started := make(chan error)
 	go func() {
@@ -104,14 +104,14 @@ func (p *Process) Start() error {
 	if err := <-started; err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)
 	}
-	p.run = r
+	p.incarnation = r
 	return nil
 }
 
-func (p *Process) latest() *run {
+func (p *Process) latest() *incarnation {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.run
+	return p.incarnation
 }
 
 // Addresses returns each host:port that the process listens on.

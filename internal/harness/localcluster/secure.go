@@ -43,7 +43,7 @@ func (c *Cluster) secure() error {
 	return err
 }
 
-// makeAdminToken leaves an access token that may do anything in the folder, unless one is there.
+// makeAdminToken leaves an access token that may do anything in the directory, unless one is there.
 func (c *Cluster) makeAdminToken(ctx context.Context) error {
 	path := filepath.Join(c.dir, adminTokenFile)
 	if _, err := os.Stat(path); err == nil {

@@ -23,10 +23,10 @@ func origins(calls []addressPair, pids map[string]int) map[addressPair]string {
 		if len(sockets) == 0 {
 			return
 		}
-		folder := fmt.Sprintf("/proc/%d/fd/", pid)
-		files, _ := os.ReadDir(folder)
+		dir := fmt.Sprintf("/proc/%d/fd/", pid)
+		files, _ := os.ReadDir(dir)
 		for _, file := range files {
-			target, _ := os.Readlink(folder + file.Name())
+			target, _ := os.Readlink(dir + file.Name())
 			if call, wanted := sockets[target]; wanted {
 				found[call] = name
 				delete(sockets, target)

@@ -12,12 +12,12 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
-// archiveDirs are the folders of the archive and of its mirror. The seed picks the one that may be damaged.
+// archiveDirs are the directories of the archive and of its mirror. The seed picks the one that may be damaged.
 func (r *run) archiveDirs() []string {
 	return []string{filepath.Join(r.cluster.Dir(), "archive"), filepath.Join(r.cluster.Dir(), "mirror")}
 }
 
-func folderURL(dir string) string { return (&url.URL{Scheme: "file", Path: dir}).String() }
+func dirURL(dir string) string { return (&url.URL{Scheme: "file", Path: dir}).String() }
 
 func (n *nemesis) archive(rng *rand.Rand) (string, func()) {
 	t := n.workload.anyTarget(rng)
@@ -26,10 +26,10 @@ func (n *nemesis) archive(rng *rand.Rand) (string, func()) {
 
 func (n *nemesis) startArchiving(t *target, rng *rand.Rand) (stop func()) {
 	dirs := n.archiveDirs()
-	return n.move(rng, &api.MoveSegmentsRequest{Log: t.name, Protocol: api.ArchiveProtocol, Location: folderURL(dirs[0]), Mirror: folderURL(dirs[1])})
+	return n.move(rng, &api.MoveSegmentsRequest{Log: t.name, Protocol: api.ArchiveProtocol, Location: dirURL(dirs[0]), Mirror: dirURL(dirs[1])})
 }
 
-// damageArchive archives a log, and meanwhile removes and corrupts objects in one of the two folders.
+// damageArchive archives a log, and meanwhile removes and corrupts objects in one of the two directories.
 func (n *nemesis) damageArchive(rng *rand.Rand) (string, func()) {
 	log, stopArchiving := n.archive(rng)
 	dir := n.archiveDirs()[n.Seed%2]

@@ -34,7 +34,7 @@ func (n *nemesis) rollBack(rng *rand.Rand) (string, func()) {
 	})
 }
 
-// corrupt kills a node and changes its folder, in a way that is prepared while it runs.
+// corrupt kills a node and changes its directory, in a way that is prepared while it runs.
 func (n *nemesis) corrupt(rng *rand.Rand, prepare func(*localcluster.Process) (change func() error, err error)) (string, func()) {
 	if n.inForce > 0 || !n.workload.awaitWhole() {
 		return "", nil
@@ -42,12 +42,12 @@ func (n *nemesis) corrupt(rng *rand.Rand, prepare func(*localcluster.Process) (c
 	p, role := n.victim(rng)
 	change, err := prepare(p)
 	if err != nil {
-		n.sayf("cannot change the folder of %s: %v", p.Name, err)
+		n.sayf("cannot change the directory of %s: %v", p.Name, err)
 		return "", nil
 	}
 	restart := n.kill([]*localcluster.Process{p})
 	if err := change(); err != nil {
-		n.sayf("changed only part of the folder of %s: %v", p.Name, err)
+		n.sayf("changed only part of the directory of %s: %v", p.Name, err)
 	}
 	n.diskLost = true
 	return p.Name + role, restart

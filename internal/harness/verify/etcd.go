@@ -58,7 +58,7 @@ func (n *nemesis) corruptEtcdMember(rng *rand.Rand, prepare func(*localcluster.P
 	change, err := prepare(victim)
 	if err != nil {
 		healBehind()
-		n.sayf("cannot change the folder of %s: %v", victim.Name, err)
+		n.sayf("cannot change the directory of %s: %v", victim.Name, err)
 		return "", nil
 	}
 	time.Sleep(between(rng, rollBackBy, 2*rollBackBy))
@@ -67,7 +67,7 @@ func (n *nemesis) corruptEtcdMember(rng *rand.Rand, prepare func(*localcluster.P
 	healAhead, healVictim := n.cutEtcd(ahead), n.cutEtcd([]*localcluster.Process{victim})
 	restart := n.kill([]*localcluster.Process{victim})
 	if err := change(); err != nil {
-		n.sayf("changed only part of the folder of %s: %v", victim.Name, err)
+		n.sayf("changed only part of the directory of %s: %v", victim.Name, err)
 	}
 	n.diskLost = true
 	restart()

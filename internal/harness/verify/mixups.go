@@ -50,7 +50,7 @@ func (n *nemesis) startOnVolumes(nodes, owners []*localcluster.Process, limit ti
 	for _, p := range nodes {
 		err = errors.Join(err, os.Rename(volume(p), volume(p)+".own"))
 	}
-	for i, p := range nodes { // Links, since each folder may be on a file system of its own.
+	for i, p := range nodes { // Links, since each directory may be on a file system of its own.
 		target := volume(owners[i])
 		if slices.Contains(nodes, owners[i]) {
 			target += ".own"
@@ -174,7 +174,7 @@ func (n *nemesis) restoreAndDelete(spares *localcluster.Cluster) error {
 	for _, p := range spares.Nodes() {
 		restore := []string{"metadata", "restore", "--name", p.Name, "--dir", p.Dir}
 		for _, dir := range n.archiveDirs() {
-			restore = append(restore, "--archive", folderURL(dir))
+			restore = append(restore, "--archive", dirURL(dir))
 		}
 		if err := errors.Join(p.Wipe(), n.command(restore...), p.Start()); err != nil {
 			return err

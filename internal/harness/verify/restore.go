@@ -60,10 +60,10 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	}
 	var late []*localcluster.Process
 	nodes := n.cluster.Nodes()
-	oneMissing := len(nodes) > founders && !n.Secure && oneIn(rng, 3)
+	oneMissing := len(nodes) > initialMembers && !n.Secure && oneIn(rng, 3)
 	for i, p := range nodes {
 		if oneMissing {
-			keepFewestFounders(p)
+			keepFewestInitialMembers(p)
 		}
 		if oneMissing && i == len(nodes)-1 || !oneMissing && oneIn(rng, 3) {
 			late = append(late, p)
@@ -86,13 +86,13 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	}
 }
 
-// founders is the fewest nodes that can found a cluster.
-const founders = 3
+// initialMembers is the fewest nodes that can found a cluster.
+const initialMembers = 3
 
-// keepFewestFounders leaves a restored node only the first of its founders, since all that it names must be up.
-func keepFewestFounders(p *localcluster.Process) {
-	at := slices.Index(p.Command, "--founders") + 1
-	p.Command[at] = strings.Join(strings.Split(p.Command[at], ",")[:founders], ",")
+// keepFewestInitialMembers leaves a restored node only the first of its initial members, since all that it names must be up.
+func keepFewestInitialMembers(p *localcluster.Process) {
+	at := slices.Index(p.Command, "--initial-members") + 1
+	p.Command[at] = strings.Join(strings.Split(p.Command[at], ",")[:initialMembers], ",")
 }
 
 // checkTails returns once every log has answered a tail check.

@@ -19,11 +19,11 @@ type token struct {
 
 // repeatTokens is a writer that retries far more than it needs to: through two
 // nodes at once, long after swaps and trims, and with other bytes.
-func (w *workload) repeatTokens(t *target, withBirth bool, rng *rand.Rand) {
+func (w *workload) repeatTokens(t *target, withEpoch bool, rng *rand.Rand) {
 	number := w.writers.Add(1)
 	writer := &api.Writer{Name: fmt.Sprint("repeater-", number)}
-	if withBirth {
-		writer.Birth = new(uint64(0))
+	if withEpoch {
+		writer.Epoch = new(uint64(0))
 	}
 	var used []token
 	var fence uint64
@@ -73,7 +73,7 @@ func (w *workload) writeOnce(rng *rand.Rand) {
 	number := w.writers.Add(1)
 	id := t.BeginAppend(w.now(), checker.Batch{Writer: number, Entries: 1})
 	only := token{id, &api.AppendRequest{
-		Log: t.name, Writer: &api.Writer{Name: fmt.Sprint("once-", number), Birth: &bounds.Birth}, Batch: &api.Batch{Entries: t.Entries(id, 1, 0)},
+		Log: t.name, Writer: &api.Writer{Name: fmt.Sprint("once-", number), Epoch: &bounds.Epoch}, Batch: &api.Batch{Entries: t.Entries(id, 1, 0)},
 	}}
 	position, err := w.send(only.request, rng)
 	t.EndAppend(id, w.now(), position, err)

@@ -25,7 +25,7 @@ const DefaultMaxOutage = 10 * time.Second
 
 // Config describes a run. Every field but Seed, Faults and DiskRig must be set.
 type Config struct {
-	// Binary is the path of the switchyard binary, and Dir an empty folder for the cluster.
+	// Binary is the path of the switchyard binary, and Dir an empty directory for the cluster.
 	Binary, Dir string
 	// Seed picks the faults, their order and their lengths. It cannot fix what
 	// the processes are doing when each lands, so a run does not replay exactly.

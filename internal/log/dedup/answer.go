@@ -45,7 +45,7 @@ func (a Answer) Err() *api.Error {
 		return fail("the log's deduplication table has no room for more of this principal's writers or unsettled answers; " +
 			"try again later, and reuse writers and settle their answers").With(1)
 	}
-	return fail("the writer's birth is beyond the latest that this log has given, %d", a.Value)
+	return fail("the writer's epoch is beyond the latest that this log has given, %d", a.Value)
 }
 
 // Failed reports whether the answer is anything but a position.

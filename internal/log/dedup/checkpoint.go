@@ -14,7 +14,7 @@ import (
 //
 //	table:  limits (4 numbers), state (4 numbers), horizon, depth, commits (3 numbers), the named list, the unnamed list
 //	list:   count, then each writer, least recently used first
-//	writer: id (16 bytes), past birth, idle milliseconds, first, settled, next sequence, stopped below, count, then each answer
+//	writer: id (16 bytes), past epoch, idle milliseconds, first, settled, next sequence, stopped below, count, then each answer
 //	answer: digest (4 bytes), verdict, value less that of the answer before (signed)
 func (t *Table) Checkpoint() []byte {
 	// Counting in order of address also fetches the writers, far faster than the lists would.
@@ -38,7 +38,7 @@ func (t *Table) Checkpoint() []byte {
 		put(uint64(list.count))
 		for w := list.oldest; w != nil; w = w.next {
 			b = append(b, w.id[:]...)
-			put(w.pastBirth, uint64((t.clock - w.lastUsed).Milliseconds()), w.first, w.settled, w.sequence, w.stoppedBelow, uint64(len(w.answers)))
+			put(w.pastEpoch, uint64((t.clock - w.lastUsed).Milliseconds()), w.first, w.settled, w.sequence, w.stoppedBelow, uint64(len(w.answers)))
 			var previous uint64
 			for _, a := range w.answers {
 				b = append(binary.LittleEndian.AppendUint32(b, a.digest), byte(a.verdict))
@@ -65,7 +65,7 @@ func Restore(checkpoint []byte) (*Table, error) {
 	for _, named := range []bool{true, false} {
 		for n := d.count(); n > 0 && !d.failed; n-- {
 			w := t.add(batch.WriterID(d.bytes(16)))
-			w.named, w.pastBirth, w.lastUsed = named, d.number(), -time.Duration(d.number()%(1<<40))*time.Millisecond
+			w.named, w.pastEpoch, w.lastUsed = named, d.number(), -time.Duration(d.number()%(1<<40))*time.Millisecond
 			w.first, w.settled, w.sequence, w.stoppedBelow = d.number(), d.number(), d.number(), d.number()
 			var value uint64
 			for n := d.count(); n > 0 && !d.failed; n-- {

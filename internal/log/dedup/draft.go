@@ -50,9 +50,9 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	next, stoppedBelow := max(w.sequence, p.sequence), max(w.stoppedBelow, p.stoppedBelow)
 
 	switch {
-	case r.Born && r.Birth > d.state.Age:
+	case r.HasEpoch && r.Epoch > d.state.Age:
 		return Answer{Code: api.Error_INVALID, Value: d.state.Age}, false
-	case stranger && r.Born && r.Birth < d.table.horizon, r.Sequence < w.first:
+	case stranger && r.HasEpoch && r.Epoch < d.table.horizon, r.Sequence < w.first:
 		return Answer{Code: api.Error_EXPIRED}, false
 	case stranger && d.table.horizon > 0 && r.Settled >= r.Sequence && r.Sequence <= math.MaxInt64:
 		// A named writer that was idle for long goes on with its numbering. It has

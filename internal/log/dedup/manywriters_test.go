@@ -30,7 +30,7 @@ func BenchmarkManyWriters(b *testing.B) {
 	appendFrom := func(writers []int) {
 		records := make([]batch.Record, len(writers))
 		for i, w := range writers {
-			records[i] = batch.Record{Born: true, Sequence: sequences[w], Settled: sequences[w], Count: 1, Entries: batch.Entries("\x0a\x00")}
+			records[i] = batch.Record{HasEpoch: true, Sequence: sequences[w], Settled: sequences[w], Count: 1, Entries: batch.Entries("\x0a\x00")}
 			binary.LittleEndian.PutUint64(records[i].Writer[:], uint64(w)<<32)
 			sequences[w]++
 		}

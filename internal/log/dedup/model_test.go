@@ -63,9 +63,9 @@ func (m *model) decide(r batch.Record) (answer Answer, fresh bool) {
 		return d.answer.Code != 0 && r.PipelineStart <= d.Sequence && d.Sequence < r.Sequence
 	})
 	switch {
-	case r.Born && r.Birth > state.Age:
+	case r.HasEpoch && r.Epoch > state.Age:
 		return Answer{Code: api.Error_INVALID, Value: state.Age}, false
-	case r.Sequence < first, len(history) == 0 && r.Born && m.expires(r.Birth):
+	case r.Sequence < first, len(history) == 0 && r.HasEpoch && m.expires(r.Epoch):
 		return Answer{Code: api.Error_EXPIRED}, false
 	case stopped:
 		return Answer{Code: api.Error_STOPPED}, false
@@ -85,8 +85,8 @@ func (m *model) decide(r batch.Record) (answer Answer, fresh bool) {
 	return Answer{Value: uint64(state.Tail)}, true
 }
 
-func (m *model) expires(birth uint64) bool {
-	return m.any(func(d decision) bool { return d.forgotten && (birth == 0 || d.Born && birth <= d.Birth) })
+func (m *model) expires(epoch uint64) bool {
+	return m.any(func(d decision) bool { return d.forgotten && (epoch == 0 || d.HasEpoch && epoch <= d.Epoch) })
 }
 
 // mayLack reports whether the table may have dropped the answer to a sequence number.
@@ -140,9 +140,9 @@ func (m *machine) Append(t *rapid.T) {
 	oneIn := func(n int, label string) bool { return rapid.IntRange(1, n).Draw(t, label) == n }
 	which := rapid.IntRange(max(0, len(m.writers)-6), len(m.writers)).Draw(t, "writer")
 	if which == len(m.writers) {
-		w := batch.Record{Writer: batch.WriterID{byte(which % 2), 4: byte(which), byte(which >> 8)}, Born: rapid.Bool().Draw(t, "born")}
-		if w.Named = !w.Born || rapid.Bool().Draw(t, "named"); w.Born {
-			w.Birth = m.table.Age + rapid.SampledFrom([]uint64{0, 0, 0, 0, 2}).Draw(t, "too late by")
+		w := batch.Record{Writer: batch.WriterID{byte(which % 2), 4: byte(which), byte(which >> 8)}, HasEpoch: rapid.Bool().Draw(t, "born")}
+		if w.Named = !w.HasEpoch || rapid.Bool().Draw(t, "named"); w.HasEpoch {
+			w.Epoch = m.table.Age + rapid.SampledFrom([]uint64{0, 0, 0, 0, 2}).Draw(t, "too late by")
 		}
 		m.writers = append(m.writers, w)
 	}
@@ -224,10 +224,10 @@ func (m *machine) check(t *rapid.T) {
 		t.Fatalf("the table is at %+v, want %+v", m.table.State, want)
 	}
 	if m.table.horizon > m.table.Age {
-		t.Fatal("a writer born now would be expired")
+		t.Fatal("a writer that began now would be expired")
 	}
 	for i, d := range committed {
-		if d.Born && slices.ContainsFunc(committed[:i], func(e decision) bool { return e.Writer == d.Writer && e.Sequence == d.Sequence }) {
+		if d.HasEpoch && slices.ContainsFunc(committed[:i], func(e decision) bool { return e.Writer == d.Writer && e.Sequence == d.Sequence }) {
 			t.Fatalf("%+v was committed twice", d.Record)
 		}
 	}
@@ -270,7 +270,7 @@ func TestAgainstAModel(t *testing.T) {
 
 func FuzzRestore(f *testing.F) {
 	table := NewTable(DefaultLimits)
-	records := []batch.Record{{Born: true}, {Sequence: 1}, {Writer: batch.WriterID{1}, Named: true}}
+	records := []batch.Record{{HasEpoch: true}, {Sequence: 1}, {Writer: batch.WriterID{1}, Named: true}}
 	table.Apply(batch.Encode(1, batch.Boundary{}, time.Unix(1000, 0), records).Heads())
 	f.Add(table.Checkpoint())
 	f.Fuzz(func(t *testing.T, checkpoint []byte) {

@@ -39,7 +39,7 @@ type Table struct {
 	State
 
 	limits Limits
-	// horizon is above the birth of every forgotten writer, and never above Age.
+	// horizon is above the epoch of every forgotten writer, and never above Age.
 	// It is zero until a writer has been forgotten.
 	horizon uint64
 	// clock is the sum of all ticks, so no machine's time of day has a part in it.
@@ -68,7 +68,7 @@ type State struct {
 	Tail batch.Position
 	// Fence starts again from the value of the record that begins a Generation.
 	Fence, Generation uint64
-	// Age is what a new writer takes as its birth. It is the tail, plus one for
+	// Age is what a new writer takes as its epoch. It is the tail, plus one for
 	// each record without entries, so it moves even while the tail stands still.
 	Age uint64
 }
@@ -142,8 +142,8 @@ func (t *Table) remember(r *batch.Record) {
 		charged = w.bytes()
 		t.unlink(w)
 	}
-	if r.Born {
-		w.pastBirth = max(w.pastBirth, r.Birth+1)
+	if r.HasEpoch {
+		w.pastEpoch = max(w.pastEpoch, r.Epoch+1)
 	}
 	if r.Verdict != batch.Landed {
 		w.stoppedBelow = r.Sequence + 1

@@ -47,7 +47,7 @@ func (r *rig) wait(d time.Duration) { r.commit(Tick(d, 0, r.limits)) }
 // newWriter returns the first record of a principal's new writer. It has no entries, so the tail stands still.
 func (r *rig) newWriter(principal byte, named bool) batch.Record {
 	r.strangers++
-	record := batch.Record{Writer: batch.WriterID{principal}, Born: !named, Birth: r.Age, Named: named}
+	record := batch.Record{Writer: batch.WriterID{principal}, HasEpoch: !named, Epoch: r.Age, Named: named}
 	binary.LittleEndian.PutUint64(record.Writer[8:], r.strangers)
 	return record
 }

@@ -20,14 +20,14 @@ const TickEvery = time.Millisecond
 // commits. So a tick also gives the longest that a batch has waited since the last one.
 func Tick(elapsed, longestCommit time.Duration, limits Limits) batch.Record {
 	return batch.Record{
-		Verdict: batch.Tick, Sequence: uint64(elapsed), Fence: uint64(longestCommit), Birth: uint64(limits.Window), Settled: uint64(limits.Bytes),
+		Verdict: batch.Tick, Sequence: uint64(elapsed), Fence: uint64(longestCommit), Epoch: uint64(limits.Window), Settled: uint64(limits.Bytes),
 	}
 }
 
 func (t *Table) tick(r *batch.Record) {
 	elapsed := time.Duration(r.Sequence).Truncate(TickEvery) // as a checkpoint keeps it
 	t.clock += elapsed
-	t.limits.Window, t.limits.Bytes = time.Duration(r.Birth), int(r.Settled)
+	t.limits.Window, t.limits.Bytes = time.Duration(r.Epoch), int(r.Settled)
 	t.commits.observe(time.Duration(r.Fence), elapsed, t.limits.Window)
 }
 

@@ -19,8 +19,8 @@ const (
 type writer struct {
 	id    batch.WriterID
 	named bool
-	// pastBirth is one more than the latest birth that it gave, or zero if it gave none.
-	pastBirth uint64
+	// pastEpoch is one more than the latest epoch that it gave, or zero if it gave none.
+	pastEpoch uint64
 	lastUsed  time.Duration
 
 	history
@@ -176,9 +176,9 @@ func (t *Table) add(id batch.WriterID) *writer {
 	return w
 }
 
-// drop forgets a writer. Whatever it sends from now on with a birth that it has used is expired.
+// drop forgets a writer. Whatever it sends from now on with an epoch that it has used is expired.
 func (t *Table) drop(w *writer) {
-	t.horizon = max(t.horizon, w.pastBirth, 1)
+	t.horizon = max(t.horizon, w.pastEpoch, 1)
 	t.unlink(w)
 	t.charge(w, -w.bytes())
 	t.writers.remove(w)

@@ -134,7 +134,7 @@ func (g *Gateway) Tail(t *loop.Task, log *virtuallog.Log) (*sequencer.Tail, erro
 
 func gaveUp(log *virtuallog.Log, cause error) error {
 	cause = cmp.Or(log.Chain.Refusal(), cause)
-	return api.Errorf(api.Error_UNKNOWN, "log %q has made no progress here for %v: %v", log.Name(), timeouts.Hold, cause)
+	return api.Errorf(api.Error_UNKNOWN, "log %q has made no progress here for %v: %v", log.Name(), timeouts.GiveUp, cause)
 }
 
 // retryPause spaces out attempts at a sequencer that fails them. It is only a

@@ -97,7 +97,7 @@ func (o *outbox) chainChanged() {
 		o.failAll(o.log.Gone())
 	} else if was, to := o.target, o.log.Target(); was == nil || was.ID != to.ID {
 		// A sequencer that hands over to its own node passes its streams on, so what is out need not go again.
-		if o.target = to; was == nil || was.Run != to.Run || o.sent == 0 {
+		if o.target = to; was == nil || was.Incarnation != to.Incarnation || o.sent == 0 {
 			o.window.Redirect(o.endpoint.Now())
 			o.rewind()
 		}
@@ -241,7 +241,7 @@ func (o *outbox) watch(t *loop.Task) {
 		switch waited := t.Since(o.progress); {
 		case len(o.queue) == 0:
 			return
-		case waited > timeouts.Hold:
+		case waited > timeouts.GiveUp:
 			o.failAll(gaveUp(o.log, o.lastErr))
 		case waited > timeouts.Resend && t.Since(o.streamBegan) > timeouts.Resend:
 			o.retry(loop.ErrTimeout)

@@ -124,7 +124,7 @@ func admit(log *virtuallog.Log, r Range) error {
 	return log.Admit(from, virtuallog.Reading{To: r.limited(from, to), Follow: r.Follow, Client: quota.Client(r.Client)})
 }
 
-// errRebuilt means that a reader must find its place again. While a restored log is held, a segment that it
+// errRebuilt means that a reader must find its place again. While a restored log is recovering, a segment that it
 // has passed may turn out to be longer, once the node with the successor's description has answered.
 // And after an accepted loss, its place may be in a successor that was given up, whose number another segment now has.
 var errRebuilt = errors.New("the chain has been rebuilt")

@@ -50,7 +50,7 @@ func (g *Gateway) Readers() iter.Seq[*Reader] {
 
 // offer gives a reader a chunk, and notes its progress.
 func (g *Gateway) offer(r *Reader, c Chunk, yield func(Chunk, error) bool) bool {
-	// A heavy reader has several stripes waiting at each feeder, which would all count as readers.
+	// A heavy reader has several stripes waiting at each stripe server, which would all count as readers.
 	if waits := r.stripe && c.Count == 0; r.element == nil && !waits {
 		r.element = g.readers.PushBack(r)
 	}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// DefaultStripeBytes is the usual [Gateway.StripeBytes]. A batch that two stripes share is fetched twice, so
-	// they should be much larger than batches. But one feeder sends a stripe to all its readers at once.
+	// they should be much larger than batches. But one stripe server sends a stripe to all its readers at once.
 	DefaultStripeBytes = 512 << 10
 	// A read is heavy if it has taken sampleStripes within sampleTime, or has taken them and is still backlogStripes behind.
 	sampleStripes  = 16
@@ -58,12 +58,12 @@ func (g *Gateway) stripes(log *virtuallog.Log, p batch.Position) *stripe.Advice 
 	}
 	// With a power of two, nodes agree although their estimates differ.
 	entries := math.Exp2(max(math.Round(math.Log2(bytes/log.EntryBytes(p))), 0))
-	return &stripe.Advice{Entries: uint64(entries), Committed: uint64(log.CommitPoint().Position), Feeders: g.feeders(log)}
+	return &stripe.Advice{Entries: uint64(entries), Committed: uint64(log.CommitPoint().Position), Servers: g.stripeServers(log)}
 }
 
-// feeders names the working nodes that hold no copy of the open segment, for [stripe.Advice]. A reader
+// stripeServers names the working nodes that hold no copy of the open segment, for [stripe.Advice]. A reader
 // needs a second one to turn to, so a small cluster uses the replicas too, but never the sequencer.
-func (g *Gateway) feeders(log *virtuallog.Log) []string {
+func (g *Gateway) stripeServers(log *virtuallog.Log) []string {
 	open, nodes := log.Target(), g.logs.Store.Nodes()
 	holders := open.Placement.Nodes()
 	working, spare, spares := make([]string, len(nodes)), make([]string, len(nodes)), 0

@@ -91,7 +91,7 @@ func (c *tails) ask(t *loop.Task) {
 			c.answer(sharing, tail, nil)
 			break
 		}
-		if t.Since(c.progress) > timeouts.Hold {
+		if t.Since(c.progress) > timeouts.GiveUp {
 			c.answer(c.arrived(), nil, gaveUp(c.log, err))
 			break
 		}

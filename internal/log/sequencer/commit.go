@@ -80,8 +80,8 @@ func (s *Sequencer) publish() {
 // A Tail is the answer to a tail check.
 type Tail struct {
 	CommitPoint batch.Boundary
-	// The fence, and the birth for a new writer, as of the commit point.
-	Fence, Generation, Birth uint64
+	// The fence, and the epoch for a new writer, as of the commit point.
+	Fence, Generation, Epoch uint64
 	// Window is how long the log remembers an idle writer.
 	Window time.Duration
 }

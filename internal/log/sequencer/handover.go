@@ -80,7 +80,7 @@ func (s *Sequencer) closeFor(next *chain.Successor, done func()) {
 		s.host.After(timeouts.Drain, func() { s.close(ErrClosed) })
 	}
 	s.drainingFor = next.ID
-	if next.Run != s.host.run {
+	if next.Incarnation != s.host.incarnation {
 		s.host.Invite(s.log, next)
 	}
 	s.closeIfDrained()
@@ -161,7 +161,7 @@ type Progress struct {
 	Working bool
 }
 
-// Ask asks the run of a log's successor how far it has got. If it has taken over, this node learns that.
+// Ask asks the incarnation of a log's successor how far it has got. If it has taken over, this node learns that.
 func Ask(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log, s *chain.Successor) (*Progress, error) {
 	progress, err := progressMethod.Call(t, e, s.Sequencer, &address{log.Name(), s.ID}, progressTimeout)
 	if err == nil && progress.Decided != nil {

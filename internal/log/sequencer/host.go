@@ -19,12 +19,12 @@ import (
 type Host struct {
 	*rpc.Endpoint
 
-	run      uint64
-	logs     *virtuallog.Logs
-	peers    *health.Table
-	limits   dedup.Limits
-	roles    map[*virtuallog.Log]*role
-	onChange func(*virtuallog.Log)
+	incarnation uint64
+	logs        *virtuallog.Logs
+	peers       *health.Table
+	limits      dedup.Limits
+	roles       map[*virtuallog.Log]*role
+	onChange    func(*virtuallog.Log)
 
 	// OnTransition, if set, is told of each change of a sequencer's state.
 	OnTransition func(Transition)
@@ -33,7 +33,7 @@ type Host struct {
 // A role is this node's part in one log.
 type role struct {
 	segment uint64 // the ID of the open segment that it was last arranged for
-	// open and successor are the sequencers of those segments, where the chain names this run.
+	// open and successor are the sequencers of those segments, where the chain names this incarnation.
 	open, successor *Sequencer
 	changed         loop.Signal
 
@@ -47,8 +47,8 @@ type role struct {
 }
 
 // NewHost starts to serve. New logs get the given limits.
-func NewHost(e *rpc.Endpoint, run uint64, logs *virtuallog.Logs, peers *health.Table, limits dedup.Limits) *Host {
-	h := &Host{Endpoint: e, run: run, logs: logs, peers: peers, limits: limits, roles: map[*virtuallog.Log]*role{}}
+func NewHost(e *rpc.Endpoint, incarnation uint64, logs *virtuallog.Logs, peers *health.Table, limits dedup.Limits) *Host {
+	h := &Host{Endpoint: e, incarnation: incarnation, logs: logs, peers: peers, limits: limits, roles: map[*virtuallog.Log]*role{}}
 	logs.OnChange(h.arrange)
 	h.serve()
 	h.serveStandbys()
@@ -100,7 +100,9 @@ func (h *Host) role(log *virtuallog.Log) *role {
 	return h.roles[log]
 }
 
-func (h *Host) names(s *chain.Segment) bool { return s.Sequencer == h.Name && s.Run == h.run }
+func (h *Host) names(s *chain.Segment) bool {
+	return s.Sequencer == h.Name && s.Incarnation == h.incarnation
+}
 
 // arrange gives the node the part that the chain names. A chain never goes back to a
 // segment or a successor that it has left, so each gets at most one Sequencer.
@@ -143,7 +145,7 @@ func (h *Host) arrange(log *virtuallog.Log) {
 
 	switch wanted := open.Standby == h.Name || r.takeovers > 0; {
 	case r.open != nil:
-		if open.Forfeit != nil {
+		if open.AcceptedEnd != nil {
 			r.open.close(ErrClosed) // The next seal that failed, however much later, would give up all that it commits.
 		}
 	case log.Deleted || !wanted && r.successor == nil:

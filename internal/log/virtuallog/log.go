@@ -64,7 +64,7 @@ func (l *Log) Refresh(t *loop.Task) error {
 // Gone is the error for a call on a log that is Deleted. While nodes are silent, one round of a
 // rebuild may give the name to another log and the next give it back, so that is not yet a deletion.
 func (l *Log) Gone() error {
-	if l.Chain.Held() && l.logs.Store.Chain(l.Name()) != nil {
+	if l.Chain.Recovering() && l.logs.Store.Chain(l.Name()) != nil {
 		return api.Errorf(api.Error_UNKNOWN, "the restore has found another log named %q", l.Name())
 	}
 	return metastore.NoSuchLog(l.Name())

@@ -39,30 +39,30 @@ const (
 type pool struct {
 	loop  *loop.Loop
 	quota quota.Quota
-	// lines has an entry for each log with reads that wait, in the order in which they get a turn.
-	lines []*line
-	// sending is the holds that wait for their clients, oldest first.
+	// queues has an entry for each log with reads that wait, in the order in which they get a turn.
+	queues []*readQueue
+	// sending is the reservations that wait for their clients, oldest first.
 	sending  list.List
 	evicting *loop.Task
 }
 
-// A line is one log's reads that wait for a pool. It is never empty.
-type line struct {
-	log   uint64
-	holds quota.Line[*hold]
-	// turn is how long the log's clients have lately taken over their first page with a hold. See [hold.lasts].
+// A readQueue is one log's reads that wait for a pool. It is never empty.
+type readQueue struct {
+	log          uint64
+	reservations quota.Queue[*reservation]
+	// turn is how long the log's clients have lately taken over their first page with a reservation. See [reservation.lasts].
 	turn time.Duration
 }
 
-// A hold is one read's memory. A nil hold takes none.
-type hold struct {
+// A reservation is one read's memory. A nil hold takes none.
+type reservation struct {
 	pool  *pool
 	log   uint64
 	bytes int
 	evict func()
 
-	since   time.Time           // when it began to wait, for the pool or for its client
-	waiting *quota.Place[*hold] // in its log's line
+	since   time.Time                  // when it began to wait, for the pool or for its client
+	waiting *quota.Place[*reservation] // in its log's queue
 	granted func(error)
 
 	until time.Time // the end of its turn, if it waited for one
@@ -73,30 +73,30 @@ func overloaded(l *Log) error {
 	return api.Errorf(api.Error_REFUSED, "this node has more reads of log %q than it can serve; try again", l.Name())
 }
 
-func (p *pool) line(log uint64) *line {
-	if i := slices.IndexFunc(p.lines, func(l *line) bool { return l.log == log }); i >= 0 {
-		return p.lines[i]
+func (p *pool) queue(log uint64) *readQueue {
+	if i := slices.IndexFunc(p.queues, func(l *readQueue) bool { return l.log == log }); i >= 0 {
+		return p.queues[i]
 	}
 	return nil
 }
 
 // full reports whether a client's new reads of a log must be refused.
 func (p *pool) full(log uint64, client quota.Client) bool {
-	l := p.line(log)
-	return l != nil && (l.holds.Len() >= maxWaiting || p.loop.Since(l.holds.Oldest().since) > maxWait) && !l.holds.Welcomes(client)
+	l := p.queue(log)
+	return l != nil && (l.reservations.Len() >= maxWaiting || p.loop.Since(l.reservations.Oldest().since) > maxWait) && !l.reservations.Welcomes(client)
 }
 
-// take waits until the log may hold so many more bytes. The caller must release the hold.
-func (p *pool) take(t *loop.Task, log uint64, bytes int, r Reading) *hold {
-	h, l := &hold{pool: p, log: log, bytes: bytes, evict: r.Evict}, p.line(log)
+// take waits until the log may hold so many more bytes. The caller must release the reservation.
+func (p *pool) take(t *loop.Task, log uint64, bytes int, r Reading) *reservation {
+	h, l := &reservation{pool: p, log: log, bytes: bytes, evict: r.Evict}, p.queue(log)
 	if l == nil && p.quota.Take(log, bytes) {
 		return h
 	}
 	if l == nil {
-		l = &line{log: log}
-		p.lines = append(p.lines, l)
+		l = &readQueue{log: log}
+		p.queues = append(p.queues, l)
 	}
-	h.since, h.waiting = t.Now(), l.holds.Join(r.Client, h)
+	h.since, h.waiting = t.Now(), l.reservations.Join(r.Client, h)
 	if !p.evicting.Running() {
 		p.evicting = t.Go(p.evictStalled)
 	}
@@ -109,22 +109,22 @@ func (p *pool) take(t *loop.Task, log uint64, bytes int, r Reading) *hold {
 
 // takeAhead is take for a reader that holds some bytes already, and would rather do without
 // than wait. Readers share their log's room by the rule by which logs share the pool.
-func (p *pool) takeAhead(log uint64, bytes, held int, evict func()) *hold {
-	if p.line(log) != nil || held >= p.quota.Room(log) || !p.quota.Take(log, bytes) {
+func (p *pool) takeAhead(log uint64, bytes, held int, evict func()) *reservation {
+	if p.queue(log) != nil || held >= p.quota.Room(log) || !p.quota.Take(log, bytes) {
 		return nil
 	}
-	return &hold{pool: p, log: log, bytes: bytes, evict: evict}
+	return &reservation{pool: p, log: log, bytes: bytes, evict: evict}
 }
 
 // grant lets in the first read of one log after another, for as long as any fits.
 func (p *pool) grant() {
-	for passed := 0; passed < len(p.lines); passed++ {
-		l := p.lines[0]
-		p.lines = append(p.lines[1:], l)
-		if h := l.holds.Next().Request; p.quota.Take(l.log, h.bytes) {
+	for passed := 0; passed < len(p.queues); passed++ {
+		l := p.queues[0]
+		p.queues = append(p.queues[1:], l)
+		if h := l.reservations.Next().Request; p.quota.Take(l.log, h.bytes) {
 			h.until = p.loop.Now().Add(l.turn)
-			l.holds.Serve(h.waiting)
-			h.leftLine()
+			l.reservations.Serve(h.waiting)
+			h.leftQueue()
 			h.granted(nil)
 			passed = -1
 		}
@@ -134,14 +134,14 @@ func (p *pool) grant() {
 // evictStalled runs while reads wait. A stalled client is evicted only for the sake of its
 // own log or of one that holds less, so that one log's greed costs the others nothing.
 func (p *pool) evictStalled(t *loop.Task) {
-	for t.Sleep(stallLimit / 8); len(p.lines) > 0; t.Sleep(stallLimit / 8) {
+	for t.Sleep(stallLimit / 8); len(p.queues) > 0; t.Sleep(stallLimit / 8) {
 		least := p.quota.Size
-		for _, l := range p.lines {
+		for _, l := range p.queues {
 			least = min(least, p.quota.Of(l.log))
 		}
-		var stalled []*hold
-		for e := p.sending.Front(); e != nil && t.Since(e.Value.(*hold).since) >= stallLimit; e = e.Next() {
-			if h := e.Value.(*hold); p.quota.Of(h.log) >= least {
+		var stalled []*reservation
+		for e := p.sending.Front(); e != nil && t.Since(e.Value.(*reservation).since) >= stallLimit; e = e.Next() {
+			if h := e.Value.(*reservation); p.quota.Of(h.log) >= least {
 				stalled = append(stalled, h)
 			}
 		}
@@ -151,28 +151,28 @@ func (p *pool) evictStalled(t *loop.Task) {
 	}
 }
 
-func (h *hold) leaveLine() {
-	h.pool.line(h.log).holds.Leave(h.waiting)
-	h.leftLine()
+func (h *reservation) leaveQueue() {
+	h.pool.queue(h.log).reservations.Leave(h.waiting)
+	h.leftQueue()
 }
 
-func (h *hold) leftLine() {
-	h.pool.lines = slices.DeleteFunc(h.pool.lines, func(l *line) bool { return l.holds.Len() == 0 })
+func (h *reservation) leftQueue() {
+	h.pool.queues = slices.DeleteFunc(h.pool.queues, func(l *readQueue) bool { return l.reservations.Len() == 0 })
 	h.waiting = nil
 }
 
 // lasts reports whether a read may use its hold again, for about so many bytes of that pool.
 //
 // A stalled client keeps its memory for stallLimit, and a prompt one for milliseconds. If each
-// turn were one page, the prompt one would wait behind a whole line of stalled ones for every
+// turn were one page, the prompt one would wait behind a whole queue of stalled ones for every
 // page. So a turn is a length of time: as long as the log's other clients take over a page.
-// Among prompt clients that is still about one page, so their line moves as fast as before.
-func (h *hold) lasts(p *pool, bytes int) bool {
+// Among prompt clients that is still about one page, so their queue moves as fast as before.
+func (h *reservation) lasts(p *pool, bytes int) bool {
 	return h != nil && h.pool == p && bytes <= 2*h.bytes && p.loop.Now().Before(h.until)
 }
 
-// resize corrects the estimate for which a hold was taken.
-func (h *hold) resize(bytes int) {
+// resize corrects the estimate for which a reservation was taken.
+func (h *reservation) resize(bytes int) {
 	if h != nil {
 		h.pool.quota.Add(h.log, bytes-h.bytes)
 		h.bytes = bytes
@@ -181,16 +181,16 @@ func (h *hold) resize(bytes int) {
 }
 
 // release may be repeated.
-func (h *hold) release() {
+func (h *reservation) release() {
 	if h != nil && h.waiting != nil {
-		h.leaveLine()
+		h.leaveQueue()
 		h.bytes = 0
 	}
 	h.resize(0)
 }
 
 // send calls f, which returns once the client has taken what is held.
-func (h *hold) send(f func()) {
+func (h *reservation) send(f func()) {
 	if h != nil && h.evict != nil {
 		h.since = h.pool.loop.Now()
 		defer h.pool.sending.Remove(h.pool.sending.PushBack(h))
@@ -199,9 +199,9 @@ func (h *hold) send(f func()) {
 	f()
 }
 
-// noteSent counts only a hold's first page, or one prompt client would outweigh many that stall.
-func (h *hold) noteSent() {
-	if l := h.pool.line(h.log); l != nil && !h.sent {
+// noteSent counts only a reservation's first page, or one prompt client would outweigh many that stall.
+func (h *reservation) noteSent() {
+	if l := h.pool.queue(h.log); l != nil && !h.sent {
 		l.turn += (min(h.pool.loop.Since(h.since), stallLimit) - l.turn) / 8
 	}
 	h.sent = true
@@ -214,10 +214,10 @@ func (ls *Logs) LimitReaders(bytes int) {
 	}
 }
 
-// HeldForReaders is how many bytes this node holds for the reads of clients.
-func (ls *Logs) HeldForReaders() (bytes int) {
+// ReservedForReaders is how many bytes this node holds for the reads of clients.
+func (ls *Logs) ReservedForReaders() (bytes int) {
 	for i := range ls.pools {
-		bytes += ls.pools[i].quota.Held()
+		bytes += ls.pools[i].quota.InUse()
 	}
 	return bytes
 }

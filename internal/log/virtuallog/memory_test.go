@@ -29,7 +29,7 @@ func (s *stage) fill(batches int) {
 // neighbour turns the stage to a new log, and returns the one that it had.
 func (s *stage) neighbour() *virtuallog.Log {
 	old := s.Log
-	_, err := s.store.Create(s.Task, "neighbour", chain.Create(chain.Wish{}, s.newSegment()))
+	_, err := s.store.Create(s.Task, "neighbour", chain.Create(chain.SwapRequest{}, s.newSegment()))
 	require.NoError(s.t, err)
 	s.Log, s.end, s.commitPoint = s.logs.Get("neighbour"), batch.Boundary{}, batch.Boundary{}
 	return old
@@ -78,7 +78,7 @@ func TestNothingIsReadAheadBeyondTheEndOfARange(t *testing.T) {
 		s.Sleep(time.Second)
 		require.EqualValues(t, 20, c.at)
 		require.Equal(t, 20, s.shelf.bytes/(400<<10))
-		require.Zero(t, s.logs.HeldForReaders())
+		require.Zero(t, s.logs.ReservedForReaders())
 	})
 }
 
@@ -91,12 +91,12 @@ func TestAClientThatStallsLosesItsReadAheadAndMissesNothing(t *testing.T) {
 			}
 		})
 		s.Sleep(100 * time.Millisecond)
-		require.Greater(t, s.logs.HeldForReaders(), 16<<20)
+		require.Greater(t, s.logs.ReservedForReaders(), 16<<20)
 		s.Sleep(time.Second)
-		require.Less(t, s.logs.HeldForReaders(), 2<<20)
+		require.Less(t, s.logs.ReservedForReaders(), 2<<20)
 		s.Sleep(2 * time.Minute)
 		require.EqualValues(t, 150, c.at, "nobody needed its memory, so it was not to be evicted")
-		require.Zero(t, s.logs.HeldForReaders())
+		require.Zero(t, s.logs.ReservedForReaders())
 	})
 }
 
@@ -119,7 +119,7 @@ func TestStalledClientsHoldBoundedMemoryAndStopNoOtherReader(t *testing.T) {
 		require.True(t, errors.Is(stalled[1999].err, api.Errorf(api.Error_REFUSED, "")), "%v", stalled[1999].err)
 
 		for range 300 {
-			require.Less(t, s.logs.HeldForReaders(), 64<<20)
+			require.Less(t, s.logs.ReservedForReaders(), 64<<20)
 			s.Sleep(100 * time.Millisecond)
 		}
 		require.True(t, stalled[0].evicted)
@@ -132,7 +132,7 @@ func TestStalledClientsHoldBoundedMemoryAndStopNoOtherReader(t *testing.T) {
 			c.task.Cancel()
 		}
 		s.Sleep(time.Second)
-		require.Zero(t, s.logs.HeldForReaders())
+		require.Zero(t, s.logs.ReservedForReaders())
 	})
 }
 
@@ -153,7 +153,7 @@ func TestNewReadsAreRefusedWhileTheQueueStandsStill(t *testing.T) {
 		}
 		s.Sleep(time.Millisecond)
 		require.NoError(t, s.Admit(0, scanning))
-		require.Zero(t, s.logs.HeldForReaders())
+		require.Zero(t, s.logs.ReservedForReaders())
 	})
 }
 
@@ -183,7 +183,7 @@ func TestAPromptReaderDoesNotQueueBehindStalledOnesForEveryPage(t *testing.T) {
 					})
 				}
 				for c.task.Running() {
-					require.Less(t, s.logs.HeldForReaders(), 64<<20)
+					require.Less(t, s.logs.ReservedForReaders(), 64<<20)
 					s.Sleep(10 * time.Millisecond)
 				}
 				require.EqualValues(t, 150, c.at)
@@ -194,7 +194,7 @@ func TestAPromptReaderDoesNotQueueBehindStalledOnesForEveryPage(t *testing.T) {
 					c.task.Cancel()
 				}
 				s.Sleep(time.Second)
-				require.Zero(t, s.logs.HeldForReaders())
+				require.Zero(t, s.logs.ReservedForReaders())
 			})
 		})
 	}

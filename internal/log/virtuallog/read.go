@@ -67,14 +67,14 @@ type Reading struct {
 
 // A span is a part of one segment that is being read.
 type span struct {
-	from    ReadPosition
-	to      loglet.Offset
-	limit   int    // in bytes
-	entries uint64 // about how many it has
-	class   loglet.Class
-	follows bool // its reader does, however far behind it is
-	hold    *hold
-	batches *loop.Future[[]batch.Batch]
+	from        ReadPosition
+	to          loglet.Offset
+	limit       int    // in bytes
+	entries     uint64 // about how many it has
+	class       loglet.Class
+	follows     bool // its reader does, however far behind it is
+	reservation *reservation
+	batches     *loop.Future[[]batch.Batch]
 }
 
 // A scan is one reader's way through the log.
@@ -89,7 +89,7 @@ type scan struct {
 	next  ReadPosition
 	ahead int // how many spans it may have out beyond the first
 
-	spare *hold // of the span that it has just finished, until fill uses or releases it
+	spare *reservation // of the span that it has just finished, until fill uses or releases it
 }
 
 // Read yields to a client the committed batches from a read position on, waiting for them as need be.
@@ -156,7 +156,7 @@ func (s *scan) run(t *loop.Task, yield func(Page, error) bool) {
 			first.entries = 0
 			s.start(t, first)
 		} else {
-			s.spare, s.out = first.hold, slices.Delete(s.out, 0, 1)
+			s.spare, s.out = first.reservation, slices.Delete(s.out, 0, 1)
 		}
 	}
 }
@@ -169,7 +169,7 @@ func (s *scan) hand(t *loop.Task, page Page, yield func(Page, error) bool) (more
 			s.forget(1)
 		})()
 	}
-	s.out[0].hold.send(func() { more = yield(page, nil) })
+	s.out[0].reservation.send(func() { more = yield(page, nil) })
 	return more
 }
 
@@ -177,7 +177,7 @@ func (s *scan) hand(t *loop.Task, page Page, yield func(Page, error) bool) (more
 func (s *scan) forget(keep int) {
 	for _, sp := range s.out[keep:] {
 		sp.batches.Cancel()
-		sp.hold.release()
+		sp.reservation.release()
 	}
 	s.out = slices.Delete(s.out, keep, len(s.out))
 }
@@ -191,8 +191,8 @@ func (s *scan) fill(t *loop.Task) error {
 	for len(s.out) <= s.ahead {
 		at, held := s.at, 0
 		for _, sp := range s.out {
-			if at += batch.Position(sp.entries); sp.hold != nil {
-				held += sp.hold.bytes
+			if at += batch.Position(sp.entries); sp.reservation != nil {
+				held += sp.reservation.bytes
 			}
 		}
 		if at >= s.To && len(s.out) > 0 {
@@ -211,11 +211,11 @@ func (s *scan) fill(t *loop.Task) error {
 			}
 			bytes = int(min(uint64(bytes), s.end(s.Chain.Segment(sp.from.Segment)).Bytes)) // It cannot get more than the segment has.
 			if s.spare.lasts(pool, min(bytes, sp.limit/2)) {
-				sp.hold, s.spare = s.spare, nil
+				sp.reservation, s.spare = s.spare, nil
 			} else if len(s.out) == 0 {
 				s.releaseSpare()
-				sp.hold = pool.take(t, s.Chain.ID, bytes, s.Reading)
-			} else if sp.hold = pool.takeAhead(s.Chain.ID, bytes, held, s.Evict); sp.hold == nil {
+				sp.reservation = pool.take(t, s.Chain.ID, bytes, s.Reading)
+			} else if sp.reservation = pool.takeAhead(s.Chain.ID, bytes, held, s.Evict); sp.reservation == nil {
 				return nil
 			}
 		}
@@ -257,7 +257,7 @@ func (s *scan) start(t *loop.Task, sp *span) {
 	sp.batches = loop.Spawn(t, func(t *loop.Task) ([]batch.Batch, error) {
 		batches, err := s.fetch(t, sp)
 		if err == nil {
-			sp.hold.resize(int(batches[len(batches)-1].End().Bytes - batches[0].Start().Bytes))
+			sp.reservation.resize(int(batches[len(batches)-1].End().Bytes - batches[0].Start().Bytes))
 		}
 		return batches, err
 	})

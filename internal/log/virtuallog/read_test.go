@@ -70,7 +70,7 @@ func scenario(t *testing.T, body func(*stage)) {
 		s := &stage{Task: task, t: t, shelf: shelf{batches: map[uint64][][]byte{}}}
 		store := metastore.New(rpctest.New(task.Loop).Join("a"), &metastoretest.Client{Store: new(metastoretest.Store)}, slog.New(slog.DiscardHandler))
 		logs := virtuallog.New(task.Loop, store, virtuallog.Protocols{"shelf": &s.shelf}, commitPoints{s})
-		if _, err := store.Create(task, "log", chain.Create(chain.Wish{}, s.newSegment())); err != nil {
+		if _, err := store.Create(task, "log", chain.Create(chain.SwapRequest{}, s.newSegment())); err != nil {
 			t.Fatal(err)
 		}
 		s.Log, s.logs, s.store = logs.Get("log"), logs, store

@@ -84,7 +84,7 @@ func (ls *Logs) Get(name string) *Log { return ls.logs[name] }
 
 // Find returns a log, asking the store before it says that there is none.
 func (ls *Logs) Find(t *loop.Task, name string) (*Log, error) {
-	if log := ls.logs[name]; log != nil && ls.Store.Surveyed() == nil {
+	if log := ls.logs[name]; log != nil && ls.Store.Inventoried() == nil {
 		return log, nil
 	}
 	return ls.Latest(t, name)
@@ -93,13 +93,13 @@ func (ls *Logs) Find(t *loop.Task, name string) (*Log, error) {
 // Latest returns a log whose chain is as the store had it during the call.
 func (ls *Logs) Latest(t *loop.Task, name string) (*Log, error) {
 	log, err := loop.Within(t, storeTimeout, func(t *loop.Task) (*Log, error) {
-		ls.Store.AwaitSurveyed(t)
+		ls.Store.AwaitInventoried(t)
 		err := metastore.Persist(t, func() error { _, err := ls.Store.Refresh(t, name); return err })
 		return ls.logs[name], err
 	})
 	switch {
 	case err == loop.ErrTimeout:
-		return nil, cmp.Or(ls.Store.Surveyed(), metastore.ErrUnreachable)
+		return nil, cmp.Or(ls.Store.Inventoried(), metastore.ErrUnreachable)
 	case err == nil && log == nil:
 		return nil, ls.Store.Absent(name)
 	}

@@ -1,7 +1,7 @@
-// Package archive keeps sealed segments in S3-compatible storage or a folder.
+// Package archive keeps sealed segments in S3-compatible storage or a directory.
 //
 // A segment is these objects, named after its placement's ID, under the URL in its
-// location. The first two digits of the ID keep a folder's listings short.
+// location. The first two digits of the ID keep a directory's listings short.
 //
 //	ID[:2]/ID.000000 ...  parts, each a few megabytes of blocks
 //	ID[:2]/ID.index       where the blocks are; written last

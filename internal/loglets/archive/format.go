@@ -20,7 +20,7 @@ const (
 	blockBytes = 256 << 10
 	partBytes  = 8 << 20
 
-	version = 3
+	version = 4
 )
 
 var (

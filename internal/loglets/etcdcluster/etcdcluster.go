@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// founders is how many members a cluster starts with, and the least that is full strength.
-	founders = 3
+	// initialMembers is how many members a cluster starts with, and the least that is full strength.
+	initialMembers = 3
 	// retryEvery is the pace at which a step that failed is tried again.
 	retryEvery = 250 * time.Millisecond
 	// diskTimeout bounds work on the node's own disk.
@@ -168,9 +168,9 @@ func (p *Part) adopt(t *loop.Task, record metastore.EtcdCluster) error {
 	}
 	state := State{Cluster: record}
 	if record.Exists() {
-		state.Members.Size = len(record.Founders)
+		state.Members.Size = len(record.InitialMembers)
 		state.Members.Founding = record.MayFound(p.config.Members.Member.Name, p.config.Disk)
-		for _, f := range record.Founders {
+		for _, f := range record.InitialMembers {
 			state.Members.Memberships = append(state.Members.Memberships, etcd.Membership{Name: f.Name, Peer: p.config.Members.Peer(f.Address)})
 		}
 	}
@@ -199,7 +199,7 @@ func (p *Part) run(state State) error {
 		config.Kind, config.State = members.EtcdProtocol, state.Members
 		config.Member.Dir, config.Member.Token, config.Member.Profile = p.dir(record), record.Token, etcd.Data
 		config.Member.Peers = map[string]string{}
-		for _, f := range record.Founders {
+		for _, f := range record.InitialMembers {
 			config.Member.Peers[f.Name] = config.Peer(f.Address)
 		}
 		config.Save = func(saved members.State) error {
@@ -259,7 +259,7 @@ func (p *Part) Holders(generation uint64) loglet.Holders {
 			voters++
 		}
 	}
-	holders.Whole = holders.Majority && voters >= max(founders, len(host.State.Memberships))
+	holders.Whole = holders.Majority && voters >= max(initialMembers, len(host.State.Memberships))
 	return holders
 }
 

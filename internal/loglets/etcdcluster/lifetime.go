@@ -69,29 +69,29 @@ func (p *Part) found(t *loop.Task, last metastore.EtcdCluster) error {
 		return fmt.Errorf("log %q has segments on an earlier cluster of the etcd protocol: start that cluster's members, "+
 			"or see 'switchyard log accept-loss'", log)
 	}
-	if err := p.store.Surveyed(); err != nil {
+	if err := p.store.Inventoried(); err != nil {
 		return err
 	}
-	chosen := p.chooseFounders()
-	if eligible := len(slices.DeleteFunc(slices.Clone(chosen), p.ineligible)); len(chosen) < founders || eligible <= founders/2 {
-		return fmt.Errorf("the etcd protocol needs %d nodes for its members, a majority of them fit, and has %d, of which %d are", founders, len(chosen), eligible)
+	chosen := p.chooseInitialMembers()
+	if eligible := len(slices.DeleteFunc(slices.Clone(chosen), p.ineligible)); len(chosen) < initialMembers || eligible <= initialMembers/2 {
+		return fmt.Errorf("the etcd protocol needs %d nodes for its members, a majority of them fit, and has %d, of which %d are", initialMembers, len(chosen), eligible)
 	}
 	next := metastore.EtcdCluster{Generation: last.Generation + 1, Token: fmt.Sprintf("%016x", t.NewID())}
 	for _, n := range chosen {
-		next.Founders = append(next.Founders, metastore.Founder{Name: n.Name, Address: n.Address, Disk: n.Disk})
+		next.InitialMembers = append(next.InitialMembers, metastore.InitialMember{Name: n.Name, Address: n.Address, Disk: n.Disk})
 	}
 	err := p.store.ReplaceEtcdCluster(t, last, next, chosen...)
 	if p.store.EtcdCluster().Token == next.Token {
-		p.config.Members.Logger.Info("founded the etcd protocol's cluster", "generation", next.Generation, "founders", next.Founders)
+		p.config.Members.Logger.Info("founded the etcd protocol's cluster", "generation", next.Generation, "initial-members", next.InitialMembers)
 	}
 	return err
 }
 
-// chooseFounders spreads them over the zones. Where it has a choice it keeps them off
+// chooseInitialMembers spreads them over the zones. Where it has a choice it keeps them off
 // the metadata store's disks, whose fsyncs every failover waits for. It takes an ineligible node
 // only for want of another, so that a cluster of three with one node down can still swap.
-// That is no worse than a founder which fails just after it was chosen.
-func (p *Part) chooseFounders() (chosen []metastore.Node) {
+// That is no worse than an initial member which fails just after it was chosen.
+func (p *Part) chooseInitialMembers() (chosen []metastore.Node) {
 	serving := slices.DeleteFunc(p.store.Nodes(), func(n metastore.Node) bool { return n.State != metastore.Serving })
 	cost := func(n metastore.Node) (cost int) {
 		if p.ineligible(n) {
@@ -107,7 +107,7 @@ func (p *Part) chooseFounders() (chosen []metastore.Node) {
 		}
 		return cost
 	}
-	for len(serving) > 0 && len(chosen) < founders {
+	for len(serving) > 0 && len(chosen) < initialMembers {
 		slices.SortStableFunc(serving, func(a, b metastore.Node) int { return cmp.Compare(cost(a), cost(b)) })
 		chosen, serving = append(chosen, serving[0]), serving[1:]
 	}

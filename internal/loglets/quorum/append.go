@@ -75,7 +75,7 @@ type stream struct {
 func (q *Loglet) Open(p loglet.Placement) loglet.Appender {
 	a := &appender{Loglet: q, placement: p}
 	for _, m := range p.Members {
-		if m.Run != 0 {
+		if m.Incarnation != 0 {
 			a.streams = append(a.streams, &stream{member: m, fastest: timeouts.Write})
 		}
 	}
@@ -162,7 +162,7 @@ func (a *appender) onAnswer(s *stream, b *outgoing) func(*openReply, error) {
 			a.release(s, offset+1)
 			s.synced, s.syncedBytes, s.progress = offset+1, endBytes, a.endpoint.Now()
 			a.acknowledged(s, appended)
-			s.travelled(a.endpoint.Since(appended) - reply.Held)
+			s.travelled(a.endpoint.Since(appended) - reply.Took)
 			a.flush()
 		default:
 			a.drop(s, err)

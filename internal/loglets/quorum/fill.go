@@ -24,7 +24,7 @@ func (q *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, so
 }
 
 func (q *Loglet) fill(t *loop.Task, m loglet.Member, length loglet.Offset, source loglet.Source) (err error) {
-	reply, err := heldMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, timeouts.Write)
+	reply, err := storedMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, timeouts.Write)
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (q *Loglet) fill(t *loop.Task, m loglet.Member, length loglet.Offset, sourc
 			err = cmp.Or(err, failure)
 		}
 	}
-	for _, held := range append(reply.Held, disk.Range{From: length, To: length}) {
+	for _, held := range append(reply.Stored, disk.Range{From: length, To: length}) {
 		for gapEnd := min(held.From, length); at < gapEnd && err == nil; {
 			request := &writeRequest{Member: m, From: at, Commit: length}
 			if request.Blobs, err = source(t, at, gapEnd); err != nil {

@@ -17,7 +17,7 @@ func TestAFillOverlapsOnlySlowWritesAndOutlastsThemAll(t *testing.T) {
 		scenario(t, func(s *stage) {
 			out, most := 0, 0
 			e := s.Join("slow")
-			heldMethod.Handle(e, func(_ string, _ *memberRequest, reply func(*heldReply, error)) { reply(&heldReply{}, nil) })
+			storedMethod.Handle(e, func(_ string, _ *memberRequest, reply func(*storedReply, error)) { reply(&storedReply{}, nil) })
 			fillMethod.Handle(e, func(_ string, req *writeRequest, reply func(*rpc.Nothing, error)) {
 				out++
 				most = max(most, out)

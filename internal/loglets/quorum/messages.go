@@ -14,7 +14,7 @@ var (
 	appendMethod  = rpc.Method[writeRequest, openReply]{Name: "quorum.append", Lane: rpc.Spread}
 	checkMethod   = rpc.Method[memberRequest, openReply]{Name: "quorum.check"}
 	sealMethod    = rpc.Method[memberRequest, report]{Name: "quorum.seal"}
-	heldMethod    = rpc.Method[memberRequest, heldReply]{Name: "quorum.held"}
+	storedMethod  = rpc.Method[memberRequest, storedReply]{Name: "quorum.stored"}
 	deleteMethod  = rpc.Method[memberRequest, rpc.Nothing]{Name: "quorum.delete"}
 
 	// These come in pairs that differ only in their lane: the first is for what appends wait on.
@@ -54,8 +54,8 @@ type hop struct {
 
 type openReply struct {
 	Sealed bool
-	// Held, for an append, is how long the replica took over it.
-	Held time.Duration `cbor:",omitempty"`
+	// Took, for an append, is how long the replica took over it.
+	Took time.Duration `cbor:",omitempty"`
 }
 
 func (r *openReply) failure(err error) error {
@@ -92,6 +92,6 @@ func replyWith(reply func(*readReply, error), r *readReply, err error) {
 	reply(r, err)
 }
 
-type heldReply struct {
-	Held []disk.Range
+type storedReply struct {
+	Stored []disk.Range
 }

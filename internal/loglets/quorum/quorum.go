@@ -1,7 +1,7 @@
 // Package quorum is the fast loglet: the appender streams each batch to three or
 // five nodes, and it is committed once a majority has synced it.
 //
-// There is no election. One run of one appender writes a segment, so an offset
+// There is no election. One incarnation of one appender writes a segment, so an offset
 // has at most one value, and any copy of it is as good as any other. Each step
 // of the protocol has a file: append.go, route.go, seal.go, read.go and fill.go hold
 // the callers' side, and replica.go the other.
@@ -48,7 +48,7 @@ func New(e *rpc.Endpoint, peers *health.Table) *Loglet {
 func majority(p loglet.Placement) int { return len(p.Members)/2 + 1 }
 
 // Place takes the best candidates. It always names all the members: one that is
-// down is born sealed, and is filled later.
+// down is sealed from the start, and is filled later.
 func (q *Loglet) Place(r loglet.Request) (loglet.Placement, error) {
 	if len(r.Candidates) < r.Replicas {
 		return loglet.Placement{}, api.Errorf(api.Error_INVALID,
@@ -58,7 +58,7 @@ func (q *Loglet) Place(r loglet.Request) (loglet.Placement, error) {
 	live := 0
 	for i := range p.Members {
 		p.Members[i].Copy = q.endpoint.NewID()
-		if p.Members[i].Run != 0 {
+		if p.Members[i].Incarnation != 0 {
 			live++
 		}
 	}
@@ -98,7 +98,7 @@ func (q *Loglet) askMajority(t *loop.Task, p loglet.Placement, method rpc.Method
 			}
 		}
 		for _, m := range p.Members {
-			if m.Run == 0 {
+			if m.Incarnation == 0 {
 				count(nil, fmt.Errorf("%s was down when the segment opened", m.Node))
 			} else {
 				method.Go(q.endpoint, m.Node, &memberRequest{Member: m, Busy: p.Busy}, timeout, count)

@@ -36,7 +36,7 @@ func scenario(t *testing.T, body func(*stage)) {
 	looptest.Run(t, func(task *loop.Task) {
 		s := &stage{Task: task, Network: rpctest.New(task.Loop), t: t, disks: map[string]*memfs.FS{}, stores: map[string]*disk.Store{}}
 		for _, name := range []string{"a", "b", "c"} {
-			s.placement.Members = append(s.placement.Members, loglet.Member{Node: name, Run: s.boot(name, memfs.New()), Copy: 1})
+			s.placement.Members = append(s.placement.Members, loglet.Member{Node: name, Incarnation: s.boot(name, memfs.New()), Copy: 1})
 		}
 		e := s.Join("caller")
 		s.caller = New(e, health.New(e, func() health.Report { return health.Report{} }))
@@ -49,15 +49,15 @@ func scenario(t *testing.T, body func(*stage)) {
 	})
 }
 
-func (s *stage) boot(name string, fs *memfs.FS) (run uint64) {
+func (s *stage) boot(name string, fs *memfs.FS) (incarnation uint64) {
 	store, err := disk.Open(s.Loop, fs, memfs.SmallOptions())
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	r := &Replica{Run: s.NewID(), Store: store}
+	r := &Replica{Incarnation: s.NewID(), Store: store}
 	r.Serve(s.Join(name))
 	s.disks[name], s.stores[name] = fs, store
-	return r.Run
+	return r.Incarnation
 }
 
 // only lets nothing but those replicas hear the caller.

@@ -33,13 +33,13 @@ var (
 
 // A Replica is the storage side of the protocol on one node.
 type Replica struct {
-	Run, Disk uint64
-	Store     *disk.Store
+	Incarnation, Disk uint64
+	Store             *disk.Store
 	// Headroom, if set, is told of the appends, and limits what is sent to other nodes' readers.
 	Headroom *headroom.Limiter
-	// Vouched, if set, says whether the disk is known to hold all that an earlier run
+	// Vouched, if set, says whether the disk is known to hold all that an earlier incarnation
 	// acknowledged in a copy, as one of a majority of those nodes.
-	Vouched func(run, copyID uint64, nodes []string, majority int) bool
+	Vouched func(incarnation, copyID uint64, nodes []string, majority int) bool
 	// Writing, if set, is called before each repair, and when a copy is prepared for appends.
 	Writing func()
 	// Appending, if set, is called before each append is written. What it returns holds back the
@@ -48,7 +48,7 @@ type Replica struct {
 
 	endpoint *rpc.Endpoint
 	// copies outlives seals and deletions, as a tombstone for late messages. It
-	// needs no disk: to a later run, every earlier segment is sealed.
+	// needs no disk: to a later incarnation, every earlier segment is sealed.
 	copies map[uint64]*copyState
 }
 
@@ -86,14 +86,14 @@ func (r *Replica) Serve(e *rpc.Endpoint) {
 	readMethod.Handle(e, r.read)
 	bulkReadMethod.Handle(e, r.read)
 	findMethod.Handle(e, r.find)
-	heldMethod.Handle(e, r.held)
+	storedMethod.Handle(e, r.stored)
 	deleteMethod.Handle(e, r.delete)
 }
 
 func (r *Replica) state(m loglet.Member) *copyState {
 	c := r.copies[m.Copy]
 	if c == nil {
-		c = &copyState{sealed: m.Run != r.Run}
+		c = &copyState{sealed: m.Incarnation != r.Incarnation}
 		r.copies[m.Copy] = c
 	}
 	return c
@@ -126,7 +126,7 @@ func (r *Replica) append(from string, req *writeRequest, reply func(*openReply, 
 	defer c.grown.Broadcast()
 	r.take(c, req, func(answer *openReply, err error) {
 		if answer != nil {
-			answer.Held = r.endpoint.Since(arrived)
+			answer.Took = r.endpoint.Since(arrived)
 		}
 		reply(answer, err)
 	})
@@ -209,7 +209,7 @@ func (r *Replica) seal(_ string, req *memberRequest, reply func(*report, error))
 	c.sealed = true
 	r.Store.Inspect(m.Copy, func(contents disk.Contents, err error) {
 		account := &report{Commit: contents.Commit, Tail: contents.Commit}
-		for _, held := range contents.Held {
+		for _, held := range contents.Stored {
 			if held.From <= account.Tail {
 				account.Tail = max(account.Tail, held.To)
 			}
@@ -217,7 +217,7 @@ func (r *Replica) seal(_ string, req *memberRequest, reply func(*report, error))
 		switch {
 		case contents.Damaged || c.deleted || !r.answersFor(m):
 			account.Assurance = Damaged
-		case m.Run == r.Run || m.Run == 0:
+		case m.Incarnation == r.Incarnation || m.Incarnation == 0:
 			account.Assurance = Sure
 		case r.vouched(m, req.Members):
 			account.Assurance = Vouched
@@ -226,12 +226,12 @@ func (r *Replica) seal(_ string, req *memberRequest, reply func(*report, error))
 	})
 }
 
-// vouched can do without a member that was born sealed, but takes it as a witness if that helps.
+// vouched can do without a member that was sealed from the start, but takes it as a witness if that helps.
 func (r *Replica) vouched(m loglet.Member, members []loglet.Member) bool {
 	p := loglet.Placement{Members: members}
-	writers := p.Filter(func(m loglet.Member) bool { return m.Run != 0 }).Nodes()
+	writers := p.Filter(func(m loglet.Member) bool { return m.Incarnation != 0 }).Nodes()
 	return r.Vouched != nil && len(members) > 0 &&
-		(r.Vouched(m.Run, m.Copy, writers, majority(p)) || r.Vouched(m.Run, m.Copy, p.Nodes(), majority(p)))
+		(r.Vouched(m.Incarnation, m.Copy, writers, majority(p)) || r.Vouched(m.Incarnation, m.Copy, p.Nodes(), majority(p)))
 }
 
 // repair seals first, so that what it writes can never count towards an append.
@@ -295,12 +295,12 @@ func (r *Replica) whenArrived(id uint64, length loglet.Offset, f func()) {
 	})
 }
 
-func (r *Replica) held(_ string, req *memberRequest, reply func(*heldReply, error)) {
+func (r *Replica) stored(_ string, req *memberRequest, reply func(*storedReply, error)) {
 	if !r.answersFor(req.Member) {
 		reply(nil, errOtherDisk)
 		return
 	}
-	r.Store.Inspect(req.Member.Copy, func(contents disk.Contents, err error) { reply(&heldReply{contents.Held}, err) })
+	r.Store.Inspect(req.Member.Copy, func(contents disk.Contents, err error) { reply(&storedReply{contents.Stored}, err) })
 }
 
 func (r *Replica) delete(_ string, req *memberRequest, reply func(*rpc.Nothing, error)) {
@@ -310,7 +310,7 @@ func (r *Replica) delete(_ string, req *memberRequest, reply func(*rpc.Nothing, 
 }
 
 // answersFor reports whether this disk is a member's. One that was placed on a node whose disk nobody
-// knew, as after a restore, names none. It was born sealed, so no disk can have lost what it acknowledged.
+// knew, as after a restore, names none. It was sealed from the start, so no disk can have lost what it acknowledged.
 func (r *Replica) answersFor(m loglet.Member) bool {
-	return m.Disk == r.Disk || m.Disk == 0 && m.Run == 0
+	return m.Disk == r.Disk || m.Disk == 0 && m.Incarnation == 0
 }

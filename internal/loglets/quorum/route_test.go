@@ -54,13 +54,13 @@ func relayScenario(t *testing.T, replicas int, body func(*relayStage)) {
 		for _, name := range names {
 			store, err := disk.Open(s.Loop, memfs.New(), memfs.SmallOptions())
 			assert.NoError(t, err)
-			e, r := network.Join(name), &Replica{Run: s.NewID(), Store: store}
+			e, r := network.Join(name), &Replica{Incarnation: s.NewID(), Store: store}
 			r.Serve(e)
-			table := health.New(e, func() health.Report { return health.Report{Run: r.Run} })
+			table := health.New(e, func() health.Report { return health.Report{Incarnation: r.Incarnation} })
 			if table.SetNodes(names); name == "a" {
 				s.caller = New(e, table)
 			}
-			s.placement.Members = append(s.placement.Members, loglet.Member{Node: name, Run: r.Run, Copy: 1})
+			s.placement.Members = append(s.placement.Members, loglet.Member{Node: name, Incarnation: r.Incarnation, Copy: 1})
 		}
 		assert.NoError(t, s.caller.Prepare(task, s.placement))
 		s.Sleep(time.Millisecond)

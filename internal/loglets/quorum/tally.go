@@ -14,7 +14,7 @@ type Assurance uint8
 const (
 	// Unsure is a replica that has restarted, perhaps with an older disk.
 	Unsure Assurance = iota
-	// Sure is one that cannot have forgotten: it is still in the run that took the
+	// Sure is one that cannot have forgotten: it is still in the incarnation that took the
 	// appends, or took none.
 	Sure
 	// Damaged is one that is known to have lost something.

@@ -32,18 +32,18 @@ type Cluster struct {
 	cut       map[string]bool
 }
 
-// A node outlives its runs.
+// A node outlives its incarnations.
 type node struct {
 	name string
 	disk uint64
 	fs   *stallingFS
 
-	run    uint64
-	loop   *loop.Live
-	peers  *health.Table
-	loglet *quorum.Loglet
-	frozen sync.RWMutex
-	kill   func()
+	incarnation uint64
+	loop        *loop.Live
+	peers       *health.Table
+	loglet      *quorum.Loglet
+	frozen      sync.RWMutex
+	kill        func()
 }
 
 // Start returns a cluster that ends with the test.
@@ -72,7 +72,7 @@ func (c *Cluster) Harness(request loglet.Request, compose func(*loop.Loop, *quor
 	h := loglettest.Harness{Request: func() loglet.Request {
 		request.Candidates = nil
 		for _, n := range c.replicas {
-			request.Candidates = append(request.Candidates, loglet.Member{Node: n.name, Disk: n.disk, Run: n.run})
+			request.Candidates = append(request.Candidates, loglet.Member{Node: n.name, Disk: n.disk, Incarnation: n.incarnation})
 		}
 		return request
 	}}
@@ -133,12 +133,12 @@ func (c *Cluster) start(n *node) {
 		if store, err = disk.Open(t.Loop, n.fs, disk.Options{}); err != nil {
 			return err
 		}
-		replica := &quorum.Replica{Run: t.NewID(), Disk: n.disk, Store: store}
+		replica := &quorum.Replica{Incarnation: t.NewID(), Disk: n.disk, Store: store}
 		endpoint = rpc.NewEndpoint(t.Loop, n.name, transport)
 		replica.Serve(endpoint)
-		table = health.New(endpoint, func() health.Report { return health.Report{Run: replica.Run, Disk: replica.Disk} })
+		table = health.New(endpoint, func() health.Report { return health.Report{Incarnation: replica.Incarnation, Disk: replica.Disk} })
 		table.SetNodes(names)
-		n.run, n.loop, n.peers, n.loglet = replica.Run, live, table, quorum.New(endpoint, table)
+		n.incarnation, n.loop, n.peers, n.loglet = replica.Incarnation, live, table, quorum.New(endpoint, table)
 		return nil
 	})
 	if err != nil {

@@ -43,7 +43,7 @@ func (c *Cluster) Faults(victims int) []loglettest.Fault {
 	}
 }
 
-// A stallingFS is a folder whose syncs wait while stalled is locked.
+// A stallingFS is a directory whose syncs wait while stalled is locked.
 type stallingFS struct {
 	disk.FS
 	stalled sync.RWMutex

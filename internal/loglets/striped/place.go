@@ -14,7 +14,7 @@ func (l *Loglet) Place(r loglet.Request) (loglet.Placement, error) {
 	// A node that is down is used only to make up one stripe's number.
 	var pool []loglet.Member
 	for i, m := range r.Candidates {
-		if i < r.Replicas || m.Run != 0 {
+		if i < r.Replicas || m.Incarnation != 0 {
 			pool = append(pool, m)
 		}
 	}

@@ -171,7 +171,7 @@ func TestPlace(t *testing.T) {
 			for _, node := range c.nodes {
 				m := loglet.Member{Node: string(node)}
 				if node >= 'a' {
-					m.Run = 1
+					m.Incarnation = 1
 				}
 				r.Candidates = append(r.Candidates, m)
 			}

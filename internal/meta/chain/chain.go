@@ -26,7 +26,7 @@ type Chain struct {
 type Head struct {
 	// ID tells the log from an earlier one with its name.
 	ID uint64 `json:"id"`
-	// Request is the ID of the wish that made the log.
+	// Request is the ID of the request that made the log.
 	Request uint64 `json:"request"`
 	// Deletions are the IDs of the last few requests that deleted a log with its
 	// name, so that their retries do not delete this one.
@@ -37,29 +37,29 @@ type Head struct {
 	// Successor is the segment that is to follow the open one, and Attempts counts all that there have been.
 	Successor *Successor `json:"successor,omitempty"`
 	Attempts  uint64     `json:"attempts,omitempty"`
-	// Wish is a swap that has been asked for and not yet made.
-	Wish *Wish `json:"wish,omitempty"`
-	// Superseded are the IDs of the last few wishes that gave way, so that their retries do not come back.
+	// Swap is one that has been asked for and not yet made.
+	Swap *SwapRequest `json:"swap,omitempty"`
+	// Superseded are the IDs of the last few swap requests that gave way, so that their retries do not come back.
 	Superseded []uint64 `json:"superseded,omitempty"`
 
-	// Trim is the first readable position. TrimWish is ahead of it while a cursor holds it back,
+	// Trim is the first readable position. TrimTarget is ahead of it while a cursor holds it back,
 	// and the policy lets no cursor do so before Overrule. The cursors are not in the chain.
-	Trim     batch.Position `json:"trim"`
-	TrimWish batch.Position `json:"trim_wish"`
-	Overrule batch.Position `json:"overrule,omitempty"`
-	// TrimAsked is the part of TrimWish that a client has asked for, which outlasts a change of policy.
+	Trim       batch.Position `json:"trim"`
+	TrimTarget batch.Position `json:"trim_target"`
+	Overrule   batch.Position `json:"overrule,omitempty"`
+	// TrimAsked is the part of TrimTarget that a client has asked for, which outlasts a change of policy.
 	TrimAsked batch.Position `json:"trim_asked,omitempty"`
 
 	Policy Policy `json:"policy,omitzero"`
-	// Goal is where an operator last asked the older segments to go.
-	Goal Goal `json:"goal,omitzero"`
+	// Migration is where an operator last asked the older segments to go.
+	Migration MigrationTarget `json:"migration,omitzero"`
 	// LostTo is the end of the last gap. See loss.go.
 	LostTo batch.Position `json:"lost_to,omitempty"`
 
 	// Rebuild is drawn anew whenever a rebuild replaces all the segments at once.
 	Rebuild uint64 `json:"rebuild,omitempty"`
-	// Hold is set from a restore until the log goes on. See restore.go.
-	Hold *Hold `json:"hold,omitempty"`
+	// Recovery is set from a restore until the log goes on. See restore.go.
+	Recovery *Recovery `json:"recovery,omitempty"`
 	// TrimPaused is set from a restore until an operator confirms the log, since the restore may have lost a
 	// cursor or brought back an older policy. It holds back every trim, as a cursor at the trim point would.
 	TrimPaused bool `json:"trim_paused,omitempty"`
@@ -88,18 +88,18 @@ func (p Pin) Nodes() []string {
 	return strings.FieldsFunc(string(p), func(r rune) bool { return r == ',' })
 }
 
-// A Wish is stored before anything is sealed, so that whoever finishes the
+// A SwapRequest is stored before anything is sealed, so that whoever finishes the
 // handover knows where it was going.
-type Wish struct {
+type SwapRequest struct {
 	ID     uint64 `json:"id"`
 	Layout Layout `json:"layout"`
 	// Nodes are preferred for the next segment, and the first as its sequencer.
 	Nodes []string `json:"nodes,omitempty"`
-	// Pin, in a wish that is yet to be stored, says whether the log is to be pinned to Nodes or unpinned.
+	// Pin, in a swap request that is yet to be stored, says whether the log is to be pinned to Nodes or unpinned.
 	// If it is nil, the layout takes the pin that the log has.
 	Pin *bool  `json:"-"`
 	By  string `json:"by,omitempty"`
-	// Reason is set if the wish is not an operator's swap.
+	// Reason is set if the request is not an operator's.
 	Reason string `json:"reason,omitempty"`
 }
 
@@ -131,21 +131,21 @@ type Segment struct {
 	// Version counts the revisions of the sealed segment. See [Chain.Revise].
 	Version int `json:"version,omitempty"`
 
-	// Forfeit is where an operator lets the open segment end, if no seal can say.
-	Forfeit *batch.Boundary `json:"forfeit,omitempty"`
-	// Abandoned counts the successors that may have gone on after a forfeit, and were then forfeited themselves.
+	// AcceptedEnd is where an operator lets the open segment end, if no seal can say.
+	AcceptedEnd *batch.Boundary `json:"accepted_end,omitempty"`
+	// Abandoned counts the successors that may have gone on after an accepted loss, and were then given up themselves.
 	Abandoned uint64 `json:"abandoned,omitempty"`
-	// Contested is set once a forfeited successor has been replaced. No seal can then say where the segment ends.
+	// Contested is set once a successor that was given up has been replaced. No seal can then say where the segment ends.
 	Contested bool `json:"contested,omitempty"`
 	// Restored is how far the segment is known to go, if a rebuild has not found its successor. For the
-	// open segment of a log that is no longer held, that is its end. See restore.go.
+	// open segment of a log that is no longer recovering, that is its end. See restore.go.
 	Restored *batch.Boundary `json:"restored,omitempty"`
 	// Unproven is what a restore has found besides, and what would be given up with this segment's loss.
 	Unproven []Unproven `json:"unproven,omitempty"`
 
-	// Sequencer is the only process that may append, and only in this Run.
-	Sequencer string `json:"sequencer"`
-	Run       uint64 `json:"run"`
+	// Sequencer is the only process that may append, and only in this Incarnation.
+	Sequencer   string `json:"sequencer"`
+	Incarnation uint64 `json:"incarnation"`
 	// Standby keeps the deduplication table warm, and is first to take over.
 	Standby string `json:"standby,omitempty"`
 

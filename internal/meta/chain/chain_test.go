@@ -28,7 +28,7 @@ func apply(t *testing.T, c *Chain, change *Change) *Chain {
 
 // ending returns a chain whose sealed segments end at those positions. Segment n has the ID 100+n.
 func ending(t *testing.T, ends ...batch.Position) *Chain {
-	c := apply(t, nil, Create(Wish{}, segment(100)))
+	c := apply(t, nil, Create(SwapRequest{}, segment(100)))
 	for _, p := range ends {
 		end := batch.Boundary{Offset: loglet.Offset(p - c.Open().Start), Position: p}
 		c = apply(t, c, extend(c, c.Open().ID, end, c.Layout, segment(c.Open().ID+1)))
@@ -63,16 +63,16 @@ func TestHoldingSkipsEmptySegments(t *testing.T) {
 	}
 }
 
-func TestAWishLastsUntilItsOwnSegmentAndIsNotMadeTwice(t *testing.T) {
-	c, wish := ending(t), Wish{ID: 5, Layout: Layout{Protocol: "new"}}
-	c = apply(t, c, c.Ask(wish))
-	if c = apply(t, c, extend(c, 100, batch.Boundary{}, c.Layout, segment(101))); c.Wish == nil || c.Ask(wish) != nil {
-		t.Fatalf("after a failover, the wish is %+v", c.Wish)
+func TestASwapLastsUntilItsOwnSegmentAndIsNotMadeTwice(t *testing.T) {
+	c, request := ending(t), SwapRequest{ID: 5, Layout: Layout{Protocol: "new"}}
+	c = apply(t, c, c.Ask(request))
+	if c = apply(t, c, extend(c, 100, batch.Boundary{}, c.Layout, segment(101))); c.Swap == nil || c.Ask(request) != nil {
+		t.Fatalf("after a failover, the swap request is %+v", c.Swap)
 	}
 	next := segment(102)
-	next.Origin.Wish = wish.ID
-	c = apply(t, c, extend(c, 101, batch.Boundary{}, wish.Layout, next))
-	if c.Wish != nil || c.Layout != wish.Layout || c.Fulfilment(wish.ID) != c.Open() || c.Ask(wish) != nil {
+	next.Origin.Swap = request.ID
+	c = apply(t, c, extend(c, 101, batch.Boundary{}, request.Layout, next))
+	if c.Swap != nil || c.Layout != request.Layout || c.Fulfilment(request.ID) != c.Open() || c.Ask(request) != nil {
 		t.Errorf("after the swap, the head is %+v", c.Head)
 	}
 }
@@ -114,7 +114,7 @@ func TestApplyRefusesWhatIsNotAChain(t *testing.T) {
 			t.Errorf("it took %s", name)
 		}
 	}
-	if reborn := apply(t, c, Create(Wish{}, segment(7))); reborn.Segments.Len() != 1 {
+	if reborn := apply(t, c, Create(SwapRequest{}, segment(7))); reborn.Segments.Len() != 1 {
 		t.Errorf("a new log with the name has %d segments", reborn.Segments.Len())
 	}
 }

@@ -53,16 +53,16 @@ func (c *Chain) meet(a, b *Segment) bool {
 }
 
 // Create is the change that makes a log.
-func Create(wish Wish, first Segment) *Change {
-	return &Change{Head: Head{ID: first.ID, Request: wish.ID, Layout: wish.Layout}, Segments: []*Segment{&first}}
+func Create(request SwapRequest, first Segment) *Change {
+	return &Change{Head: Head{ID: first.ID, Request: request.ID, Layout: request.Layout}, Segments: []*Segment{&first}}
 }
 
-// Fulfilment returns the segment that a wish led to, if that is among the last
-// wishMemory. Like one whose segment was trimmed, an older wish would be met again.
-func (c *Chain) Fulfilment(wish uint64) *Segment {
-	const wishMemory = 256
-	for i := c.Segments.Len() - 1; i >= max(0, c.Segments.Len()-wishMemory); i-- {
-		if s := c.Segments.At(i); s.Origin.Wish == wish {
+// Fulfilment returns the segment that a swap request led to, if that is among the last
+// wishMemory. Like one whose segment was trimmed, an older swap request would be met again.
+func (c *Chain) Fulfilment(request uint64) *Segment {
+	const swapMemory = 256
+	for i := c.Segments.Len() - 1; i >= max(0, c.Segments.Len()-swapMemory); i-- {
+		if s := c.Segments.At(i); s.Origin.Swap == request {
 			return s
 		}
 	}
@@ -80,20 +80,20 @@ func (c *Chain) Tombstone(request uint64) Head {
 	return Head{Deletions: remember(request, c.Deletions)}
 }
 
-// Heard reports whether a wish is waiting, was fulfilled, or gave way.
-func (c *Chain) Heard(wish uint64) bool {
-	return c.Wish != nil && c.Wish.ID == wish || slices.Contains(c.Superseded, wish) || c.Fulfilment(wish) != nil
+// Heard reports whether a swap request is waiting, was fulfilled, or gave way.
+func (c *Chain) Heard(request uint64) bool {
+	return c.Swap != nil && c.Swap.ID == request || slices.Contains(c.Superseded, request) || c.Fulfilment(request) != nil
 }
 
-// Ask stores a wish, in place of any other.
-func (c *Chain) Ask(wish Wish) *Change {
-	if c.Heard(wish.ID) {
+// Ask stores a swap request, in place of any other.
+func (c *Chain) Ask(request SwapRequest) *Change {
+	if c.Heard(request.ID) {
 		return nil
 	}
 	change := &Change{Head: c.Head}
-	change.Head.Wish = &wish
-	if c.Wish != nil {
-		change.Head.Superseded = remember(c.Wish.ID, c.Superseded)
+	change.Head.Swap = &request
+	if c.Swap != nil {
+		change.Head.Superseded = remember(c.Swap.ID, c.Superseded)
 	}
 	return change
 }
@@ -105,13 +105,13 @@ func (c *Chain) Amend(s *Segment, edit func(*Segment)) *Change {
 	return &Change{Head: c.Head, Segments: []*Segment{&amended}}
 }
 
-// WishTrim asks for the log to be trimmed to p, which must not be beyond the tail, as soon as its cursors allow.
-func (c *Chain) WishTrim(p batch.Position) *Change {
+// RequestTrim asks for the log to be trimmed to p, which must not be beyond the tail, as soon as its cursors allow.
+func (c *Chain) RequestTrim(p batch.Position) *Change {
 	if p <= max(c.Trim, c.TrimAsked) {
 		return nil
 	}
 	change := &Change{Head: c.Head}
-	change.Head.TrimWish, change.Head.TrimAsked = max(c.TrimWish, p), p
+	change.Head.TrimTarget, change.Head.TrimAsked = max(c.TrimTarget, p), p
 	return change
 }
 
@@ -121,7 +121,7 @@ func (c *Chain) CancelTrim() *Change {
 		return nil
 	}
 	change := &Change{Head: c.Head}
-	change.Head.TrimWish, change.Head.TrimAsked, change.Head.Overrule = c.Trim, 0, 0
+	change.Head.TrimTarget, change.Head.TrimAsked, change.Head.Overrule = c.Trim, 0, 0
 	return change
 }
 
@@ -131,7 +131,7 @@ func (c *Chain) TrimBefore(p batch.Position) *Change {
 		return nil
 	}
 	change := &Change{Head: c.Head}
-	change.Head.Trim, change.Head.TrimWish = p, max(c.TrimWish, p)
+	change.Head.Trim, change.Head.TrimTarget = p, max(c.TrimTarget, p)
 	return change
 }
 

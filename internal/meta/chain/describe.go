@@ -21,12 +21,12 @@ type Description struct {
 	Previous *Link `json:"previous,omitempty"`
 
 	// The rest is the head as it was then. See [Head].
-	First  uint64         `json:"first"`
-	Layout Layout         `json:"layout"`
-	Trim   batch.Position `json:"trim"`
-	Policy Policy         `json:"policy,omitzero"`
-	Goal   Goal           `json:"goal,omitzero"`
-	LostTo batch.Position `json:"lost_to,omitempty"`
+	First     uint64          `json:"first"`
+	Layout    Layout          `json:"layout"`
+	Trim      batch.Position  `json:"trim"`
+	Policy    Policy          `json:"policy,omitzero"`
+	Migration MigrationTarget `json:"migration,omitzero"`
+	LostTo    batch.Position  `json:"lost_to,omitempty"`
 }
 
 // A Link names a sealed segment, and says where the chain ended it.
@@ -40,7 +40,7 @@ type Link struct {
 func (c *Chain) Describe(s *Segment) *Description {
 	d := &Description{
 		Log: c.ID, Name: c.Name, Segment: *s,
-		First: c.First, Layout: c.Layout, Trim: c.Trim, Policy: c.Policy, Goal: c.Goal, LostTo: c.LostTo,
+		First: c.First, Layout: c.Layout, Trim: c.Trim, Policy: c.Policy, Migration: c.Migration, LostTo: c.LostTo,
 	}
 	for before := c.Segment(s.Number - 1); before != nil; before = c.Segment(before.Number - 1) {
 		if !before.Empty() {

@@ -9,9 +9,9 @@ import (
 // readable batches end. The positions from there to the next segment are a gap:
 // they are never given out again, and a reader who comes to them gets an error.
 
-// forfeitGap is more positions than a lost segment can have given out: a month's
+// lossGap is more positions than a lost segment can have given out: a month's
 // worth, at 300,000 a second.
-const forfeitGap = 1_000_000_000_000
+const lossGap = 1_000_000_000_000
 
 // Cut ends a sealed segment early.
 func (c *Chain) Cut(s *Segment, end batch.Boundary) *Change {
@@ -22,57 +22,57 @@ func (c *Chain) Cut(s *Segment, end batch.Boundary) *Change {
 	return change
 }
 
-// Forfeit lets the open segment end without a seal. A successor that has been ended and found empty is
-// dropped. One that could not be ended is forfeited too, so that it may be replaced all the same.
+// AcceptLoss lets the open segment end without a seal. A successor that has been ended and found empty is
+// dropped. One that could not be ended is given up too, so that it may be replaced all the same.
 //
-// An operator may have to forfeit a segment again, because more machines were lost before the log
+// An operator may have to accept a segment's loss again, because more machines were lost before the log
 // had gone on. The end is then the new one, which the caller has made sure is no higher.
-func (c *Chain) Forfeit(end batch.Boundary, successorEnded bool) *Change {
+func (c *Chain) AcceptLoss(end batch.Boundary, successorEnded bool) *Change {
 	open, change := *c.Open(), c.dropSuccessor()
 	if !successorEnded {
 		successor := *c.Successor
-		successor.Forfeit = new(batch.Boundary)
+		successor.AcceptedEnd = new(batch.Boundary)
 		change.Head.Successor, change.Garbage = &successor, nil
 	}
-	open.Forfeit, open.Abandoned = &end, c.abandoned(successorEnded)
+	open.AcceptedEnd, open.Abandoned = &end, c.abandoned(successorEnded)
 	change.Segments = []*Segment{&open}
 	return change
 }
 
 // GaveUp reports whether a handover from the open segment is that of a successor which was
-// forfeited and replaced. It does not count then, even if its begin has committed.
+// given up and replaced. It does not count then, even if its begin has committed.
 func (c *Chain) GaveUp(h *Handover) bool { return c.Open().Contested && c.SuccessorID() != h.Next.ID }
 
-// abandoned is the open segment's [Segment.Abandoned] after one more forfeit. A successor that was free to
-// begin after an earlier forfeit may have given out the positions after that gap, so the next needs a longer one.
+// abandoned is the open segment's [Segment.Abandoned] after one more accepted loss. A successor that was free to
+// begin after an earlier accepted loss may have given out the positions after that gap, so the next needs a longer one.
 func (c *Chain) abandoned(successorEnded bool) uint64 {
 	open := c.Open()
-	if open.Forfeit != nil && !successorEnded && c.Successor != nil && c.Successor.Forfeit == nil {
+	if open.AcceptedEnd != nil && !successorEnded && c.Successor != nil && c.Successor.AcceptedEnd == nil {
 		return open.Abandoned + 1
 	}
 	return open.Abandoned
 }
 
-// Resumes is where the log goes on after its open segment's forfeit, or zero if there is none.
+// Resumes is where the log goes on after its open segment's accepted loss, or zero if there is none.
 func (c *Chain) Resumes() batch.Position {
-	if end := c.Open().Forfeit; end != nil {
+	if end := c.Open().AcceptedEnd; end != nil {
 		return c.Resumption(*end, true)
 	}
 	return 0
 }
 
-// Resumption is what [Chain.Resumes] is after a [Chain.Forfeit] with the same arguments.
+// Resumption is what [Chain.Resumes] is after a [Chain.AcceptLoss] with the same arguments.
 func (c *Chain) Resumption(end batch.Boundary, successorEnded bool) batch.Position {
 	reached := max(end.Position, c.Trim, c.LostTo)
-	if c.Hold != nil {
-		reached = max(reached, c.Hold.Beyond)
+	if c.Recovery != nil {
+		reached = max(reached, c.Recovery.Beyond)
 	}
-	return (reached/forfeitGap + 2*batch.Position(1+c.abandoned(successorEnded))) * forfeitGap
+	return (reached/lossGap + 2*batch.Position(1+c.abandoned(successorEnded))) * lossGap
 }
 
-// Era rises whenever a log goes on after a forfeit. Of two segments, the one
+// Era rises whenever a log goes on after an accepted loss. Of two segments, the one
 // in the later era is the later, whatever their numbers.
-func (s *Segment) Era() uint64 { return uint64(s.Start / forfeitGap) }
+func (s *Segment) Era() uint64 { return uint64(s.Start / lossGap) }
 
 // GapAfter returns the positions that were given up between a segment and the next. They are none if from equals to.
 func (c *Chain) GapAfter(number uint64) (from, to batch.Position) {

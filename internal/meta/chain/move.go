@@ -89,19 +89,19 @@ func (d Destination) Holds(p loglet.Placement) bool {
 	return p.Protocol == d.Protocol && (d.Location == "" || p.Location == d.Location) && (d.Mirror == "" || ArchivedOf(p).Mirror == d.Mirror)
 }
 
-// A Goal sends the segments whose numbers are below some number to a destination.
-// The zero goal sends none.
-type Goal struct {
+// A MigrationTarget sends the segments whose numbers are below some number to a destination.
+// The zero migration target sends none.
+type MigrationTarget struct {
 	Destination
 	Below uint64 `json:"below"`
 }
 
-// SetGoal replaces the goal.
-func (c *Chain) SetGoal(g Goal) *Change {
-	if c.Goal == g {
+// SetMigration replaces the migration target.
+func (c *Chain) SetMigration(g MigrationTarget) *Change {
+	if c.Migration == g {
 		return nil
 	}
 	change := &Change{Head: c.Head}
-	change.Head.Goal = g
+	change.Head.Migration = g
 	return change
 }

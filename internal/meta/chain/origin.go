@@ -9,8 +9,8 @@ type Origin struct {
 	Kind   Kind   `json:"kind,omitempty"`
 	Reason string `json:"reason"`
 	By     string `json:"by"`
-	// Wish is the ID of the wish that the segment fulfilled.
-	Wish uint64 `json:"wish,omitempty"`
+	// Swap is the ID of the swap request that the segment fulfilled.
+	Swap uint64 `json:"swap,omitempty"`
 	// Retry is set if an earlier attempt at this handover failed, or the segment before committed nothing.
 	Retry bool `json:"retry,omitempty"`
 	// Pause is how long the log stood still, as the new sequencer saw it. The gateways' metrics have what clients felt.
@@ -22,7 +22,7 @@ type Kind string
 
 const (
 	ForSwap     Kind = "swap"
-	ForUpkeep   Kind = "upkeep" // wished for, but not as a swap
+	ForUpkeep   Kind = "upkeep" // requested, but not as a swap
 	ForFull     Kind = "full"
 	ForStopping Kind = "stopping"
 	ForRetiring Kind = "retiring"

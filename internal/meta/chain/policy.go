@@ -46,7 +46,7 @@ func (p Policy) Check() error {
 // SetPolicy replaces the policy.
 //
 // An operator sets too low a limit, and raises it again while a cursor still holds the
-// entries. They must not go when the cursor moves. So what the old limits wished away and
+// entries. They must not go when the cursor moves. So what the old limits asked to trim and
 // have not yet trimmed is withdrawn, and [Chain.Retain] starts again from the new ones.
 func (c *Chain) SetPolicy(p Policy) *Change {
 	if c.Policy == p {
@@ -55,7 +55,7 @@ func (c *Chain) SetPolicy(p Policy) *Change {
 	change := &Change{Head: c.Head}
 	change.Head.Policy = p
 	if p.Retain != c.Policy.Retain || p.Cursors != c.Policy.Cursors {
-		change.Head.TrimWish, change.Head.Overrule = max(c.Trim, c.TrimAsked), 0
+		change.Head.TrimTarget, change.Head.Overrule = max(c.Trim, c.TrimAsked), 0
 	}
 	return change
 }
@@ -88,16 +88,16 @@ func (c *Chain) SetDate(below uint64, date time.Time) *Change {
 	return change
 }
 
-// Retain wishes away what the policy does not keep, given a time that has certainly come,
+// Retain asks to trim what the policy does not keep, given a time that has certainly come,
 // and the commit point of the open segment.
 func (c *Chain) Retain(now time.Time, commitPoint batch.Boundary) *Change {
 	if c.TrimPaused {
 		return nil
 	}
 	head := c.Head
-	head.TrimWish = max(c.TrimWish, c.horizon(c.Policy.Retain, now, commitPoint))
-	head.Overrule = max(c.Overrule, min(head.TrimWish, c.horizon(c.Policy.Cursors, now, commitPoint)))
-	if head.TrimWish == c.TrimWish && head.Overrule == c.Overrule {
+	head.TrimTarget = max(c.TrimTarget, c.horizon(c.Policy.Retain, now, commitPoint))
+	head.Overrule = max(c.Overrule, min(head.TrimTarget, c.horizon(c.Policy.Cursors, now, commitPoint)))
+	if head.TrimTarget == c.TrimTarget && head.Overrule == c.Overrule {
 		return nil
 	}
 	return &Change{Head: head}
@@ -120,12 +120,12 @@ func (c *Chain) horizon(l Limit, now time.Time, commitPoint batch.Boundary) batc
 
 // Roll asks for a new segment like the open one, unless that no longer has the
 // given ID, or something else has been asked for.
-func (c *Chain) Roll(open uint64, wish Wish) *Change {
-	if c.Wish != nil || c.Open().ID != open {
+func (c *Chain) Roll(open uint64, request SwapRequest) *Change {
+	if c.Swap != nil || c.Open().ID != open {
 		return nil
 	}
-	wish.Layout = c.Layout
-	return c.Ask(wish)
+	request.Layout = c.Layout
+	return c.Ask(request)
 }
 
 // LastCheckpoint is the number of the last sealed segment with a whole checkpoint. A

@@ -13,10 +13,10 @@ import (
 // It is for warning an operator, so unlike [Chain.Retain] it errs on the side of loss:
 // it counts each segment that has any entry beyond a limit, the open one too.
 func (c *Chain) Endangered(p Policy, now time.Time, commitPoint batch.Boundary) batch.Position {
-	wished := max(c.TrimWish, c.touched(p.Retain, now, commitPoint))
+	requested := max(c.TrimTarget, c.touched(p.Retain, now, commitPoint))
 	return max(
 		c.touched(p.Retain.lowered(c.Policy.Retain), now, commitPoint),
-		min(wished, c.touched(p.Cursors.lowered(c.Policy.Cursors), now, commitPoint)))
+		min(requested, c.touched(p.Cursors.lowered(c.Policy.Cursors), now, commitPoint)))
 }
 
 // lowered returns those parts of a limit that are stricter than they were.

@@ -14,25 +14,25 @@ import (
 // gone on beyond its open segment. That segment may have been ended anywhere from its last
 // known commit point on, and its loglet then holds ghosts at positions that a successor gave
 // to other entries. So no seal can say where it ends. It is read no further than
-// [Segment.Restored], and the log is held until package rebuild has ruled out a
+// [Segment.Restored], and the log is recovering until package rebuild has ruled out a
 // successor, or an operator has accepted the loss.
 
 // restoredRate is more positions a second than a log can give out.
 const restoredRate = 10_000_000
 
-// A Hold says why a restored log takes no appends. Until it ends, none of the
+// A Recovery says why a restored log takes no appends. Until it ends, none of the
 // log's segments is trimmed, moved or deleted.
-type Hold struct {
-	// Surveyed is unset while the chain is as a backup had it.
-	Surveyed bool `json:"surveyed,omitempty"`
+type Recovery struct {
+	// Inventoried is unset while the chain is as a backup had it.
+	Inventoried bool `json:"inventoried,omitempty"`
 	// By names the node that rebuilt the chain.
 	By string `json:"by,omitempty"`
 	// Disabled says why the log may have been deleted. It cannot even be read until an operator has Confirmed it.
 	Disabled  string `json:"disabled,omitempty"`
 	Confirmed bool   `json:"confirmed,omitempty"`
-	// Doubt says why the tail cannot be decided, if it cannot. Unanswered names the nodes and
+	// Undecided says why the tail cannot be decided, if it cannot. Unanswered names the nodes and
 	// archives that may hold more of the log, and have told no node whether they do.
-	Doubt      string   `json:"doubt,omitempty"`
+	Undecided  string   `json:"undecided,omitempty"`
 	Unanswered []string `json:"unanswered,omitempty"`
 	// Missing is the start of the first sealed segment that has not been found whole.
 	Missing *batch.Position `json:"missing,omitempty"`
@@ -66,19 +66,19 @@ func (c *Chain) Restored(commitPoint batch.Boundary, last bool) *Chain {
 	if open.Restored == nil {
 		open.Restored = &commitPoint
 	}
-	open.Forfeit, open.Abandoned, open.Contested = nil, 0, false
+	open.AcceptedEnd, open.Abandoned, open.Contested = nil, 0, false
 	restored.Segments = c.Segments.with(&open)
-	restored.Hold = &Hold{Beyond: c.Resumes()}
-	if c.Hold != nil {
-		restored.Hold.Beyond = max(c.Resumes(), c.Hold.Beyond)
+	restored.Recovery = &Recovery{Beyond: c.Resumes()}
+	if c.Recovery != nil {
+		restored.Recovery.Beyond = max(c.Resumes(), c.Recovery.Beyond)
 	} else if last {
-		restored.Hold.Last = open.ID
+		restored.Recovery.Last = open.ID
 	}
 	return &restored
 }
 
-// Held reports whether the log waits for a rebuild or an operator.
-func (c *Chain) Held() bool { return c.Hold != nil && c.Open().Forfeit == nil }
+// Recovering reports whether the log waits for a rebuild or an operator.
+func (c *Chain) Recovering() bool { return c.Recovery != nil && c.Open().AcceptedEnd == nil }
 
 // Unplaced reports whether the segment is known only from its successor's description:
 // a rebuild found no copy of it.
@@ -87,42 +87,42 @@ func (s *Segment) Unplaced() bool { return s.Placement.ID == 0 && !s.Empty() }
 // Confirm takes an operator's word that a restored log was not deleted, and that its
 // policy and its cursors are as they should be.
 func (c *Chain) Confirm() *Change {
-	disabled := c.Hold != nil && c.Hold.Disabled != ""
+	disabled := c.Recovery != nil && c.Recovery.Disabled != ""
 	if !disabled && !c.TrimPaused {
 		return nil
 	}
 	change := &Change{Head: c.Head}
 	change.Head.TrimPaused = false
 	if disabled {
-		hold := *c.Hold
-		hold.Disabled, hold.Confirmed = "", true
-		change.Head.Hold = &hold
+		recovery := *c.Recovery
+		recovery.Disabled, recovery.Confirmed = "", true
+		change.Head.Recovery = &recovery
 	}
 	return change
 }
 
 // Readable fails if the log may have been deleted.
 func (c *Chain) Readable() error {
-	if c.Hold != nil && (c.Hold.Disabled != "" || !c.Hold.Surveyed) {
+	if c.Recovery != nil && (c.Recovery.Disabled != "" || !c.Recovery.Inventoried) {
 		return c.Refusal()
 	}
 	return nil
 }
 
-// Refusal says why a log is held, and what to do about it. It is nil if the log is not.
+// Refusal says why a log is recovering, and what to do about it. It is nil if the log is not.
 func (c *Chain) Refusal() error {
-	if !c.Held() {
+	if !c.Recovering() {
 		return nil
 	}
 	var text string
-	switch h, open := c.Hold, c.Open(); {
-	case !h.Surveyed:
+	switch h, open := c.Recovery, c.Open(); {
+	case !h.Inventoried:
 		text = "is being rebuilt from its copies"
 	case h.Disabled != "":
 		text = fmt.Sprintf("is disabled, because %s: if you still want it, run 'switchyard log confirm %s', and otherwise delete it", h.Disabled, c.Name)
-	case h.Doubt != "":
+	case h.Undecided != "":
 		text = fmt.Sprintf("was restored, and is read-only up to position %d, because %s: if that cannot be put right, see 'switchyard log accept-loss %s --from %d'",
-			open.Restored.Position, h.Doubt, c.Name, *cmp.Or(h.Missing, &open.Start))
+			open.Restored.Position, h.Undecided, c.Name, *cmp.Or(h.Missing, &open.Start))
 	case h.Missing != nil:
 		text = fmt.Sprintf("was restored, and is read-only, because no copy was found of some entries from position %d on: "+
 			"if they are in an archive, see that every node can read it, and otherwise see 'switchyard log accept-loss %s --from %[1]d'", *h.Missing, c.Name)

@@ -11,7 +11,7 @@ import (
 
 // A node saw a segment sealed by a handover that the store never recorded, and that an operator has given up since.
 func TestARevisionNeitherSealsASegmentNorLengthensIt(t *testing.T) {
-	stored, err := (*chain.Chain)(nil).Apply("log", 1, chain.Create(chain.Wish{}, chain.Segment{ID: 1}))
+	stored, err := (*chain.Chain)(nil).Apply("log", 1, chain.Create(chain.SwapRequest{}, chain.Segment{ID: 1}))
 	require.NoError(t, err)
 	sealedAt := func(end batch.Boundary) *chain.Chain {
 		return stored.After(stored.HandOver(end, chain.Successor{Segment: chain.Segment{ID: 2}}))

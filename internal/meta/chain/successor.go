@@ -10,14 +10,14 @@ import (
 )
 
 // A Successor is the segment that is to follow the open one. The chain records it
-// ahead of time, with its placement and the one run that may write it, but with no start.
+// ahead of time, with its placement and the one incarnation that may write it, but with no start.
 //
-// That run can then take over without the metadata store. It ends the open segment, and
+// That incarnation can then take over without the metadata store. It ends the open segment, and
 // writes a first batch, the begin, whose description says where. Once the begin has
 // committed, every seal of the successor finds it, so the handover is decided.
 //
 // A successor therefore leaves the chain in only two ways. It is promoted, if it holds a
-// begin. Or it is replaced, once a seal or its run's own word has shown that it holds
+// begin. Or it is replaced, once a seal or its incarnation's own word has shown that it holds
 // none, and so never will. Both changes fail unless the chain still names that successor.
 type Successor struct {
 	Segment
@@ -44,14 +44,14 @@ func (s *Successor) Identity() uint64 {
 func (c *Chain) SuccessorID() uint64 { return c.Successor.Identity() }
 
 // Propose makes next the successor of the open segment, in place of the one that the caller has ended and
-// found empty, if there was one. If either has changed, it does nothing. A forfeited successor is one that
+// found empty, if there was one. If either has changed, it does nothing. A successor that was given up is one that
 // could not be ended, and may have gone on from the open segment, which is therefore contested from now on.
-func (c *Chain) Propose(open uint64, replaced *Successor, forfeited bool, next Successor) *Change {
+func (c *Chain) Propose(open uint64, replaced *Successor, givenUp bool, next Successor) *Change {
 	if c.Open().ID != open || c.SuccessorID() != replaced.Identity() {
 		return nil
 	}
 	change := c.dropSuccessor()
-	if forfeited {
+	if givenUp {
 		change.Segments = c.Amend(c.Open(), func(s *Segment) { s.Contested = true }).Segments
 	}
 	change.Head.Attempts++
@@ -69,11 +69,11 @@ func (c *Chain) dropSuccessor() *Change {
 }
 
 // HandOver returns the handover that ends the open segment at a boundary. The next segment
-// starts there, unless the boundary is an operator's forfeit, and then it starts after a gap.
+// starts there, unless the boundary is one that an operator has accepted, and then it starts after a gap.
 func (c *Chain) HandOver(end batch.Boundary, next Successor) *Handover {
 	open := c.Open()
-	next.Number, next.Start, next.StartTime, next.Forfeit = open.Number+1, end.Position, end.Time, nil
-	if open.Forfeit != nil && *open.Forfeit == end {
+	next.Number, next.Start, next.StartTime, next.AcceptedEnd = open.Number+1, end.Position, end.Time, nil
+	if open.AcceptedEnd != nil && *open.AcceptedEnd == end {
 		next.Start = c.Resumes()
 	}
 	return &Handover{From: open.ID, End: end, Next: next}
@@ -98,12 +98,12 @@ func (c *Chain) Extend(h *Handover) *Change {
 	}
 	sealed.End, sealed.Sealed, sealed.Restored, sealed.Unproven = &h.End, next.Origin.Time, nil, nil
 	change := &Change{Head: c.Head, Segments: []*Segment{&sealed, &next}}
-	change.Head.Layout, change.Head.Successor, change.Head.Hold = h.Next.Layout, nil, nil
+	change.Head.Layout, change.Head.Successor, change.Head.Recovery = h.Next.Layout, nil, nil
 	if next.Start > h.End.Position {
 		change.Head.LostTo = next.Start
 	}
-	if c.Wish != nil && c.Wish.ID == next.Origin.Wish {
-		change.Head.Wish = nil
+	if c.Swap != nil && c.Swap.ID == next.Origin.Swap {
+		change.Head.Swap = nil
 	}
 	if sealed.Empty() {
 		change.Garbage = c.Open().Placements()

@@ -65,16 +65,16 @@ func newClient(profile Profile, cluster uint64, local *Member, endpoints []strin
 
 // NewClientOf returns a client of just the cluster that was founded with a member's peers
 // and token. A member of an earlier cluster may still be listening at one of the endpoints.
-func NewClientOf(founder MemberConfig, endpoints []string, secure Dialer) (*Client, error) {
-	peers, err := types.NewURLsMap(founder.initialCluster())
+func NewClientOf(initialMember MemberConfig, endpoints []string, secure Dialer) (*Client, error) {
+	peers, err := types.NewURLsMap(initialMember.initialCluster())
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := membership.NewClusterFromURLsMap(zap.NewNop(), founder.Token, peers)
+	cluster, err := membership.NewClusterFromURLsMap(zap.NewNop(), initialMember.Token, peers)
 	if err != nil {
 		return nil, err
 	}
-	return newClient(founder.Profile, uint64(cluster.ID()), nil, endpoints, secure)
+	return newClient(initialMember.Profile, uint64(cluster.ID()), nil, endpoints, secure)
 }
 
 // SetLocal replaces the local member, which may be nil.

@@ -110,7 +110,7 @@ func TestGarbageIsHarmless(t *testing.T) {
 	member.Close()
 }
 
-func TestDamagedFolderIsAnErrorNotAnExit(t *testing.T) {
+func TestDamagedDirectoryIsAnErrorNotAnExit(t *testing.T) {
 	config := alone(t, etcd.Metadata)
 	member := startLocal(t, config)
 	newNode(t, member, nil, "/").put(pair{Key: "a", Value: []byte("1")})
@@ -130,9 +130,9 @@ func TestAClientTakesNoAnswerFromAnEarlierCluster(t *testing.T) {
 	t.Parallel()
 	cluster := etcdtest.Start(t, etcd.Data)
 	for token, heard := range map[string]bool{embed.NewConfig().InitialClusterToken: true, "a later founding": false} {
-		founder := cluster.Members[0].Config
-		founder.Token = token
-		client, err := etcd.NewClientOf(founder, cluster.Endpoints(), nil)
+		initialMember := cluster.Members[0].Config
+		initialMember.Token = token
+		client, err := etcd.NewClientOf(initialMember, cluster.Endpoints(), nil)
 		if err != nil {
 			t.Fatal(err)
 		}

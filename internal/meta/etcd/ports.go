@@ -24,7 +24,7 @@ const handshakeTimeout = time.Second
 //
 // Package embed could, but it lets any client's connection hold up a shutdown.
 // It also listens before it serves, and in between asks each peer whether the
-// cluster exists, so that founders who start together wait for one another.
+// cluster exists, so that initial members who start together wait for one another.
 func (m *Member) listen() error {
 	peers, err := tcp.Listen(m.config.ListenPeer)
 	if err != nil {

@@ -41,7 +41,7 @@ type State struct {
 	Memberships []etcd.Membership `json:"memberships"`
 	// Founding is set while the node is due to start one of the first members.
 	Founding bool `json:"founding,omitempty"`
-	// Own is the ID of the membership whose data the folder holds, or zero.
+	// Own is the ID of the membership whose data the data directory holds, or zero.
 	Own uint64 `json:"own,omitempty"`
 	// Changing is the last membership that was about to be promoted or removed, as it was before: see partners.go.
 	Changing etcd.Membership `json:"changing,omitzero"`
@@ -50,7 +50,7 @@ type State struct {
 // Config is what a [Host] is made from.
 type Config struct {
 	Kind Kind
-	// Member describes this node's member. Its peers are the founders.
+	// Member describes this node's member. Its peers are the initial members.
 	Member etcd.MemberConfig
 	// Peer gives the peer port of a node from its address, and Endpoint a client port from a peer port.
 	Peer, Endpoint func(string) string

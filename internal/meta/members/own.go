@@ -48,7 +48,7 @@ func (h *Host) membership(memberships []etcd.Membership) etcd.Membership {
 	return memberships[i]
 }
 
-// owns reports whether the folder holds the data of a membership. The founders' memberships
+// owns reports whether the data directory holds the data of a membership. The initial members' memberships
 // have no IDs until they have first been read.
 func (h *Host) owns(s etcd.Membership) bool {
 	return h.State.Own != 0 && (s.ID == h.State.Own || s.ID == 0) && h.where(s) == h.Member.AdvertisePeer
@@ -86,11 +86,11 @@ func (h *Host) giveUp(t *loop.Task) bool {
 	return true
 }
 
-// rejoin gets a node whose folder does not match its membership one step closer. It
+// rejoin gets a node whose data directory does not match its membership one step closer. It
 // acts only on the word of a live majority: until that has removed the membership,
 // even data that must not vote may be the last copy.
 func (h *Host) rejoin(t *loop.Task) {
-	h.held = "its folder does not hold its data, and only a majority of the other members can give it a new membership"
+	h.held = "its data directory does not hold its data, and only a majority of the other members can give it a new membership"
 	if h.failure != nil {
 		h.held = fmt.Sprintf("%v; only a majority of the other members can give it a new membership", h.failure)
 	}
@@ -114,7 +114,7 @@ func (h *Host) rejoin(t *loop.Task) {
 		}
 		h.start(t, config)
 	default:
-		_ = h.remove(t, own, "its folder does not hold its data")
+		_ = h.remove(t, own, "its data directory does not hold its data")
 	}
 }
 

@@ -38,16 +38,16 @@ const (
 // sizeFor says how many should vote: five if there are five nodes, and otherwise three.
 // A cluster that was founded with more, or with fewer, keeps that size while it suits.
 // Where there are three zones it does not grow so that one of them would have a majority.
-func sizeFor(places []place, founders int) int {
+func sizeFor(places []place, initialMembers int) int {
 	zones := map[string]int{}
 	for _, p := range places {
 		if !p.retiring {
 			zones[p.zone]++
 		}
 	}
-	size, unzoned := min(founders, fewVoters), zones[""]
+	size, unzoned := min(initialMembers, fewVoters), zones[""]
 	delete(zones, "")
-	for _, larger := range []int{fewVoters, manyVoters, founders} {
+	for _, larger := range []int{fewVoters, manyVoters, initialMembers} {
 		room := unzoned
 		for _, nodes := range zones {
 			if len(zones) >= fewVoters {

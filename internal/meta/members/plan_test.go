@@ -104,7 +104,7 @@ func TestNoZoneKeepsAMajority(t *testing.T) {
 }
 
 func TestTheSizeFollowsTheNodes(t *testing.T) {
-	for founders, sizes := range map[int][]int{
+	for initialMembers, sizes := range map[int][]int{
 		1: {1, 1, 3, 3, 5, 5, 5},
 		3: {3, 3, 3, 3, 5, 5, 5},
 		5: {3, 3, 3, 3, 5, 5, 5},
@@ -112,7 +112,7 @@ func TestTheSizeFollowsTheNodes(t *testing.T) {
 	} {
 		for i, size := range sizes {
 			places := append(make([]place, i+1), place{retiring: true})
-			require.Equal(t, size, sizeFor(places, founders), "%d founders, and %d nodes", founders, i+1)
+			require.Equal(t, size, sizeFor(places, initialMembers), "%d initial members, and %d nodes", initialMembers, i+1)
 		}
 	}
 }

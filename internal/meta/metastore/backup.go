@@ -39,7 +39,7 @@ type BackedUpLog struct {
 	Chain   *chain.Chain              `json:"chain"`
 	Cursors map[string]batch.Position `json:"cursors,omitempty"`
 	// CommitPoint is a boundary up to which the open segment was committed.
-	CommitPoint batch.Boundary `json:"mark"`
+	CommitPoint batch.Boundary `json:"commit_point"`
 	// Last is set if the open segment was found to have no successor after the store
 	// had stopped answering. Unless the store came back, it never had one.
 	Last bool `json:"last,omitempty"`
@@ -104,7 +104,7 @@ func ReadBackup(r io.Reader) (*Backup, error) {
 	return &b, nil
 }
 
-// pairs are the keys of a restored store. Every log is held, so that it cannot go on
+// pairs are the keys of a restored store. Every log is recovering, so that it cannot go on
 // by itself: see [chain.Chain.Restored].
 func (b *Backup) pairs(id uint64) []Pair {
 	pairs := []Pair{{Key: restorationKey, Value: encode(Restoration{ID: id, Archives: b.Archives})}}

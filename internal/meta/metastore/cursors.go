@@ -62,7 +62,7 @@ func (s *Store) changeCursor(t *loop.Task, c *chain.Chain, name string, to *batc
 	})
 }
 
-// RaiseFloor raises a log's floor as far towards the chain's wish as the cursors allow, and returns how far the log may now be trimmed.
+// RaiseFloor raises a log's floor as far towards the chain's trim target as the cursors allow, and returns how far the log may now be trimmed.
 func (s *Store) RaiseFloor(t *loop.Task, c *chain.Chain) (floor batch.Position, _ error) {
 	err := s.updateCursors(t, c.ID, func(log *logCursors, _ Revision) (*Txn, error) {
 		floor = log.reach(c)
@@ -73,7 +73,7 @@ func (s *Store) RaiseFloor(t *loop.Task, c *chain.Chain) (floor batch.Position, 
 		log.swapFloor(txn, c.ID, floor)
 		return txn, nil
 	})
-	return min(floor, c.TrimWish), err
+	return min(floor, c.TrimTarget), err
 }
 
 func (log *logCursors) swapFloor(txn *Txn, id uint64, floor batch.Position) {

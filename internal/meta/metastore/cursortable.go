@@ -147,7 +147,7 @@ func (log *logCursors) slowest() batch.Position {
 }
 
 func (log *logCursors) reach(c *chain.Chain) batch.Position {
-	return max(log.floor.position, min(c.TrimWish, max(log.slowest(), c.Overrule)))
+	return max(log.floor.position, min(c.TrimTarget, max(log.slowest(), c.Overrule)))
 }
 
 // Reach returns the floor that [Store.RaiseFloor] would leave, if the mirror were up to date.

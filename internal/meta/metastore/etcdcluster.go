@@ -20,8 +20,8 @@ type EtcdCluster struct {
 	Generation uint64 `json:"generation"`
 	// Token is random, and keeps the members of two foundings apart.
 	Token string `json:"token"`
-	// Founders are the nodes as they were then. Only those very disks may start a first member.
-	Founders []Founder `json:"founders"`
+	// InitialMembers are the nodes as they were then. Only those very disks may start a first member.
+	InitialMembers []InitialMember `json:"initial_members"`
 	// State is Retiring while it is being made sure that no segment needs the cluster,
 	// and Retired once its members may delete their data.
 	State NodeState `json:"state,omitempty"`
@@ -29,8 +29,8 @@ type EtcdCluster struct {
 	revision Revision
 }
 
-// A Founder is a node that was chosen to start one of the first members.
-type Founder struct {
+// An InitialMember is a node that was chosen to start one of the first members.
+type InitialMember struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	Disk    uint64 `json:"disk"`
@@ -39,11 +39,11 @@ type Founder struct {
 // Exists reports whether the cluster has been founded, and not yet retired.
 func (c EtcdCluster) Exists() bool { return c.Generation > 0 && c.State != Retired }
 
-// MayFound reports whether a node may start one of the first members, on no data. A founder that
+// MayFound reports whether a node may start one of the first members, on no data. An initial member that
 // has lost its disk has forgotten that it ever did. It has another identity now, so it may not:
 // it waits for a majority of the others to give it a new membership.
 func (c EtcdCluster) MayFound(node string, disk uint64) bool {
-	return slices.ContainsFunc(c.Founders, func(f Founder) bool { return f.Name == node && f.Disk == disk })
+	return slices.ContainsFunc(c.InitialMembers, func(f InitialMember) bool { return f.Name == node && f.Disk == disk })
 }
 
 // EtcdCluster returns the newest record that this node has heard of.

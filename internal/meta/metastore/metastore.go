@@ -48,7 +48,7 @@ const (
 	logPrefix  = livePrefix + "logs/"
 
 	// format is the version of the values. A node refuses a higher one.
-	format = 1
+	format = 2
 
 	// timePerKey is about how long etcd takes over each key of a range.
 	timePerKey = 5 * time.Microsecond

@@ -16,7 +16,7 @@ type Node struct {
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
 	Version string `json:"version,omitempty"`
-	// Disk is the identity of its data folder.
+	// Disk is the identity of its data directory.
 	Disk uint64 `json:"disk"`
 	// Metadata is set if it embeds a member of the metadata store.
 	Metadata bool `json:"metadata,omitempty"`
@@ -25,7 +25,7 @@ type Node struct {
 	State      NodeState `json:"state,omitempty"`
 	// Joining is set until the recovery manifests of a majority name the node, so that a restore would wait for it. It takes no copy meanwhile.
 	Joining bool `json:"joining,omitempty"`
-	// Swept is the last identity under which the folder was cleared of copies that no chain names.
+	// Swept is the last identity under which the directory was cleared of copies that no chain names.
 	// It is zero until the node has joined this store, which cannot answer for what came before.
 	Swept uint64 `json:"swept,omitempty"`
 

@@ -30,13 +30,13 @@ type Restoration struct {
 type Stage int
 
 const (
-	// Surveying is the first. The chains are those of the backup, if there was one.
-	Surveying Stage = iota
+	// Inventorying is the first. The chains are those of the backup, if there was one.
+	Inventorying Stage = iota
 	// Partial means that every log which is known to have existed has a chain, but that some node has not answered.
 	Partial
 	// Complete means that every node of the old cluster has answered, or that an operator has had it retire.
 	Complete
-	// Done means that no log is held either.
+	// Done means that no log is recovering either.
 	Done
 )
 
@@ -46,9 +46,9 @@ func (s *Store) Restoration() Restoration { return s.restoration }
 // Restoring reports whether some copies may be needed although no chain names them yet.
 func (s *Store) Restoring() bool { return s.restoration.ID != 0 && s.restoration.Stage < Done }
 
-// Surveyed fails while the chains may lack whole logs, or have some that were deleted.
-func (s *Store) Surveyed() error {
-	if s.Restoring() && s.restoration.Stage == Surveying {
+// Inventoried fails while the chains may lack whole logs, or have some that were deleted.
+func (s *Store) Inventoried() error {
+	if s.Restoring() && s.restoration.Stage == Inventorying {
 		return api.Errorf(api.Error_REFUSED, "the metadata store has been restored, and the logs are being rebuilt from their copies")
 	}
 	return nil
@@ -63,16 +63,16 @@ func (s *Store) Absent(name string) error {
 	return NoSuchLog(name)
 }
 
-// AwaitSurveyed waits until the mirror has been filled, and [Store.Surveyed] succeeds.
-func (s *Store) AwaitSurveyed(t *loop.Task) {
-	for s.AwaitLoaded(t); s.Surveyed() != nil; {
+// AwaitInventoried waits until the mirror has been filled, and [Store.Inventoried] succeeds.
+func (s *Store) AwaitInventoried(t *loop.Task) {
+	for s.AwaitLoaded(t); s.Inventoried() != nil; {
 		s.advanced.Wait(t)
 	}
 }
 
 // Holding reports whether some log still waits for what the nodes hold.
 func (s *Store) Holding() bool {
-	return s.Surveyed() != nil || s.Restoring() && slices.ContainsFunc(s.Chains(), func(c *chain.Chain) bool { return c.Hold != nil })
+	return s.Inventoried() != nil || s.Restoring() && slices.ContainsFunc(s.Chains(), func(c *chain.Chain) bool { return c.Recovery != nil })
 }
 
 // AdvanceRestoration makes one attempt to take the record that the mirror has to a later stage.

@@ -88,7 +88,7 @@ type shareKey struct {
 // A share has a goroutine in [Gate.dispatch] exactly while calls wait.
 type share struct {
 	bucket  *rate.Limiter
-	waiting quota.Line[chan struct{}]
+	waiting quota.Queue[chan struct{}]
 }
 
 // A Ticket is closed when its call may go on. A nil one need not be waited for.

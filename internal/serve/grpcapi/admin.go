@@ -22,7 +22,7 @@ func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api
 		if err := warnOfReplicas(req.Log, req.Layout); err != nil && !req.Confirmed {
 			return nil, err
 		}
-		return &api.CreateLogResponse{}, s.Engine.CreateLog(t, req.Log, wish(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
+		return &api.CreateLogResponse{}, s.Engine.CreateLog(t, req.Log, swapRequest(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
 	})
 }
 
@@ -52,7 +52,7 @@ func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapRespo
 				return nil, err
 			}
 		}
-		segment, err := s.Engine.Swap(t, req.Log, wish(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
+		segment, err := s.Engine.Swap(t, req.Log, swapRequest(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
 		if err != nil {
 			return nil, err
 		}
@@ -146,8 +146,8 @@ func logStatus(l *engine.LogStatus) *api.LogStatus {
 	return status
 }
 
-func wish(ctx context.Context, id uint64, l *api.Layout) chain.Wish {
-	return chain.Wish{ID: id, By: caller(ctx), Nodes: l.GetNodes(), Pin: cmp.Or(l, new(api.Layout)).Pin, Layout: chain.Layout{
+func swapRequest(ctx context.Context, id uint64, l *api.Layout) chain.SwapRequest {
+	return chain.SwapRequest{ID: id, By: caller(ctx), Nodes: l.GetNodes(), Pin: cmp.Or(l, new(api.Layout)).Pin, Layout: chain.Layout{
 		Protocol: l.GetProtocol(), Replicas: int(l.GetReplicas()), Stripes: int(l.GetStripes()), SegmentBytes: l.GetSegmentBytes(),
 	}}
 }
@@ -166,10 +166,10 @@ func caller(ctx context.Context) string {
 }
 
 func swappingTo(c *chain.Chain) string {
-	if c.Wish == nil {
+	if c.Swap == nil {
 		return ""
 	}
-	return c.Wish.Layout.Protocol
+	return c.Swap.Layout.Protocol
 }
 
 func (s *Server) summaries() []*api.LogSummary {
@@ -224,8 +224,8 @@ func (s *Server) nodeStatus(n metastore.Node) *api.NodeStatus {
 }
 
 func pendingTrim(c *chain.Chain) uint64 {
-	if c.TrimWish <= c.Trim {
+	if c.TrimTarget <= c.Trim {
 		return 0
 	}
-	return uint64(c.TrimWish)
+	return uint64(c.TrimTarget)
 }

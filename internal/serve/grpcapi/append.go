@@ -107,7 +107,7 @@ func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batc
 		err     error
 	}
 	for attempt := 0; ; attempt++ {
-		share.hold() // for the gateway, which keeps the record even if ctx ends
+		share.retain() // for the gateway, which keeps the record even if ctx ends
 		done := make(chan result, 1)
 		s.Loop.Post(func() {
 			s.Engine.Gateway.Append(log, []batch.Record{record}, func(answers []dedup.Answer, err error) {

@@ -47,7 +47,7 @@ type budget struct {
 // A budgetQueue is never empty.
 type budgetQueue struct {
 	log     logKey
-	waiters quota.Line[*waiter]
+	waiters quota.Queue[*waiter]
 	moved   time.Time // when one was last let in
 }
 
@@ -190,11 +190,11 @@ func (b *budget) shareAs(ctx context.Context, log string, client quota.Client, b
 	if err := b.acquireAs(ctx, s.log, client, bytes); err != nil {
 		return nil, err
 	}
-	s.hold()
+	s.retain()
 	return s, nil
 }
 
-func (s *share) hold() { s.holders.Add(1) }
+func (s *share) retain() { s.holders.Add(1) }
 
 func (s *share) drop() {
 	if s.holders.Add(-1) == 0 {

@@ -109,7 +109,7 @@ func (r *readResponse) encode() mem.BufferSlice {
 		pieces = append(pieces, encodeField(responseRouting, r.routing))
 	}
 	if advice := c.Stripes; advice != nil {
-		pieces = append(pieces, encodeField(responseStripes, &api.Stripes{Entries: advice.Entries, Committed: advice.Committed, Feeders: advice.Feeders}))
+		pieces = append(pieces, encodeField(responseStripes, &api.Stripes{Entries: advice.Entries, Committed: advice.Committed, StripeServers: advice.Servers}))
 	}
 	for _, entries := range c.Pieces {
 		pieces = append(pieces, mem.SliceBuffer(entries))

@@ -18,7 +18,7 @@ import (
 // the bound on a record's size both rest on that.
 func FuzzAppendRequest(f *testing.F) {
 	usual, _ := proto.Marshal(&api.AppendStreamRequest{
-		Log: "log", Writer: &api.Writer{Name: "w", Birth: new(uint64(1))}, Settled: 2,
+		Log: "log", Writer: &api.Writer{Name: "w", Epoch: new(uint64(1))}, Settled: 2,
 		Batches: []*api.Batch{{Entries: [][]byte{[]byte("a"), {}, make([]byte, 200)}, Sequence: 3, ExpectTail: new(uint64(0)), Fence: 4}, {}},
 	})
 	f.Add(usual)

@@ -171,7 +171,7 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 			trim := min(log.Chain.Trim, tail.CommitPoint.Position)
 			return &api.TailResponse{
 				Tail: uint64(tail.CommitPoint.Position), TrimPoint: uint64(trim), Fence: tail.Fence, Generation: tail.Generation,
-				Birth: tail.Birth, LogId: log.Chain.ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
+				Epoch: tail.Epoch, LogId: log.Chain.ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
 			}, nil
 		}
 	})

@@ -105,8 +105,8 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 	return g
 }
 
-// Lines returns a server for the calls that the Go client sends by line.
-func (s *Server) Lines(guards direct.Guards) *direct.Server {
+// DirectServer returns a server for the calls that the Go client sends by the direct transport.
+func (s *Server) DirectServer(guards direct.Guards) *direct.Server {
 	l := direct.NewServer(codec{}, guards)
 	l.Post = s.Loop.Post
 	api.RegisterLogServer(l, s)

@@ -48,20 +48,20 @@ func start(t *testing.T) *bareConn {
 	return d
 }
 
-// byEither runs a test by gRPC, and again with each of its streams on a line.
+// byEither runs a test by gRPC, and again with each of its streams on a direct connection.
 func byEither(t *testing.T, test func(*testing.T, *bareConn)) {
 	t.Parallel()
 	t.Run("grpc", func(t *testing.T) { test(t, start(t)) })
-	t.Run("line", func(t *testing.T) {
+	t.Run("connection", func(t *testing.T) {
 		d := start(t)
-		d.LogClient = api.NewLogClient(streamsByLine{d.conn})
+		d.LogClient = api.NewLogClient(directStreams{d.conn})
 		test(t, d)
 	})
 }
 
-type streamsByLine struct{ *grpc.ClientConn }
+type directStreams struct{ *grpc.ClientConn }
 
-func (c streamsByLine) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+func (c directStreams) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	lines := &direct.Client{Endpoint: c.Target(), Dial: tcp.Dial, Transport: insecure.NewCredentials(), Codec: encoding.GetCodecV2("proto")}
 	context.AfterFunc(ctx, lines.Close)
 	return lines.NewStream(ctx, desc, method)
@@ -415,7 +415,7 @@ func TestANamedWriterOpensNoGRPCConnection(t *testing.T) {
 	var dials atomic.Int64
 	c, err := client.Dial(d.cluster.Endpoints()[:1], client.WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
 		conn, err := tcp.Dial(ctx, endpoint)
-		return &greetingSpy{Conn: conn, notALine: &dials}, err
+		return &greetingSpy{Conn: conn, notDirect: &dials}, err
 	}))
 	require.NoError(t, err)
 	defer c.Close()
@@ -427,12 +427,12 @@ func TestANamedWriterOpensNoGRPCConnection(t *testing.T) {
 // A greetingSpy counts the connections that begin as HTTP/2 does.
 type greetingSpy struct {
 	net.Conn
-	notALine *atomic.Int64
+	notDirect *atomic.Int64
 }
 
 func (s *greetingSpy) Write(b []byte) (int, error) {
 	if bytes.HasPrefix(b, []byte("PRI * HTTP/2")) {
-		s.notALine.Add(1)
+		s.notDirect.Add(1)
 	}
 	return s.Conn.Write(b)
 }

@@ -18,7 +18,7 @@ import (
 // A waker is what sends a stream's responses. After Wake it calls [appendStream.take] until that has nothing.
 type waker interface{ Wake() }
 
-// An appendStream is one call of AppendStream, whichever transport carries it: see [parkedStream]
+// An appendStream is one call of AppendStream, whichever transport carries it: see [polledStream]
 // and [blockingStream]. One goroutine at a time lets requests in, the loop answers, and the sender sends.
 type appendStream struct {
 	*Server
@@ -35,15 +35,15 @@ type appendStream struct {
 
 	mu       sync.Mutex
 	response *api.AppendStreamResponse // what is answered and not yet sent
-	// heldBytes and heldBatches are what has been received and not yet answered to the client.
-	heldBytes, heldBatches    int
-	answeredBytes             int           // the part of heldBytes that is in response
-	room                      chan struct{} // closed when those fall; nil if nobody waits
-	receiving, sending, ended bool
-	keepalive                 *time.Timer
-	logName                   string
-	routing                   *api.Routing // what the client was last told
-	owing, keepaliveDue       bool
+	// pendingBytes and pendingBatches are what has been received and not yet answered to the client.
+	pendingBytes, pendingBatches int
+	answeredBytes                int           // the part of pendingBytes that is in response
+	room                         chan struct{} // closed when those fall; nil if nobody waits
+	receiving, sending, ended    bool
+	keepalive                    *time.Timer
+	logName                      string
+	routing                      *api.Routing // what the client was last told
+	owing, keepaliveDue          bool
 	// closing ends the stream once all before it is answered, and failure at once.
 	closing, failure error
 	// stopped is the last writer whose pipeline was seen to fail.
@@ -60,8 +60,8 @@ func (s *Server) AppendStream(stream api.Log_AppendStreamServer) error {
 	} else if err != nil {
 		return public(err)
 	}
-	if parked := direct.Park(stream.Context()); parked != nil {
-		s.serveParked(stream.Context(), parked, first)
+	if polled := direct.Poll(stream.Context()); polled != nil {
+		s.servePolled(stream.Context(), polled, first)
 		return nil
 	}
 	return s.serveBlocking(stream, first)
@@ -131,7 +131,7 @@ func (a *appendStream) setReceiving(req *appendRequest) {
 
 // pace starts, restarts or stops the keepalive. The lock is held.
 func (a *appendStream) pace(sent bool) {
-	owing := !a.ended && (a.heldBatches > 0 || a.receiving)
+	owing := !a.ended && (a.pendingBatches > 0 || a.receiving)
 	if owing && (sent || !a.owing) {
 		a.keepalive.Reset(api.Keepalive)
 	} else if !owing && a.owing {
@@ -170,8 +170,8 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 	if len(records) == 0 {
 		return req.invalid
 	}
-	held, err := a.awaitRoom(ctx, len(records))
-	if err == nil && a.needsOwnWriter(req, held) {
+	pending, err := a.awaitRoom(ctx, len(records))
+	if err == nil && a.needsOwnWriter(req, pending) {
 		a.pipeline = req.PipelineStart
 		a.writer, err = a.newOwnWriter(ctx, a.log)
 	}
@@ -179,40 +179,40 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 		return err
 	}
 	room := a.smallAppends
-	if !a.takeSmall(req, held) {
+	if !a.takeSmall(req, pending) {
 		room = a.budget
 		if err := room.await(ctx, a.logKey, "", &waiter{bytes: req.cost(), stream: true}); err != nil {
 			return err
 		}
 	}
-	a.Loop.Post(a.accept(req, held, room))
+	a.Loop.Post(a.accept(req, pending, room))
 	return req.invalid
 }
 
 // trySubmit is [appendStream.receive] for the usual request, which has nothing to wait for.
 // It returns the work for the loop, or nil if it has done nothing. It ends the request's turn, if it has one.
 func (a *appendStream) trySubmit(req *appendRequest, t *turn) (work func()) {
-	held, full := a.holding(len(req.records))
-	if full != nil || len(req.records) == 0 || req.invalid != nil || a.needsOwnWriter(req, held) {
+	pending, full := a.pendingAndRoom(len(req.records))
+	if full != nil || len(req.records) == 0 || req.invalid != nil || a.needsOwnWriter(req, pending) {
 		t.use(0)
 		return nil
 	}
-	if a.takeSmall(req, held) {
+	if a.takeSmall(req, pending) {
 		t.use(0)
-		return a.accept(req, held, a.smallAppends)
+		return a.accept(req, pending, a.smallAppends)
 	}
 	if !t.use(req.cost()) && !a.budget.tryAcquire(a.logKey, req.cost()) {
 		return nil
 	}
-	return a.accept(req, held, a.budget)
+	return a.accept(req, pending, a.budget)
 }
 
 // takeSmall takes room for a small request that is its stream's only one, and reports whether it could.
 //
 // Suppose that a pause has left thousands of writers with a backlog each. One that sends a single
 // small append would wait seconds behind them all. So such requests have a budget of their own.
-func (a *appendStream) takeSmall(req *appendRequest, held int) bool {
-	return held == 0 && req.cost() <= api.SmallRequestBytes && a.smallAppends.tryAcquire(a.logKey, req.cost())
+func (a *appendStream) takeSmall(req *appendRequest, pending int) bool {
+	return pending == 0 && req.cost() <= api.SmallRequestBytes && a.smallAppends.tryAcquire(a.logKey, req.cost())
 }
 
 // cost is what the request counts against the budget.
@@ -224,17 +224,17 @@ func (req *appendRequest) cost() (bytes int) {
 }
 
 // accept takes a request that has its share of a budget, behind so many unanswered batches. It returns the work for the loop.
-func (a *appendStream) accept(req *appendRequest, held int, room *budget) (work func()) {
+func (a *appendStream) accept(req *appendRequest, pending int, room *budget) (work func()) {
 	records, cost := req.records, req.cost()
 	w, terms := a.writer, terms{req.Settled, req.PipelineStart, req.Independent, a.mayRaiseFence}
 	if w.own {
-		terms.settled, terms.pipelineStart = w.next-min(uint64(held), w.next), 0
+		terms.settled, terms.pipelineStart = w.next-min(uint64(pending), w.next), 0
 	}
 	for i := range records {
 		w.stamp(&records[i], terms)
 	}
 	a.mu.Lock()
-	a.heldBytes, a.heldBatches = a.heldBytes+cost, a.heldBatches+len(records)
+	a.pendingBytes, a.pendingBatches = a.pendingBytes+cost, a.pendingBatches+len(records)
 	a.pace(false)
 	a.mu.Unlock()
 	return func() {
@@ -252,19 +252,19 @@ func (a *appendStream) accept(req *appendRequest, held int, room *budget) (work 
 // needsOwnWriter reports whether a caller that sends no tokens is due a new writer.
 // Each of its pipelines has its own. One that has stopped keeps its writer, however
 // long it is idle, since a new writer would let it go on.
-func (a *appendStream) needsOwnWriter(req *appendRequest, held int) bool {
+func (a *appendStream) needsOwnWriter(req *appendRequest, pending int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	w := a.writer
-	return w == nil || w.own && (req.PipelineStart != a.pipeline || held == 0 && w.stale() && (req.Independent || a.stopped != w))
+	return w == nil || w.own && (req.PipelineStart != a.pipeline || pending == 0 && w.stale() && (req.Independent || a.stopped != w))
 }
 
 // awaitRoom stops reading while the stream has its share in hand, which pushes back on the client.
-func (a *appendStream) awaitRoom(ctx context.Context, batches int) (held int, err error) {
+func (a *appendStream) awaitRoom(ctx context.Context, batches int) (pending int, err error) {
 	for {
-		held, full := a.holding(batches)
+		pending, full := a.pendingAndRoom(batches)
 		if full == nil {
-			return held, nil
+			return pending, nil
 		}
 		select {
 		case <-full:
@@ -274,17 +274,17 @@ func (a *appendStream) awaitRoom(ctx context.Context, batches int) (held int, er
 	}
 }
 
-// holding returns how many batches are unanswered and, if there is no room for more, a channel that says when to look again.
-func (a *appendStream) holding(more int) (held int, full <-chan struct{}) {
+// pendingAndRoom returns how many batches are unanswered and, if there is no room for more, a channel that says when to look again.
+func (a *appendStream) pendingAndRoom(more int) (pending int, full <-chan struct{}) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.heldBytes < streamBudget && a.heldBatches+more <= api.MaxUnanswered {
-		return a.heldBatches, nil
+	if a.pendingBytes < streamBudget && a.pendingBatches+more <= api.MaxUnanswered {
+		return a.pendingBatches, nil
 	}
 	if a.room == nil {
 		a.room = make(chan struct{})
 	}
-	return a.heldBatches, a.room
+	return a.pendingBatches, a.room
 }
 
 // answer runs on the loop.
@@ -329,12 +329,12 @@ func (a *appendStream) take() (response *api.AppendStreamResponse, end error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	response, end = a.response, a.failure
-	a.heldBytes, a.heldBatches = a.heldBytes-a.answeredBytes, a.heldBatches-len(response.GetOutcomes())
+	a.pendingBytes, a.pendingBatches = a.pendingBytes-a.answeredBytes, a.pendingBatches-len(response.GetOutcomes())
 	if a.room != nil && response != nil {
 		close(a.room)
 		a.room = nil
 	}
-	if end == nil && a.heldBatches == 0 {
+	if end == nil && a.pendingBatches == 0 {
 		end = a.closing
 	}
 	if response == nil && a.keepaliveDue {

@@ -59,10 +59,10 @@ func (b *blockingStream) send() {
 	}
 }
 
-// A parkedStream is an append stream on a parked line. It has a goroutine only while a request waits to be let in.
+// A polledStream is an append stream on a polled connection. It has a goroutine only while a request waits to be let in.
 //
 // The call's interceptors have returned by then, so the stream itself heeds the lapse of its caller's token.
-type parkedStream struct {
+type polledStream struct {
 	appendStream
 	caller       *auth.Caller
 	stopWatching func() bool // for the lapse
@@ -71,20 +71,20 @@ type parkedStream struct {
 	turn     *turn // of the request that is being read, likewise
 }
 
-func (s *Server) serveParked(call context.Context, parked *direct.Parked, first *appendRequest) {
-	p := &parkedStream{caller: auth.From(call)}
-	p.init(s, parked)
-	p.sending = true // Nothing may wake the line before it has its session.
+func (s *Server) servePolled(call context.Context, polled *direct.PolledConn, first *appendRequest) {
+	p := &polledStream{caller: auth.From(call)}
+	p.init(s, polled)
+	p.sending = true // Nothing may wake the connection before it has its session.
 	p.stopWatching = p.caller.OnLapse(func() {
 		p.update(func() { p.failure = cmp.Or(p.failure, context.Canceled) })
-		parked.HangUpSoon()
+		polled.HangUpSoon()
 	})
-	parked.Serve(call, p, p.await(first))
-	parked.Wake()
+	polled.Serve(call, p, p.await(first))
+	polled.Wake()
 }
 
-// Expect implements [line.Session].
-func (p *parkedStream) Expect(size int) (wait func(context.Context)) {
+// Expect implements [direct.Session].
+func (p *polledStream) Expect(size int) (wait func(context.Context)) {
 	if p.refusing || size <= api.SmallRequestBytes || !p.budget.hasQueue(p.logKey) {
 		return nil
 	}
@@ -101,8 +101,8 @@ func (p *parkedStream) Expect(size int) (wait func(context.Context)) {
 	}
 }
 
-// Receive implements [line.Session].
-func (p *parkedStream) Receive(message []byte) (work func(), wait func(context.Context)) {
+// Receive implements [direct.Session].
+func (p *polledStream) Receive(message []byte) (work func(), wait func(context.Context)) {
 	turn := p.turn // If it is not used, it expires.
 	if p.turn = nil; p.refusing || p.hasEnded() {
 		return nil, nil
@@ -118,13 +118,13 @@ func (p *parkedStream) Receive(message []byte) (work func(), wait func(context.C
 	return work, wait
 }
 
-func (p *parkedStream) hasEnded() bool {
+func (p *polledStream) hasEnded() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.ended
 }
 
-func (p *parkedStream) await(req *appendRequest) func(context.Context) {
+func (p *polledStream) await(req *appendRequest) func(context.Context) {
 	return func(ctx context.Context) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -134,14 +134,14 @@ func (p *parkedStream) await(req *appendRequest) func(context.Context) {
 	}
 }
 
-// ReceiveEnd implements [line.Session].
-func (p *parkedStream) ReceiveEnd(why error) {
+// ReceiveEnd implements [direct.Session].
+func (p *polledStream) ReceiveEnd(why error) {
 	p.refusing = true
 	p.update(func() { p.closing = cmp.Or(p.closing, why) })
 }
 
-// Next implements [line.Session].
-func (p *parkedStream) Next(buffer []byte) (message []byte, end func(context.Context) error) {
+// Next implements [direct.Session].
+func (p *polledStream) Next(buffer []byte) (message []byte, end func(context.Context) error) {
 	response, why := p.take() // It gives the same reason again after the last response.
 	if response != nil {
 		message, err := proto.MarshalOptions{}.MarshalAppend(buffer, response)
@@ -160,8 +160,8 @@ func (p *parkedStream) Next(buffer []byte) (message []byte, end func(context.Con
 	}
 }
 
-// Closed implements [line.Session].
-func (p *parkedStream) Closed() {
+// Closed implements [direct.Session].
+func (p *polledStream) Closed() {
 	p.end()
 	p.stopWatching()
 }

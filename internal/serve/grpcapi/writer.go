@@ -23,9 +23,9 @@ const (
 // A writer gives batches their tokens: the caller's, or for a caller that sends
 // none the node's own, which cover only its own resends.
 type writer struct {
-	id          batch.WriterID
-	birth       uint64
-	born, named bool
+	id              batch.WriterID
+	epoch           uint64
+	hasEpoch, named bool
 
 	own  bool
 	next uint64
@@ -40,7 +40,7 @@ func callersWriter(ctx context.Context, w *api.Writer) (*writer, error) {
 		return nil, api.Errorf(api.Error_INVALID, "a writer's name has 1 to %d bytes", maxWriterName)
 	}
 	id := batch.NameWriter(auth.From(ctx).Principal(), w.Name)
-	return &writer{id: id, birth: w.GetBirth(), born: w.Birth != nil, named: w.Replays || w.Birth == nil}, nil
+	return &writer{id: id, epoch: w.GetEpoch(), hasEpoch: w.Epoch != nil, named: w.Replays || w.Epoch == nil}, nil
 }
 
 func (s *Server) newOwnWriter(ctx context.Context, log *virtuallog.Log) (*writer, error) {
@@ -51,7 +51,7 @@ func (s *Server) newOwnWriter(ctx context.Context, log *virtuallog.Log) (*writer
 			s.Engine.Gateway.CountUnsent(log, err)
 			return nil, err
 		}
-		return &writer{id: id, birth: tail.Birth, born: true, own: true, used: began, window: tail.Window}, nil
+		return &writer{id: id, epoch: tail.Epoch, hasEpoch: true, own: true, used: began, window: tail.Window}, nil
 	})
 }
 
@@ -69,7 +69,7 @@ func (w *writer) stamp(r *batch.Record, t terms) {
 	if w.own {
 		r.Sequence, w.next, w.used = w.next, w.next+1, time.Now()
 	}
-	r.Writer, r.Birth, r.Born, r.Named = w.id, w.birth, w.born, w.named
+	r.Writer, r.Epoch, r.HasEpoch, r.Named = w.id, w.epoch, w.hasEpoch, w.named
 	r.Settled, r.PipelineStart, r.MayNotRaise = t.settled, t.pipelineStart, !t.mayRaiseFence
 	if t.independent {
 		r.PipelineStart = r.Sequence
@@ -85,8 +85,8 @@ func (w *writer) explain(err *api.Error) *api.Error {
 	return err
 }
 
-// findFor returns the log that an append is for: the one in which its writer was
-// born, if the writer says which that was.
+// findFor returns the log that an append is for: the one in which its writer
+// took its epoch, if the writer says which that was.
 func (s *Server) findFor(ctx context.Context, name string, w *api.Writer) (*virtuallog.Log, error) {
 	return call(ctx, s, func(t *loop.Task) (*virtuallog.Log, error) {
 		return s.findPinned(t, engine.Ref{Name: name, ID: w.GetLogId()})

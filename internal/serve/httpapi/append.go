@@ -15,7 +15,7 @@ type appendBody struct {
 	Entries    entries `json:"entries"`
 	Writer     string  `json:"writer"`
 	Sequence   *uint64 `json:"sequence"`
-	Birth      *uint64 `json:"birth"`
+	Epoch      *uint64 `json:"epoch"`
 	ExpectTail *uint64 `json:"expect_tail"`
 	Fence      uint64  `json:"fence"`
 	Generation *uint64 `json:"generation"`
@@ -52,12 +52,12 @@ func appendEntries(c *call) (any, error) {
 		return nil, api.Errorf(api.Error_INVALID, `an append needs "entries"`)
 	case key == "" && c.Header.Values("Idempotency-Key") != nil: // Its sender would retry, and land twice.
 		return nil, api.Errorf(api.Error_INVALID, "the Idempotency-Key is empty")
-	case named != (body.Sequence != nil) || (body.Birth != nil || body.Settled > 0) && !named:
+	case named != (body.Sequence != nil) || (body.Epoch != nil || body.Settled > 0) && !named:
 		return nil, api.Errorf(api.Error_INVALID, `a token needs both "writer" and "sequence"`)
 	case named && key != "":
 		return nil, api.Errorf(api.Error_INVALID, "an append takes a writer or an Idempotency-Key, not both")
 	case named:
-		req.Writer, req.Batch.Sequence = &api.Writer{Name: body.Writer, Birth: body.Birth, Replays: true}, *body.Sequence
+		req.Writer, req.Batch.Sequence = &api.Writer{Name: body.Writer, Epoch: body.Epoch, Replays: true}, *body.Sequence
 	case key != "":
 		req.Writer = &api.Writer{Name: "key/" + key} // a writer that appends once
 	}

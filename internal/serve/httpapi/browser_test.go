@@ -203,7 +203,7 @@ func TestAFailoverIsShownAsItWas(t *testing.T) {
 	// Node a sequences the log and has all its clients, at 1,000 entries a second. It is lost 20 ms before the next poll.
 	require.JSONEq(t, `[[980, 98000], [null, null]]`, p.evaluate(`
 		const { sample } = await import("./dashboard/samples.js");
-		const node = (run, entries, tail) => ({ run, entries, bytes: 100 * entries, waits: [0, 0], tails: tail ? { orders: tail } : {} });
+		const node = (incarnation, entries, tail) => ({ incarnation, entries, bytes: 100 * entries, waits: [0, 0], tails: tail ? { orders: tail } : {} });
 		const at = (second, ...nodes) => ({ time: new Date(1000 * second).toISOString(), wait_bounds_ms: [1], nodes });
 		const before = at(0, node("a", 5000, 5000), node("b", 0));
 		return [at(1, node("b", 0, 5980)), at(1, node("b", 0))].map((after) => sample(before, after, "orders")).map((s) => [s.rate, s.bytes]);`))

@@ -122,7 +122,7 @@ func handwrittenSchemas() apijson.Schemas {
 			"type": "array", "maxItems": api.MaxBatchEntries, "description": "Up to 1 MiB in all. They get consecutive positions, all of them or none.",
 			"items": object{"oneOf": []object{{"type": "string"}, apijson.Ref("BinaryEntry")}},
 		},
-		"writer": field(&api.Writer{}, "name"), "birth": field(&api.Writer{}, "birth"), "sequence": field(&api.Batch{}, "sequence"),
+		"writer": field(&api.Writer{}, "name"), "epoch": field(&api.Writer{}, "epoch"), "sequence": field(&api.Batch{}, "sequence"),
 		"settled": field(&api.AppendStreamRequest{}, "settled"), "expect_tail": field(&api.Batch{}, "expect_tail"),
 		"fence": field(&api.Batch{}, "fence"), "generation": field(&api.Batch{}, "generation"),
 	}}

@@ -90,7 +90,7 @@ func TestTheOpenAPIDescriptionFitsARunningNode(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(call(200, "GET /v1/logs/a/tail", "")), &tail))
 	logID := `, "log_id": ` + tail.LogID.String() + "}"
 	call(200, "POST /v1/logs/a/entries", `{"entries": ["text", {"base64": "/w=="}]}`, "Idempotency-Key", "k")
-	call(200, "POST /v1/logs/a/entries", `{"entries": ["x"], "writer": "w", "sequence": 0, "birth": 0, "settled": 0, "expect_tail": 2, "fence": 1, "generation": 0}`)
+	call(200, "POST /v1/logs/a/entries", `{"entries": ["x"], "writer": "w", "sequence": 0, "epoch": 0, "settled": 0, "expect_tail": 2, "fence": 1, "generation": 0}`)
 	call(409, "POST /v1/logs/a/entries", `{"entries": []}`)
 	call(200, "GET /v1/logs/a/entries?from=0&to=3&follow=true", "")
 	require.Contains(t, call(200, "GET /v1/logs/a/entries?last=2&limit=1", ""), `"position":1,"base64":"/w=="`)

@@ -26,7 +26,7 @@ var activityMethod = rpc.Method[activityRequest, NodeActivity]{Name: "monitor.ac
 type activityRequest struct{ Log string }
 
 // Activity is what the nodes have done, with the details of one log. Its counts
-// only rise within a node's run, so a rate is the difference of two.
+// only rise within a node's incarnation, so a rate is the difference of two.
 type Activity struct {
 	Time time.Time `json:"time"`
 	// ChainVersion is that of the log's chain on the node that was asked.
@@ -37,8 +37,8 @@ type Activity struct {
 
 // NodeActivity is one node's part of an [Activity].
 type NodeActivity struct {
-	Name string `json:"name"`
-	Run  string `json:"run"`
+	Name        string `json:"name"`
+	Incarnation string `json:"incarnation"`
 	// Tails are those of the logs that the node sequences.
 	Tails map[string]batch.Position `json:"tails"`
 
@@ -87,7 +87,7 @@ func (m *Monitor) serveActivity(_ string, req *activityRequest, reply func(*Node
 	log := e.Logs.Get(req.Log)
 	traffic := e.Gateway.TrafficOf(log)
 	a := &NodeActivity{
-		Name: e.Name, Run: strconv.FormatUint(e.Run, 16), Tails: map[string]batch.Position{},
+		Name: e.Name, Incarnation: strconv.FormatUint(e.Incarnation, 16), Tails: map[string]batch.Position{},
 		Entries: traffic.Entries, Bytes: traffic.Bytes, Waits: traffic.Waits[:], Readers: []Reader{},
 	}
 	for _, c := range e.Store.Chains() {

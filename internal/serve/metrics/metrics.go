@@ -41,7 +41,7 @@ var (
 	readBytes     = counter("read_bytes_total", "Bytes given to readers.")
 	peerSent      = counter("peer_sent_bytes_total", "Bytes sent to other nodes, but for the embedded etcd's.")
 	peerReceived  = counter("peer_received_bytes_total", "Bytes received from other nodes, but for the embedded etcd's.")
-	connections   = gauge("connections", "Open connections of clients, by gRPC or by line.")
+	connections   = gauge("connections", "Open connections of clients, by gRPC or by the direct transport.")
 	readers       = gauge("readers", "Reads in progress.")
 
 	stuck            = gauge("stuck", "Problems of the whole cluster, as status and /healthz list them.")

@@ -68,10 +68,10 @@ func (b buffers) Get(length int) *[]byte {
 	return b.BufferPool.Get(length)
 }
 
-// Reserve is called before a call's line makes a buffer for a message, and with zero once that has arrived.
+// Reserve is called before a call's connection makes a buffer for a message, and with zero once that has arrived.
 func Reserve(call context.Context, bytes int) { From(call).Reserve(bytes) }
 
-// Reserve is [Reserve] for a parked line.
+// Reserve is [Reserve] for a polled connection.
 func (c *Conn) Reserve(bytes int) {
 	if c != nil {
 		c.all.allocations.take(bytes)

@@ -65,15 +65,15 @@ type Conn struct {
 	// metered is set if the connection's calls report their messages. See [Stream].
 	metered bool
 	calls   atomic.Int64
-	// reserved is the buffer that a line has made for a message that is arriving.
+	// reserved is the buffer that a direct connection has made for a message that is arriving.
 	reserved atomic.Int64
 
 	mu sync.Mutex
-	// A connection has either its socket or, once its line is parked, the way to hang that up.
+	// A connection has either its socket or, once it is polled, the way to hang that up.
 	conn   *net.TCPConn
 	socket syscall.RawConn
 	hangUp func()
-	unsent int64 // by a parked line
+	unsent int64 // by a polled connection
 	// consumed is about how many of the bytes that were read from the socket are done with, and
 	// queued how many it has been given to send.
 	consumed, queued int64
@@ -81,7 +81,7 @@ type Conn struct {
 }
 
 // Listen returns a listener whose connections are among these. They are metered if they
-// carry gRPC's calls or lines, and their server then needs the interceptors.
+// carry gRPC's calls or direct connections, and their server then needs the interceptors.
 func (c *Connections) Listen(l net.Listener, metered bool) net.Listener {
 	return listener{l, c, metered}
 }
@@ -133,7 +133,7 @@ func (c *Connections) sweep() {
 	c.sweepAt, c.swept = 2*len(c.open), time.Now()
 }
 
-// isClosed is never true of a parked line, which says so itself.
+// isClosed is never true of a polled connection, which says so itself.
 func (c *Conn) isClosed() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -148,7 +148,7 @@ func (c *Connections) list() []*Conn {
 	return slices.Collect(maps.Values(c.open))
 }
 
-// Count is how many connections are open for gRPC's calls or for lines.
+// Count is how many connections are open for gRPC's calls or for direct connections.
 func (c *Connections) Count() int {
 	return len(slices.DeleteFunc(c.list(), func(conn *Conn) bool { return !conn.metered }))
 }

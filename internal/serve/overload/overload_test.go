@@ -103,7 +103,7 @@ func TestAConnectionHoardsWhatItsCallsHaveNotConsumed(t *testing.T) {
 	require.EqualValues(t, 1, all.Evictions())
 }
 
-func TestAParkedLineCountsItsOwnMemoryAndIsEvictedThroughItsOwner(t *testing.T) {
+func TestAPolledLineCountsItsOwnMemoryAndIsEvictedThroughItsOwner(t *testing.T) {
 	all := New()
 	plain, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -115,8 +115,8 @@ func TestAParkedLineCountsItsOwnMemoryAndIsEvictedThroughItsOwner(t *testing.T) 
 	require.NoError(t, err)
 
 	conn := From(all.Attach(t.Context(), server.LocalAddr(), server.RemoteAddr()))
-	conn.Park(conn.Closed)
-	server.Close() // as the line does, once it has its own descriptor
+	conn.Poll(conn.Closed)
+	server.Close() // as the connection does, once it has its own descriptor
 	require.Equal(t, 1, all.Count())
 	require.Zero(t, conn.hoard())
 	conn.Reserve(mib)

@@ -20,7 +20,7 @@ var (
 	boundary = Boundary{Offset: 3, Position: 40, Bytes: 500, Sum: 6}
 	records  = []Record{
 		{
-			Writer: NameWriter("", "w"), Sequence: 300, Birth: 2, Born: true, Settled: 299, Fence: 4, Digest: 5,
+			Writer: NameWriter("", "w"), Sequence: 300, Epoch: 2, HasEpoch: true, Settled: 299, Fence: 4, Digest: 5,
 			Count: 2, Entries: PackEntries([][]byte{[]byte("entry"), nil}),
 		},
 		{ExpectTail: 41, Conditional: true, Verdict: WrongTail, Entries: Entries{}},
@@ -98,7 +98,7 @@ func TestABoundarySaysWhetherAWholeCheckpointLiesBeforeIt(t *testing.T) {
 func TestTheLargestAppendFitsInABatch(t *testing.T) {
 	entries := slices.Repeat([][]byte{make([]byte, api.MaxBatchBytes/api.MaxBatchEntries)}, api.MaxBatchEntries)
 	r := Record{
-		Sequence: math.MaxUint64, Birth: math.MaxUint64, Settled: math.MaxUint64, ExpectTail: math.MaxUint64, Fence: math.MaxUint64,
+		Sequence: math.MaxUint64, Epoch: math.MaxUint64, Settled: math.MaxUint64, ExpectTail: math.MaxUint64, Fence: math.MaxUint64,
 		Count: len(entries), Entries: PackEntries(entries),
 	}
 	head := r.AppendHead(nil)

@@ -47,9 +47,9 @@ const (
 type Record struct {
 	Writer   WriterID
 	Sequence uint64
-	// Birth is an age of the log that the writer saw before it first sent this record, if it is Born.
-	Birth uint64
-	Born  bool
+	// Epoch is an age of the log that the writer saw before it first sent this record, if HasEpoch is set.
+	Epoch    uint64
+	HasEpoch bool
 	// Named is set if the writer may come back after a restart, and send settled appends again.
 	Named bool
 	// Settled is the lowest sequence number whose answer the writer lacks.
@@ -85,7 +85,7 @@ const (
 
 // flags lists the record's booleans in the order of their bits.
 func (r *Record) flags() [6]*bool {
-	return [...]*bool{&r.Born, &r.Named, &r.Conditional, &r.MayNotRaise, &r.HasGeneration, &r.EndsGeneration}
+	return [...]*bool{&r.HasEpoch, &r.Named, &r.Conditional, &r.MayNotRaise, &r.HasGeneration, &r.EndsGeneration}
 }
 
 // Sign sets the digest from the entries and the conditions.
@@ -106,7 +106,7 @@ func (r *Record) MaxSize() int { return maxHead + len(r.Entries) }
 // AppendHead encodes all of the record but its entries:
 //
 //	| writer (16) | digest (4) | verdict (1) | flags (1) | varints |
-//	varints: sequence, birth, settled, pipeline start, expected tail, fence, generation, count, size, each
+//	varints: sequence, epoch, settled, pipeline start, expected tail, fence, generation, count, size, each
 func (r *Record) AppendHead(b []byte) []byte {
 	var flags byte
 	for bit, set := range r.flags() {
@@ -116,7 +116,7 @@ func (r *Record) AppendHead(b []byte) []byte {
 	}
 	b = append(le.AppendUint32(append(b, r.Writer[:]...), r.Digest), byte(r.Verdict), flags)
 	for _, v := range [...]uint64{
-		r.Sequence, r.Birth, r.Settled, r.PipelineStart, uint64(r.ExpectTail), r.Fence, r.Generation,
+		r.Sequence, r.Epoch, r.Settled, r.PipelineStart, uint64(r.ExpectTail), r.Fence, r.Generation,
 		uint64(r.Count), uint64(len(r.Entries)), uint64(r.Each),
 	} {
 		b = binary.AppendUvarint(b, v)
@@ -148,7 +148,7 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 	}
 	// To build a whole Record and copy it would take as long as all the rest.
 	r.Writer, r.Digest, r.Verdict, r.Entries = WriterID(b), le.Uint32(b[16:]), verdict, nil
-	r.Sequence, r.Birth, r.Settled, r.PipelineStart, r.ExpectTail = v[0], v[1], v[2], v[3], Position(v[4])
+	r.Sequence, r.Epoch, r.Settled, r.PipelineStart, r.ExpectTail = v[0], v[1], v[2], v[3], Position(v[4])
 	r.Fence, r.Generation, r.Count, r.Each = v[5], v[6], int(v[7]), int(v[9])
 	for bit, set := range r.flags() {
 		*set = flags&(1<<bit) != 0

@@ -21,7 +21,7 @@ type Report struct {
 }
 
 // Check lists the copies in dir, and verifies every batch of each as its report
-// is asked for. It changes nothing. No node may be using the folder.
+// is asked for. It changes nothing. No node may be using the directory.
 func Check(dir string, o CheckOptions) (iter.Seq[Report], error) {
 	return CheckFS(osFS{dir: dir, flags: os.O_RDONLY | directFlag}, o)
 }
@@ -34,9 +34,9 @@ type CheckOptions struct {
 	Visit func(loglet.Offset, []byte)
 }
 
-// CheckFS is [Check] for any folder.
+// CheckFS is [Check] for any directory.
 func CheckFS(fs FS, o CheckOptions) (iter.Seq[Report], error) {
-	found, err := listFolder(fs)
+	found, err := listDirectory(fs)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ type copyFile struct {
 	busy    bool  // wants a recycled file
 	made    bool  // has a file, or had one
 	size    int64 // of the file, which may reach beyond the index's end
-	refusal error // why it takes no more writes in this run
+	refusal error // why it takes no more writes in this incarnation
 	deleted bool  // Delete has been called
 
 	// While the file is open.
@@ -92,7 +92,7 @@ func (c *copyFile) release() {
 	c.store.closeIdle()
 }
 
-// create makes the file, and syncs the folder so that it cannot vanish.
+// create makes the file, and syncs the directory so that it cannot vanish.
 func (c *copyFile) create(t *loop.Task) error {
 	s := c.store
 	s.writes.wait(t)

@@ -40,7 +40,7 @@ func (l oracle) check(r *rig) {
 			r.t.Fatalf("copy %d is back after its deletion", id)
 		}
 		got := r.inspect(id)
-		r.wantReadable(id, got.Held)
+		r.wantReadable(id, got.Stored)
 		if p.deleting {
 			continue
 		}
@@ -48,14 +48,14 @@ func (l oracle) check(r *rig) {
 			r.t.Fatalf("copy %d has %+v, want it intact with a hint of at least %d", id, got, p.commit)
 		}
 		held := make([]bool, len(p.sent))
-		for _, h := range got.Held {
+		for _, h := range got.Stored {
 			for offset := h.From; offset < h.To; offset++ {
 				held[offset] = true
 			}
 		}
 		for offset := range held {
 			if p.synced[offset] && !held[offset] || held[offset] && !p.sent[offset] {
-				r.t.Fatalf("copy %d holds %v, but offset %d has sent:%v synced:%v", id, got.Held, offset, p.sent[offset], p.synced[offset])
+				r.t.Fatalf("copy %d holds %v, but offset %d has sent:%v synced:%v", id, got.Stored, offset, p.sent[offset], p.synced[offset])
 			}
 		}
 		p.synced, p.commit = held, got.Commit
@@ -138,7 +138,7 @@ func record(fs *memfs.FS, l oracle, random *rand.Rand, failEvery int) *[]moment 
 	return &moments
 }
 
-// At every write, sync and change to the folder, the process is killed or the
+// At every write, sync and change to the directory, the process is killed or the
 // power fails. The next run recovers and writes on, and loses power in its turn.
 func TestCrashAtEveryOperation(t *testing.T) {
 	for seed := range uint64(6) {

@@ -48,7 +48,7 @@ func (c *copyFile) remove(t *loop.Task) error {
 			_ = file.Close() // what it might lose is not wanted
 		}
 		err := errors.Join(ifExists(s.fs.Remove(c.name(newSuffix))), ifExists(s.fs.Remove(c.name(sidecarSuffix))))
-		// A power cut may keep a later change to the folder and lose an earlier one. A sidecar that outlived its
+		// A power cut may keep a later change to the directory and lose an earlier one. A sidecar that outlived its
 		// file would say that batches were lost, and a restore would then wait for an operator, so it goes first.
 		if err == nil && written {
 			err = s.fs.SyncDir()

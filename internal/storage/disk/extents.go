@@ -8,13 +8,13 @@ import (
 // A copy that is put back from a backup, sidecar and all, is consistent in itself, and one
 // that is removed leaves no trace. Either would pass for a copy that never took the later
 // batches. So the store reports how far its copies have been synced, the node records that
-// elsewhere, and the next run is told. A copy that falls short is damaged.
+// elsewhere, and the next incarnation is told. A copy that falls short is damaged.
 
 // Extents returns how many bytes have been synced of each copy that has been written, in
-// this run or an earlier one, and that has not been [Store.Settled] since.
+// this incarnation or an earlier one, and that has not been [Store.Settled] since.
 func (s *Store) Extents() map[uint64]uint64 { return maps.Clone(s.extents) }
 
-// Expect takes what [Store.Extents] returned in an earlier run. It comes before any other use of the store.
+// Expect takes what [Store.Extents] returned in an earlier incarnation. It comes before any other use of the store.
 func (s *Store) Expect(extents map[uint64]uint64) {
 	maps.Copy(s.extents, extents)
 	for id, end := range extents {

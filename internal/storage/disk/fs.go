@@ -9,7 +9,7 @@ import (
 	"syscall"
 )
 
-// An FS is one flat folder. Its methods block, and may be called at the same time.
+// An FS is one flat directory. Its methods block, and may be called at the same time.
 // A change to the set of names is durable only after SyncDir.
 type FS interface {
 	// List returns the files, in order of name.
@@ -43,7 +43,7 @@ type File interface {
 	Sync() error
 }
 
-// OS returns the folder dir, which it makes if need be. Files bypass the page
+// OS returns the directory dir, which it makes if need be. Files bypass the page
 // cache where the filesystem allows.
 func OS(dir string) (FS, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -104,7 +104,7 @@ func (o osFS) Free() (int64, error) {
 	return int64(stat.Bavail) * int64(stat.Bsize), nil
 }
 
-// SyncDir makes the names in a folder durable.
+// SyncDir makes the names in a directory durable.
 func SyncDir(dir string) error {
 	f, err := os.Open(dir)
 	if err != nil {

@@ -148,7 +148,7 @@ func (x *index) locate(want Range, limit int64) []point {
 func (x *index) contents() Contents {
 	c := Contents{Commit: x.commit, Damaged: x.damaged}
 	for _, p := range x.points {
-		c.Held = appendRange(c.Held, p.Range)
+		c.Stored = appendRange(c.Stored, p.Range)
 	}
 	return c
 }

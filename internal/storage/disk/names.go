@@ -41,7 +41,7 @@ func parseName(name string) (i identity, found uint32, suffix string) {
 	return i, found, suffix
 }
 
-type folder struct {
+type listing struct {
 	copies []listedFile // in order of id
 	spares []listedFile
 }
@@ -51,21 +51,21 @@ type listedFile struct {
 	size int64
 }
 
-// listFolder ignores files that are not a store's. A sidecar alone counts as a
+// listDirectory ignores files that are not a store's. A sidecar alone counts as a
 // copy: it is the evidence that the frames were lost, or what is left to delete.
-func listFolder(fs FS) (folder, error) {
+func listDirectory(fs FS) (listing, error) {
 	entries, err := fs.List()
 	if err != nil {
-		return folder{}, err
+		return listing{}, err
 	}
-	var found folder
+	var found listing
 	for _, e := range entries {
 		i, written, suffix := parseName(e.Name)
 		if written == 0 {
 			continue
 		}
 		if written != format {
-			return folder{}, unknownFormat(e.Name, written)
+			return listing{}, unknownFormat(e.Name, written)
 		}
 		switch suffix {
 		case spareSuffix:
@@ -76,7 +76,7 @@ func listFolder(fs FS) (folder, error) {
 			}
 			last := &found.copies[len(found.copies)-1]
 			if last.identity != i {
-				return folder{}, fmt.Errorf("%s and %s claim the same copy: were two data folders mixed?", last.name(".*"), e.Name)
+				return listing{}, fmt.Errorf("%s and %s claim the same copy: were two data directories mixed?", last.name(".*"), e.Name)
 			}
 			if suffix == copySuffix {
 				last.size = e.Size

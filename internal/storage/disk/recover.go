@@ -8,7 +8,7 @@ import (
 // A recovery works out what a copy's file holds.
 //
 // Only the last group can be torn, and then none of it was acknowledged. So a
-// flaw below a position that a later frame, the sidecar or this run's memory proves
+// flaw below a position that a later frame, the sidecar or this incarnation's memory proves
 // synced is damage: the batches around it are kept, and the copy says that it is damaged.
 // A flaw that nothing proves synced is where the file ends, unless its frame has a
 // sector that no tear could have left. Then that is damage too.

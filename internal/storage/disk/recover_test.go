@@ -106,9 +106,9 @@ func TestDamageToAnySectorOfTheLastGroupIsNoticed(t *testing.T) {
 			r := r.next(model.Crash(nil))
 			r.overwrite(file.Name, at, harm(at))
 			got := r.inspect(1)
-			r.wantReadable(1, got.Held)
-			if !got.Damaged && !slices.Equal(got.Held, []disk.Range{{From: 0, To: 15}}) {
-				t.Fatalf("after %s at %d the copy holds only %v, and does not say that it is damaged", name, at, got.Held)
+			r.wantReadable(1, got.Stored)
+			if !got.Damaged && !slices.Equal(got.Stored, []disk.Range{{From: 0, To: 15}}) {
+				t.Fatalf("after %s at %d the copy holds only %v, and does not say that it is damaged", name, at, got.Stored)
 			}
 		}
 	}
@@ -311,7 +311,7 @@ func TestCheckFindsDamageAndChangesNothing(t *testing.T) {
 	r.must(err)
 	var got []string
 	for report := range reports {
-		got = append(got, fmt.Sprint(report.ID, report.Held, report.Damaged, report.Torn, report.Err))
+		got = append(got, fmt.Sprint(report.ID, report.Stored, report.Damaged, report.Torn, report.Err))
 	}
 	want := []string{"1 [{0 5}] false false <nil>", "2 [{0 2} {3 5}] true false <nil>", "3 [{0 4}] false true <nil>"}
 	if !slices.Equal(got, want) {
@@ -359,11 +359,11 @@ func FuzzRecovery(f *testing.F) {
 
 		r = r.next(fs)
 		got := r.scrub(1)
-		r.wantReadable(1, got.Held)
-		whole := slices.Equal(got.Held, []disk.Range{{From: 0, To: length}})
+		r.wantReadable(1, got.Stored)
+		whole := slices.Equal(got.Stored, []disk.Range{{From: 0, To: length}})
 		looksTorn := zeroed && (!proven || len(sidecarJunk) > 0)
 		if !whole && !got.Damaged && !looksTorn {
-			t.Fatalf("the copy holds only %v and does not say that it is damaged", got.Held)
+			t.Fatalf("the copy holds only %v and does not say that it is damaged", got.Stored)
 		}
 		r.must(r.write(1, 0, length+5))
 		r.next(fs.Crash(nil)).wantHeld(1, got.Damaged, 0, length+5)

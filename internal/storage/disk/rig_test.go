@@ -98,7 +98,7 @@ func (d *driver) rest() {
 	}
 }
 
-// A rig is one run of a store, with calls that wait for their answers.
+// A rig is one incarnation of a store, with calls that wait for their answers.
 type rig struct {
 	*driver
 	t     testing.TB
@@ -122,7 +122,7 @@ func startWith(t testing.TB, fs disk.FS, opts disk.Options, seed uint64) *rig {
 	return r
 }
 
-// next starts another run, on fs.
+// next starts another incarnation, on fs.
 func (r *rig) next(fs disk.FS) *rig { return startWith(r.t, fs, r.opts, r.rand.Uint64()) }
 
 func await[T any](r *rig, call func(done func(T, error))) (value T, err error) {
@@ -243,7 +243,7 @@ func (r *rig) wantHeld(id uint64, isDamaged bool, bounds ...loglet.Offset) {
 	for pair := range slices.Chunk(bounds, 2) {
 		want = append(want, disk.Range{From: pair[0], To: pair[1]})
 	}
-	if got := r.inspect(id); !slices.Equal(got.Held, want) || got.Damaged != isDamaged {
+	if got := r.inspect(id); !slices.Equal(got.Stored, want) || got.Damaged != isDamaged {
 		r.t.Fatalf("copy %d has %+v, want %v with Damaged:%v", id, got, want, isDamaged)
 	}
 	r.wantReadable(id, want)

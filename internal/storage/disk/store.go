@@ -79,16 +79,16 @@ type Range struct{ From, To loglet.Offset }
 
 // Contents is what a copy can answer for.
 type Contents struct {
-	// Held is what is synced and not known to be bad, sorted and merged.
-	Held []Range
+	// Stored is what is synced and not known to be bad, sorted and merged.
+	Stored []Range
 	// Commit is the highest hint that was stored with a write.
 	Commit loglet.Offset
 	// Damaged means that the copy may have lost something that it once synced,
-	// so a gap in Held proves nothing. It stays set after the gap is filled.
+	// so a gap in Stored proves nothing. It stays set after the gap is filled.
 	Damaged bool
 }
 
-// A Store holds the copies in one folder.
+// A Store holds the copies in one directory.
 type Store struct {
 	Meter Meter
 
@@ -125,14 +125,14 @@ type Store struct {
 	stopWaking func()
 }
 
-// Open returns the store in fs. It blocks, but only lists the folder: a copy's
+// Open returns the store in fs. It blocks, but only lists the directory: a copy's
 // file is opened when it is first needed.
 func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
-	// An earlier run may have died between changing the folder and syncing it.
+	// An earlier incarnation may have died between changing the directory and syncing it.
 	if err := fs.SyncDir(); err != nil {
 		return nil, err
 	}
-	found, err := listFolder(fs)
+	found, err := listDirectory(fs)
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ func TestRealFiles(t *testing.T) {
 	var checked []uint64
 	for _, report := range slices.Collect(reports) {
 		r.must(report.Err)
-		if held := r.inspect(report.ID).Held; report.Damaged || !slices.Equal(report.Held, held) {
+		if held := r.inspect(report.ID).Stored; report.Damaged || !slices.Equal(report.Stored, held) {
 			t.Errorf("Check reports %+v, and the store holds %v", report, held)
 		}
 		checked = append(checked, report.ID)
@@ -119,7 +119,7 @@ func TestStalledDiskStillAnswers(t *testing.T) {
 	r.store.Write(2, 0, batches(2, 0, 1), 0, r.must)
 	r.pass(time.Second)
 
-	if held := r.inspect(1).Held; !slices.Equal(held, []disk.Range{{From: 0, To: 3}}) {
+	if held := r.inspect(1).Stored; !slices.Equal(held, []disk.Range{{From: 0, To: 3}}) {
 		t.Errorf("the copy claims %v, want only what is synced", held)
 	}
 	r.wantHeld(2, intact)

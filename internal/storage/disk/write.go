@@ -38,7 +38,7 @@ type write struct {
 // an offset must always have the same batch. An empty batch is refused at once.
 //
 // After [ErrFull] a later write may succeed. After a failed write or sync none
-// does in this run, for the system may have dropped what it could not write.
+// does in this incarnation, for the system may have dropped what it could not write.
 func (s *Store) Write(id uint64, from loglet.Offset, batches [][]byte, commit loglet.Offset, done func(error)) {
 	s.write(id, write{from: from, batches: slices.Clone(batches), commit: commit, done: done})
 }

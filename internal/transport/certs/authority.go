@@ -27,8 +27,8 @@ const (
 	backdate = time.Hour
 )
 
-// An Authority issues certificates. Its folder holds ca.crt, ca.key, and a
-// folder for each identity.
+// An Authority issues certificates. Its directory holds ca.crt, ca.key, and a
+// directory for each identity.
 type Authority struct {
 	dir  string
 	pair tls.Certificate
@@ -71,10 +71,10 @@ type Request struct {
 	Expires time.Time
 }
 
-// Issue writes an identity with a new key, over any that has the name, and returns its folder.
+// Issue writes an identity with a new key, over any that has the name, and returns its directory.
 func (a *Authority) Issue(r Request) (string, error) {
 	if !filepath.IsLocal(r.Name) || filepath.Base(r.Name) != r.Name || r.Name == "." {
-		return "", fmt.Errorf("%q cannot be the name of a folder", r.Name)
+		return "", fmt.Errorf("%q cannot be the name of a directory", r.Name)
 	}
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: r.Name}, NotAfter: r.Expires,

@@ -1,6 +1,6 @@
 // Package certs makes certificates, and the TLS connections that use them.
 //
-// An identity is a folder of three files, named as in a Kubernetes TLS secret:
+// An identity is a directory of three files, named as in a Kubernetes TLS secret:
 //
 //	ca.crt    the authorities to trust
 //	tls.crt   the holder's certificate

@@ -25,7 +25,7 @@ var errBusy = errors.New("too many handshakes are waiting")
 // A pacer gives out the turns. Hosts take turns too, so that one cannot keep the others out. The zero value is ready.
 type pacer struct {
 	mu      sync.Mutex
-	waiting quota.Line[chan struct{}]
+	waiting quota.Queue[chan struct{}]
 	giving  bool
 }
 

@@ -23,13 +23,13 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 )
 
-// maxLines bounds a client's connections to one server. More calls than this at
+// maxConns bounds a client's connections to one server. More calls than this at
 // once do better to share one.
-const maxLines = 8
+const maxConns = 8
 
-// ErrNoLine means that nothing was sent, and that the call should go by HTTP/2:
-// no line carries its method, all are in use, or the server has none.
-var ErrNoLine = errors.New("no line is to be had")
+// ErrNoConn means that nothing was sent, and that the call should go by HTTP/2:
+// no connection carries its method, all are in use, or the server has none.
+var ErrNoConn = errors.New("no connection is to be had")
 
 var (
 	errClosed     = status.Error(codes.Canceled, "the connection is closed")
@@ -48,26 +48,26 @@ type Client struct {
 	Codec  encoding.CodecV2
 
 	mu      sync.Mutex
-	all     []*clientLine
-	idle    []*clientLine
-	refused bool // the server did not answer as a line
+	all     []*clientConn
+	idle    []*clientConn
+	refused bool // the server did not answer as a direct connection
 	closed  bool
 	// There is one attempt to connect at a time. It belongs to no call, so one that gives up leaves it running for the next.
 	abandon context.CancelFunc // nil unless an attempt is under way
-	// news is what the calls that need a line are waiting for, and is nil if there are none.
+	// news is what the calls that need a direct connection are waiting for, and is nil if there are none.
 	news *news
 }
 
-// news is that a line may be idle, or that an attempt has failed.
+// news is that a direct connection may be idle, or that an attempt has failed.
 type news struct {
 	arrived chan struct{}
 	err     error
 }
 
-type clientLine struct {
-	line
+type clientConn struct {
+	framedConn
 	client *Client
-	// ctx ends when the line is hung up.
+	// ctx ends when the connection is hung up.
 	ctx    context.Context
 	hangUp context.CancelFunc
 	expiry *time.Timer // runs while it is idle
@@ -87,7 +87,7 @@ func (c *Client) Close() {
 	c.announce(errClosed)
 }
 
-// announce wakes the calls that wait for a line. The lock is held.
+// announce wakes the calls that wait for a connection. The lock is held.
 func (c *Client) announce(err error) {
 	if c.news != nil {
 		c.news.err = err
@@ -96,8 +96,8 @@ func (c *Client) announce(err error) {
 	}
 }
 
-// take waits for an idle line.
-func (c *Client) take(ctx context.Context) (*clientLine, error) {
+// take waits for an idle connection.
+func (c *Client) take(ctx context.Context) (*clientConn, error) {
 	for {
 		l, news, err := c.tryTake()
 		if news == nil {
@@ -114,8 +114,8 @@ func (c *Client) take(ctx context.Context) (*clientLine, error) {
 	}
 }
 
-// tryTake returns an idle line, or sees to it that there will be news of one.
-func (c *Client) tryTake() (*clientLine, *news, error) {
+// tryTake returns an idle connection, or sees to it that there will be news of one.
+func (c *Client) tryTake() (*clientConn, *news, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
@@ -127,14 +127,14 @@ func (c *Client) tryTake() (*clientLine, *news, error) {
 			return l, nil, nil
 		}
 	}
-	c.all = slices.DeleteFunc(c.all, func(l *clientLine) bool { return l.ctx.Err() != nil })
-	if c.refused || len(c.all) == maxLines {
-		return nil, nil, ErrNoLine
+	c.all = slices.DeleteFunc(c.all, func(l *clientConn) bool { return l.ctx.Err() != nil })
+	if c.refused || len(c.all) == maxConns {
+		return nil, nil, ErrNoConn
 	}
 	if c.abandon == nil {
 		var ctx context.Context
 		ctx, c.abandon = context.WithCancel(context.Background())
-		go c.addLine(ctx)
+		go c.addConn(ctx)
 	}
 	if c.news == nil {
 		c.news = &news{arrived: make(chan struct{})}
@@ -142,9 +142,9 @@ func (c *Client) tryTake() (*clientLine, *news, error) {
 	return nil, c.news, nil
 }
 
-// addLine makes an attempt to connect.
-func (c *Client) addLine(ctx context.Context) {
-	var l *clientLine
+// addConn makes an attempt to connect.
+func (c *Client) addConn(ctx context.Context) {
+	var l *clientConn
 	connect := func(ctx context.Context) (err error) {
 		l, err = c.connect(ctx)
 		return err
@@ -161,7 +161,7 @@ func (c *Client) addLine(ctx context.Context) {
 	c.abandon()
 	c.abandon = nil
 	switch {
-	case errors.Is(err, ErrNoLine):
+	case errors.Is(err, ErrNoConn):
 		c.refused = true
 		c.announce(err)
 	case err != nil:
@@ -174,8 +174,8 @@ func (c *Client) addLine(ctx context.Context) {
 	}
 }
 
-// rest keeps a line for the next call, but not for as long as the server would. The lock is held.
-func (c *Client) rest(l *clientLine) {
+// rest keeps a connection for the next call, but not for as long as the server would. The lock is held.
+func (c *Client) rest(l *clientConn) {
 	limit := idleLimit
 	if l.expiry == nil {
 		limit = firstCallLimit
@@ -185,12 +185,12 @@ func (c *Client) rest(l *clientLine) {
 	c.announce(nil)
 }
 
-func (c *Client) connect(ctx context.Context) (*clientLine, error) {
+func (c *Client) connect(ctx context.Context) (*clientConn, error) {
 	raw, err := c.Dial(ctx, c.Endpoint)
 	if err != nil {
 		return nil, err
 	}
-	l := &clientLine{client: c}
+	l := &clientConn{client: c}
 	l.ctx, l.hangUp = context.WithCancel(context.Background())
 	context.AfterFunc(l.ctx, func() { raw.Close() }) // TLS would wait to say goodbye to a frozen server.
 	inTime := context.AfterFunc(ctx, l.hangUp)
@@ -204,19 +204,19 @@ func (c *Client) connect(ctx context.Context) (*clientLine, error) {
 	return l, nil
 }
 
-func (l *clientLine) greet(raw net.Conn) error {
+func (l *clientConn) greet(raw net.Conn) error {
 	conn, _, err := l.client.Transport.ClientHandshake(l.ctx, l.client.Endpoint, raw)
 	if err != nil {
 		return err
 	}
-	l.line = newLine(conn, l.client.Codec)
+	l.framedConn = newFramedConn(conn, l.client.Codec)
 	if _, err := io.WriteString(conn, preface); err != nil {
 		return err
 	}
 	if ok, err := l.readPreface(); ok || err != nil {
 		return err
 	}
-	return ErrNoLine
+	return ErrNoConn
 }
 
 // Invoke makes a unary call.
@@ -239,10 +239,10 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	return nil
 }
 
-// NewStream begins a call, which holds its line until it has a status or ctx ends.
+// NewStream begins a call, which holds its connection until it has a status or ctx ends.
 func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	if !Carries(method) {
-		return nil, ErrNoLine
+		return nil, ErrNoConn
 	}
 	call := []byte(method)
 	if c.Caller != nil {
@@ -258,15 +258,15 @@ func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 	if err != nil {
 		return nil, err
 	}
-	s := &clientStream{line: l, ctx: ctx, streaming: desc.ClientStreams, reusable: reusable(method), unsent: frames{}.add(kindCall, mem.SliceBuffer(call))}
+	s := &clientStream{conn: l, ctx: ctx, streaming: desc.ClientStreams, reusable: reusable(method), unsent: frames{}.add(kindCall, mem.SliceBuffer(call))}
 	s.release = context.AfterFunc(ctx, l.hangUp)
 	return s, nil
 }
 
 type clientStream struct {
-	line                *clientLine
+	conn                *clientConn
 	ctx                 context.Context
-	release             func() bool // the line from ctx
+	release             func() bool // the connection from ctx
 	streaming, reusable bool
 
 	unsent frames // the call, which goes with the first message
@@ -278,7 +278,7 @@ func (*clientStream) Header() (metadata.MD, error) { return nil, nil }
 func (*clientStream) Trailer() metadata.MD         { return nil }
 
 func (s *clientStream) SendMsg(message any) error {
-	f, err := s.line.encode(s.unsent, message)
+	f, err := s.conn.encode(s.unsent, message)
 	if err != nil {
 		return s.fail(err)
 	}
@@ -294,7 +294,7 @@ func (s *clientStream) CloseSend() error {
 
 // write leaves it to RecvMsg to say why it failed, since a status may be on its way.
 func (s *clientStream) write(f frames) error {
-	if s.unsent = nil; s.line.write(f) != nil && s.streaming {
+	if s.unsent = nil; s.conn.write(f) != nil && s.streaming {
 		return io.EOF
 	}
 	return nil
@@ -304,11 +304,11 @@ func (s *clientStream) RecvMsg(message any) error {
 	if err := s.ended.Load(); err != nil {
 		return *err
 	}
-	kind, payload, err := s.line.read(api.MaxMessageBytes, Buffers)
+	kind, payload, err := s.conn.read(api.MaxMessageBytes, Buffers)
 	switch {
 	case err != nil:
 	case kind == kindMessage:
-		err = s.line.decode(payload, message)
+		err = s.conn.decode(payload, message)
 	case kind == kindStatus:
 		return s.finish(payload.ReadOnlyData())
 	default:
@@ -320,7 +320,7 @@ func (s *clientStream) RecvMsg(message any) error {
 	return nil
 }
 
-// finish ends the call as the server says, and lets go of the line.
+// finish ends the call as the server says, and lets go of the connection.
 func (s *clientStream) finish(encoded []byte) error {
 	var verdict spb.Status
 	if err := proto.Unmarshal(encoded, &verdict); err != nil {
@@ -328,12 +328,12 @@ func (s *clientStream) finish(encoded []byte) error {
 	}
 	err := status.ErrorProto(&verdict)
 	if s.release() && err == nil && s.reusable {
-		c := s.line.client
+		c := s.conn.client
 		c.mu.Lock()
-		c.rest(s.line)
+		c.rest(s.conn)
 		c.mu.Unlock()
 	} else {
-		s.line.hangUp()
+		s.conn.hangUp()
 	}
 	if err == nil {
 		err = io.EOF
@@ -345,7 +345,7 @@ func (s *clientStream) finish(encoded []byte) error {
 // fail ends the call without a word from the server.
 func (s *clientStream) fail(err error) error {
 	s.release()
-	s.line.hangUp()
+	s.conn.hangUp()
 	if s.ctx.Err() != nil {
 		err = status.FromContextError(s.ctx.Err()).Err()
 	} else {

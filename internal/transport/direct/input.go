@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	// A line reads small messages through a buffer of this size, which is not its own. A line that is paused keeps no more than this.
+	// A connection reads small messages through a buffer of this size, which is not its own. A connection that is paused keeps no more than this.
 	turnBuffer = 4 << 10
-	// After it has read turnBytes, the other lines have their turn.
+	// After it has read turnBytes, the other connections have their turn.
 	turnBytes = 2 * api.CoalesceBytes
 )
 
-// input is how far a parked line has got with its caller's frames. Between messages it holds no memory.
+// input is how far a polled connection has got with its caller's frames. Between messages it holds no memory.
 type input struct {
 	// unparsed is part of a header, or the frames that had arrived behind one that must wait.
 	unparsed []byte
@@ -24,16 +24,16 @@ type input struct {
 	size     int
 	// expected is set if the session has waited for the first message in unparsed.
 	expected bool
-	// credit is as in [line].
+	// credit is as in [framedConn].
 	credit int
-	// turn is how much more may be read before the other lines are served.
+	// turn is how much more may be read before the other connections are served.
 	turn int
 	// discarding is set after the caller's last message.
 	discarding bool
 }
 
 // receive gives the session the messages that have arrived, up to one that must wait.
-func (p *Parked) receive(r *round) (wait func(context.Context)) {
+func (p *PolledConn) receive(r *round) (wait func(context.Context)) {
 	data := r.buffer[:copy(r.buffer, p.unparsed)]
 	p.turn = turnBytes
 	for err := error(nil); ; {
@@ -60,7 +60,7 @@ func (p *Parked) receive(r *round) (wait func(context.Context)) {
 }
 
 // parse hands on the messages that are whole, and returns the bytes that it has not used.
-func (p *Parked) parse(data []byte, r *round) (rest []byte, wait func(context.Context)) {
+func (p *PolledConn) parse(data []byte, r *round) (rest []byte, wait func(context.Context)) {
 	if message := p.arriving; message != nil && len(message) == p.size {
 		if p.arriving = nil; p.size > firstCredit {
 			p.meter.Reserve(0)
@@ -97,13 +97,13 @@ func (p *Parked) parse(data []byte, r *round) (rest []byte, wait func(context.Co
 	return data, wait
 }
 
-func (p *Parked) discardAfter(why error) {
+func (p *PolledConn) discardAfter(why error) {
 	p.discarding = true
 	p.session.ReceiveEnd(why)
 }
 
-// grow gives the start of a message as much more room as the line has credit for. See [line.readOnCredit].
-func (p *Parked) grow(start []byte) {
+// grow gives the start of a message as much more room as the connection has credit for. See [framedConn.readOnCredit].
+func (p *PolledConn) grow(start []byte) {
 	room := min(p.size, len(start)+p.credit)
 	if p.size > firstCredit {
 		p.meter.Reserve(room)

@@ -10,16 +10,16 @@ import (
 )
 
 // To wake a thread costs more than to serve a small message. So a poller that is busy with thousands of
-// lines starts its rounds a little apart, and serves several messages in each, as a network card
-// coalesces its interrupts. With few lines, or after a quiet spell, it never makes a message wait.
+// connections starts its rounds a little apart, and serves several messages in each, as a network card
+// coalesces its interrupts. With few connections, or after a quiet spell, it never makes a message wait.
 const (
-	gapPerLine     = 250 * time.Nanosecond
+	gapPerConn     = 250 * time.Nanosecond
 	minGap, maxGap = 75 * time.Microsecond, time.Millisecond
 )
 
-// The first few lines may be heavy writers, so they are spread over the cores. Thousands
+// The first few connections may be heavy writers, so they are spread over the cores. Thousands
 // are not, and fill one poller after another, so that each round has more messages.
-const fewLines, manyLines = 8, 4096
+const fewConns, manyConns = 8, 4096
 
 // What a socket is watched for.
 type interest uint8
@@ -30,20 +30,20 @@ const (
 	writable
 )
 
-// A poller serves parked lines with two goroutines. One reads whichever sockets are ready,
-// and the other writes for whichever sessions have woken their lines.
+// A poller serves polled connections with two goroutines. One reads whichever sockets are ready,
+// and the other writes for whichever sessions have woken their connections.
 type poller struct {
 	server  *Server
 	sockets *socketSet
 	woke    chan struct{}
 
 	mu      sync.Mutex
-	lines   map[int]*Parked // by descriptor
-	woken   []*Parked
+	conns   map[int]*PolledConn // by descriptor
+	woken   []*PolledConn
 	stopped bool
 }
 
-// choosePoller returns the poller for a new line, and starts each with its first. It returns nil if it cannot.
+// choosePoller returns the poller for a new connection, and starts each with its first. It returns nil if it cannot.
 func (s *Server) choosePoller() *poller {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -55,14 +55,14 @@ func (s *Server) choosePoller() *poller {
 		if err != nil {
 			return nil
 		}
-		p := &poller{server: s, sockets: sockets, woke: make(chan struct{}, 1), lines: map[int]*Parked{}}
+		p := &poller{server: s, sockets: sockets, woke: make(chan struct{}, 1), conns: map[int]*PolledConn{}}
 		s.serving.Go(p.read)
 		s.serving.Go(p.write)
 		s.pollers = append(s.pollers, p)
 		return p
 	}
 	emptiest := slices.MinFunc(s.pollers, func(a, b *poller) int { return a.len() - b.len() })
-	if i := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.len() < manyLines }); i >= 0 && emptiest.len() >= fewLines {
+	if i := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.len() < manyConns }); i >= 0 && emptiest.len() >= fewConns {
 		return s.pollers[i]
 	}
 	return emptiest
@@ -71,10 +71,10 @@ func (s *Server) choosePoller() *poller {
 func (p *poller) len() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.lines)
+	return len(p.conns)
 }
 
-func (p *poller) add(l *Parked) bool {
+func (p *poller) add(l *PolledConn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p.mu.Lock()
@@ -82,17 +82,17 @@ func (p *poller) add(l *Parked) bool {
 	if p.stopped || l.fd < 0 {
 		return false
 	}
-	p.lines[l.fd] = l
+	p.conns[l.fd] = l
 	return true
 }
 
 func (p *poller) remove(fd int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.lines, fd)
+	delete(p.conns, fd)
 }
 
-// A round is one pass over the lines that have something to read.
+// A round is one pass over the connections that have something to read.
 type round struct {
 	buffer []byte
 	work   []func()
@@ -100,7 +100,7 @@ type round struct {
 }
 
 type waiting struct {
-	line *Parked
+	conn *PolledConn
 	wait func(context.Context)
 }
 
@@ -112,7 +112,7 @@ func (r *round) add(work func(), wait func(context.Context)) func(context.Contex
 	return wait
 }
 
-// post hands over the round's work all at once. Only after that may a line's next message wait
+// post hands over the round's work all at once. Only after that may a connection's next message wait
 // for its turn in another goroutine, or it could overtake the messages before it.
 func (r *round) post(s *Server) {
 	if work := slices.Clone(r.work); len(work) > 0 {
@@ -123,7 +123,7 @@ func (r *round) post(s *Server) {
 		})
 	}
 	for _, w := range r.waits {
-		w.line.await(w.wait)
+		w.conn.await(w.wait)
 	}
 	clear(r.work)
 	clear(r.waits)
@@ -135,7 +135,7 @@ func (p *poller) read() {
 	defer context.AfterFunc(p.server.ctx, p.sockets.interrupt)()
 	var (
 		r     = round{buffer: make([]byte, turnBuffer)}
-		ready []*Parked
+		ready []*PolledConn
 		began time.Time
 	)
 	for {
@@ -147,11 +147,11 @@ func (p *poller) read() {
 		began = time.Now()
 		p.mu.Lock()
 		for _, fd := range fds {
-			if l := p.lines[fd]; l != nil { // A descriptor that has been reused meanwhile is only read in vain.
+			if l := p.conns[fd]; l != nil { // A descriptor that has been reused meanwhile is only read in vain.
 				ready = append(ready, l)
 			}
 		}
-		gap := min(time.Duration(len(p.lines))*gapPerLine, maxGap)
+		gap := min(time.Duration(len(p.conns))*gapPerConn, maxGap)
 		p.mu.Unlock()
 		for _, l := range ready {
 			l.ready(&r)
@@ -167,7 +167,7 @@ func (p *poller) read() {
 
 func (p *poller) stop() {
 	p.mu.Lock()
-	lines := slices.Collect(maps.Values(p.lines))
+	lines := slices.Collect(maps.Values(p.conns))
 	p.stopped = true
 	p.mu.Unlock()
 	for _, l := range lines {
@@ -176,7 +176,7 @@ func (p *poller) stop() {
 	p.sockets.close()
 }
 
-func (p *poller) wake(l *Parked) {
+func (p *poller) wake(l *PolledConn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.woken = append(p.woken, l); len(p.woken) == 1 {
@@ -188,7 +188,7 @@ func (p *poller) wake(l *Parked) {
 }
 
 func (p *poller) write() {
-	var due []*Parked
+	var due []*PolledConn
 	for buffer := make([]byte, turnBuffer); ; clear(due) {
 		select {
 		case <-p.woke:

@@ -10,20 +10,20 @@ import (
 )
 
 // Beside returns the credentials for a gRPC server that is to share its port with s.
-// They make the handshake, and then pass on only the connections that are not lines.
+// They make the handshake, and then pass on only the connections that are not direct.
 func (s *Server) Beside(handshake credentials.TransportCredentials) credentials.TransportCredentials {
 	return sharedPort{handshake, s}
 }
 
 type sharedPort struct {
 	credentials.TransportCredentials
-	lines *Server
+	conns *Server
 }
 
 func (p sharedPort) Clone() credentials.TransportCredentials { return p }
 
 func (p sharedPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	l, beneath := &serverLine{raw: raw}, raw
+	l, beneath := &serverConn{raw: raw}, raw
 	if plain, ok := raw.(*net.TCPConn); ok && p.Info().SecurityProtocol == "tls" {
 		l.beneathTLS = &switchable{halfCloser: plain}
 		beneath = l.beneathTLS
@@ -36,11 +36,11 @@ func (p sharedPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 	if err != nil || first != preface[0] {
 		return conn, auth, err
 	}
-	p.lines.adopt(l, conn, auth)
+	p.conns.adopt(l, conn, auth)
 	return nil, nil, credentials.ErrConnDispatched
 }
 
-// peek is [tcp.Peek], but a plain socket stays one, since both gRPC and lines do better with those.
+// peek is [tcp.Peek], but a plain socket stays one, since both gRPC and direct connections do better with those.
 func peek(conn net.Conn) (byte, net.Conn, error) {
 	plain, ok := conn.(*net.TCPConn)
 	if !ok {

@@ -25,13 +25,13 @@ import (
 )
 
 const (
-	// A line may go this long without a call: at first, and after one.
+	// A connection may go this long without a call: at first, and after one.
 	firstCallLimit = 10 * time.Second
 	idleLimit      = time.Minute
 	// deafLimit is how long a caller may take nothing that is sent to it, because it has
-	// vanished or does not read. A line has no pings, so it is TCP that finds out.
+	// vanished or does not read. A connection has no pings, so it is TCP that finds out.
 	deafLimit = time.Minute
-	// lastWords is how long a line that is to close has for its status to be read.
+	// lastWords is how long a connection that is to close has for its status to be read.
 	lastWords = time.Second
 )
 
@@ -44,16 +44,16 @@ type Guards struct {
 	Ready func(ctx context.Context, method string) error
 	// Reserve is told of each large buffer before it is made for a call's message, and is given zero when the message is whole.
 	Reserve func(ctx context.Context, bytes int)
-	// Park is told that a call's connection lives on as a parked line, and is given the way to hang that up.
-	Park func(ctx context.Context, hangUp func()) Meter
+	// Poll is told that a call's connection lives on as a polled connection, and is given the way to hang that up.
+	Poll func(ctx context.Context, hangUp func()) Meter
 }
 
-// A Server answers the lines that arrive at a gRPC server's port. See [Server.Beside].
+// A Server answers the direct connections that arrive at a gRPC server's port. See [Server.Beside].
 //
-// Nobody reads a line while its handler does not, so a handler learns that its
+// Nobody reads a connection while its handler does not, so a handler learns that its
 // caller has gone only when it next sends or receives.
 type Server struct {
-	// Post runs the work of parked lines' sessions, in order. It must be set before any line is parked.
+	// Post runs the work of polled connections' sessions, in order. It must be set before any connection is polled.
 	Post func(work func())
 
 	codec     encoding.CodecV2
@@ -63,18 +63,18 @@ type Server struct {
 
 	ctx     context.Context
 	cancel  context.CancelFunc
-	mu      sync.Mutex // orders the start of a line with Stop
+	mu      sync.Mutex // orders the start of a connection with Stop
 	serving sync.WaitGroup
 	pollers []*poller
 }
 
-// A serverLine is the server's end of a line.
-type serverLine struct {
-	line
+// A serverConn is the server's end of a connection.
+type serverConn struct {
+	framedConn
 	server     *Server
 	raw        net.Conn
 	beneathTLS *switchable // nil in the clear
-	parked     *Parked     // set once a handler has parked it
+	polled     *PolledConn // set once a handler has given it to a poller
 }
 
 type method func(*serverStream) error
@@ -86,7 +86,7 @@ func NewServer(codec encoding.CodecV2, guards Guards) *Server {
 	return s
 }
 
-// RegisterService serves those of a service's methods that a line [Carries].
+// RegisterService serves those of a service's methods that a direct connection [Carries].
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	add := func(name string, m method) {
 		if Carries(name) {
@@ -115,7 +115,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	}
 }
 
-// Stop hangs up every line, and waits for their handlers.
+// Stop hangs up every connection, and waits for their handlers.
 func (s *Server) Stop() {
 	s.mu.Lock()
 	s.cancel()
@@ -124,7 +124,7 @@ func (s *Server) Stop() {
 }
 
 // adopt takes over a connection that has made its handshake.
-func (s *Server) adopt(l *serverLine, conn net.Conn, auth credentials.AuthInfo) {
+func (s *Server) adopt(l *serverConn, conn net.Conn, auth credentials.AuthInfo) {
 	raw := l.raw
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -136,7 +136,7 @@ func (s *Server) adopt(l *serverLine, conn net.Conn, auth credentials.AuthInfo) 
 	s.serving.Go(func() {
 		defer raw.Close()
 		defer context.AfterFunc(s.ctx, func() { raw.Close() })()
-		l.line, l.server = newLine(conn, s.codec), s
+		l.framedConn, l.server = newFramedConn(conn, s.codec), s
 		// A deadline would not do: gRPC clears it as it lets go of the connection.
 		hangUp := time.AfterFunc(firstCallLimit, func() { raw.Close() })
 		defer hangUp.Stop()
@@ -156,14 +156,14 @@ func (s *Server) adopt(l *serverLine, conn net.Conn, auth credentials.AuthInfo) 
 	})
 }
 
-// serveCall reports whether the line can take another. It sets the timer that hangs up as soon as the handler returns.
-func (s *Server) serveCall(ctx context.Context, l *serverLine, call string, hangUp *time.Timer) bool {
+// serveCall reports whether the connection can take another. It sets the timer that hangs up as soon as the handler returns.
+func (s *Server) serveCall(ctx context.Context, l *serverConn, call string, hangUp *time.Timer) bool {
 	fields := strings.Split(call, "\x00")
 	if len(fields)%2 != 1 {
 		return false
 	}
-	stream := &serverStream{line: &l.line}
-	stream.ctx, stream.cancel = context.WithCancel(context.WithValue(ctx, lineKey{}, l))
+	stream := &serverStream{framedConn: &l.framedConn}
+	stream.ctx, stream.cancel = context.WithCancel(context.WithValue(ctx, connKey{}, l))
 	handle, err := s.admit(stream, fields[0], metadata.Pairs(fields[1:]...))
 	if err == nil {
 		if s.guards.Reserve != nil {
@@ -175,7 +175,7 @@ func (s *Server) serveCall(ctx context.Context, l *serverLine, call string, hang
 			err = stream.ctx.Err()
 		}
 	}
-	if stream.cancel(); l.parked != nil {
+	if stream.cancel(); l.polled != nil {
 		return false
 	}
 	if err == nil && reusable(fields[0]) {
@@ -205,7 +205,7 @@ func (s *Server) admit(stream *serverStream, name string, headers metadata.MD) (
 	}
 	m, ok := s.methods[name]
 	if !ok {
-		return m, status.Errorf(codes.Unimplemented, "a line does not carry %s", name)
+		return m, status.Errorf(codes.Unimplemented, "a direct connection does not carry %s", name)
 	}
 	if s.guards.Ready != nil {
 		return m, s.guards.Ready(stream.ctx, name)
@@ -213,10 +213,10 @@ func (s *Server) admit(stream *serverStream, name string, headers metadata.MD) (
 	return m, nil
 }
 
-type lineKey struct{}
+type connKey struct{}
 
 type serverStream struct {
-	*line
+	*framedConn
 	ctx    context.Context
 	cancel context.CancelFunc
 

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Only Linux parks lines. Elsewhere no socketSet can be made, and each call keeps its goroutine.
+// Only Linux polls connections. Elsewhere no socketSet can be made, and each call keeps its goroutine.
 type socketSet struct{}
 
 func newSocketSet() (*socketSet, error)                 { return nil, errors.ErrUnsupported }

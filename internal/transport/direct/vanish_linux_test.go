@@ -25,9 +25,9 @@ func vanish(t *testing.T, conn net.Conn) {
 
 func TestAReaderThatVanishesIsGivenUp(t *testing.T) {
 	r := start(t, Guards{}, true)
-	r.lines.mu.Lock()
-	r.lines.deafLimit = 500 * time.Millisecond
-	r.lines.mu.Unlock()
+	r.conns.mu.Lock()
+	r.conns.deafLimit = 500 * time.Millisecond
+	r.conns.mu.Unlock()
 	var conn net.Conn
 	dial := r.client.Dial
 	r.client.Dial = func(ctx context.Context, endpoint string) (_ net.Conn, err error) {

@@ -131,7 +131,7 @@ func TestTheClientKeepsToTheVectors(t *testing.T) {
 			case "error":
 				require.EqualExportedValues(t, v.failure(), api.AsError(err))
 			case "use_grpc":
-				require.ErrorIs(t, err, ErrNoLine)
+				require.ErrorIs(t, err, ErrNoConn)
 			default:
 				require.Equal(t, api.Error_UNKNOWN, api.AsError(err).GetCode())
 			}
@@ -196,7 +196,7 @@ func TestTheServerKeepsToTheVectors(t *testing.T) {
 			}
 		}
 		conn := record(clientSends)
-		s.adopt(&serverLine{raw: conn}, conn, nil)
+		s.adopt(&serverConn{raw: conn}, conn, nil)
 		s.serving.Wait()
 		require.Equal(t, joined(serverSends), conn.ours.Bytes())
 	})

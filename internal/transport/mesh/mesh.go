@@ -212,7 +212,7 @@ func (m *Mesh) receive(conn net.Conn) {
 		f, err := readFrame(r, maxFrameBytes)
 		if err != nil {
 			// A connection from a machine that lost power lingers until a keepalive
-			// fails. That loss was reported as a silence, and is not its next run's.
+			// fails. That loss was reported as a silence, and is not its next incarnation's.
 			if p.silences.Load() == silences {
 				m.config.Broken(h.From)
 			}

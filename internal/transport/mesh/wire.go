@@ -17,7 +17,7 @@ import (
 //
 //	| parts (4) | length of each part (4 each) | head | blobs |
 const (
-	magic = "switchyard mesh 2\n"
+	magic = "switchyard mesh 3\n"
 
 	maxParts      = 1 << 17
 	maxFrameBytes = 64 << 20

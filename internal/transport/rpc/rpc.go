@@ -92,7 +92,7 @@ type Endpoint struct {
 	local     map[string]any // of Handler, by method
 	calls     map[uint64]pending
 	heard     map[string]traffic
-	// lastCall starts at random, so that a reply to an earlier run matches nothing.
+	// lastCall starts at random, so that a reply to an earlier incarnation matches nothing.
 	lastCall uint64
 }
 

@@ -117,7 +117,7 @@ func TestAReplyCountsOnlyFromTheNodeAskedAndForTheRunThatAsked(t *testing.T) {
 		a = network.Join("a")
 		task.After(time.Second, func() { a.Receive("b", reply) })
 		if _, err := echo.Call(task, a, "b", &message{}, time.Minute); !errors.Is(err, loop.ErrTimeout) {
-			t.Errorf("a reply to the last run ended the call with %v", err)
+			t.Errorf("a reply to the last incarnation ended the call with %v", err)
 		}
 	})
 }

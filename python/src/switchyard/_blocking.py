@@ -107,11 +107,11 @@ class Log:
         name: str | None = None,
         sequence: int = 0,
         *,
-        birth: int | None = None,
+        epoch: int | None = None,
         independent: bool = False,
         buffer_bytes: int = BUFFER_BYTES,
     ) -> "Writer":
-        return Writer(self._log.writer(name, sequence, birth=birth, independent=independent, buffer_bytes=buffer_bytes))
+        return Writer(self._log.writer(name, sequence, epoch=epoch, independent=independent, buffer_bytes=buffer_bytes))
 
     def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
         return _run(self._log.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation))

@@ -113,7 +113,7 @@ class Log:
         name: str | None = None,
         sequence: int = 0,
         *,
-        birth: int | None = None,
+        epoch: int | None = None,
         independent: bool = False,
         buffer_bytes: int = BUFFER_BYTES,
     ) -> Writer:
@@ -123,7 +123,7 @@ class Log:
         can then send the same batches again: those that landed get their old positions. A name starts at sequence 0,
         and must have one writer at a time. Without one, the tokens last as long as the writer does.
 
-        A name holds for the log's deduplication window after its last append. For longer, give the `birth` that
+        A name holds for the log's deduplication window after its last append. For longer, give the `epoch` that
         `bounds` gave before the name's first append. No batch then lands twice, however late it is sent again: once
         the log has forgotten the writer, every batch fails with `Expired`.
 
@@ -136,7 +136,7 @@ class Log:
             self.name,
             name=name,
             sequence=sequence,
-            birth=birth,
+            epoch=epoch,
             independent=independent,
             buffer_bytes=buffer_bytes,
         )
@@ -188,7 +188,7 @@ class Log:
         return (await self.bounds()).tail
 
     async def bounds(self) -> log_pb2.TailResponse:
-        """The tail, with the trim point, the fence and its generation, and a birth for a named writer."""
+        """The tail, with the trim point, the fence and its generation, and an epoch for a named writer."""
         return await _call(self._router, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.name))
 
     async def trim(self, before: int) -> int:

@@ -15,7 +15,7 @@ import grpc
 from google.protobuf.message import DecodeError
 from google.rpc.status_pb2 import Status
 
-PREFACE = b"switchyard line 1\r\n\r\n\r\n\n"
+PREFACE = b"switchyard direct 1\r\n\r\n\n"
 MAX_MESSAGE = (4 << 20) + (256 << 10)
 MAX_CONNECTIONS = 8  # More calls than this at once do better to share one gRPC connection.
 # These are half as long as a node keeps a connection that has no call, and one that has never had any.

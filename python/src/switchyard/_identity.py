@@ -13,11 +13,11 @@ _LAST_SEQUENCE = (1 << 64) - 1
 
 
 class Identity:
-    def __init__(self, router: Router, queue: Queue, log: str, name: str | None, birth: int | None) -> None:
+    def __init__(self, router: Router, queue: Queue, log: str, name: str | None, epoch: int | None) -> None:
         self._router, self._queue, self.log = router, queue, log
-        self._name, self._birth = name, birth  # if the caller chose them
+        self._name, self._epoch = name, epoch  # if the caller chose them
         self.named = name is not None
-        self.writer: log_pb2.Writer | None = None  # None while it needs a birth
+        self.writer: log_pb2.Writer | None = None  # None while it needs an epoch
         self.log_id = 0
         # The log remembers the writer for at least the window after its last use, which is by time.monotonic.
         self._window = self._last_use = 0.0
@@ -28,13 +28,13 @@ class Identity:
 
     @property
     def stale(self) -> bool:
-        """Whether the writer should take a new birth before it sends more.
+        """Whether the writer should take a new epoch before it sends more.
 
         Suppose that the log has forgotten an idle writer, and its next append is sent twice because of a failover. The
-        second attempt is EXPIRED, and nobody can tell whether the first one landed. So the writer renews its birth
+        second attempt is EXPIRED, and nobody can tell whether the first one landed. So the writer renews its epoch
         first, while nothing is unresolved. A wrong clock here can cause that error again, but never a wrong answer.
         """
-        if self._window == 0 or self._birth is not None or self._queue.unresolved:
+        if self._window == 0 or self._epoch is not None or self._queue.unresolved:
             return False
         # The monotonic clock stands still while a machine is suspended, and the wall clock does not.
         return max(time.monotonic(), time.time() - self._wall_clock_offset) - self._last_use > self._window / 2
@@ -56,7 +56,7 @@ class Identity:
             return
         writer = log_pb2.Writer(
             name=self._name or secrets.token_urlsafe(16),
-            birth=bounds.birth if self._birth is None else self._birth,
+            epoch=bounds.epoch if self._epoch is None else self._epoch,
             log_id=bounds.log_id,
             replays=self.named,
         )

@@ -46,7 +46,7 @@ class Stream:
         self._greeting = log_pb2.AppendStreamRequest(log=identity.log, writer=identity.writer)
         self._over = False
         self._spent = False  # the log takes nothing more from this identity
-        self._stale = False  # the stream is ending so that the writer can renew its birth
+        self._stale = False  # the stream is ending so that the writer can renew its epoch
         self._heard = False
 
     async def run(self, connection: Connection, retry: Retrier) -> None:

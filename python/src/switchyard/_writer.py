@@ -33,18 +33,18 @@ class Writer:
         *,
         name: str | None,
         sequence: int,
-        birth: int | None,
+        epoch: int | None,
         independent: bool,
         buffer_bytes: int,
     ) -> None:
-        if name == "" or (name is None and (sequence != 0 or birth is not None)):
-            raise errors.Invalid("a first sequence number or a birth needs a name, and a name cannot be empty")
+        if name == "" or (name is None and (sequence != 0 or epoch is not None)):
+            raise errors.Invalid("a first sequence number or an epoch needs a name, and a name cannot be empty")
         _check_number("sequence", sequence)
-        _check_number("birth", 0 if birth is None else birth)
+        _check_number("epoch", 0 if epoch is None else epoch)
         self._router, self._nodes, self._open_writers = router, router.nodes, open_writers
         self._limit = max(buffer_bytes, 1)
         self._queue = Queue(join=name is None, independent=independent, sequence=sequence)
-        self._identity = Identity(router, self._queue, log, name, birth)
+        self._identity = Identity(router, self._queue, log, name, epoch)
         self._changes = Changes()
         self._task: asyncio.Task[None] | None = None
         self._closed = False
@@ -113,8 +113,8 @@ class Writer:
         If the pipeline has stopped, it raises the failure that stopped it, and the next batch starts a new one. The
         errors of an independent writer's batches go only to their futures.
         """
-        goal, pipeline = self._queue.pushed, self._queue.pipeline
-        await self._until(lambda: self._queue.popped >= goal)
+        target, pipeline = self._queue.pushed, self._queue.pipeline
+        await self._until(lambda: self._queue.popped >= target)
         if pipeline.failure is not None:
             self._resume(pipeline)
             raise pipeline.failure
@@ -152,10 +152,10 @@ class Writer:
 
     async def _run(self) -> None:
         """Runs one stream after another."""
-        retry, births = Retrier(self._router, f"append {self._identity.log}"), 0
+        retry, epochs = Retrier(self._router, f"append {self._identity.log}"), 0
         while True:
             while not self._queue:
-                births = 0
+                epochs = 0
                 await asyncio.wait([self._changes.next()])
             try:
                 await self._identity.ensure()
@@ -164,8 +164,8 @@ class Writer:
                 pass
             except Spent:
                 self._identity.writer = None
-                await asyncio.sleep(backoff(births))
-                births += 1
+                await asyncio.sleep(backoff(epochs))
+                epochs += 1
             except errors.Error as error:
                 self._fail_all(error)
                 self._identity.writer = None

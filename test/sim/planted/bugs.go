@@ -24,7 +24,7 @@ var bugs = []bug{
 		{replica, "if c.sealed || c.failed != nil {", "if c.failed != nil {"},
 	}},
 	{"restart-forgets-seal", "BUG_STRANGER_IS_OPEN", []edit{
-		{replica, "sealed: m.Run != r.Run", "sealed: m.Run == 0"},
+		{replica, "sealed: m.Incarnation != r.Incarnation", "sealed: m.Incarnation == 0"},
 	}},
 	{"repair-acknowledges", "BUG_REPAIR_ACKED", []edit{
 		{replica, "	case c.sealed:\n", "	case c.sealed && req.From < c.next:\nreply(&openReply{}, nil)\ncase c.sealed:\n"},
@@ -107,7 +107,7 @@ var bugs = []bug{
 
 	// A death during a restart.
 	{"only-the-group-vouches", "", []edit{
-		{"internal/cluster/vouch/witness.go", " || w.state.Proven(run)", ""},
+		{"internal/cluster/vouch/witness.go", " || w.state.Proven(incarnation)", ""},
 	}},
 	{"dead-replica-stays-in-the-segment", "", []edit{
 		{"internal/control/controller/assess.go", "len(absent) > 0 &&", "false &&"},
@@ -158,7 +158,7 @@ var bugs = []bug{
 		{successor, "	before, s := log.Chain, log.Chain.Successor\n	if s == nil {", "before, s := log.Chain, log.Chain.Successor\nif s == nil || s.Sequencer != d.Name {"},
 	}},
 	{"lost-successor-is-empty", "BUG=LOST_IS_EMPTY", []edit{
-		{successor, " && replaced.Forfeit != nil\n		if err == nil || forfeited {", " && replaced.Forfeit != nil\nif err == nil || errors.Is(err, ErrUnended) {"},
+		{successor, " && replaced.AcceptedEnd != nil\n\t\tif err == nil || givenUp {", " && replaced.AcceptedEnd != nil\nif err == nil || errors.Is(err, ErrUnended) {"},
 	}},
 	{"begin-is-dropped", "BUG=TESTS_FINAL_BEGIN", []edit{
 		{successor, "} else if end.Offset == 0 {", "} else if end.Offset >= 0 {"},
@@ -247,22 +247,22 @@ var bugs = []bug{
 	{"both-hedges-are-delivered", "", []edit{
 		{"internal/flow/stripe/stripe.go", "st.to == r.To && st.next == from", "st.to == r.To && st.next >= from"},
 	}},
-	{"silent-feeder-is-waited-for", "", []edit{
+	{"silent-stripe-server-is-waited-for", "", []edit{
 		{"internal/flow/stripe/stripe.go", "case st.overtaken >= timeout<<st.hedges:", "case st.overtaken >= timeout<<st.hedges && false:"},
 	}},
-	{"slow-feeder-gets-more-stripes", "", []edit{
+	{"slow-stripe-server-gets-more-stripes", "", []edit{
 		{"internal/flow/stripe/stripe.go", "r.avoidUntil > 0 || out == maxPerNode", "out == maxPerNode"},
 	}},
-	{"hedges-go-to-busy-feeders", "", []edit{
+	{"hedges-go-to-busy-stripe-servers", "", []edit{
 		{"internal/flow/stripe/stripe.go", "hedged := ask(st, true)", "hedged := ask(st, false)"},
 	}},
 	{"quiet-log-stays-striped", "", []edit{
 		{"internal/flow/stripe/stripe.go", " || s.now-s.completed >= giveUpAfter", ""},
 	}},
-	{"sequencer-feeds-readers", "", []edit{
+	{"sequencer-serves-readers", "", []edit{
 		{"internal/log/gateway/stripes.go", " || node.Name == open.Sequencer", ""},
 	}},
-	{"weak-replica-feeds-the-feeders", "", []edit{
+	{"weak-replica-supplies-the-stripe-servers", "", []edit{
 		{"internal/loglets/quorum/read.go", "2*quickest+slowBy:", "2*quickest+slowBy && false:"},
 	}},
 	{"readers-take-the-whole-link", "", []edit{
@@ -293,13 +293,13 @@ var bugs = []bug{
 		{"internal/log/virtuallog/memory.go", "			h.evict()", "_ = h"},
 	}},
 	{"reader-leaks-its-memory", "", []edit{
-		{"internal/log/virtuallog/memory.go", "defer func() { unclaimed.release() }()", "defer func() { if unclaimed != nil && unclaimed.waiting != nil { unclaimed.leaveLine(); p.quota.Add(log, 1) } }()"},
+		{"internal/log/virtuallog/memory.go", "defer func() { unclaimed.release() }()", "defer func() { if unclaimed != nil && unclaimed.waiting != nil { unclaimed.leaveQueue(); p.quota.Add(log, 1) } }()"},
 	}},
-	{"readers-wait-in-one-line", "", []edit{
-		{"internal/log/virtuallog/memory.go", "l.holds.Join(r.Client, h)", `l.holds.Join("", h)`},
+	{"readers-wait-in-one-queue", "", []edit{
+		{"internal/log/virtuallog/memory.go", "l.reservations.Join(r.Client, h)", `l.reservations.Join("", h)`},
 	}},
 	{"newcomer-refused-with-the-storm", "", []edit{
-		{"internal/log/virtuallog/memory.go", " && !l.holds.Welcomes(client)", ""},
+		{"internal/log/virtuallog/memory.go", " && !l.reservations.Welcomes(client)", ""},
 	}},
 	{"one-budget-for-all-logs", "", []edit{
 		{"internal/serve/grpcapi/budget.go", "maphash.String(logKeySeed, log)", "maphash.String(logKeySeed, log[:0])"},
@@ -323,7 +323,7 @@ var bugs = []bug{
 		{sequencer, "case sequence != next:", "case sequence.Stream < next.Stream:"},
 	}},
 	{"forgotten-writer-is-new", "", []edit{
-		{"internal/log/dedup/table.go", "w.pastBirth = max(w.pastBirth, r.Birth+1)", "w.pastBirth = max(w.pastBirth, r.Birth)"},
+		{"internal/log/dedup/table.go", "w.pastEpoch = max(w.pastEpoch, r.Epoch+1)", "w.pastEpoch = max(w.pastEpoch, r.Epoch)"},
 	}},
 	{"busy-writers-evict-answers", "", []edit{
 		{"internal/log/dedup/table.go", "w.keep(min(keep, t.limits.Answers))", "if t.Len() > 2 { keep = 1 }; w.keep(min(keep, t.limits.Answers))"},
@@ -339,13 +339,13 @@ var bugs = []bug{
 	}},
 
 	// The Go client, which only verify runs.
-	{"birth-outlives-its-log", "", []edit{
+	{"epoch-outlives-its-log", "", []edit{
 		{"client/identity.go", "LogId: bounds.LogId, Replays", "Replays"},
 	}},
-	{"idle-writer-keeps-its-birth", "", []edit{
+	{"idle-writer-keeps-its-epoch", "", []edit{
 		{"client/identity.go", "if w.window == 0 ||", "if true ||"},
 	}},
-	{"doubt-goes-to-the-next-log", "", []edit{
+	{"unresolved-append-goes-to-the-next-log", "", []edit{
 		{"client/writer.go", "w.failUnresolved(e)", ""},
 	}},
 	{"a-stranded-node-says-nothing", "", []edit{
@@ -360,7 +360,7 @@ var bugs = []bug{
 		{"internal/meta/metastore/chains.go", "if s.versions[h.Log] >= h.Since {", "if true {"},
 	}},
 	{"restart-resumes-segment", "BUG_RESTART_RESUMES", []edit{
-		{"internal/log/sequencer/host.go", " && s.Run == h.run", ""},
+		{"internal/log/sequencer/host.go", " && s.Incarnation == h.incarnation", ""},
 	}},
 	{"trim-drops-the-last-checkpoint", "", []edit{
 		{"internal/control/repair/trim.go", "own != nil && own.CommitPoint().Checkpointed() {", "own != nil {"},
@@ -392,7 +392,7 @@ var bugs = []bug{
 		{"internal/meta/chain/policy.go", "if p.Retain != c.Policy.Retain || p.Cursors != c.Policy.Cursors {", "if false {"},
 	}},
 	{"cancelled-trim-goes-on", "", []edit{
-		{"internal/meta/chain/change.go", "change.Head.Overrule = c.Trim, 0, 0", "change.Head.Overrule = c.TrimWish, 0, 0"},
+		{"internal/meta/chain/change.go", "change.Head.Overrule = c.Trim, 0, 0", "change.Head.Overrule = c.TrimTarget, 0, 0"},
 	}},
 
 	// Clocks.
@@ -411,7 +411,7 @@ var bugs = []bug{
 		{successor, "d.logs.Store.CheckWritable(t)", "d.logs.Store.Sync(t)"},
 	}},
 	{"a-swap-is-not-tried-first", "", []edit{
-		{"internal/control/controller/preflight.go", "c.Wish.ID != s.preflight.passed", "false"},
+		{"internal/control/controller/preflight.go", "c.Swap.ID != s.preflight.passed", "false"},
 	}},
 
 	// The etcd protocol's members.
@@ -419,7 +419,7 @@ var bugs = []bug{
 		{"internal/meta/metastore/etcdcluster.go", "f.Name == node && f.Disk == disk", "f.Name == node"},
 	}},
 	{"etcd-member-keeps-its-membership-on-an-older-disk", "", []edit{
-		{"node/folder.go", "{&m.Members, &m.Etcd.Members}", "{&m.Members}"},
+		{"node/datadir.go", "{&m.Members, &m.Etcd.Members}", "{&m.Members}"},
 	}},
 
 	// Moves.
@@ -484,10 +484,10 @@ var bugs = []bug{
 	{"node-takes-copies-unnoted", "", []edit{
 		{"internal/engine/engine.go", "			n.Joining = true\n", ""},
 	}},
-	{"held-log-shows-what-is-not-committed", "", []edit{
+	{"recovering-log-shows-what-is-not-committed", "", []edit{
 		{"internal/recovery/tail.go", "commit := min(a.commit(), a.tail(1))", "commit := a.tail(1)"},
 	}},
-	{"held-log-believes-a-dropped-successor", "", []edit{
+	{"recovering-log-believes-a-dropped-successor", "", []edit{
 		{"internal/recovery/walk.go", "	w.setAsideUnproven()\n", ""},
 	}},
 	{"rebuilt-segment-ends-where-its-bytes-stop", "", []edit{
@@ -505,7 +505,7 @@ var bugs = []bug{
 	{"rebuild-goes-by-number-after-a-gap", "", []edit{
 		{"internal/recovery/walk.go", "cmp.Compare(a.Era(), b.Era()), ", ""},
 	}},
-	{"copies-go-before-the-notes-say-why", "", []edit{
+	{"copies-go-before-the-manifest-says-why", "", []edit{
 		{"internal/control/repair/garbage.go", "k.BeforeDelete(t)", ""},
 	}},
 	{"one-node-notes-why-a-shared-segment-goes", "", []edit{
@@ -526,8 +526,8 @@ var bugs = []bug{
 	{"leftovers-pass-for-a-majority", "", []edit{
 		{"internal/recovery/assemble.go", "size = len(groups(p)[0])", "_ = p"},
 	}},
-	{"cursor-is-set-on-a-held-log", "", []edit{
-		{"internal/engine/cursors.go", "case c.Held():", "case false:"},
+	{"cursor-is-set-on-a-recovering-log", "", []edit{
+		{"internal/engine/cursors.go", "case c.Recovering():", "case false:"},
 	}},
 	{"log-that-nobody-remembers-goes-on", "", []edit{
 		{"internal/recovery/tail.go", "case len(w.records) == 0 &&", "case false &&"},
@@ -539,7 +539,7 @@ var bugs = []bug{
 		{"internal/recovery/compare.go", "return !slices.ContainsFunc(nodes,", "return i.comparedWith != nil || !slices.ContainsFunc(nodes,"},
 	}},
 	{"second-loss-keeps-the-first-end", "", []edit{
-		{"internal/meta/chain/loss.go", "	open.Forfeit, open.Abandoned = &end,", "if open.Forfeit != nil { end = *open.Forfeit }\nopen.Forfeit, open.Abandoned = &end,"},
+		{"internal/meta/chain/loss.go", "\topen.AcceptedEnd, open.Abandoned = &end,", "if open.AcceptedEnd != nil { end = *open.AcceptedEnd }\nopen.AcceptedEnd, open.Abandoned = &end,"},
 	}},
 	{"second-loss-keeps-the-first-gap", "", []edit{
 		{"internal/meta/chain/loss.go", "return open.Abandoned + 1", "return open.Abandoned"},
@@ -549,7 +549,7 @@ var bugs = []bug{
 		{"internal/recovery/assemble.go", "want = max(want, len(child.Members)) | 1", ""},
 	}},
 	{"unknown-disk-has-lost-data", "", []edit{
-		{replica, " || m.Disk == 0 && m.Run == 0", ""},
+		{replica, " || m.Disk == 0 && m.Incarnation == 0", ""},
 	}},
 	{"rebuilt-copies-test-the-seal", "", []edit{
 		{"internal/control/handover/audit.go", "len(members) > 0 &&", "false &&"},
@@ -560,10 +560,10 @@ var bugs = []bug{
 
 	// An operator's mix-ups, which only verify makes.
 	{"node-runs-on-anothers-segments", "", []edit{
-		{"node/folder.go", "case node != m.Node:", "case false:"},
+		{"node/datadir.go", "case node != m.Node:", "case false:"},
 	}},
 	{"node-runs-on-a-namesakes-segments", "", []edit{
-		{"node/folder.go", "case cluster != m.Cluster &&", "case false &&"},
+		{"node/datadir.go", "case cluster != m.Cluster &&", "case false &&"},
 	}},
 	{"member-runs-on-anothers-data", "", []edit{
 		{"internal/meta/etcd/wal.go", "case owner != 0 && owner != id:", "case false:"},
@@ -625,7 +625,7 @@ var bugs = []bug{
 		{"internal/loglets/quorum/replica.go", "r.Store.WriteUrgently(req.Member.Copy", "r.Store.Write(req.Member.Copy"},
 	}},
 	{"full-disks-get-one-segment-after-another", "", []edit{
-		{"internal/control/controller/assess.go", "wish == nil && s.noRoom()", "false"},
+		{"internal/control/controller/assess.go", "request == nil && s.noRoom()", "false"},
 	}},
 	{"a-sequencer-without-witnesses-replaces-its-successor", "", []edit{
 		{"internal/control/controller/assess.go", "s.peers.Unwitnessed(s.Witnesses)", "false"},

@@ -110,7 +110,7 @@ func (b bug) plant(dir string) (string, error) {
 	replace := map[string]string{}
 	for i, e := range b.edits {
 		var err error
-		if e.file, err = filepath.Abs(e.file); err != nil { // The simulator is built in another folder.
+		if e.file, err = filepath.Abs(e.file); err != nil { // The simulator is built in another directory.
 			return "", err
 		}
 		source, planted := e.file, filepath.Join(dir, fmt.Sprint(i, ".go"))

@@ -118,7 +118,7 @@ var (
 	buildWithRace = sync.OnceValues(func() (string, error) { return build(true) })
 )
 
-// build keeps the binary in the tree's bin folder, where the go command finds it
+// build keeps the binary in the tree's bin directory, where the go command finds it
 // up to date for all but the first of a suite's packages.
 func build(race bool) (string, error) {
 	os.Setenv("GOGC", "100") // A suite has too many nodes for each to keep a large heap warm.
@@ -151,7 +151,7 @@ func build(race bool) (string, error) {
 	return path, nil
 }
 
-// treeRoot returns the folder of Switchyard's module, which a test in another module finds too.
+// treeRoot returns the directory of Switchyard's module, which a test in another module finds too.
 func treeRoot() (string, error) {
 	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/switchyard-log/switchyard").Output()
 	if err != nil {
@@ -160,7 +160,7 @@ func treeRoot() (string, error) {
 	return strings.TrimSpace(string(dir)), nil
 }
 
-// dependOnSources lists the tree's folders. The go command caches a test's result
+// dependOnSources lists the tree's directories. The go command caches a test's result
 // until something that the test imported or opened changes, and would otherwise
 // report a pass for a binary that has changed since.
 func dependOnSources(root string) error {
@@ -168,6 +168,6 @@ func dependOnSources(root string) error {
 		if err == nil && entry.IsDir() && path != root && strings.HasPrefix(entry.Name(), ".") {
 			return filepath.SkipDir
 		}
-		return nil // a folder that vanished or cannot be read holds no source
+		return nil // a directory that vanished or cannot be read holds no source
 	})
 }

@@ -1,7 +1,7 @@
 // Turns the nodes' running counts into rates and quantiles.
 
 // sample describes a log between two activities. A node counts only if it is
-// in both, in the same run, so that one which comes or goes makes no spike.
+// in both, in the same incarnation, so that one which comes or goes makes no spike.
 //
 // A node that is lost takes with it what it had counted since the first, and the busiest clients use the sequencer's
 // node. So the rate is then how far the tail has moved. That is unknown, and not zero, if no node gave the tail.
@@ -11,13 +11,13 @@ export function sample(before, after, log) {
   const waits = new Array(after.wait_bounds_ms.length + 1).fill(0);
   let entries = 0, bytes = 0;
   for (const node of after.nodes) {
-    const earlier = before.nodes.find((other) => other.run === node.run);
+    const earlier = before.nodes.find((other) => other.incarnation === node.incarnation);
     if (!earlier || earlier.entries > node.entries) continue;
     entries += node.entries - earlier.entries;
     bytes += node.bytes - earlier.bytes;
     node.waits.forEach((n, i) => (waits[i] += n - earlier.waits[i]));
   }
-  if (before.nodes.some((node) => !after.nodes.some((other) => other.run === node.run))) {
+  if (before.nodes.some((node) => !after.nodes.some((other) => other.incarnation === node.incarnation))) {
     const total = (name) => before.nodes.reduce((sum, node) => sum + node[name], 0);
     const [from, to] = [before, after].map((activity) => tails(activity).get(log));
     if (from != null && to != null) {

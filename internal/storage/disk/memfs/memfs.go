@@ -53,7 +53,7 @@ const (
 	Sync     Op = "sync"
 )
 
-// An FS is a folder on a disk of its own.
+// An FS is a directory on a disk of its own.
 type FS struct {
 	mu        sync.Mutex
 	names     map[string]*inode
@@ -65,7 +65,7 @@ type FS struct {
 	intercept func(Op, string) error
 }
 
-// A change to the folder is atomic. Either name may be empty.
+// A change to the directory is atomic. Either name may be empty.
 type change struct {
 	remove, add string
 	inode       *inode
@@ -78,7 +78,7 @@ func (c change) apply(names map[string]*inode) {
 	}
 }
 
-// New returns an empty folder on a disk of one terabyte.
+// New returns an empty directory on a disk of one terabyte.
 func New() *FS {
 	return &FS{names: map[string]*inode{}, durable: map[string]*inode{}, capacity: 1 << 40}
 }
@@ -99,7 +99,7 @@ func (m *FS) SetCapacity(bytes int64) {
 	m.capacity = bytes
 }
 
-// BytesRead is how much has been read from the files, not counting any folder that this one was cloned from.
+// BytesRead is how much has been read from the files, not counting any directory that this one was cloned from.
 func (m *FS) BytesRead() int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -141,7 +141,7 @@ func (m *FS) Clone() *FS {
 }
 
 // Crash returns the disk as it would be after losing power now, and leaves m as
-// it is. Each unsynced change to the folder, and each unsynced sector, survives
+// it is. Each unsynced change to the directory, and each unsynced sector, survives
 // or not as r decides. With a nil r none does.
 func (m *FS) Crash(r *rand.Rand) *FS {
 	m.mu.Lock()

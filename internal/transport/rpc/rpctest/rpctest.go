@@ -24,7 +24,7 @@ type Network struct {
 // New returns a network with no nodes.
 func New(l *loop.Loop) *Network { return &Network{loop: l, endpoints: map[string]*rpc.Endpoint{}} }
 
-// Join returns the endpoint of a new node, or of a new run: the old one is heard no more.
+// Join returns the endpoint of a new node, or of a new incarnation: the old one is heard no more.
 func (n *Network) Join(name string) *rpc.Endpoint {
 	p := &port{Network: n}
 	p.own = rpc.NewEndpoint(n.loop, name, p)

@@ -143,8 +143,8 @@ class AdminServicer:
 
     def Swap(self, request, context):
         """Swap seals the open segment and opens one with the given layout. It answers
-        once that takes appends. The wish is stored first, so the cluster finishes
-        the swap even if the caller and this node die. A later wish waits three
+        once that takes appends. The swap request is stored first, so the cluster finishes
+        the swap even if the caller and this node die. A later swap request waits three
         seconds for it, and then takes its place.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
@@ -166,7 +166,7 @@ class AdminServicer:
         raise NotImplementedError('Method not implemented!')
 
     def VouchNode(self, request, context):
-        """VouchNode gives the caller's word that a node's folder is as that node left it,
+        """VouchNode gives the caller's word that a node's data directory is as that node left it,
         and not an older copy. If that is untrue, acknowledged entries may be lost.
         It needs no metadata store.
         """

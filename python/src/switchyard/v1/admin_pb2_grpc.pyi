@@ -40,8 +40,8 @@ class AdminStub:
     ListLogs: _grpc.UnaryUnaryMultiCallable[_admin_pb2.ListLogsRequest, _admin_pb2.ListLogsResponse]
     Swap: _grpc.UnaryUnaryMultiCallable[_admin_pb2.SwapRequest, _admin_pb2.SwapResponse]
     """Swap seals the open segment and opens one with the given layout. It answers
-    once that takes appends. The wish is stored first, so the cluster finishes
-    the swap even if the caller and this node die. A later wish waits three
+    once that takes appends. The swap request is stored first, so the cluster finishes
+    the swap even if the caller and this node die. A later swap request waits three
     seconds for it, and then takes its place.
     """
     GetChain: _grpc.UnaryUnaryMultiCallable[_admin_pb2.GetChainRequest, _admin_pb2.GetChainResponse]
@@ -49,7 +49,7 @@ class AdminStub:
     Status: _grpc.UnaryUnaryMultiCallable[_admin_pb2.StatusRequest, _admin_pb2.StatusResponse]
     """Status reports what this node can see, with or without the metadata store."""
     VouchNode: _grpc.UnaryUnaryMultiCallable[_admin_pb2.VouchNodeRequest, _admin_pb2.VouchNodeResponse]
-    """VouchNode gives the caller's word that a node's folder is as that node left it,
+    """VouchNode gives the caller's word that a node's data directory is as that node left it,
     and not an older copy. If that is untrue, acknowledged entries may be lost.
     It needs no metadata store.
     """
@@ -95,8 +95,8 @@ class AdminAsyncStub(AdminStub):
     ListLogs: _aio.UnaryUnaryMultiCallable[_admin_pb2.ListLogsRequest, _admin_pb2.ListLogsResponse]  # type: ignore[assignment]
     Swap: _aio.UnaryUnaryMultiCallable[_admin_pb2.SwapRequest, _admin_pb2.SwapResponse]  # type: ignore[assignment]
     """Swap seals the open segment and opens one with the given layout. It answers
-    once that takes appends. The wish is stored first, so the cluster finishes
-    the swap even if the caller and this node die. A later wish waits three
+    once that takes appends. The swap request is stored first, so the cluster finishes
+    the swap even if the caller and this node die. A later swap request waits three
     seconds for it, and then takes its place.
     """
     GetChain: _aio.UnaryUnaryMultiCallable[_admin_pb2.GetChainRequest, _admin_pb2.GetChainResponse]  # type: ignore[assignment]
@@ -104,7 +104,7 @@ class AdminAsyncStub(AdminStub):
     Status: _aio.UnaryUnaryMultiCallable[_admin_pb2.StatusRequest, _admin_pb2.StatusResponse]  # type: ignore[assignment]
     """Status reports what this node can see, with or without the metadata store."""
     VouchNode: _aio.UnaryUnaryMultiCallable[_admin_pb2.VouchNodeRequest, _admin_pb2.VouchNodeResponse]  # type: ignore[assignment]
-    """VouchNode gives the caller's word that a node's folder is as that node left it,
+    """VouchNode gives the caller's word that a node's data directory is as that node left it,
     and not an older copy. If that is untrue, acknowledged entries may be lost.
     It needs no metadata store.
     """
@@ -171,8 +171,8 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_admin_pb2.SwapResponse, _abc.Awaitable[_admin_pb2.SwapResponse]]:
         """Swap seals the open segment and opens one with the given layout. It answers
-        once that takes appends. The wish is stored first, so the cluster finishes
-        the swap even if the caller and this node die. A later wish waits three
+        once that takes appends. The swap request is stored first, so the cluster finishes
+        the swap even if the caller and this node die. A later swap request waits three
         seconds for it, and then takes its place.
         """
 
@@ -198,7 +198,7 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         request: _admin_pb2.VouchNodeRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_admin_pb2.VouchNodeResponse, _abc.Awaitable[_admin_pb2.VouchNodeResponse]]:
-        """VouchNode gives the caller's word that a node's folder is as that node left it,
+        """VouchNode gives the caller's word that a node's data directory is as that node left it,
         and not an older copy. If that is untrue, acknowledged entries may be lost.
         It needs no metadata store.
         """

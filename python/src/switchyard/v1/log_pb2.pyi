@@ -29,13 +29,13 @@ class Writer(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     NAME_FIELD_NUMBER: _builtins.int
-    BIRTH_FIELD_NUMBER: _builtins.int
+    EPOCH_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
     REPLAYS_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     """Up to 256 bytes, and never shared by two writers of one log."""
-    birth: _builtins.int
-    """The birth from a tail check that ended before the writer first sent any batch
+    epoch: _builtins.int
+    """The epoch from a tail check that ended before the writer first sent any batch
     that it may still send again. With it, a writer that the log has forgotten is
     told EXPIRED, and nothing lands twice. Without it, tokens hold for the log's
     deduplication window after the writer's last append.
@@ -46,23 +46,23 @@ class Writer(_message.Message):
     """
     replays: _builtins.bool
     """The writer may restart and send settled batches again, so the log keeps their
-    answers too while it has room. A writer without a birth is always taken to.
+    answers too while it has room. A writer without an epoch is always taken to.
     """
     def __init__(
         self,
         *,
         name: _builtins.str = ...,
-        birth: _builtins.int | None = ...,
+        epoch: _builtins.int | None = ...,
         log_id: _builtins.int = ...,
         replays: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_birth", b"_birth", "birth", b"birth"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_epoch", b"_epoch", "epoch", b"epoch"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_birth", b"_birth", "birth", b"birth", "log_id", b"log_id", "name", b"name", "replays", b"replays"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_epoch", b"_epoch", "epoch", b"epoch", "log_id", b"log_id", "name", b"name", "replays", b"replays"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType__birth: _TypeAlias = _typing.Literal["birth"]  # noqa: Y015
-    _WhichOneofArgType__birth: _TypeAlias = _typing.Literal["_birth", b"_birth"]  # noqa: Y015
-    def WhichOneof(self, oneof_group: _WhichOneofArgType__birth) -> _WhichOneofReturnType__birth | None: ...
+    _WhichOneofReturnType__epoch: _TypeAlias = _typing.Literal["epoch"]  # noqa: Y015
+    _WhichOneofArgType__epoch: _TypeAlias = _typing.Literal["_epoch", b"_epoch"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__epoch) -> _WhichOneofReturnType__epoch | None: ...
 
 Global___Writer: _TypeAlias = Writer  # noqa: Y015
 
@@ -535,7 +535,7 @@ class Stripes(_message.Message):
     """Stripes is advice to a reader that one connection or one node may be too slow for. It may ignore that.
     Otherwise it cuts the log at the multiples of `entries`, has several stripes out at once, each as a read
     with `stripe`, and orders the entries by position. Readers that ask the same node for a stripe share its work,
-    so the stripe that holds position p should be asked of feeder p / entries, modulo their number, unless that
+    so the stripe that holds position p should be asked of stripe server p / entries, modulo their number, unless that
     one is empty or slow. A stripe's status says nothing of the stripes before it.
     """
 
@@ -543,12 +543,12 @@ class Stripes(_message.Message):
 
     ENTRIES_FIELD_NUMBER: _builtins.int
     COMMITTED_FIELD_NUMBER: _builtins.int
-    FEEDERS_FIELD_NUMBER: _builtins.int
+    STRIPE_SERVERS_FIELD_NUMBER: _builtins.int
     entries: _builtins.int
     committed: _builtins.int
     """The log is committed at least up to this position."""
     @_builtins.property
-    def feeders(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+    def stripe_servers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """One for each node: its endpoint, or nothing if it is down or the log's appends need its link."""
 
     def __init__(
@@ -556,11 +556,11 @@ class Stripes(_message.Message):
         *,
         entries: _builtins.int = ...,
         committed: _builtins.int = ...,
-        feeders: _abc.Iterable[_builtins.str] | None = ...,
+        stripe_servers: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["committed", b"committed", "entries", b"entries", "feeders", b"feeders"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["committed", b"committed", "entries", b"entries", "stripe_servers", b"stripe_servers"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -642,7 +642,7 @@ class TailResponse(_message.Message):
     TRIM_POINT_FIELD_NUMBER: _builtins.int
     FENCE_FIELD_NUMBER: _builtins.int
     GENERATION_FIELD_NUMBER: _builtins.int
-    BIRTH_FIELD_NUMBER: _builtins.int
+    EPOCH_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
     DEDUP_WINDOW_MS_FIELD_NUMBER: _builtins.int
     CLUSTER_ID_FIELD_NUMBER: _builtins.int
@@ -653,12 +653,12 @@ class TailResponse(_message.Message):
     """The log's fence at that tail."""
     generation: _builtins.int
     """The fence's generation."""
-    birth: _builtins.int
+    epoch: _builtins.int
     """For a new Writer."""
     log_id: _builtins.int
     dedup_window_ms: _builtins.int
     """How long the log remembers an idle writer. One that has been idle for half of
-    this takes a new birth before it sends more, so that it is never told EXPIRED.
+    this takes a new epoch before it sends more, so that it is never told EXPIRED.
     """
     cluster_id: _builtins.str
     """A log keeps its ID when the metadata is restored, but its cluster gets a new one."""
@@ -669,14 +669,14 @@ class TailResponse(_message.Message):
         trim_point: _builtins.int = ...,
         fence: _builtins.int = ...,
         generation: _builtins.int = ...,
-        birth: _builtins.int = ...,
+        epoch: _builtins.int = ...,
         log_id: _builtins.int = ...,
         dedup_window_ms: _builtins.int = ...,
         cluster_id: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["birth", b"birth", "cluster_id", b"cluster_id", "dedup_window_ms", b"dedup_window_ms", "fence", b"fence", "generation", b"generation", "log_id", b"log_id", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "log_id", b"log_id", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -2,7 +2,7 @@
 //
 // HTTP/2 lets many calls share a connection, and so needs a goroutine to read it
 // and another to write it. Each message is then handed between threads four
-// times, which takes longer than a disk's sync. On a line the caller and the
+// times, which takes longer than a disk's sync. On a direct connection the caller and the
 // handler use the socket themselves, TCP does the flow control, and to cancel is
 // to hang up. The port, the handshake, the messages and the handlers are gRPC's.
 //
@@ -11,8 +11,8 @@
 //	| kind (1) | length (4) | payload |
 //
 // A client sends a call, its messages, and for a stream of them an end. A server
-// sends its messages and a status. The line then takes another call, unless the
-// call was an append stream. The server may serve such a stream without a goroutine: see [Parked].
+// sends its messages and a status. The connection then takes another call, unless the
+// call was an append stream. The server may serve such a stream without a goroutine: see [PolledConn].
 package direct
 
 import (
@@ -33,7 +33,7 @@ import (
 
 // preface holds the format's version. It is as long as HTTP/2's, so a server that
 // knows only that has read all that was sent when it hangs up.
-const preface = "switchyard line 1\r\n\r\n\r\n\n"
+const preface = "switchyard direct 1\r\n\r\n\n"
 
 const (
 	// The method's name, and then a key and a value for each header, with a zero byte between any two.
@@ -47,13 +47,13 @@ const (
 	maxCallBytes = 16 << 10
 	// readBuffer lets a small message be read with one system call. There is one for each connection.
 	readBuffer = 2 << 10
-	// firstCredit is the most memory that a new line is given on a header's word.
+	// firstCredit is the most memory that a new connection is given on a header's word.
 	firstCredit = 16 << 10
 	// A smaller write is cheaper to copy together than to gather.
 	minGathered = 16 << 10
 )
 
-// Carries reports whether a method goes by line: those that are worth it, and those that a client sends ahead
+// Carries reports whether a method goes by the direct transport: those that are worth it, and those that a client sends ahead
 // of them. A named writer begins with an Append, and would otherwise keep a gRPC connection as well.
 func Carries(method string) bool {
 	switch method {
@@ -64,7 +64,7 @@ func Carries(method string) bool {
 	return false
 }
 
-// reusable reports whether a line takes another call after one that has succeeded.
+// reusable reports whether a connection takes another call after one that has succeeded.
 func reusable(method string) bool { return method != api.Log_AppendStream_FullMethodName }
 
 var errTooLarge = errors.New("a frame is over the limit")
@@ -86,8 +86,8 @@ func putHeader(header []byte, kind byte, size int) {
 	binary.LittleEndian.PutUint32(header[1:], uint32(size))
 }
 
-// A line is either end of a connection. One goroutine may read while another writes.
-type line struct {
+// A framedConn is either end of a connection. One goroutine may read while another writes.
+type framedConn struct {
 	conn  net.Conn // perhaps through TLS
 	codec encoding.CodecV2
 	in    *bufio.Reader
@@ -97,12 +97,12 @@ type line struct {
 	reserve func(bytes int)
 }
 
-func newLine(conn net.Conn, codec encoding.CodecV2) line {
-	return line{conn: conn, codec: codec, in: bufio.NewReaderSize(conn, readBuffer), credit: firstCredit}
+func newFramedConn(conn net.Conn, codec encoding.CodecV2) framedConn {
+	return framedConn{conn: conn, codec: codec, in: bufio.NewReaderSize(conn, readBuffer), credit: firstCredit}
 }
 
-// readPreface reports whether the other end began as a line does.
-func (l *line) readPreface() (bool, error) {
+// readPreface reports whether the other end began as a direct connection does.
+func (l *framedConn) readPreface() (bool, error) {
 	for i := range len(preface) {
 		if b, err := l.in.ReadByte(); err != nil || b != preface[i] {
 			return false, err
@@ -112,7 +112,7 @@ func (l *line) readPreface() (bool, error) {
 }
 
 // read returns the next frame. Its payload is from pool, if there is one.
-func (l *line) read(limit int, pool mem.BufferPool) (kind byte, payload mem.Buffer, err error) {
+func (l *framedConn) read(limit int, pool mem.BufferPool) (kind byte, payload mem.Buffer, err error) {
 	header, err := l.in.Peek(headerSize)
 	if err != nil {
 		return 0, nil, err
@@ -132,8 +132,8 @@ func (l *line) read(limit int, pool mem.BufferPool) (kind byte, payload mem.Buff
 }
 
 // readOnCredit takes memory only as fast as bytes arrive, so a caller cannot hold much
-// by sending little. A busy line soon has the credit to read every message in place.
-func (l *line) readOnCredit(size int) (payload mem.SliceBuffer, err error) {
+// by sending little. A busy connection soon has the credit to read every message in place.
+func (l *framedConn) readOnCredit(size int) (payload mem.SliceBuffer, err error) {
 	reserve := l.reserve
 	if reserve == nil || size <= firstCredit {
 		reserve = func(int) {}
@@ -150,7 +150,7 @@ func (l *line) readOnCredit(size int) (payload mem.SliceBuffer, err error) {
 	return payload, err
 }
 
-func (l *line) decode(payload mem.Buffer, message any) error {
+func (l *framedConn) decode(payload mem.Buffer, message any) error {
 	defer payload.Free()
 	return l.codec.Unmarshal(mem.BufferSlice{payload}, message)
 }
@@ -164,7 +164,7 @@ func (f frames) add(kind byte, payload ...mem.Buffer) frames {
 	return append(append(f, mem.SliceBuffer(header)), payload...)
 }
 
-func (l *line) encode(f frames, message any) (frames, error) {
+func (l *framedConn) encode(f frames, message any) (frames, error) {
 	payload, err := l.codec.Marshal(message)
 	if err == nil && payload.Len() > api.MaxMessageBytes {
 		payload.Free()
@@ -177,7 +177,7 @@ func (l *line) encode(f frames, message any) (frames, error) {
 }
 
 // write sends frames, and frees them.
-func (l *line) write(f frames) error {
+func (l *framedConn) write(f frames) error {
 	pieces := mem.BufferSlice(f)
 	defer pieces.Free()
 	if _, gathers := l.conn.(*net.TCPConn); gathers && pieces.Len() >= minGathered {

@@ -9,23 +9,23 @@ import (
 	"time"
 )
 
-// A Session is what serves a call whose line has been parked. None of its methods may block.
+// A Session is what serves a call whose connection has gone to a poller. None of its methods may block.
 type Session interface {
 	// Expect is told the size of a message that has only begun to arrive. It may return something to wait for before the rest is read.
 	Expect(size int) (wait func(context.Context))
 	// Receive is given each message, to keep. It may return work for [Server.Post], which gets that of many
-	// lines at once. Or it may return something to wait for, and nothing more is read until that has returned.
+	// connections at once. Or it may return something to wait for, and nothing more is read until that has returned.
 	Receive(message []byte) (work func(), wait func(context.Context))
 	// ReceiveEnd says why no more messages will come: [io.EOF], or the status that a bad frame deserves.
 	ReceiveEnd(why error)
-	// Next is called after [Parked.Wake] until it returns neither of its results. It appends the next
+	// Next is called after [PolledConn.Wake] until it returns neither of its results. It appends the next
 	// message to a buffer, or returns a function that gives the call's status and may block.
 	Next(buffer []byte) (message []byte, end func(context.Context) error)
-	// Closed is called once, when the line is hung up.
+	// Closed is called once, when the connection is hung up.
 	Closed()
 }
 
-// A Meter is told what memory a parked line holds. See [Guards.Park].
+// A Meter is told what memory a polled connection holds. See [Guards.Poll].
 type Meter interface {
 	// Reserve is like [Guards.Reserve].
 	Reserve(bytes int)
@@ -34,24 +34,24 @@ type Meter interface {
 	Closed()
 }
 
-// A Parked line serves a streaming call without a goroutine or a buffer of its own.
+// A PolledConn serves a streaming call without a goroutine or a buffer of its own.
 //
 // A node has 15,000 writers that each send a few times a second. With a goroutine for each, every
 // message wakes a thread and touches a cold stack, and every garbage collection scans all those stacks.
-// So the line takes its socket away from Go's network poller and gives it to a [poller], which
-// reads and writes for thousands of lines and never waits for any one of them.
-type Parked struct {
+// So the connection takes its socket away from Go's network poller and gives it to a [poller], which
+// reads and writes for thousands of connections and never waits for any one of them.
+type PolledConn struct {
 	poller  *poller
 	session Session
 	meter   Meter
 	// conn is the socket, or TLS over it.
 	conn io.ReadWriter
-	// input belongs to the poller or, while the line is paused, to the goroutine that waits.
+	// input belongs to the poller or, while the connection is paused, to the goroutine that waits.
 	input
 
 	mu sync.Mutex // is never held while the session is called
 	fd int        // negative once closed
-	// unsent is what the socket had no room for. Until that has gone, the line neither reads nor asks for more to send.
+	// unsent is what the socket had no room for. Until that has gone, the connection neither reads nor asks for more to send.
 	unsent  []byte
 	watched interest
 	// paused is set while a goroutine waits for the session, and drained once the caller has closed its side.
@@ -61,10 +61,10 @@ type Parked struct {
 	cancel        context.CancelFunc // of the latest goroutine
 }
 
-// Park takes a call's line away from its handler, who must then call [Parked.Serve] and return nil.
-// It returns nil if the call did not come by line, or if this system cannot park one.
-func Park(call context.Context) *Parked {
-	l, ok := call.Value(lineKey{}).(*serverLine)
+// Poll takes a call's connection away from its handler, who must then call [PolledConn.Serve] and return nil.
+// It returns nil if the call did not come by the direct transport, or if this system cannot poll one.
+func Poll(call context.Context) *PolledConn {
+	l, ok := call.Value(connKey{}).(*serverConn)
 	if !ok {
 		return nil
 	}
@@ -77,22 +77,22 @@ func Park(call context.Context) *Parked {
 		return nil
 	}
 	buffered, _ := l.in.Peek(l.in.Buffered())
-	p := &Parked{poller: poller, meter: unmetered{}, fd: fd, paused: true}
+	p := &PolledConn{poller: poller, meter: unmetered{}, fd: fd, paused: true}
 	p.input = input{unparsed: clone(buffered), credit: l.credit}
 	if p.conn = (*socket)(p); l.beneathTLS != nil {
-		p.conn, l.beneathTLS.parked = l.conn, (*socket)(p)
+		p.conn, l.beneathTLS.polled = l.conn, (*socket)(p)
 	}
-	l.parked = p
+	l.polled = p
 	return p
 }
 
 // Serve starts the session. The first thing that it waits for is given, since the handler has received a message.
-func (p *Parked) Serve(call context.Context, session Session, first func(context.Context)) {
-	l := call.Value(lineKey{}).(*serverLine)
+func (p *PolledConn) Serve(call context.Context, session Session, first func(context.Context)) {
+	l := call.Value(connKey{}).(*serverConn)
 	p.mu.Lock()
 	p.session = session
-	if park := l.server.guards.Park; park != nil {
-		p.meter = park(call, p.hangUp)
+	if poll := l.server.guards.Poll; poll != nil {
+		p.meter = poll(call, p.hangUp)
 	}
 	p.mu.Unlock()
 	l.raw.Close()
@@ -103,16 +103,16 @@ func (p *Parked) Serve(call context.Context, session Session, first func(context
 }
 
 // Wake has the session asked for what it has to send. It may be called from anywhere, with any lock held.
-func (p *Parked) Wake() { p.poller.wake(p) }
+func (p *PolledConn) Wake() { p.poller.wake(p) }
 
 // HangUpSoon gives the caller a moment to read the call's status, and then hangs up whether it has or not.
-func (p *Parked) HangUpSoon() { time.AfterFunc(lastWords, p.hangUp) }
+func (p *PolledConn) HangUpSoon() { time.AfterFunc(lastWords, p.hangUp) }
 
-// await has a goroutine wait for the session while the line is paused, and then read on.
-func (p *Parked) await(wait func(context.Context)) {
+// await has a goroutine wait for the session while the connection is paused, and then read on.
+func (p *PolledConn) await(wait func(context.Context)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.paused = !p.ending // A line that is ending only discards what arrives.
+	p.paused = !p.ending // A connection that is ending only discards what arrives.
 	p.watch()
 	if p.ending {
 		return
@@ -133,9 +133,9 @@ func (p *Parked) await(wait func(context.Context)) {
 	})
 }
 
-// spawn runs f in a goroutine, whose context ends when another is started or the line is hung up.
+// spawn runs f in a goroutine, whose context ends when another is started or the connection is hung up.
 // The lock is held, and the caller is a goroutine that [Server.Stop] waits for.
-func (p *Parked) spawn(f func(context.Context)) {
+func (p *PolledConn) spawn(f func(context.Context)) {
 	if p.cancel != nil {
 		p.cancel()
 	}
@@ -151,7 +151,7 @@ func (p *Parked) spawn(f func(context.Context)) {
 }
 
 // ready does what the poller has found the socket ready for.
-func (p *Parked) ready(r *round) {
+func (p *PolledConn) ready(r *round) {
 	p.mu.Lock()
 	watched := p.watched
 	p.mu.Unlock()
@@ -169,8 +169,8 @@ func (p *Parked) ready(r *round) {
 	}
 }
 
-// watch tells the poller what the line is waiting for now. The lock is held.
-func (p *Parked) watch() {
+// watch tells the poller what the connection is waiting for now. The lock is held.
+func (p *PolledConn) watch() {
 	want := readable
 	if len(p.unsent) > 0 {
 		want = writable
@@ -186,14 +186,14 @@ func (p *Parked) watch() {
 	}
 }
 
-func (p *Parked) maySend() bool {
+func (p *PolledConn) maySend() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return len(p.unsent) == 0 && !p.ending && p.fd >= 0
 }
 
 // send writes what the session has, for as long as the socket takes it. It returns the buffer, which may have grown.
-func (p *Parked) send(buffer []byte) []byte {
+func (p *PolledConn) send(buffer []byte) []byte {
 	for p.maySend() {
 		frame, end := p.session.Next(buffer[:headerSize])
 		if end != nil {
@@ -212,8 +212,8 @@ func (p *Parked) send(buffer []byte) []byte {
 }
 
 // end sends the call's status. To close with input unread would reset the connection, and the status
-// could be lost. So the line reads on, until the caller hangs up or has had time enough.
-func (p *Parked) end(verdict func(context.Context) error) {
+// could be lost. So the connection reads on, until the caller hangs up or has had time enough.
+func (p *PolledConn) end(verdict func(context.Context) error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.ending = true
@@ -230,7 +230,7 @@ func (p *Parked) end(verdict func(context.Context) error) {
 }
 
 // lost is called when nothing more can be read. A caller that has sent its end may close its side and still await its answers.
-func (p *Parked) lost(why error) {
+func (p *PolledConn) lost(why error) {
 	p.mu.Lock()
 	p.drained = true
 	p.watch()
@@ -241,7 +241,7 @@ func (p *Parked) lost(why error) {
 	}
 }
 
-func (p *Parked) hangUp() {
+func (p *PolledConn) hangUp() {
 	p.mu.Lock()
 	fd := p.fd
 	if fd < 0 {
@@ -259,10 +259,10 @@ func (p *Parked) hangUp() {
 	p.session.Closed()
 }
 
-// A socket is a parked line's, and never blocks. The error that it gives instead is one that TLS recovers from.
-type socket Parked
+// A socket is a polled connection's, and never blocks. The error that it gives instead is one that TLS recovers from.
+type socket PolledConn
 
-// Read takes no more than is left of the line's turn.
+// Read takes no more than is left of the connection's turn.
 func (s *socket) Read(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -296,15 +296,15 @@ func (s *socket) Write(b []byte) (int, error) {
 	if n < len(due) || len(s.unsent) > 0 {
 		s.unsent = clone(due[n:])
 		s.meter.Unsent(len(s.unsent))
-		(*Parked)(s).watch()
+		(*PolledConn)(s).watch()
 	}
 	return len(b), nil
 }
 
-// A switchable connection lies beneath TLS, so that TLS can go on over a parked line's socket.
+// A switchable connection lies beneath TLS, so that TLS can go on over a polled connection's socket.
 type switchable struct {
 	halfCloser
-	parked *socket
+	polled *socket
 }
 
 type halfCloser interface {
@@ -313,15 +313,15 @@ type halfCloser interface {
 }
 
 func (c *switchable) Read(b []byte) (int, error) {
-	if c.parked != nil {
-		return c.parked.Read(b)
+	if c.polled != nil {
+		return c.polled.Read(b)
 	}
 	return c.halfCloser.Read(b)
 }
 
 func (c *switchable) Write(b []byte) (int, error) {
-	if c.parked != nil {
-		return c.parked.Write(b)
+	if c.polled != nil {
+		return c.polled.Write(b)
 	}
 	return c.halfCloser.Write(b)
 }

@@ -36,19 +36,19 @@ func (k *Repairer) Check(log *virtuallog.Log, to chain.Destination) error {
 // where the first of the others starts.
 func (k *Repairer) Send(t *loop.Task, log *virtuallog.Log, to chain.Destination, before batch.Position) (batch.Position, error) {
 	stays := log.Chain.Holding(before)
-	goal := chain.Goal{Destination: to, Below: stays.Number}
-	return stays.Start, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetGoal(goal), nil })
+	target := chain.MigrationTarget{Destination: to, Below: stays.Number}
+	return stays.Start, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetMigration(target), nil })
 }
 
-// Sending says how far a log has got towards its goal.
+// Sending says how far a log has got towards its migration target.
 func (k *Repairer) Sending(t *loop.Task, log *virtuallog.Log) (Progress, error) {
 	c := log.Chain
-	if c.Goal.Protocol == "" {
+	if c.Migration.Protocol == "" {
 		return Progress{}, api.Errorf(api.Error_INVALID, "no segments of log %q are to be moved; that may have been cancelled", c.Name)
 	}
 	var p Progress
 	for s := range c.Segments.All() {
-		if t.Breathe(int(s.Number - c.First)); k.goal(c, s) == (chain.Destination{}) {
+		if t.Breathe(int(s.Number - c.First)); k.migrationTarget(c, s) == (chain.Destination{}) {
 			continue
 		}
 		if p.add(s); k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {

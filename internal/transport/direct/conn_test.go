@@ -68,7 +68,7 @@ func (s service) AppendStream(stream api.Log_AppendStreamServer) (err error) {
 
 type rig struct {
 	service
-	lines  *Server
+	conns  *Server
 	client *Client
 	api    api.LogClient
 	dials  atomic.Int64
@@ -78,7 +78,7 @@ func start(t *testing.T, guards Guards, withLines bool) *rig {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	codec, handshake := encoding.GetCodecV2(proto.Name), insecure.NewCredentials()
-	r := &rig{service: service{ended: make(chan error, 2*maxLines)}, lines: NewServer(codec, guards)}
+	r := &rig{service: service{ended: make(chan error, 2*maxConns)}, conns: NewServer(codec, guards)}
 	r.client = &Client{Endpoint: listener.Addr().String(), Transport: handshake, Codec: codec}
 	r.client.Dial = func(ctx context.Context, endpoint string) (net.Conn, error) {
 		r.dials.Add(1)
@@ -86,16 +86,16 @@ func start(t *testing.T, guards Guards, withLines bool) *rig {
 	}
 	r.api = api.NewLogClient(r.client)
 	if withLines {
-		handshake = r.lines.Beside(handshake)
+		handshake = r.conns.Beside(handshake)
 	}
 	g := grpc.NewServer(grpc.Creds(handshake))
 	api.RegisterLogServer(g, r.service)
-	api.RegisterLogServer(r.lines, r.service)
+	api.RegisterLogServer(r.conns, r.service)
 	go g.Serve(listener)
 	t.Cleanup(func() {
 		r.client.Close()
 		g.Stop()
-		r.lines.Stop()
+		r.conns.Stop()
 	})
 	return r
 }
@@ -130,11 +130,11 @@ func TestGRPCSharesThePort(t *testing.T) {
 	require.EqualValues(t, 3, tail.Tail)
 }
 
-func TestAServerWithoutLinesIsAskedOnce(t *testing.T) {
+func TestAServerWithoutConnsIsAskedOnce(t *testing.T) {
 	r := start(t, Guards{}, false)
 	for range 3 {
 		_, err := r.api.Tail(t.Context(), &api.TailRequest{Log: "abc"})
-		require.ErrorIs(t, err, ErrNoLine)
+		require.ErrorIs(t, err, ErrNoConn)
 	}
 	require.EqualValues(t, 1, r.dials.Load())
 }
@@ -156,20 +156,20 @@ func TestAStatusArrivesThoughTheClientGoesOnSending(t *testing.T) {
 	require.Equal(t, api.Error_REFUSED, api.AsError(err).Code)
 }
 
-func TestCancellingFreesTheHandlerAndTheLine(t *testing.T) {
+func TestCancellingFreesTheHandlerAndTheConn(t *testing.T) {
 	r := start(t, Guards{}, true)
 	ctx, cancel := context.WithCancel(t.Context())
-	for range maxLines {
+	for range maxConns {
 		stream, err := r.api.Read(ctx, &api.ReadRequest{From: new(uint64(1 << 16))})
 		require.NoError(t, err)
 		_, err = stream.Recv()
 		require.NoError(t, err)
 	}
 	_, err := r.api.Tail(t.Context(), &api.TailRequest{Log: "abc"})
-	require.ErrorIs(t, err, ErrNoLine)
+	require.ErrorIs(t, err, ErrNoConn)
 
 	cancel()
-	for range maxLines {
+	for range maxConns {
 		require.Error(t, <-r.ended)
 	}
 	_, err = r.api.Tail(t.Context(), &api.TailRequest{Log: "abc"})
@@ -208,7 +208,7 @@ func TestAStoppedServerIsNeverTakenForTheEndOfAStream(t *testing.T) {
 	require.NoError(t, err)
 	_, err = stream.Recv()
 	require.NoError(t, err)
-	r.lines.Stop()
+	r.conns.Stop()
 	for err == nil {
 		_, err = stream.Recv()
 	}
@@ -223,7 +223,7 @@ func TestNonsenseIsHungUpOn(t *testing.T) {
 	}
 	tail := frame(kindCall, api.Log_Tail_FullMethodName)
 	for sent, want := range map[string]string{
-		"switchyard line 9\r\n\r\n\r\n\n":                              "",
+		"switchyard direct 9\r\n\r\n\n":                                "",
 		preface + frame(kindMessage, "early"):                          "",
 		preface + frame(kindCall, "method\x00a key alone"):             "",
 		preface + "\x01\xff\xff\xff\x7f":                               "",
@@ -261,14 +261,14 @@ func TestMemoryIsGivenForBytesAndNotForAHeader(t *testing.T) {
 
 	for _, sent := range []int{headerSize, 100 << 10} {
 		conn := &meteredConn{sent: bytes.NewReader(frame[:sent])}
-		l := newLine(conn, nil)
+		l := newFramedConn(conn, nil)
 		_, _, err := l.read(api.MaxMessageBytes, nil)
 		require.Error(t, err)
 		require.LessOrEqual(t, slices.Max(conn.room), sent+firstCredit)
 	}
 
 	conn := &meteredConn{sent: bytes.NewReader(slices.Concat(frame, frame))}
-	l := newLine(conn, nil)
+	l := newFramedConn(conn, nil)
 	for range 2 {
 		conn.room = nil
 		_, got, err := l.read(api.MaxMessageBytes, nil)
@@ -276,10 +276,10 @@ func TestMemoryIsGivenForBytesAndNotForAHeader(t *testing.T) {
 		require.True(t, bytes.Equal(payload, got.ReadOnlyData()))
 		require.Less(t, len(conn.room), 16, "the steps must double, since each copies all before it")
 	}
-	require.Len(t, conn.room, 2, "once a line has carried as much, a message is read in place, after its header")
+	require.Len(t, conn.room, 2, "once a connection has carried as much, a message is read in place, after its header")
 }
 
-// gRPC clears a connection's deadline as it lets go, which may be after the line has set one.
+// gRPC clears a connection's deadline as it lets go, which may be after the connection has set one.
 func TestAStrangerIsHungUpOnThoughTheDeadlineIsCleared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := NewServer(encoding.GetCodecV2(proto.Name), Guards{Admit: func(context.Context, *tap.Info) (context.Context, error) {
@@ -287,7 +287,7 @@ func TestAStrangerIsHungUpOnThoughTheDeadlineIsCleared(t *testing.T) {
 		}})
 		defer s.Stop()
 		near, far := net.Pipe()
-		s.adopt(&serverLine{raw: far}, far, nil)
+		s.adopt(&serverConn{raw: far}, far, nil)
 		c := &Client{
 			Transport: insecure.NewCredentials(), Codec: encoding.GetCodecV2(proto.Name),
 			Dial: func(context.Context, string) (net.Conn, error) { return unclosable{near}, nil },
@@ -308,7 +308,7 @@ func (unclosable) Close() error { return nil }
 
 func TestACallWithoutAResponseIsNoSuccess(t *testing.T) {
 	r := start(t, Guards{}, true)
-	r.lines.methods[api.Log_Tail_FullMethodName] = func(s *serverStream) error { return s.RecvMsg(new(api.TailRequest)) }
+	r.conns.methods[api.Log_Tail_FullMethodName] = func(s *serverStream) error { return s.RecvMsg(new(api.TailRequest)) }
 	_, err := r.api.Tail(t.Context(), new(api.TailRequest))
 	require.Equal(t, codes.Internal, status.Code(err))
 }

@@ -1,8 +1,8 @@
 package overload
 
-// Park notes that the connection's line has been parked, and returns the connection as the line's meter.
-// Such a line counts its own memory, so the guard need not ask its socket.
-func (c *Conn) Park(hangUp func()) *Conn {
+// Poll notes that the connection has gone to a poller, and returns the connection as its own meter.
+// Such a connection counts its own memory, so the guard need not ask its socket.
+func (c *Conn) Poll(hangUp func()) *Conn {
 	if c != nil {
 		c.calls.Add(1) // The call goes on, though its context ends.
 		c.mu.Lock()
@@ -17,7 +17,7 @@ func (c *Conn) Park(hangUp func()) *Conn {
 	return c
 }
 
-// Unsent notes how much a parked line holds that its client has not read.
+// Unsent notes how much a polled connection holds that its client has not read.
 func (c *Conn) Unsent(bytes int) {
 	if c != nil {
 		c.mu.Lock()
@@ -26,7 +26,7 @@ func (c *Conn) Unsent(bytes int) {
 	}
 }
 
-// Closed notes that a parked line has been hung up.
+// Closed notes that a polled connection has been hung up.
 func (c *Conn) Closed() {
 	if c != nil {
 		c.all.mu.Lock()

@@ -40,10 +40,10 @@ const (
 	callTimeout  = 300 * time.Millisecond
 )
 
-// A run is a node from a start to a stop, with one identity for its folder.
-type run struct {
-	config Config
-	folder *folder
+// An incarnation is a node from a start to a stop, with one identity for its data directory.
+type incarnation struct {
+	config  Config
+	dataDir *dataDir
 	security
 
 	loop    *loop.Live
@@ -62,20 +62,20 @@ type run struct {
 	etcdCluster *etcdcluster.Part
 	book        addressBook
 
-	ctx     context.Context // ends with the reason why the run did
+	ctx     context.Context // ends with the reason why the incarnation did
 	cancel  context.CancelCauseFunc
 	ready   chan struct{}
 	closers []func()       // run last to first
 	serving sync.WaitGroup // the servers, which the closers stop
 }
 
-// openRun does all that needs no other node.
-func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
-	security, err := loadSecurity(&config, folder)
+// openIncarnation does all that needs no other node.
+func openIncarnation(ctx context.Context, config Config, dataDir *dataDir) (*incarnation, error) {
+	security, err := loadSecurity(&config, dataDir)
 	if err != nil {
 		return nil, err
 	}
-	r := &run{config: config, folder: folder, security: security, loop: loop.StartSkewed(config.ClockError), ready: make(chan struct{})}
+	r := &incarnation{config: config, dataDir: dataDir, security: security, loop: loop.StartSkewed(config.ClockError), ready: make(chan struct{})}
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	r.onClose(r.loop.Stop)
 	if err := r.serveHTTP(); err != nil {
@@ -88,9 +88,9 @@ func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
 
 // join brings the node into its cluster. The nodes come to speak to each other
 // before the metadata store is up, since its members need their word to start.
-func (r *run) join() error {
+func (r *incarnation) join() error {
 	for _, step := range []func() error{
-		r.checkOldCluster, r.meet, r.folder.adoptSegments, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
+		r.checkOldCluster, r.meet, r.dataDir.adoptSegments, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
 		r.finishRestore, r.register, r.rememberSecurity, r.attachHTTP,
 	} {
 		if err := step(); err != nil {
@@ -98,11 +98,11 @@ func (r *run) join() error {
 		}
 	}
 	close(r.ready)
-	r.config.Logger.Info("ready", "endpoint", r.config.Advertise, "cluster", r.folder.get().Cluster)
+	r.config.Logger.Info("ready", "endpoint", r.config.Advertise, "cluster", r.dataDir.get().Cluster)
 	return nil
 }
 
-func (r *run) isReady() bool {
+func (r *incarnation) isReady() bool {
 	select {
 	case <-r.ready:
 		return true
@@ -112,7 +112,7 @@ func (r *run) isReady() bool {
 }
 
 // drain moves away all that would otherwise be missed. If ctx cuts it short, the others take over anyway.
-func (r *run) drain(ctx context.Context) {
+func (r *incarnation) drain(ctx context.Context) {
 	r.site.Drain()
 	if !r.isReady() {
 		return
@@ -129,16 +129,16 @@ func (r *run) drain(ctx context.Context) {
 	r.grpc.GracefulStop()
 }
 
-func (r *run) close() {
+func (r *incarnation) close() {
 	for _, release := range slices.Backward(r.closers) {
 		release()
 	}
 	r.serving.Wait()
 }
 
-func (r *run) onClose(release func()) { r.closers = append(r.closers, release) }
+func (r *incarnation) onClose(release func()) { r.closers = append(r.closers, release) }
 
-func (r *run) listen(distance int) (net.Listener, error) {
+func (r *incarnation) listen(distance int) (net.Listener, error) {
 	listener, err := tcp.Listen(shift(r.config.Listen, distance))
 	if err == nil {
 		r.onClose(func() { listener.Close() })
@@ -146,9 +146,9 @@ func (r *run) listen(distance int) (net.Listener, error) {
 	return listener, err
 }
 
-func (r *run) startEngine() error {
-	c, self := &r.config, r.folder.get()
-	files, err := disk.OS(r.folder.path(segmentsDir))
+func (r *incarnation) startEngine() error {
+	c, self := &r.config, r.dataDir.get()
+	files, err := disk.OS(r.dataDir.path(segmentsDir))
 	if err != nil {
 		return err
 	}
@@ -167,7 +167,7 @@ func (r *run) startEngine() error {
 		return err
 	}
 
-	manifest, err := r.folder.manifest()
+	manifest, err := r.dataDir.manifest()
 	if err != nil {
 		return err
 	}
@@ -187,11 +187,11 @@ func (r *run) startEngine() error {
 				Name: c.Name, Address: c.Advertise, Zone: c.Zone, Version: c.Version, Disk: self.Disk, Metadata: self.Members.Founding,
 			},
 			Endpoint: rpc.NewEndpoint(t.Loop, c.Name, transport),
-			KV:       &r.kv, Disk: store, Manifest: manifest, SaveUnproven: r.folder.saveUnproven, Witness: r, Limits: dedup.DefaultLimits, Logger: c.Logger,
+			KV:       &r.kv, Disk: store, Manifest: manifest, SaveUnproven: r.dataDir.saveUnproven, Witness: r, Limits: dedup.DefaultLimits, Logger: c.Logger,
 			Offload: func(work, done func()) { r.loop.Offload(func(context.Context) { work() }, done) },
 			Upkeep:  repair.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery, ScrubArchiveEvery: c.ScrubArchiveEvery},
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {
-				r.replica = &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Headroom: e.Headroom, Vouched: r.vouched, Writing: r.writing, Appending: r.appending}
+				r.replica = &quorum.Replica{Incarnation: e.Incarnation, Disk: self.Disk, Store: store, Headroom: e.Headroom, Vouched: r.vouched, Writing: r.writing, Appending: r.appending}
 				r.replica.Serve(e.Endpoint)
 				fast := quorum.New(e.Endpoint, e.Peers)
 				protocols := virtuallog.Protocols{

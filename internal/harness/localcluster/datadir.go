@@ -9,9 +9,9 @@ import (
 	"syscall"
 )
 
-// Snapshot copies the process's folder as it is at one moment, freezing the process
+// Snapshot copies the process's directory as it is at one moment, freezing the process
 // meanwhile. The function that it returns puts the copy back, once the process has ended.
-// If parts of the folder are named, it puts back only those.
+// If parts of the directory are named, it puts back only those.
 func (p *Process) Snapshot(parts ...string) (rollBack func() error, err error) {
 	if p.Running() {
 		if err := p.Signal(syscall.SIGSTOP); err != nil {
@@ -44,5 +44,5 @@ func (p *Process) putBack(snapshot string, parts []string) (err error) {
 	return errors.Join(err, os.RemoveAll(snapshot))
 }
 
-// Wipe removes the folder of a process that has ended.
+// Wipe removes the directory of a process that has ended.
 func (p *Process) Wipe() error { return os.RemoveAll(p.Dir) }

@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// folderFormat keeps out a build that would take the files for damage, or overlook some of them.
-	folderFormat = 6
+	// dataDirFormat keeps out a build that would take the files for damage, or overlook some of them.
+	dataDirFormat = 7
 
 	lockFile    = "lock"
 	memoryFile  = "node.json"
@@ -33,17 +33,17 @@ const (
 	metadataDir = "metadata"
 	etcdDir     = "etcd"
 	// labelFile has the identity under which the segments are held. They may be on a
-	// volume of their own, whose loss leaves the rest of the folder as it was.
+	// volume of their own, whose loss leaves the rest of the data directory as it was.
 	labelFile = segmentsDir + "/identity"
 	// ownerFile names their node and its cluster, since that volume may also be attached to the wrong machine.
 	ownerFile = segmentsDir + "/owner"
 )
 
-// A folder is a node's data folder, locked against other processes. It is safe for concurrent use.
-type folder struct {
+// A dataDir is a node's data directory, locked against other processes. It is safe for concurrent use.
+type dataDir struct {
 	dir  string
 	lock *flock.Flock
-	// process tells this use of the folder from that of a copy.
+	// process tells this use of the data directory from that of a copy.
 	process uint64
 
 	writing sync.Mutex
@@ -54,20 +54,20 @@ type folder struct {
 	lastCounter []byte
 }
 
-// A memory says whose data a folder holds, and how to find the rest of its cluster
+// A memory says whose data a directory holds, and how to find the rest of its cluster
 // without the metadata store. Its maps and slices are replaced, never modified.
 type memory struct {
 	Format int    `json:"format"`
 	Node   string `json:"node"`
 	// Version counts the changes to this file, so that an older copy of it is noticed.
 	Version uint64 `json:"version"`
-	// Disk is drawn when the folder is made, so an empty one never passes for the one
+	// Disk is drawn when the data directory is made, so an empty one never passes for the one
 	// that it replaces, and again when it turns out to be an older copy.
 	Disk uint64 `json:"disk"`
-	// Ticket is what the folder brings to the founding of a cluster, and Founders
+	// Ticket is what the data directory brings to the founding of a cluster, and InitialMembers
 	// the settings that it looked for one with.
-	Ticket   uint64 `json:"ticket"`
-	Founders string `json:"founders,omitempty"`
+	Ticket         uint64 `json:"ticket"`
+	InitialMembers string `json:"initial_members,omitempty"`
 	// Secure is set for good once the node has served with a certificate.
 	Secure bool `json:"secure,omitempty"`
 	// Zone is the one that the node last had. It outlives a restore, so that settings which have lost it are noticed.
@@ -81,10 +81,10 @@ type memory struct {
 // A charter is what a node needs to know of its cluster to take part in it.
 type charter struct {
 	Cluster string `json:"cluster,omitempty"`
-	// Backup is the ID of the one that its store began as, if any. A folder that has
+	// Backup is the ID of the one that its store began as, if any. A directory that has
 	// been restored has this before it has a cluster.
 	Backup string `json:"backup,omitempty"`
-	// Tickets are those of the folders that founded it.
+	// Tickets are those of the directories that founded it.
 	Tickets map[string]uint64 `json:"tickets,omitempty"`
 	// Nodes has the address of each node, by name.
 	Nodes    map[string]string `json:"nodes,omitempty"`
@@ -93,15 +93,15 @@ type charter struct {
 
 func newID() uint64 { return rand.Uint64() | 1 }
 
-func openFolder(dir, node, founders string) (_ *folder, err error) {
+func openDataDir(dir, node, initialMembers string) (_ *dataDir, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	f := &folder{dir: dir, lock: flock.New(filepath.Join(dir, lockFile)), process: newID()}
+	f := &dataDir{dir: dir, lock: flock.New(filepath.Join(dir, lockFile)), process: newID()}
 	if locked, err := f.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {
-		return nil, fmt.Errorf("the folder %s is in use by another process", dir)
+		return nil, fmt.Errorf("the data directory %s is in use by another process", dir)
 	}
 	defer func() {
 		if err != nil {
@@ -112,19 +112,19 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	m := new(memory)
 	f.memory.Store(m)
 	if f.written, err = os.ReadFile(f.path(memoryFile)); errors.Is(err, fs.ErrNotExist) {
-		*m, err = memory{Format: folderFormat, Node: node, Disk: newID(), Ticket: newID()}, nil
+		*m, err = memory{Format: dataDirFormat, Node: node, Disk: newID(), Ticket: newID()}, nil
 	} else if err == nil {
 		err = m.parse(f.written)
 	}
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("cannot read the identity of the folder %s: %w", dir, err)
+		return nil, fmt.Errorf("cannot read the identity of the data directory %s: %w", dir, err)
 	case m.Node != node:
-		return nil, fmt.Errorf("the folder %s belongs to node %s, not to %s", dir, m.Node, node)
+		return nil, fmt.Errorf("the data directory %s belongs to node %s, not to %s", dir, m.Node, node)
 	case m.Cluster == "":
-		m.Founders = founders
-	case m.Founders != founders && m.Founders != "" && founders != "":
-		return nil, fmt.Errorf("the folder %s belongs to another cluster, whose founders are %q; if only their addresses have changed, use --join instead", dir, m.Founders)
+		m.InitialMembers = initialMembers
+	case m.InitialMembers != initialMembers && m.InitialMembers != "" && initialMembers != "":
+		return nil, fmt.Errorf("the data directory %s belongs to another cluster, whose initial members are %q; if only their addresses have changed, use --join instead", dir, m.InitialMembers)
 	}
 	cluster, err := f.checkSegments()
 	if err != nil {
@@ -140,7 +140,7 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	label, err := os.ReadFile(f.path(labelFile))
 	switch older := m.Version < recorded.Parts[memoryFile][m.Disk]; {
 	case m.Cluster == "" && cluster != "" && !older:
-		err = nil // The folder is new, and the segments may be another cluster's. Their label stays until [folder.adoptSegments].
+		err = nil // The data directory is new, and the segments may be another cluster's. Their label stays until [dataDir.adoptSegments].
 	case errors.Is(err, fs.ErrNotExist), err == nil && (older || !bytes.Equal(label, m.label())):
 		err = f.renew()
 	}
@@ -152,17 +152,17 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 
 // keepZone records the node's zone. It fails if the node had one and now has none, since
 // nothing would then keep a segment's copies, or the metadata store's members, out of one zone.
-func (f *folder) keepZone(zone string) error {
+func (f *dataDir) keepZone(zone string) error {
 	if had := f.get().Zone; had != "" && zone == "" {
 		return fmt.Errorf("this node was in the zone %q, and its settings now name none: start it with --zone %[1]s, or with its new zone", had)
 	}
 	return f.update(func(m *memory) { m.Zone = zone })
 }
 
-func (f *folder) get() *memory { return f.memory.Load() }
+func (f *dataDir) get() *memory { return f.memory.Load() }
 
 // update edits a copy of the memory, which takes effect once it is on the disk.
-func (f *folder) update(edit func(*memory)) error {
+func (f *dataDir) update(edit func(*memory)) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	m := *f.get()
@@ -184,9 +184,9 @@ func (f *folder) update(edit func(*memory)) error {
 	return nil
 }
 
-// renew gives the folder a new identity, for good. What it holds stays, and may be
+// renew gives the data directory a new identity, for good. What it holds stays, and may be
 // read, but it answers for no segment and no membership of an etcd cluster.
-func (f *folder) renew() error {
+func (f *dataDir) renew() error {
 	err := f.update(func(m *memory) {
 		m.Disk = newID()
 		for _, state := range []*members.State{&m.Members, &m.Etcd.Members} {
@@ -201,7 +201,7 @@ func (f *folder) renew() error {
 
 // checkSegments fails if the segments are another node's, or another cluster's. This node would take them for
 // an older copy of its own, find that no chain names them here, and delete them. It returns their cluster, if they name one.
-func (f *folder) checkSegments() (cluster string, _ error) {
+func (f *dataDir) checkSegments() (cluster string, _ error) {
 	m, dir := f.get(), f.path(segmentsDir)
 	text, err := os.ReadFile(f.path(ownerFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -213,19 +213,19 @@ func (f *folder) checkSegments() (cluster string, _ error) {
 	case node != m.Node:
 		return "", fmt.Errorf("the segments in %s belong to node %s, not to %s: give that node its volume back, or empty it", dir, node, m.Node)
 	case cluster != m.Cluster && cluster != "" && m.Cluster != "":
-		return "", fmt.Errorf("the segments in %s belong to node %s of cluster %s, and the rest of the folder to cluster %s: give that node its volume back, "+
-			"or empty it; to restore from those segments, remove the rest of the folder", dir, node, cluster, m.Cluster)
+		return "", fmt.Errorf("the segments in %s belong to node %s of cluster %s, and the rest of the data directory to cluster %s: give that node its volume back, "+
+			"or empty it; to restore from those segments, remove the rest of the data directory", dir, node, cluster, m.Cluster)
 	default:
 		return cluster, nil
 	}
 }
 
-func (f *folder) claimSegments(cluster string) error {
+func (f *dataDir) claimSegments(cluster string) error {
 	return f.labelSegments(ownerFile, fmt.Appendln(nil, f.get().Node, cluster))
 }
 
-// adoptSegments is called once the folder has a cluster, which a new one did not when it was opened.
-func (f *folder) adoptSegments() error {
+// adoptSegments is called once the data directory has a cluster, which a new one did not when it was opened.
+func (f *dataDir) adoptSegments() error {
 	m := f.get()
 	cluster, err := f.checkSegments()
 	if err != nil {
@@ -239,7 +239,7 @@ func (f *folder) adoptSegments() error {
 	return f.labelSegments(labelFile, m.label())
 }
 
-func (f *folder) labelSegments(file string, text []byte) error {
+func (f *dataDir) labelSegments(file string, text []byte) error {
 	if err := os.MkdirAll(f.path(segmentsDir), 0o700); err != nil {
 		return err
 	}
@@ -248,8 +248,8 @@ func (f *folder) labelSegments(file string, text []byte) error {
 
 func (m *memory) parse(text []byte) error {
 	err := json.Unmarshal(text, m)
-	if err == nil && m.Format != folderFormat {
-		err = fmt.Errorf("it has format %d, and this version knows %d", m.Format, folderFormat)
+	if err == nil && m.Format != dataDirFormat {
+		err = fmt.Errorf("it has format %d, and this version knows %d", m.Format, dataDirFormat)
 	}
 	return err
 }
@@ -260,15 +260,15 @@ func (m *memory) text() []byte {
 }
 
 // extents is for [vouch.Witness.Track].
-func (f *folder) extents() vouch.Extents {
+func (f *dataDir) extents() vouch.Extents {
 	m := f.get()
 	return vouch.Extents{m.Disk: m.Version}
 }
 
 func (m *memory) label() []byte { return fmt.Appendln(nil, m.Disk) }
 
-// saveMembers does nothing once the folder has another identity than disk.
-func (f *folder) saveMembers(disk uint64, state members.State) error {
+// saveMembers does nothing once the data directory has another identity than disk.
+func (f *dataDir) saveMembers(disk uint64, state members.State) error {
 	return f.update(func(m *memory) {
 		if m.Disk == disk {
 			m.Members = state
@@ -276,17 +276,17 @@ func (f *folder) saveMembers(disk uint64, state members.State) error {
 	})
 }
 
-// counter returns what a run's witness starts from, and how it saves. Runs do not overlap.
-func (f *folder) counter() (found []byte, save func([]byte) error) {
+// counter returns what an incarnation's witness starts from, and how it saves. Runs do not overlap.
+func (f *dataDir) counter() (found []byte, save func([]byte) error) {
 	return f.lastCounter, func(contents []byte) error {
 		f.lastCounter = contents
 		return f.counterFile.Save(contents)
 	}
 }
 
-func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
+func (f *dataDir) path(name string) string { return filepath.Join(f.dir, name) }
 
-func (f *folder) close() {
+func (f *dataDir) close() {
 	if f.counterFile != nil {
 		_ = f.counterFile.Close() // Every write was synced.
 	}

@@ -30,7 +30,7 @@ import (
 // An echo is a session that sends each message back. One that begins with "w" waits first, and
 // any other goes by way of [Server.Post], so the order shows whether one path can overtake the other.
 type echo struct {
-	parked *Parked
+	polled *PolledConn
 	closed chan struct{}
 	// received counts bytes. The rest is the session's meter.
 	received, reserved, unsent atomic.Int64
@@ -62,7 +62,7 @@ func (e *echo) update(f func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	f()
-	e.parked.Wake()
+	e.polled.Wake()
 }
 
 func (e *echo) Next(buffer []byte) (message []byte, end func(context.Context) error) {
@@ -91,7 +91,7 @@ func (echoMeter) Closed()             {}
 type lot struct {
 	api.UnimplementedLogServer
 	t       *testing.T
-	lines   *Server
+	conns   *Server
 	address string
 	tls     *tls.Config // the client's
 	echoes  chan *echo
@@ -103,9 +103,9 @@ func (l *lot) AppendStream(stream api.Log_AppendStreamServer) error {
 	if _, err := stream.Recv(); err != nil {
 		return err
 	}
-	e := &echo{parked: Park(stream.Context()), closed: make(chan struct{})}
+	e := &echo{polled: Poll(stream.Context()), closed: make(chan struct{})}
 	l.latest = e
-	e.parked.Serve(stream.Context(), e, func(context.Context) {})
+	e.polled.Serve(stream.Context(), e, func(context.Context) {})
 	l.echoes <- e
 	return nil
 }
@@ -120,18 +120,18 @@ func inTheClearAndByTLS(t *testing.T, test func(*testing.T, *lot)) {
 				handshake = credentials.NewTLS(&tls.Config{Certificates: web.TLS.Certificates})
 				l.tls = &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}}
 			}
-			l.lines = NewServer(encoding.GetCodecV2(proto.Name), Guards{Park: func(_ context.Context, hangUp func()) Meter {
+			l.conns = NewServer(encoding.GetCodecV2(proto.Name), Guards{Poll: func(_ context.Context, hangUp func()) Meter {
 				l.hangUp = hangUp
 				return echoMeter{l.latest}
 			}})
-			l.lines.Post = func(work func()) { work() }
-			api.RegisterLogServer(l.lines, l)
+			l.conns.Post = func(work func()) { work() }
+			api.RegisterLogServer(l.conns, l)
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
 			l.address = listener.Addr().String()
-			g := grpc.NewServer(grpc.Creds(l.lines.Beside(handshake)))
+			g := grpc.NewServer(grpc.Creds(l.conns.Beside(handshake)))
 			go g.Serve(listener)
-			defer l.lines.Stop()
+			defer l.conns.Stop()
 			defer g.Stop()
 			test(t, l)
 		})
@@ -142,9 +142,9 @@ func frame(kind byte, payload []byte) []byte {
 	return mem.BufferSlice(frames{}.add(kind, mem.SliceBuffer(payload))).Materialize()
 }
 
-// A caller is the client's end of a parked line.
+// A caller is the client's end of a polled connection.
 type caller struct {
-	line
+	framedConn
 	*echo
 	raw *choppy
 }
@@ -169,7 +169,7 @@ func (c *choppy) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// call parks a line. Whatever is behind goes in the same write as the first message.
+// call opens a polled connection. Whatever is behind goes in the same write as the first message.
 func (l *lot) call(behind ...byte) *caller {
 	conn, err := net.Dial("tcp", l.address)
 	require.NoError(l.t, err)
@@ -181,7 +181,7 @@ func (l *lot) call(behind ...byte) *caller {
 	}
 	_, err = conn.Write(slices.Concat([]byte(preface), frame(kindCall, []byte(api.Log_AppendStream_FullMethodName)), frame(kindMessage, nil), behind))
 	require.NoError(l.t, err)
-	c := &caller{newLine(conn, nil), <-l.echoes, raw}
+	c := &caller{newFramedConn(conn, nil), <-l.echoes, raw}
 	ok, err := c.readPreface()
 	require.True(l.t, ok, err)
 	return c
@@ -194,7 +194,7 @@ func (c *caller) expect(t *testing.T, kind byte) []byte {
 	return payload.ReadOnlyData()
 }
 
-func TestAParkedLineKeepsItsMessagesWholeAndInOrder(t *testing.T) {
+func TestAPolledConnKeepsItsMessagesWholeAndInOrder(t *testing.T) {
 	inTheClearAndByTLS(t, func(t *testing.T, l *lot) {
 		for _, piece := range []int{0, 3, 3000} {
 			var messages [][]byte
@@ -218,7 +218,7 @@ func TestAParkedLineKeepsItsMessagesWholeAndInOrder(t *testing.T) {
 	})
 }
 
-func TestAParkedLineEndsWithAStatus(t *testing.T) {
+func TestAPolledConnEndsWithAStatus(t *testing.T) {
 	inTheClearAndByTLS(t, func(t *testing.T, l *lot) {
 		for last, want := range map[string]string{
 			string(frame(kindEnd, nil)):    "",
@@ -238,7 +238,7 @@ func TestAParkedLineEndsWithAStatus(t *testing.T) {
 }
 
 func TestACallerWhoDoesNotReadIsNotReadAndHoldsUpNoOther(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // so that the lines share a poller
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // so that the connections share a poller
 	inTheClearAndByTLS(t, func(t *testing.T, l *lot) {
 		const size, count = 1 << 20, 48 // far more than the sockets hold
 		deaf, other := l.call(), l.call()
@@ -262,7 +262,7 @@ func TestACallerWhoDoesNotReadIsNotReadAndHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-func TestAParkedLineIsGivenMemoryForBytesAndNotForAHeader(t *testing.T) {
+func TestAPolledConnIsGivenMemoryForBytesAndNotForAHeader(t *testing.T) {
 	inTheClearAndByTLS(t, func(t *testing.T, l *lot) {
 		const sent = 100 << 10
 		c := l.call()
@@ -273,7 +273,7 @@ func TestAParkedLineIsGivenMemoryForBytesAndNotForAHeader(t *testing.T) {
 	})
 }
 
-func TestParkedLinesHaveNoGoroutinesAndAreAllHungUp(t *testing.T) {
+func TestPolledConnsHaveNoGoroutinesAndAreAllHungUp(t *testing.T) {
 	inTheClearAndByTLS(t, func(t *testing.T, l *lot) {
 		before, callers := runtime.NumGoroutine(), make([]*caller, 200)
 		for i := range callers {
@@ -285,7 +285,7 @@ func TestParkedLinesHaveNoGoroutinesAndAreAllHungUp(t *testing.T) {
 		<-callers[0].closed
 		l.hangUp()
 		<-callers[len(callers)-1].closed
-		l.lines.Stop()
+		l.conns.Stop()
 		for _, c := range callers {
 			<-c.closed
 			_, _, err := c.read(api.MaxMessageBytes, nil)

@@ -8,7 +8,7 @@ import (
 )
 
 func TestSourcesTakeTurnsAndSoDoTheirConnections(t *testing.T) {
-	var l Line[string]
+	var l Queue[string]
 	for _, request := range []string{"a:1 first", "a:1 second", "a:1 third", "a:2 first", "b:1 first", "b:1 second"} {
 		l.Join(Client(request[:3]), request)
 	}
@@ -24,8 +24,8 @@ func TestSourcesTakeTurnsAndSoDoTheirConnections(t *testing.T) {
 	require.Empty(t, l.sources.byName)
 }
 
-func TestAFullLineWelcomesNewcomersWithinBounds(t *testing.T) {
-	var l Line[int]
+func TestAFullQueueWelcomesNewcomersWithinBounds(t *testing.T) {
+	var l Queue[int]
 	l.Join("storm:0", 0)
 	require.False(t, l.Welcomes("storm:0"))
 	for i := 1; i < maxConnections; i++ {

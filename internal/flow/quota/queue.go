@@ -16,16 +16,16 @@ type Client string
 
 func (c Client) source() string { return string(c[:max(0, strings.LastIndexByte(string(c), ':'))]) }
 
-// A line that is full still takes a request from a connection with none in it, within these bounds.
+// A queue that is full still takes a request from a connection with none in it, within these bounds.
 const maxSources, maxConnections = 1024, 256
 
-// A Line is the requests of one log that wait. The zero value is empty. It is not safe for concurrent use.
-type Line[T any] struct {
+// A Queue is the requests of one log that wait. The zero value is empty. It is not safe for concurrent use.
+type Queue[T any] struct {
 	sources turns
 	byAge   list.List // of *Place[T]
 }
 
-// A Place is a request in a line.
+// A Place is a request in a queue.
 type Place[T any] struct {
 	Request T
 
@@ -33,7 +33,7 @@ type Place[T any] struct {
 	inTurn, age *list.Element
 }
 
-// turns is one level of a line: its sources, a source's connections, or a connection's places.
+// turns is one level of a queue: its sources, a source's connections, or a connection's places.
 type turns struct {
 	order  list.List
 	byName map[string]*turns
@@ -58,23 +58,23 @@ func (t *turns) join(name string) *turns {
 func (t *turns) first() *turns { return t.order.Front().Value.(*turns) }
 
 // Len is how many requests wait.
-func (l *Line[T]) Len() int { return l.byAge.Len() }
+func (l *Queue[T]) Len() int { return l.byAge.Len() }
 
 // Join adds a request.
-func (l *Line[T]) Join(c Client, request T) *Place[T] {
+func (l *Queue[T]) Join(c Client, request T) *Place[T] {
 	p := &Place[T]{Request: request, connection: l.sources.join(c.source()).join(string(c))}
 	p.inTurn, p.age = p.connection.order.PushBack(p), l.byAge.PushBack(p)
 	return p
 }
 
-// Next returns the request whose turn it is. The line must not be empty.
-func (l *Line[T]) Next() *Place[T] { return l.sources.first().first().order.Front().Value.(*Place[T]) }
+// Next returns the request whose turn it is. The queue must not be empty.
+func (l *Queue[T]) Next() *Place[T] { return l.sources.first().first().order.Front().Value.(*Place[T]) }
 
-// Oldest returns the request that has waited longest. The line must not be empty.
-func (l *Line[T]) Oldest() T { return l.byAge.Front().Value.(*Place[T]).Request }
+// Oldest returns the request that has waited longest. The queue must not be empty.
+func (l *Queue[T]) Oldest() T { return l.byAge.Front().Value.(*Place[T]).Request }
 
 // Serve removes a request that has had its turn, and sends its connection and its source to the back.
-func (l *Line[T]) Serve(p *Place[T]) {
+func (l *Queue[T]) Serve(p *Place[T]) {
 	for t := p.connection; t.parent != nil; t = t.parent {
 		t.parent.order.MoveToBack(t.inParent)
 	}
@@ -82,7 +82,7 @@ func (l *Line[T]) Serve(p *Place[T]) {
 }
 
 // Leave removes a request that has given up.
-func (l *Line[T]) Leave(p *Place[T]) {
+func (l *Queue[T]) Leave(p *Place[T]) {
 	l.byAge.Remove(p.age)
 	p.connection.order.Remove(p.inTurn)
 	for t := p.connection; t.parent != nil && t.order.Len() == 0; t = t.parent {
@@ -91,8 +91,8 @@ func (l *Line[T]) Leave(p *Place[T]) {
 	}
 }
 
-// Welcomes reports whether a client may join a line that others have filled.
-func (l *Line[T]) Welcomes(c Client) bool {
+// Welcomes reports whether a client may join a queue that others have filled.
+func (l *Queue[T]) Welcomes(c Client) bool {
 	source := l.sources.byName[c.source()]
 	if source == nil {
 		return l.sources.order.Len() < maxSources

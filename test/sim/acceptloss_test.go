@@ -106,7 +106,7 @@ func TestASuccessorThatWasGivenUpForgetsWhatItHadDecided(t *testing.T) {
 		reconnect()
 		s.soon(10*time.Second, "the successor has heard", func() bool { return successor.node.engine.Store.Recorded(s.name) })
 		s.wait(100 * time.Millisecond)
-		s.succeed(s.swap(s.task, s.n1, chain.Wish{Nodes: []string{successor.name}}, forever))
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Nodes: []string{successor.name}}, forever))
 		s.expect(s.chain().Open().Sequencer == successor.name, "the successor has not taken over")
 		gap := uint64(s.chain().LostTo)
 		s.expect(s.land(s.n1, 2) == gap, "a retry did not get its first position")
@@ -122,7 +122,7 @@ func TestAskingWhatALossWouldCostDoesNotStopALog(t *testing.T) {
 		s.drop(messages("quorum.seal", "n4", "n2"))
 		s.drop(messages("sequencer.close", "n4", "n1"))
 		s.inBackground(func(t *loop.Task) error {
-			return s.swap(t, s.n1, chain.Wish{Nodes: []string{"n4", "n5", "n6"}}, time.Second)
+			return s.swap(t, s.n1, chain.SwapRequest{Nodes: []string{"n4", "n5", "n6"}}, time.Second)
 		})
 		s.soon(time.Second, "the successor is recorded", func() bool { return s.chain().Successor.Origin.Kind == chain.ForSwap })
 		for _, m := range doomed {
@@ -145,7 +145,7 @@ func TestASequencerWhoseRollWasGivenUpRejoinsTheLog(t *testing.T) {
 		}, func() bool { mend = s.cutOff(s.n1, s.n2, s.n3); return false })
 		s.drop(messages("sequencer.announce", "n1", ""))
 		s.inBackground(func(t *loop.Task) error {
-			return s.swap(t, s.n1, chain.Wish{Nodes: []string{"n1", "n2", "n3"}}, time.Second)
+			return s.swap(t, s.n1, chain.SwapRequest{Nodes: []string{"n1", "n2", "n3"}}, time.Second)
 		})
 		s.wait(3 * time.Second)
 		s.expect(!s.n1.node.engine.Store.Recorded(s.name), "n1 has not rolled")
@@ -253,7 +253,7 @@ func TestASecondAcceptedLossKeepsNoBatchThatTheSuccessorLeftOut(t *testing.T) {
 		})
 		s.send(s.n1).task.Cancel()
 		s.acceptLoss(s.n1, new(batch.Position))
-		s.expect(s.chain().Open().Forfeit.Position == 2, "the forfeit is at %+v", s.chain().Open().Forfeit)
+		s.expect(s.chain().Open().AcceptedEnd.Position == 2, "the accepted end is at %+v", s.chain().Open().AcceptedEnd)
 		// The sequencer's word is then to be had after all, so the next successor begins before that batch.
 		s.drop(messages("quorum.seal", "", ""))
 		mend()

@@ -12,11 +12,11 @@ import (
 )
 
 // A build would take the batches of another format for damage.
-func TestAFolderOfAnotherFormatIsRefused(t *testing.T) {
+func TestADataDirOfAnotherFormatIsRefused(t *testing.T) {
 	for format, known := range map[int]bool{4: false, 5: false, 6: true, 7: false} {
 		dir := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(dir, memoryFile), fmt.Appendf(nil, `{"format": %d, "node": "a"}`, format), 0o600))
-		f, err := openFolder(dir, "a", "")
+		f, err := openDataDir(dir, "a", "")
 		if !known {
 			require.ErrorContains(t, err, fmt.Sprint("has format ", format))
 			continue
@@ -25,15 +25,15 @@ func TestAFolderOfAnotherFormatIsRefused(t *testing.T) {
 		f.close()
 		saved, err := os.ReadFile(filepath.Join(dir, memoryFile))
 		require.NoError(t, err)
-		require.Contains(t, string(saved), `"format": 6`)
+		require.Contains(t, string(saved), `"format": 7`)
 	}
 }
 
-// The segments may be on a volume of their own, which leaves an empty folder when it is replaced or not mounted.
-func TestAFolderThatHasLostItsSegmentsGetsANewIdentity(t *testing.T) {
+// The segments may be on a volume of their own, which leaves an empty directory when it is replaced or not mounted.
+func TestADataDirThatHasLostItsSegmentsGetsANewIdentity(t *testing.T) {
 	dir := t.TempDir()
 	identity := func() uint64 {
-		f, err := openFolder(dir, "a", "")
+		f, err := openDataDir(dir, "a", "")
 		require.NoError(t, err)
 		defer f.close()
 		return f.get().Disk
@@ -57,10 +57,10 @@ func TestAFolderThatHasLostItsSegmentsGetsANewIdentity(t *testing.T) {
 }
 
 // The file has the members that the node may have voted with, so an older one would have it ask the wrong witnesses.
-func TestAFolderWithAnOlderMemoryGetsANewIdentity(t *testing.T) {
+func TestADataDirWithAnOlderMemoryGetsANewIdentity(t *testing.T) {
 	dir := t.TempDir()
 	open := func(ticket uint64) uint64 {
-		f, err := openFolder(dir, "a", "")
+		f, err := openDataDir(dir, "a", "")
 		require.NoError(t, err)
 		defer f.close()
 		require.NoError(t, f.update(func(m *memory) { m.Ticket = ticket }))
@@ -80,10 +80,10 @@ func TestAFolderWithAnOlderMemoryGetsANewIdentity(t *testing.T) {
 	require.Equal(t, second, open(2))
 }
 
-// With no cluster in it, the file looks like that of a new folder which has been given an old volume.
-func TestAMemoryFromBeforeTheFolderHadAClusterIsAnOlderOneToo(t *testing.T) {
+// With no cluster in it, the file looks like that of a new directory which has been given an old volume.
+func TestAMemoryFromBeforeTheDataDirHadAClusterIsAnOlderOneToo(t *testing.T) {
 	dir := t.TempDir()
-	f, err := openFolder(dir, "a", "")
+	f, err := openDataDir(dir, "a", "")
 	require.NoError(t, err)
 	older, first := f.written, f.get().Disk
 	require.NoError(t, f.update(func(m *memory) { m.Cluster = "live" }))
@@ -93,7 +93,7 @@ func TestAMemoryFromBeforeTheFolderHadAClusterIsAnOlderOneToo(t *testing.T) {
 	f.close()
 
 	require.NoError(t, os.WriteFile(filepath.Join(dir, memoryFile), older, 0o600))
-	f, err = openFolder(dir, "a", "")
+	f, err = openDataDir(dir, "a", "")
 	require.NoError(t, err)
 	defer f.close()
 	require.NotEqual(t, first, f.get().Disk)

@@ -24,13 +24,15 @@ const (
 	pieceBytes = 1 << 20
 )
 
-// A Folder is a [Store] in the directory at that path.
-type Folder string
+// A Directory is a [Store] at that path.
+type Directory string
 
-func (f Folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
+func (f Directory) path(name string) string {
+	return filepath.Join(string(f), filepath.FromSlash(name))
+}
 
 // Put implements [Store].
-func (f Folder) Put(ctx context.Context, name string, r io.Reader) error {
+func (f Directory) Put(ctx context.Context, name string, r io.Reader) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}
@@ -74,7 +76,7 @@ func fill(ctx context.Context, file *os.File, r io.Reader) error {
 
 // sweep removes what crashed writers left behind. It goes by the file system's clock,
 // because a machine whose own is ahead would fail the Puts of all the others.
-func (f Folder) sweep(now time.Time) {
+func (f Directory) sweep(now time.Time) {
 	entries, _ := os.ReadDir(f.path(unfinished))
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && now.Sub(info.ModTime()) > abandonedAfter {
@@ -84,7 +86,7 @@ func (f Folder) sweep(now time.Time) {
 }
 
 // Get implements [Store].
-func (f Folder) Get(_ context.Context, name string) (io.ReadCloser, error) {
+func (f Directory) Get(_ context.Context, name string) (io.ReadCloser, error) {
 	if err := CheckName(name); err != nil {
 		return nil, err
 	}
@@ -96,7 +98,7 @@ func (f Folder) Get(_ context.Context, name string) (io.ReadCloser, error) {
 }
 
 // GetRange implements [Store].
-func (f Folder) GetRange(_ context.Context, name string, offset, length int64) ([]byte, error) {
+func (f Directory) GetRange(_ context.Context, name string, offset, length int64) ([]byte, error) {
 	if err := CheckRange(name, offset, length); err != nil {
 		return nil, err
 	}
@@ -109,7 +111,7 @@ func (f Folder) GetRange(_ context.Context, name string, offset, length int64) (
 }
 
 // List implements [Store].
-func (f Folder) List(_ context.Context, prefix string) ([]Object, error) {
+func (f Directory) List(_ context.Context, prefix string) ([]Object, error) {
 	var objects []Object
 	err := fs.WalkDir(os.DirFS(string(f)), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && strings.HasPrefix(name, prefix) && CheckName(name) == nil {
@@ -128,7 +130,7 @@ func (f Folder) List(_ context.Context, prefix string) ([]Object, error) {
 }
 
 // Delete implements [Store].
-func (f Folder) Delete(_ context.Context, name string) error {
+func (f Directory) Delete(_ context.Context, name string) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}
