@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -25,6 +26,31 @@ func TestFourNodesServeWhileTheSequencerKeepsOneLink(t *testing.T) {
 				s.soon(2*time.Second, "an append through a replica is answered", s.start(s.n2).answered)
 			})
 		})
+	}
+}
+
+// The sequencer has begun a handover to itself, which cannot commit, and which it tries again and again.
+// The one node that hears it must not wait for that.
+func TestFourNodesServeWhileTheSequencerKeepsOneLinkInMidSwap(t *testing.T) {
+	for _, protocol := range []string{"quorum", "striped"} {
+		for _, kept := range []string{"n2", "n3", "n4", "n5"} {
+			for into := time.Duration(0); into < 12*time.Millisecond; into += 2 * time.Millisecond {
+				t.Run(fmt.Sprintf("to %s, %v into a swap to %s", kept, into, protocol), func(t *testing.T) {
+					tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
+						s.task.Go(func(t *loop.Task) {
+							_ = s.swap(t, s.n1, chain.SwapRequest{Layout: chain.Layout{Protocol: protocol, Stripes: 2}, Nodes: []string{"n1", "n2", "n3"}}, time.Second)
+						})
+						s.wait(into)
+						for _, m := range s.machines[1:] {
+							if m.name != kept {
+								s.cutFrom("n1", m.name)
+							}
+						}
+						s.soon(2*time.Second, "an append through a replica is answered", s.start(s.n2).answered)
+					})
+				})
+			}
+		}
 	}
 }
 

@@ -85,9 +85,9 @@ type logState struct {
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *placement.Placer, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
-		Handovers: handover.New(e, logs, peers, sequencers, logger),
-		byLog:     map[*virtuallog.Log]*logState{}, placer: placer,
+		byLog: map[*virtuallog.Log]*logState{}, placer: placer,
 	}
+	c.Handovers = handover.New(e, logs, peers, sequencers, func() int { return c.Witnesses() }, logger)
 	logs.OnChange(c.chainChanged)
 	sequencers.OnChange(func(log *virtuallog.Log) {
 		c.review(log)

@@ -38,6 +38,7 @@ type Driver struct {
 	peers      *health.Table
 	sequencers *sequencer.Host
 	logger     *slog.Logger
+	witnesses  func() int // as in [health.Quorum]
 
 	// brokenSeals says what is wrong with each protocol whose seal has failed its audit.
 	brokenSeals map[string]string
@@ -47,8 +48,8 @@ type Driver struct {
 }
 
 // New returns a node's driver.
-func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers *sequencer.Host, logger *slog.Logger) *Driver {
-	return &Driver{Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger, brokenSeals: map[string]string{}}
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers *sequencer.Host, witnesses func() int, logger *slog.Logger) *Driver {
+	return &Driver{Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, witnesses: witnesses, logger: logger, brokenSeals: map[string]string{}}
 }
 
 // A Plan is what the controller has decided about one handover.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -81,6 +82,16 @@ func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor
 	return ErrRival
 }
 
+// outOfTouch reports whether a successor's node cannot reach its quorum, while this node can.
+//
+// Suppose that a sequencer in the middle of a swap is cut off from all nodes but this one, through which it still reaches
+// the metadata store. Each of its begins times out, and it records the next at once. So it is always
+// in the middle of a handover, and a node that left the log to it would wait until it chanced to ask between two of them.
+func (d *Driver) outOfTouch(s *chain.Successor) bool {
+	quorum := health.Quorum{Replicas: s.Placement.Nodes(), Witnesses: d.witnesses}
+	return !d.peers.CanServe(d.peers.Get(s.Sequencer), quorum) && d.peers.CanServe(d.peers.Get(d.Name), quorum)
+}
+
 // EndSuccessor makes sure that a log's successor, if it has one, can never take
 // over. If it has taken over already, the chain is told so, and the error is ErrRival.
 func (d *Driver) EndSuccessor(t *loop.Task, log *virtuallog.Log) error {
@@ -89,7 +100,7 @@ func (d *Driver) EndSuccessor(t *loop.Task, log *virtuallog.Log) error {
 		return nil
 	}
 	if s.Sequencer != d.Name && !d.peers.Lost(s.Sequencer, s.Incarnation, log.Opened) {
-		if progress, err := sequencer.Ask(t, d.Endpoint, log, s); err == nil && (progress.Working || progress.Decided != nil) {
+		if progress, err := sequencer.Ask(t, d.Endpoint, log, s); err == nil && (progress.Decided != nil || progress.Working && !d.outOfTouch(s)) {
 			return ErrRival
 		}
 	}
