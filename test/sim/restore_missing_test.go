@@ -218,9 +218,12 @@ func TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry(t *testing.T) {
 		awaitBegin(s.n3)
 		first := s.chain().Successor
 		appendsTo, noSealAt = "n2", "n3"
+		// Any other node's begin would be on its own disk too, and so would commit.
+		onlyN2TakesOver := s.drop(func(m *message) bool { return m.method == "store.range" && m.from != "n2" })
 		s.machine(first.Sequencer).kill()
 		s.machine(first.Sequencer).start()
 		awaitBegin(s.n2)
+		onlyN2TakesOver()
 
 		appendsTo = "nobody"
 		noSeals := s.drop(messages("quorum.seal", "", ""))
