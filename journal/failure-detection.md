@@ -69,7 +69,7 @@ The simulator picks a core of nodes that holds every majority, cuts other links 
 - After that 1,500 seeds passed, and then 3 of the next 4,000 failed (931813, 932147, 932811). The sequencer reached a majority of its replicas, but one of those reached nobody else, and so had too few witnesses.
   It handed over to itself every 1.5 s, and the others left it to that. A sequencer now names such replicas in its heartbeats, and they do not count towards its quorum.
 - Then 2 of 8,000 failed (943862, 947504), for two faults together. A takeover waited a second for the table of a sequencer that the replicas had lost, but not yet the whole cluster. Meanwhile that sequencer, cut off with its standby,
-  recorded a successor on those two nodes, which could not commit and which nobody else could end. A takeover no longer waits for the table, and a sequencer without witnesses starts no handover.
+  recorded a successor on those two nodes, which could not commit and which nobody else could end. A takeover no longer waits for the table, and a sequencer without witnesses starts no handover. The next 8,000 seeds passed.
 
 ### Wrong guesses
 
