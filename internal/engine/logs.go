@@ -123,6 +123,6 @@ func (e *Engine) Chain(t *loop.Task, name string) (_ *virtuallog.Log, confirmed 
 	if err != nil || log.Chain.Successor == nil {
 		return log, true, err
 	}
-	_, err = sequencer.Ask(t, e.Endpoint, log, log.Chain.Successor)
+	_, err = sequencer.AskProgress(t, e.Endpoint, log, log.Chain.Successor)
 	return log, err == nil, nil
 }

@@ -42,7 +42,8 @@ func (s *logState) assess() *cause {
 	return s.assessOther()
 }
 
-func (s *logState) assessOwn(own *sequencer.Sequencer) *cause {
+// blameDropouts holds it against each replica that the loglet has given up on.
+func (s *logState) blameDropouts(own *sequencer.Sequencer) {
 	for _, node := range own.Failing() {
 		// Once is enough: it stays failing, and may be the only node that can take its own place.
 		if !slices.Contains(s.blamed, node) {
@@ -50,6 +51,11 @@ func (s *logState) assessOwn(own *sequencer.Sequencer) *cause {
 			s.noteDropout(own.Segment, node)
 		}
 	}
+}
+
+// assessOwn is assess at the sequencer's node. The causes are in order of urgency.
+func (s *logState) assessOwn(own *sequencer.Sequencer) *cause {
+	s.blameDropouts(own)
 	s.reviewLink(own)
 	request := s.pendingSwap()
 	switch {
@@ -75,16 +81,22 @@ func (s *logState) assessOwn(own *sequencer.Sequencer) *cause {
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
 	case own.Started.IsZero():
 		return nil
-	case request != nil && request.Reason == "":
-		return &cause{Kind: chain.ForSwap, Reason: "swap"}
 	case request != nil:
-		return &cause{Kind: chain.ForUpkeep, Reason: request.Reason}
+		return causeOf(request)
 	case own.Full():
 		return &cause{Kind: chain.ForFull, Reason: "the segment was full"}
 	case s.Since(s.log.Opened) < minLifetime:
 		return nil
 	}
 	return s.improvement(own)
+}
+
+// causeOf tells an operator's swap from one that the cluster has asked of itself.
+func causeOf(request *chain.SwapRequest) *cause {
+	if request.Reason == "" {
+		return &cause{Kind: chain.ForSwap, Reason: "swap"}
+	}
+	return &cause{Kind: chain.ForUpkeep, Reason: request.Reason}
 }
 
 // improvement names a fault of the open segment's nodes that a new segment would not have.

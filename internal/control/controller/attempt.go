@@ -15,7 +15,7 @@ func (s *logState) attempt(t *loop.Task, assess func() *cause) error {
 	lost := func(c *cause) bool { return c != nil && c.Kind == chain.ForTakeover && !c.Unconfirmed }
 	if lost(assess()) && s.standbyIsReady(t) {
 		if cause := assess(); lost(cause) { // The sequencer may have been heard during that round trip.
-			return s.handOver(t, cause, nil, true)
+			return s.Handovers.Run(t, s.log, s.planFor(cause)) // The chain names this node's successor already.
 		}
 		return nil
 	}
@@ -29,33 +29,36 @@ func (s *logState) attempt(t *loop.Task, assess func() *cause) error {
 	if next := s.nextSequencer(cause); next != s.Name {
 		return s.delegate(t, next, cause)
 	}
-	if err := s.handOver(t, cause, s.pendingSwap(), false); err == nil || errors.Is(err, handover.ErrRival) || s.pendingSwap() == nil || !s.broken() {
+	if err := s.handOver(t, cause, s.pendingSwap()); err == nil || errors.Is(err, handover.ErrRival) || s.pendingSwap() == nil || !s.broken() {
 		return err
 	}
 	// A swap request that cannot be met must not keep a broken log from mending.
-	return s.handOver(t, cause, nil, false)
+	return s.handOver(t, cause, nil)
 }
 
-// handOver makes this node the sequencer of a new segment. If recorded is set, that is the successor
-// which the chain has already. It returns only if it has not succeeded, since a new open segment ends the task.
-func (s *logState) handOver(t *loop.Task, cause *cause, request *chain.SwapRequest, recorded bool) error {
+// planFor returns a plan that places no new successor.
+func (s *logState) planFor(cause *cause) handover.Plan {
 	old := s.log.Chain.Open()
-	plan := handover.Plan{
+	return handover.Plan{
 		Origin:  chain.Origin{Kind: cause.Kind, Reason: cause.Reason, By: s.Name, Retry: s.stuck != nil},
 		Since:   cause.Since,
 		Broken:  s.broken,
 		Standby: func(next *chain.Segment) string { return s.placer.ChooseStandby(next, old.Standby, old.Sequencer) },
 	}
+}
+
+// handOver places a new segment, and makes this node its sequencer. It returns
+// only if it has not succeeded, since a new open segment ends the task.
+func (s *logState) handOver(t *loop.Task, cause *cause, request *chain.SwapRequest) error {
+	plan := s.planFor(cause)
 	if request != nil {
 		plan.Origin.Swap, plan.Origin.By = request.ID, request.By
 	}
-	if !recorded {
-		next, err := s.planNext(cause, request)
-		if err != nil {
-			return err
-		}
-		plan.Next = next
+	next, err := s.planNext(cause, request)
+	if err != nil {
+		return err
 	}
+	plan.Next = next
 	return s.Handovers.Run(t, s.log, plan)
 }
 

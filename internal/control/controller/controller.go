@@ -138,14 +138,14 @@ func (c *Controller) review(log *virtuallog.Log) {
 func (s *logState) review() {
 	s.reviewPreflight()
 	if !s.handover.Running() && s.assess() != nil {
-		s.begin(s.assess, func(error) {})
+		s.startAttempt(s.assess, func(error) {})
 	}
 	s.reviewStandby()
 }
 
-// begin makes one attempt at a handover, unless its cause has gone by then. A
+// startAttempt makes one attempt at a handover, unless its cause has gone by then. A
 // new open segment cancels the attempt, whoever made it.
-func (s *logState) begin(assess func() *cause, failed func(error)) {
+func (s *logState) startAttempt(assess func() *cause, failed func(error)) {
 	s.upkeep.Cancel()
 	if s.stuck == nil {
 		s.neededSince = s.Now()
@@ -156,7 +156,8 @@ func (s *logState) begin(assess func() *cause, failed func(error)) {
 		if !t.Running() {
 			return
 		}
-		if failed(err); errors.Is(err, handover.ErrRival) {
+		failed(err)
+		if errors.Is(err, handover.ErrRival) {
 			err = nil
 		}
 		if swapping && err != nil {
@@ -184,15 +185,15 @@ func (c *Controller) Problems() []string {
 		}
 		if stuck != nil && s.assess() != nil {
 			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v; bring back the nodes that are down, or %s",
-				s.log.Name(), c.Since(s.neededSince).Round(time.Second), c.Name, stuck, lastResort(s.log.Chain, stuck)))
+				s.log.Name(), c.Since(s.neededSince).Round(time.Second), c.Name, stuck, remedy(s.log.Chain, stuck)))
 		}
 	}
 	return problems
 }
 
-// lastResort says what ends a handover's failure if no node comes back. No swap helps
+// remedy says what ends a handover's failure if no node comes back. No swap helps
 // a replay that cannot read a sealed segment, since every sequencer needs the same batches.
-func lastResort(c *chain.Chain, failure error) string {
+func remedy(c *chain.Chain, failure error) string {
 	if unread, ok := errors.AsType[*virtuallog.ReplayError](failure); ok {
 		if s := c.Segment(unread.Segment); s != nil && s.End != nil {
 			return fmt.Sprintf("if they are gone for good see 'switchyard log accept-loss %s --from %d --to %d'", c.Name, s.Start, s.End.Position)

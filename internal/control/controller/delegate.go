@@ -55,7 +55,7 @@ func (s *logState) nextSequencer(cause *cause) string {
 	return s.lastResort()
 }
 
-// lastResort names the node to which this one, if it is stopping, gives the log when none is eligible. Failing that it names this one.
+// remedy names the node to which this one, if it is stopping, gives the log when none is eligible. Failing that it names this one.
 func (s *logState) lastResort() string {
 	if s.peers.Get(s.Name).Draining {
 		for _, c := range s.placer.Candidates(s.log.Chain.Open().Standby) {
@@ -100,7 +100,7 @@ func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverReque
 			c.placer.Charge(from, log.Chain.Open().Incarnation, placement.SlowSequencer) // Before the replicas are chosen.
 		}
 		s.preflight.passed = req.Tried
-		s.begin(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason, Busy: req.Busy} }, func(failure error) {
+		s.startAttempt(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason, Busy: req.Busy} }, func(failure error) {
 			err = failure
 			log.Changed.Broadcast()
 		})

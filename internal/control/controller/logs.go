@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
-	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/handover"
@@ -15,18 +13,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
-)
-
-const (
-	minSegmentBytes = 4 << 10
-	maxSegmentBytes = 16 << 30
-	maxStripes      = 16
-	// A swap request is stored in the chain, so its size must be bounded.
-	maxRequestedNodes = 128
-	// A swap waits this long for each earlier one, before it takes its place.
-	swapTimeout = 3 * time.Second
-	// A swap request waits this long for enough nodes to answer, before it is refused.
-	nodeTimeout = 500 * time.Millisecond
 )
 
 var (
@@ -41,53 +27,6 @@ func CheckName(kind, name string) error {
 			"%.200q cannot name a %s: use up to 128 letters, digits, dots, dashes and underscores", name, kind)
 	}
 	return nil
-}
-
-// settle fills the blanks of a swap request from a layout, checks that it can be met, and
-// returns the nodes to meet it with.
-func (c *Controller) settle(request *chain.SwapRequest, base chain.Layout) ([]placement.Candidate, error) {
-	l := &request.Layout
-	l.Protocol, l.Replicas = cmp.Or(l.Protocol, base.Protocol), cmp.Or(l.Replicas, base.Replicas)
-	l.Stripes, l.SegmentBytes = cmp.Or(l.Stripes, base.Stripes), cmp.Or(l.SegmentBytes, base.SegmentBytes)
-	switch {
-	case l.Replicas != 1 && l.Replicas != 3 && l.Replicas != 5:
-		return nil, api.Errorf(api.Error_INVALID, "a log has 3 or 5 replicas, or 1 if it need not survive; not %d", l.Replicas)
-	case l.Replicas == 1 && base.Replicas > 1:
-		return nil, api.Errorf(api.Error_INVALID, "a log that has %d replicas cannot go down to one: a restore relies on every later segment being on two machines", base.Replicas)
-	case l.SegmentBytes < minSegmentBytes || l.SegmentBytes > maxSegmentBytes:
-		return nil, api.Errorf(api.Error_INVALID, "a segment holds between 4 KiB and 16 GiB, not %d bytes", l.SegmentBytes)
-	case len(request.Nodes) > maxRequestedNodes:
-		return nil, api.Errorf(api.Error_INVALID, "a layout names at most %d nodes, not %d", maxRequestedNodes, len(request.Nodes))
-	case l.Stripes < 0 || l.Stripes > maxStripes:
-		return nil, api.Errorf(api.Error_INVALID, "a log has at most %d stripes, not %d", maxStripes, l.Stripes)
-	}
-	for _, name := range request.Nodes {
-		if n, ok := c.logs.Store.Node(name); !ok || n.State != metastore.Serving {
-			return nil, api.Errorf(api.Error_NO_SUCH_NODE, "there is no node %q that takes segments", name)
-		} else if n.Joining {
-			return nil, fmt.Errorf("%s is still joining, and takes no copies yet", name)
-		}
-	}
-	if err := placement.SettlePin(request, base.Pin); err != nil {
-		return nil, err
-	}
-	candidates := c.placer.CandidatesFor(l.Pin, request.Nodes...)
-	if len(candidates) == 0 || candidates[0].Health == placement.Down {
-		return nil, errors.New("no node is ready")
-	}
-	_, _, err := c.placer.Plan(*l, candidates, chain.Origin{})
-	return candidates, err
-}
-
-// awaitNodes returns judge's verdict on a swap request, once it does not rest on an opinion that is about
-// to change. Just after a start some nodes have yet to answer, and others were tried before they
-// listened. A handover never waits here: it makes do with the nodes that it has, or tries again.
-func (c *Controller) awaitNodes(t *loop.Task, judge func() error) error {
-	for began := t.Now(); ; t.Sleep(pollEvery / 10) {
-		if err := judge(); c.peers.Acquainted() && !api.AsError(err).Retryable() || t.Since(began) >= nodeTimeout {
-			return err
-		}
-	}
 }
 
 // Create makes a log. Repeating a request is not an error.
@@ -118,7 +57,7 @@ func (c *Controller) create(t *loop.Task, name string, request chain.SwapRequest
 		}
 		base := defaultLayout
 		base.Replicas = cmp.Or(request.Layout.Replicas, base.Replicas) // A new log may have any number.
-		candidates, err = c.settle(&request, base)
+		candidates, err = c.completeRequest(&request, base)
 		return err
 	})
 	if err != nil {
@@ -159,67 +98,6 @@ func (c *Controller) leastLoaded() []string {
 		}
 	}
 	return best
-}
-
-// Swap stores a swap request, and returns the segment with which some node fulfils it.
-func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, request chain.SwapRequest) (*chain.Segment, error) {
-	var (
-		ahead uint64 // the swap request that this one waits for
-		began time.Time
-	)
-	if c.logs.Store.OverShare(log.Chain) && !log.Chain.Heard(request.ID) {
-		return nil, c.logs.Store.OverShareError()
-	}
-	// A refusal is final, so it must not rest on a list of nodes that is behind.
-	if _, err := c.settle(new(request), log.Chain.Layout); err != nil {
-		if err := c.logs.Store.Sync(t); err != nil {
-			return nil, err
-		}
-	}
-	for !log.Chain.Heard(request.ID) {
-		settled, asked := request, false
-		err := c.awaitNodes(t, func() error {
-			settled = request
-			_, err := c.settle(&settled, log.Chain.Layout)
-			return err
-		})
-		if log.Chain.Heard(request.ID) {
-			break // An earlier try got through meanwhile.
-		} else if err != nil {
-			return nil, err
-		}
-		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
-			if c.Swap != nil && c.Swap.ID != ahead {
-				ahead, began = c.Swap.ID, t.Now()
-			}
-			if asked = c.Swap == nil || t.Since(began) >= swapTimeout; !asked {
-				return nil, nil
-			}
-			return c.Ask(settled), nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		if asked {
-			break
-		}
-		if log.Chain.Swap.ID != request.ID {
-			log.Changed.WaitFor(t, pollEvery)
-		}
-	}
-	for {
-		switch segment := log.Chain.Fulfilment(request.ID); {
-		case log.Deleted:
-			return nil, log.Gone()
-		case segment != nil:
-			return segment, c.logs.Store.Record(t, log.Name()) // So that every node shows it.
-		case slices.Contains(log.Chain.Superseded, request.ID):
-			return nil, api.Errorf(api.Error_SUPERSEDED, "a later swap of log %q has taken the place of this one", log.Name())
-		case log.Chain.Swap == nil || log.Chain.Swap.ID != request.ID:
-			return log.Chain.Open(), nil // Its segment has been trimmed away already.
-		}
-		log.Changed.Wait(t)
-	}
 }
 
 // Delete deletes a log. It seals first, so that a node which has not heard cannot

@@ -35,9 +35,7 @@ func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor
 	open := log.Chain.Open()
 	var proposedTo *chain.Chain // by the last write that was sent
 	defer func() {
-		// A write may win unheard until the chain has moved on. After that, a placement that it does not name is garbage.
-		now := log.Chain
-		if log.Deleted || now.SuccessorID() != next.ID && (proposedTo == nil || now.Version != proposedTo.Version || now.Open().ID != open.ID) {
+		if log.Deleted || neverNamed(log.Chain, proposedTo, open, next) {
 			d.Go(func(t *loop.Task) { _ = protocol.Delete(t, next.Placement) }) // It is empty, so a failure costs little.
 		}
 	}()
@@ -47,11 +45,8 @@ func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor
 	if !broken() && !d.peers.Lost(open.Sequencer, open.Incarnation, log.Opened) {
 		d.sequencers.Warm(t, log)
 	}
-	// With no store to record this successor, ending the standby's would only cost the log its failover.
-	if log.Chain.Successor != nil && !broken() {
-		if err := d.logs.Store.CheckWritable(t); err != nil {
-			return err
-		}
+	if err := d.checkCanReplace(t, log, broken); err != nil {
+		return err
 	}
 	other := loop.Spawn(t, func(t *loop.Task) (any, error) { return nil, alongside(t) })
 	// A standby may record its own successor meanwhile, which is then replaced in turn.
@@ -92,6 +87,20 @@ func (d *Driver) outOfTouch(s *chain.Successor) bool {
 	return !d.peers.CanServe(d.peers.Get(s.Sequencer), quorum) && d.peers.CanServe(d.peers.Get(d.Name), quorum)
 }
 
+// checkCanReplace fails if the store could not record a new successor. To end the standby's would then only cost a working log its failover.
+func (d *Driver) checkCanReplace(t *loop.Task, log *virtuallog.Log, broken func() bool) error {
+	if log.Chain.Successor == nil || broken() {
+		return nil
+	}
+	return d.logs.Store.CheckWritable(t)
+}
+
+// neverNamed reports whether a successor to a segment is not in the chain, and can no longer get there, so that its
+// placement is garbage. A compare-and-swap that timed out may still win, until the chain that it was proposed to has changed.
+func neverNamed(now, proposedTo *chain.Chain, open *chain.Segment, next *chain.Successor) bool {
+	return now.SuccessorID() != next.ID && (proposedTo == nil || now.Version != proposedTo.Version || now.Open().ID != open.ID)
+}
+
 // EndSuccessor makes sure that a log's successor, if it has one, can never take
 // over. If it has taken over already, the chain is told so, and the error is ErrRival.
 func (d *Driver) EndSuccessor(t *loop.Task, log *virtuallog.Log) error {
@@ -100,7 +109,7 @@ func (d *Driver) EndSuccessor(t *loop.Task, log *virtuallog.Log) error {
 		return nil
 	}
 	if s.Sequencer != d.Name && !d.peers.Lost(s.Sequencer, s.Incarnation, log.Opened) {
-		if progress, err := sequencer.Ask(t, d.Endpoint, log, s); err == nil && (progress.Decided != nil || progress.Working && !d.outOfTouch(s)) {
+		if progress, err := sequencer.AskProgress(t, d.Endpoint, log, s); err == nil && (progress.Decided != nil || progress.Working && !d.outOfTouch(s)) {
 			return ErrRival
 		}
 	}

@@ -15,8 +15,8 @@ import (
 // other would be, and the log returns to it once its penalty has ended. Failovers take no notice of it,
 // and the spread over zones comes first.
 
-// SettlePin gives a swap request's layout its pin, given the one that the log has.
-func SettlePin(request *chain.SwapRequest, had chain.Pin) error {
+// CompletePin gives a swap request's layout its pin, given the one that the log has.
+func CompletePin(request *chain.SwapRequest, had chain.Pin) error {
 	switch {
 	case request.Pin == nil:
 		if request.Layout.Pin = had; slices.ContainsFunc(request.Nodes, func(name string) bool { return !PinAllows(had, name) }) {

@@ -52,15 +52,15 @@ type outbox struct {
 }
 
 type request struct {
-	records  []batch.Record
-	bytes    int
-	attempts int
-	arrived  time.Time
-	done     func([]dedup.Answer, error)
+	records []batch.Record
+	bytes   int
+	sends   int
+	arrived time.Time
+	done    func([]dedup.Answer, error)
 	// answers wait here until the requests before this one have theirs.
 	answers []dedup.Answer
-	// latest is the highest Attempt of the segments that it has been sent to.
-	latest uint64
+	// latestAttempt is the highest Attempt of the segments that it has been sent to.
+	latestAttempt uint64
 	// unresolved is set if its answers have a refusal that a later segment may overrule.
 	unresolved bool
 }
@@ -86,23 +86,29 @@ func (o *outbox) add(r *request) {
 	}
 	o.queue, o.unsentBytes = append(o.queue, r), o.unsentBytes+r.bytes
 	if !o.watchdog.Running() {
-		o.watchdog = o.endpoint.Go(o.watch)
+		o.watchdog = o.endpoint.Go(o.runWatchdog)
 	}
 	o.chainChanged()
 	o.sendSoon()
 }
 
+// chainChanged points the stream at the segment that takes appends now, which during a handover is the successor.
 func (o *outbox) chainChanged() {
 	if o.log.Deleted {
 		o.failAll(o.log.Gone())
-	} else if was, to := o.target, o.log.Target(); was == nil || was.ID != to.ID {
-		// A sequencer that hands over to its own node passes its streams on, so what is out need not go again.
-		if o.target = to; was == nil || was.Incarnation != to.Incarnation || o.sent == 0 {
-			o.window.Redirect(o.endpoint.Now())
-			o.rewind()
-		}
-		o.sendSoon()
+		return
 	}
+	was, to := o.target, o.log.Target()
+	if was != nil && was.ID == to.ID {
+		return
+	}
+	o.target = to
+	// A sequencer that hands over to its own node passes its streams on, so what is out need not go again.
+	if was == nil || was.Incarnation != to.Incarnation || o.sent == 0 {
+		o.window.Redirect(o.endpoint.Now())
+		o.rewind()
+	}
+	o.sendSoon()
 }
 
 // restart begins a new stream in place of one that has failed.
@@ -148,6 +154,7 @@ func (o *outbox) sendAll() {
 	o.sendSoon()
 }
 
+// send submits the oldest appends that this stream has not carried. A reply may come after the stream has been replaced.
 func (o *outbox) send() {
 	if o.sequence.Index == 0 && o.sent != 0 {
 		panic("gateway: a new stream does not start at the oldest unanswered append")
@@ -156,7 +163,7 @@ func (o *outbox) send() {
 	from, bytes := o.sent, 0
 	for ; o.sent < len(o.queue) && (bytes == 0 || bytes+o.queue[o.sent].bytes <= api.CoalesceBytes); o.sent++ {
 		r := o.queue[o.sent]
-		r.attempts, r.latest = r.attempts+1, max(r.latest, o.target.Attempt)
+		r.sends, r.latestAttempt = r.sends+1, max(r.latestAttempt, o.target.Attempt)
 		records, bytes = append(records, r.records...), bytes+r.bytes
 	}
 	o.window.Sent(o.endpoint.Now(), bytes)
@@ -171,7 +178,7 @@ func (o *outbox) send() {
 			o.deliver(to, requests, answers)
 		case err == nil && !slices.ContainsFunc(answers, dedup.Answer.Failed):
 			o.deliver(to, requests, answers) // A refusal would say nothing of the attempt on the current stream.
-		case !current:
+		case !current: // The current stream carries these appends again.
 		case to.ID != o.target.ID: // The stream was not passed on after all.
 			o.restart()
 			o.sendSoon()
@@ -196,25 +203,26 @@ func (o *outbox) retry(err error) {
 // deliver takes the answers to a submission, and hands out those that have no unanswered append before them.
 func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []dedup.Answer) {
 	for _, r := range requests {
-		if r.attempts == 0 || from.Attempt > r.latest {
+		if r.sends == 0 || from.Attempt > r.latestAttempt {
 			panic("gateway: an append was answered by a segment that it was not sent to")
 		}
 		if r.answers == nil {
 			r.answers = answers[:len(r.records)]
-			r.unresolved = from.Attempt < r.latest && slices.ContainsFunc(r.answers, dedup.Answer.Temporary)
+			r.unresolved = from.Attempt < r.latestAttempt && slices.ContainsFunc(r.answers, dedup.Answer.Temporary)
 		}
 		answers = answers[len(r.records):]
 	}
 	for now := o.endpoint.Now(); len(o.queue) > 0 && o.queue[0].answers != nil; {
 		r := o.queue[0]
-		if o.queue[0], o.queue = nil, o.queue[1:]; o.sent > 0 {
+		o.queue[0], o.queue = nil, o.queue[1:]
+		if o.sent > 0 {
 			o.sent--
 		} else {
 			o.unsentBytes -= r.bytes
 		}
 		for i := range r.answers {
-			if r.answers[i].Code == api.Error_EXPIRED && r.attempts == 1 {
-				r.answers[i].Value = 1 // No earlier attempt from here can have landed.
+			if r.answers[i].Code == api.Error_EXPIRED && r.sends == 1 {
+				r.answers[i].Value = 1 // In the API that says that it cannot have landed, and this was its only attempt from here.
 			}
 		}
 		o.progress = now
@@ -230,7 +238,8 @@ func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []ded
 	o.sendSoon()
 }
 
-func (o *outbox) watch(t *loop.Task) {
+// runWatchdog acts on appends that get no answer. In turn it has the chain reread, sends them again, and gives them up.
+func (o *outbox) runWatchdog(t *loop.Task) {
 	for {
 		began := t.Now()
 		t.Sleep(watchEvery)

@@ -81,7 +81,7 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 		log.Poll() // The advice has the commit point, which a node that only serves history would never ask for.
 		first.Stripes = g.stripes(log, from)
 	}
-	from, more, err := begin(t, log, r, first, from, to, yield)
+	from, more, err := startRead(t, log, r, first, from, to, yield)
 	if to = r.limited(from, to); !more || from >= to {
 		return err
 	}

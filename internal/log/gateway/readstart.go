@@ -30,9 +30,9 @@ func (r Range) lastBefore(log *virtuallog.Log, end batch.Position) batch.Positio
 	return max(from, log.Chain.Trim)
 }
 
-// begin yields the empty chunk with which a read begins, and returns the position of its first entry. For a read
+// startRead yields the empty chunk with which a read begins, and returns the position of its first entry. For a read
 // since a time it searches from and to for that. If the read follows, it may have to wait for the log to reach the time.
-func begin(t *loop.Task, log *virtuallog.Log, r Range, chunk Chunk, from, to batch.Position, yield func(Chunk) bool) (_ batch.Position, more bool, _ error) {
+func startRead(t *loop.Task, log *virtuallog.Log, r Range, chunk Chunk, from, to batch.Position, yield func(Chunk) bool) (_ batch.Position, more bool, _ error) {
 	for reached := true; ; chunk.LogID = 0 {
 		if r.Since != nil && from < to {
 			found, ok, err := log.SeekTime(t, *r.Since, quota.Client(r.Client))

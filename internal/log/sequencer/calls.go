@@ -132,7 +132,7 @@ func (s Source) CommitPoint(t *loop.Task, log *virtuallog.Log, after loglet.Offs
 // AskSuccessor implements [virtuallog.Source].
 func (s Source) AskSuccessor(t *loop.Task, log *virtuallog.Log) {
 	if successor := log.Chain.Successor; successor != nil {
-		_, _ = Ask(t, s.Endpoint, log, successor) // If the trouble lasts, so does the asking.
+		_, _ = AskProgress(t, s.Endpoint, log, successor) // If the trouble lasts, so does the asking.
 	}
 }
 
@@ -156,13 +156,13 @@ func (h *Host) serve() {
 		s.submit(req.StreamSequence, records, func(answers []dedup.Answer, err error) { reply(packAnswers(answers), err) })
 	})
 	tailMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Tail, error)) {
-		with(h, req, reply, func(s *Sequencer) { s.checkTail(reply) })
+		withSequencer(h, req, reply, func(s *Sequencer) { s.checkTail(reply) })
 	})
 	commitPointMethod.Handle(h.Endpoint, func(_ string, req *commitPointRequest, reply func(*commitPointReply, error)) {
-		with(h, &req.To, reply, func(s *Sequencer) { s.followWithBatches(req.After, reply) })
+		withSequencer(h, &req.To, reply, func(s *Sequencer) { s.awaitBatches(req.After, reply) })
 	})
 	probeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*rpc.Nothing, error)) {
-		with(h, req, reply, func(s *Sequencer) {
+		withSequencer(h, req, reply, func(s *Sequencer) {
 			switch {
 			case s.Err == nil && s.Stalled() > timeouts.Coping:
 				reply(nil, fmt.Errorf("nothing has committed for %v", s.Stalled()))
@@ -176,8 +176,8 @@ func (h *Host) serve() {
 	})
 }
 
-// with calls f with the addressed sequencer, or replies that it is not here.
-func with[Resp any](h *Host, a *address, reply func(*Resp, error), f func(*Sequencer)) {
+// withSequencer calls f with the addressed sequencer, or replies that it is not here.
+func withSequencer[Resp any](h *Host, a *address, reply func(*Resp, error), f func(*Sequencer)) {
 	if s, err := h.find(a); err != nil {
 		reply(nil, err)
 	} else {

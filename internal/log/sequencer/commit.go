@@ -19,7 +19,8 @@ type commitWaiter struct {
 	stop  func()
 }
 
-func (s *Sequencer) follow(after loglet.Offset, reply func(*batch.Boundary, error)) {
+// awaitCommit replies when the commit point is beyond an offset, or after a long poll with the one that there is.
+func (s *Sequencer) awaitCommit(after loglet.Offset, reply func(*batch.Boundary, error)) {
 	if s.commitPoint.Offset > after {
 		commitPoint := s.commitPoint
 		reply(&commitPoint, nil)
@@ -42,10 +43,10 @@ func (s *Sequencer) follow(after loglet.Offset, reply func(*batch.Boundary, erro
 // replica. A node has one question out at a time, so it takes at most so much of this node's link in each round trip.
 const inlineBytes = 8 << 10
 
-// followWithBatches is follow for a node with readers.
-func (s *Sequencer) followWithBatches(after loglet.Offset, reply func(*commitPointReply, error)) {
+// awaitBatches is awaitCommit for a node with readers.
+func (s *Sequencer) awaitBatches(after loglet.Offset, reply func(*commitPointReply, error)) {
 	s.followed = true
-	s.follow(after, func(commitPoint *batch.Boundary, err error) {
+	s.awaitCommit(after, func(commitPoint *batch.Boundary, err error) {
 		if err != nil {
 			reply(nil, err)
 			return
@@ -67,6 +68,7 @@ func (s *Sequencer) keepForFollowers(b batch.Batch) {
 	}
 }
 
+// publish gives the commit point to this node's readers, and to every node that waits for it.
 func (s *Sequencer) publish() {
 	commitPoint := s.commitPoint
 	s.log.Publish(s.Segment.ID, commitPoint)
@@ -90,17 +92,18 @@ type Tail struct {
 // arrived has found the loglet open. Until then a successor might have
 // acknowledged appends that this sequencer has never heard of.
 func (s *Sequencer) checkTail(reply func(*Tail, error)) {
-	s.checks = append(s.checks, reply)
-	s.check()
+	s.tailChecks = append(s.tailChecks, reply)
+	s.advanceTailChecks()
 }
 
-func (s *Sequencer) check() {
+// advanceTailChecks starts a round for the checks that are waiting, if one is due. It fails them if the sequencer has closed.
+func (s *Sequencer) advanceTailChecks() {
 	if s.is(Closed) {
-		s.answer(s.checks, s.closeErr)
-		s.checks = nil
+		s.answerTailChecks(s.tailChecks, s.closeErr)
+		s.tailChecks = nil
 	}
 	delay, ok := s.rounds.Delay(s.host.Now())
-	if !ok || len(s.checks) == 0 || !s.is(Open, Draining, Failed) {
+	if !ok || len(s.tailChecks) == 0 || !s.is(Open, Draining, Failed) {
 		return
 	}
 	if delay > 0 {
@@ -108,27 +111,27 @@ func (s *Sequencer) check() {
 			s.roundDelayed = true
 			s.host.After(delay, func() {
 				s.roundDelayed = false
-				s.check()
+				s.advanceTailChecks()
 			})
 		}
 		return
 	}
 	s.rounds.Start(s.host.Now())
 	s.host.Go(func(t *loop.Task) {
-		round, began := s.checks, t.Now()
-		s.checks = nil
+		round, began := s.tailChecks, t.Now()
+		s.tailChecks = nil
 		err := s.protocol.CheckOpen(t, s.Segment.Placement)
 		if errors.Is(err, loglet.ErrSealed) {
 			s.close(err)
 		}
 		// A segment that was closed here can be succeeded while its loglet is still open.
-		s.answer(round, errors.Join(err, s.closeErr))
+		s.answerTailChecks(round, errors.Join(err, s.closeErr))
 		s.rounds.End(t.Since(began))
-		s.check()
+		s.advanceTailChecks()
 	})
 }
 
-func (s *Sequencer) answer(checks []func(*Tail, error), err error) {
+func (s *Sequencer) answerTailChecks(checks []func(*Tail, error), err error) {
 	var tail *Tail
 	if err == nil {
 		tail = &Tail{s.commitPoint, s.committed.Fence, s.committed.Generation, s.committed.Age, s.limits().Window}

@@ -57,10 +57,12 @@ func newDedupState(table *dedup.Table, at virtuallog.ReadPosition) *dedupState {
 
 // advance moves the deduplication state past the next batch.
 func (l *dedupState) advance(u update) {
-	if l.at = u.end; len(u.heads) == 0 {
+	l.at = u.end
+	if len(u.heads) == 0 {
 		return
 	}
-	if l.backlog = append(l.backlog, u.heads); l.encoders == 0 {
+	l.backlog = append(l.backlog, u.heads)
+	if l.encoders == 0 {
 		l.applyOldest()
 	}
 	l.recent, l.recentBytes = append(l.recent, u), l.recentBytes+len(u.heads)
@@ -115,7 +117,8 @@ func (l *dedupState) since(place virtuallog.ReadPosition) (_ []update, ok bool) 
 func (l *dedupState) encode(on *loop.Loop, done func(checkpoint []byte, at virtuallog.ReadPosition)) {
 	if l.encoders == 0 {
 		l.applyBacklog()
-		if l.frozenAt = l.at; l.table.CheckpointSize() <= smallTable {
+		l.frozenAt = l.at
+		if l.table.CheckpointSize() <= smallTable {
 			done(l.table.Checkpoint(), l.at)
 			return
 		}
@@ -124,7 +127,8 @@ func (l *dedupState) encode(on *loop.Loop, done func(checkpoint []byte, at virtu
 	table, at := l.table, l.frozenAt
 	l.encoders++
 	on.Offload(func(context.Context) { checkpoint = table.Checkpoint() }, func() {
-		if l.encoders--; l.encoders == 0 {
+		l.encoders--
+		if l.encoders == 0 {
 			l.thaw(on)
 			l.thawed.Broadcast()
 		}
@@ -205,7 +209,7 @@ func readCheckpoint(t *loop.Task, log *virtuallog.Log, segment uint64) (*dedup.T
 	return nil, fmt.Errorf("segment %d of log %q has no whole checkpoint", segment, log.Name())
 }
 
-// decode is [writers.Restore], away from the loop if the table is large.
+// decode is [dedup.Restore], away from the loop if the table is large.
 func decode(t *loop.Task, checkpoint []byte) (*dedup.Table, error) {
 	if len(checkpoint) <= smallTable {
 		return dedup.Restore(checkpoint)

@@ -150,7 +150,7 @@ func (h *Host) announce(log *virtuallog.Log, handover *chain.Handover, committed
 			announceMethod.Go(h.Endpoint, n.Name, a, timeouts.Ask, func(*rpc.Nothing, error) {}) // One that misses it asks.
 		}
 	}
-	log.Hear(handover, committed)
+	log.LearnHandover(handover, committed)
 }
 
 // Progress is how far a successor has got with taking over.
@@ -161,29 +161,29 @@ type Progress struct {
 	Working bool
 }
 
-// Ask asks the incarnation of a log's successor how far it has got. If it has taken over, this node learns that.
-func Ask(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log, s *chain.Successor) (*Progress, error) {
+// AskProgress asks the incarnation of a log's successor how far it has got. If it has taken over, this node learns that.
+func AskProgress(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log, s *chain.Successor) (*Progress, error) {
 	progress, err := progressMethod.Call(t, e, s.Sequencer, &address{log.Name(), s.ID}, progressTimeout)
 	if err == nil && progress.Decided != nil {
-		log.Hear(progress.Decided, true)
+		log.LearnHandover(progress.Decided, true)
 	}
 	return progress, err
 }
 
 func (h *Host) serveHandovers() {
 	closeMethod.Handle(h.Endpoint, func(_ string, req *closeRequest, reply func(*delta, error)) {
-		with(h, &req.To, reply, func(s *Sequencer) {
+		withSequencer(h, &req.To, reply, func(s *Sequencer) {
 			s.closeFor(req.Next, func() { reply(s.deltaAfter(req.After), nil) })
 		})
 	})
 	announceMethod.Handle(h.Endpoint, func(_ string, a *announcement, reply func(*rpc.Nothing, error)) {
 		if log := h.logs.Get(a.Log); log != nil && a.Handover != nil {
-			log.Hear(a.Handover, a.Committed)
+			log.LearnHandover(a.Handover, a.Committed)
 		}
 		reply(&rpc.Nothing{}, nil)
 	})
 	progressMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Progress, error)) {
-		with(h, req, reply, func(s *Sequencer) {
+		withSequencer(h, req, reply, func(s *Sequencer) {
 			if s.Started.IsZero() {
 				reply(&Progress{Working: s.is(Invited, Replaying, Beginning)}, nil)
 			} else {

@@ -100,39 +100,52 @@ func (h *Host) role(log *virtuallog.Log) *role {
 	return h.roles[log]
 }
 
-func (h *Host) names(s *chain.Segment) bool {
+func (h *Host) isSequencerOf(s *chain.Segment) bool {
 	return s.Sequencer == h.Name && s.Incarnation == h.incarnation
 }
 
 // arrange gives the node the part that the chain names. A chain never goes back to a
 // segment or a successor that it has left, so each gets at most one Sequencer.
 func (h *Host) arrange(log *virtuallog.Log) {
-	r, c := h.role(log), log.Chain
-	open := c.Open()
-	if r.segment != open.ID || log.Deleted {
-		r.segment = open.ID
-		r.following.Cancel()
-		r.open.retire()
-		switch r.open = nil; {
-		case log.Deleted:
-		case r.successor != nil && r.successor.Segment.ID == open.ID:
-			r.open, r.successor = r.successor, nil
-		case h.names(open) && open.Attempt == 0: // A log's first segment was never a successor.
-			first := h.newSequencer(log, open)
-			r.open = first
-			r.following = h.Go(func(t *loop.Task) { _ = first.start(t, r, log) })
-		}
-		// A node that was cut off may have followed a successor that an operator has given up since, and
-		// the segment that replaced it has the same number. So no follower takes its table across a gap.
-		if r.open == nil && r.dedupState.table != nil && r.dedupState.table.Tail < c.LostTo {
-			r.dedupState = new(dedupState)
-		}
+	r := h.role(log)
+	if r.segment != log.Chain.Open().ID || log.Deleted {
+		h.arrangeOpen(log, r)
 	}
+	h.arrangeSuccessor(log, r)
+	h.arrangeFollowing(log, r)
+}
+
+// arrangeOpen closes the sequencer of the segment that has ended. If the new one is this node's, its successor is promoted.
+func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
+	c, open := log.Chain, log.Chain.Open()
+	r.segment = open.ID
+	r.following.Cancel()
+	r.open.retire()
+	r.open = nil
+	switch {
+	case log.Deleted:
+	case r.successor != nil && r.successor.Segment.ID == open.ID:
+		r.open, r.successor = r.successor, nil
+	case h.isSequencerOf(open) && open.Attempt == 0: // A log's first segment was never a successor.
+		first := h.newSequencer(log, open)
+		r.open = first
+		r.following = h.Go(func(t *loop.Task) { _ = first.start(t, r, log) })
+	}
+	// A node that was cut off may have followed a successor that an operator has given up since, and
+	// the segment that replaced it has the same number. So no follower takes its table across a gap.
+	if r.open == nil && r.dedupState.table != nil && r.dedupState.table.Tail < c.LostTo {
+		r.dedupState = new(dedupState)
+	}
+}
+
+// arrangeSuccessor keeps a sequencer for the chain's successor, if that names this node. It is invited only during a takeover.
+func (h *Host) arrangeSuccessor(log *virtuallog.Log, r *role) {
+	c := log.Chain
 	if r.successor != nil && (r.successor.Segment.ID != c.SuccessorID() || log.Deleted) {
 		r.successor.retire()
 		r.successor = nil
 	}
-	if r.successor == nil && !log.Deleted && c.Successor != nil && h.names(&c.Successor.Segment) {
+	if r.successor == nil && !log.Deleted && c.Successor != nil && h.isSequencerOf(&c.Successor.Segment) {
 		r.successor = h.newSequencer(log, &c.Successor.Segment)
 	}
 	switch s := r.successor; {
@@ -142,7 +155,11 @@ func (h *Host) arrange(log *virtuallog.Log) {
 	case s.is(Invited) && r.takeovers == 0:
 		s.withdraw()
 	}
+}
 
+// arrangeFollowing has a node that may take over follow the deduplication table, and forgets a role that has no part left.
+func (h *Host) arrangeFollowing(log *virtuallog.Log, r *role) {
+	open := log.Chain.Open()
 	switch wanted := open.Standby == h.Name || r.takeovers > 0; {
 	case r.open != nil:
 		if open.AcceptedEnd != nil {

@@ -5,7 +5,8 @@
 // the acknowledgements arrive. The next segment may then give its positions to other entries. So every answer, read and
 // tail check follows the sequencer's commit point, and never the disks. A closed sequencer's commit point never moves.
 //
-// Start with [State], which has a sequencer's life. Package handover drives it from one state to the next.
+// An append goes through [Sequencer.submit], [Sequencer.cut], [Sequencer.send] and [Sequencer.commit], in that order.
+// [State] has a sequencer's life, and package handover drives it from one state to the next.
 package sequencer
 
 import (
@@ -92,7 +93,7 @@ type Sequencer struct {
 	commitWaiters []*commitWaiter
 	// followed is set once a node with readers has asked for the commit point.
 	followed     bool
-	checks       []func(*Tail, error) // waiting for the next round
+	tailChecks   []func(*Tail, error) // waiting for the next round
 	rounds       rounds.Pacer
 	roundDelayed bool // the next round has a timer
 
@@ -103,32 +104,11 @@ type Sequencer struct {
 	closeErr error
 }
 
-// A StreamSequence numbers a submission. Those of one stream are decided in order or not at
-// all, so that each writer's appends keep theirs. A sender's later stream replaces
-// its earlier one, and repeats whatever that left unanswered.
-type StreamSequence struct {
-	Sender, Stream, Index uint64
-}
-
-// An inbox is the submissions that are not yet in a batch.
-type inbox struct {
-	streams     map[uint64]StreamSequence // the next of each sender
-	queue       []*submission
-	queuedBytes int
-}
-
 // A flight is a batch that is out with the loglet.
 type flight struct {
 	// completes are the submissions whose last records it has, and state is the state after it.
 	completes []*submission
 	state     dedup.State
-}
-
-type submission struct {
-	sender  uint64
-	records []batch.Record // not yet decided
-	answers []dedup.Answer
-	reply   func([]dedup.Answer, error)
 }
 
 // start brings the role's deduplication state to the segment's start, opens the loglet and sends the first
@@ -157,38 +137,6 @@ func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
 	}
 	s.begin(log.Chain.Describe(s.Segment).Encode())
 	return nil
-}
-
-func (s *Sequencer) submit(sequence StreamSequence, records []batch.Record, reply func([]dedup.Answer, error)) {
-	switch s.state {
-	case Prepared:
-		reply(nil, errNoTakeover)
-		return
-	case Failed, Closed:
-		reply(nil, s.Err)
-		return
-	}
-	switch next := s.streams[sequence.Sender]; {
-	case sequence.Stream > next.Stream && sequence.Index == 0:
-		s.abandon(func(sub *submission) bool { return sub.sender == sequence.Sender }, errDisorder)
-	case sequence.Stream == next.Stream && sequence.Index < next.Index:
-		return // The network repeated it, and the original will be answered.
-	case sequence != next:
-		reply(nil, errDisorder)
-		return
-	}
-	sequence.Index++
-	s.streams[sequence.Sender] = sequence
-	s.queue = append(s.queue, &submission{sequence.Sender, records, make([]dedup.Answer, 0, len(records)), reply})
-	s.queuedBytes += size(records)
-	s.cutSoon()
-}
-
-func size(records []batch.Record) (n int) {
-	for i := range records {
-		n += records[i].MaxSize()
-	}
-	return n
 }
 
 // cutSoon has the next batch cut when the window allows, and after whatever else has already arrived.
@@ -256,6 +204,7 @@ func (s *Sequencer) limits() dedup.Limits {
 	return limits
 }
 
+// send gives a batch to the loglet, which answers in order.
 func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 	s.assert(s.is(Beginning, Open), "it may not append")
 	if len(s.flights) == 0 {
@@ -277,6 +226,7 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 	})
 }
 
+// commit moves the commit point past the oldest batch in flight. Only now are its appends answered, and its entries shown.
 func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
 	s.assert(b.Start().Offset == s.commitPoint.Offset, "the loglet has committed a batch out of order")
 	f := s.flights[0]
@@ -304,57 +254,5 @@ func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
 	s.closeIfDrained()
 }
 
-func everything(*submission) bool { return true }
-
-func (s *Sequencer) abandon(doomed func(*submission) bool, err error) {
-	s.queue = slices.DeleteFunc(s.queue, func(sub *submission) bool {
-		if !doomed(sub) {
-			return false
-		}
-		s.queuedBytes -= size(sub.records)
-		sub.reply(nil, err)
-		return true
-	})
-}
-
 // CommitPoint is the boundary below which everything is committed.
 func (s *Sequencer) CommitPoint() batch.Boundary { return s.commitPoint }
-
-// Full reports whether the segment has reached its size, and has its checkpoint.
-func (s *Sequencer) Full() bool { return s.fills(s.commitPoint) && s.commitPoint.Checkpointed() }
-
-// A large checkpoint raises the limit, or a log with many writers and small
-// segments would write little else. A trickle of small batches reaches it sooner,
-// because each takes a whole block of a disk.
-func (s *Sequencer) fills(e batch.Boundary) bool {
-	const block, minBlocks = 4 << 10, 16 << 10
-	limit := max(s.log.Chain.Layout.SegmentBytes, 4*s.checkpointBytes)
-	if s.host.logs.Store.OverShare(s.log.Chain) {
-		limit = max(limit, chain.DefaultSegmentBytes)
-	}
-	return e.Bytes >= limit || uint64(e.Offset) >= max(limit/block, minBlocks)
-}
-
-// Stalled is how long the loglet has had batches and committed none.
-func (s *Sequencer) Stalled() time.Duration {
-	if len(s.flights) == 0 {
-		return 0
-	}
-	return s.host.Since(s.progress)
-}
-
-// Active reports whether the sequencer has batches in flight, or has committed one within some time.
-func (s *Sequencer) Active(within time.Duration) bool {
-	return len(s.flights) > 0 || s.host.Since(s.progress) < within
-}
-
-// Failing names the nodes that the loglet has given up on.
-func (s *Sequencer) Failing() []string {
-	if s.appender == nil {
-		return nil
-	}
-	return loglet.Failing(s.appender)
-}
-
-// Saturated reports whether batches are queueing to leave this node.
-func (s *Sequencer) Saturated() bool { return s.Err == nil && loglet.Saturated(s.appender) }

@@ -95,7 +95,8 @@ func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 		if errors.Is(err, errFarBehind) {
 			err = h.fetchTable(t, open.Sequencer, to, r)
 		}
-		if r.warmed.Broadcast(); err != nil {
+		r.warmed.Broadcast()
+		if err != nil {
 			t.Sleep(100 * time.Millisecond) // Whatever fails is the controller's to notice.
 		} else {
 			t.Sleep(standbyPace)
@@ -138,12 +139,12 @@ func (h *Host) Warm(t *loop.Task, log *virtuallog.Log) {
 
 func (h *Host) serveStandbys() {
 	deltaMethod.Handle(h.Endpoint, func(_ string, req *deltaRequest, reply func(*delta, error)) {
-		with(h, &req.To, reply, func(s *Sequencer) {
+		withSequencer(h, &req.To, reply, func(s *Sequencer) {
 			after := req.After.Offset
 			if req.After.Segment != s.Segment.Number {
 				after = 0
 			}
-			s.follow(after, func(_ *batch.Boundary, err error) {
+			s.awaitCommit(after, func(_ *batch.Boundary, err error) {
 				if err != nil {
 					reply(nil, err)
 				} else {
@@ -153,7 +154,7 @@ func (h *Host) serveStandbys() {
 		})
 	})
 	tableMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*tableReply, error)) {
-		with(h, req, reply, func(s *Sequencer) {
+		withSequencer(h, req, reply, func(s *Sequencer) {
 			if !s.is(Open, Draining) {
 				reply(nil, errNotHere)
 				return

@@ -56,13 +56,13 @@ func (s *Sequencer) Waiting() bool { return s.is(Prepared, Invited) }
 
 func (s *Sequencer) is(states ...State) bool { return slices.Contains(states, s.state) }
 
-// move makes a transition, which is allowed only from the given states.
-func (s *Sequencer) move(name string, to State, from ...State) {
+// transition makes a transition, which is allowed only from the given states.
+func (s *Sequencer) transition(name string, to State, from ...State) {
 	s.assert(s.is(from...), name+" is not allowed")
-	transition := Transition{name, s.state, to}
+	made := Transition{name, s.state, to}
 	s.state = to
 	if s.host.OnTransition != nil {
-		s.host.OnTransition(transition)
+		s.host.OnTransition(made)
 	}
 }
 
@@ -76,12 +76,12 @@ func (s *Sequencer) assert(invariant bool, otherwise string) {
 // invite lets gateways queue appends here, because a takeover has started on this node.
 func (s *Sequencer) invite() {
 	s.assert(len(s.queue) == 0, "it holds appends")
-	s.move("Invite", Invited, Prepared)
+	s.transition("Invite", Invited, Prepared)
 }
 
 // withdraw gives back the queued appends, because the takeover has been abandoned.
 func (s *Sequencer) withdraw() {
-	s.move("Withdraw", Prepared, Invited)
+	s.transition("Withdraw", Prepared, Invited)
 	s.abandon(everything, errNoTakeover)
 	clear(s.streams)
 }
@@ -90,13 +90,13 @@ func (s *Sequencer) withdraw() {
 // A log's first segment has nobody to take over from, and so is never invited.
 func (s *Sequencer) replay() {
 	s.assert(s.is(Invited) || s.handover == nil, "no takeover is under way")
-	s.move("Replay", Replaying, Prepared, Invited)
+	s.transition("Replay", Replaying, Prepared, Invited)
 }
 
 // begin writes the first batch, with the appends that are queued.
 func (s *Sequencer) begin(description []byte) {
 	s.assert(s.dedupState.table.Tail == s.Segment.Start, "the deduplication table is not that of the boundary")
-	s.move("Begin", Beginning, Replaying)
+	s.transition("Begin", Beginning, Replaying)
 	s.sendBegin(description)
 	s.cutSoon()
 }
@@ -104,7 +104,7 @@ func (s *Sequencer) begin(description []byte) {
 // decide is called when the begin has committed, before anything is answered. It tells every node.
 func (s *Sequencer) decide() {
 	s.assert(s.commitPoint.Offset == 1, "the batch that committed is not the begin")
-	s.move("Decide", Open, Beginning)
+	s.transition("Decide", Open, Beginning)
 	s.Started = s.host.Now()
 	if s.handover != nil {
 		decided := *s.handover
@@ -112,15 +112,15 @@ func (s *Sequencer) decide() {
 		s.handover, s.Segment, s.dedupState.undecided = &decided, &decided.Next.Segment, false
 		s.host.announce(s.log, s.handover, true)
 	}
-	s.host.Soon(s.check)
+	s.host.Soon(s.advanceTailChecks)
 }
 
 // drain stops writing batches, so that none has to be written again by the successor.
-func (s *Sequencer) drain() { s.move("Drain", Draining, Open) }
+func (s *Sequencer) drain() { s.transition("Drain", Draining, Open) }
 
 // fail ends appends after the loglet has failed one.
 func (s *Sequencer) fail(err error) {
-	s.move("Fail", Failed, Open, Draining)
+	s.transition("Fail", Failed, Open, Draining)
 	s.endAppends(err)
 }
 
@@ -129,13 +129,13 @@ func (s *Sequencer) close(err error) {
 	if s.is(Closed) {
 		return
 	}
-	s.move("Close", Closed, Prepared, Invited, Replaying, Beginning, Open, Draining, Failed)
+	s.transition("Close", Closed, Prepared, Invited, Replaying, Beginning, Open, Draining, Failed)
 	s.closeErr = err
 	if s.Err == nil {
 		s.endAppends(err)
 	}
 	s.publish()
-	s.check()
+	s.advanceTailChecks()
 	for _, done := range s.onClose {
 		done()
 	}

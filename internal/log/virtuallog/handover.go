@@ -6,9 +6,9 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// Hear takes note of a handover. Appends go to the successor as soon as the open segment is being
+// LearnHandover takes note of a handover. Appends go to the successor as soon as the open segment is being
 // ended, but readers and tail checks see nothing of the handover until its begin has committed.
-func (l *Log) Hear(h *chain.Handover, committed bool) {
+func (l *Log) LearnHandover(h *chain.Handover, committed bool) {
 	switch {
 	case l.Deleted:
 	case committed:

@@ -46,7 +46,7 @@ func (p Protocols) Loglet(name string) (loglet.Loglet, error) {
 type Source interface {
 	// CommitPoint asks the open segment's sequencer for a commit point beyond an offset. It may return one that is not, after a while.
 	CommitPoint(t *loop.Task, log *Log, after loglet.Offset) (batch.Boundary, error)
-	// AskSuccessor finds out whether the successor has taken over, and calls [Log.Hear] if it has.
+	// AskSuccessor finds out whether the successor has taken over, and calls [Log.LearnHandover] if it has.
 	AskSuccessor(t *loop.Task, log *Log)
 }
 

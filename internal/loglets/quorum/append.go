@@ -48,7 +48,7 @@ type outgoing struct {
 	appended time.Time
 	// relayed is set if the load was heavy then.
 	relayed bool
-	// direct are the members that it has been sent to from here, and chains the ways that it has been sent through relays.
+	// direct are the members that it has been sent to from here, and paths the ways that it has been sent through relays.
 	direct []*stream
 	paths  [][]*stream
 }
@@ -85,7 +85,7 @@ func (q *Loglet) Open(p loglet.Placement) loglet.Appender {
 func (a *appender) Append(batch []byte, done func(error)) {
 	a.waiting = append(a.waiting, done)
 	if a.err != nil {
-		a.endpoint.Soon(a.settle)
+		a.endpoint.Soon(a.advanceCommit)
 		return
 	}
 	a.appendedBytes += int64(len(batch))
@@ -97,7 +97,7 @@ func (a *appender) Append(batch []byte, done func(error)) {
 	a.flush()
 }
 
-// flush sends as much as may be out. It goes batch by batch, so that members which have been waiting together stay in one chain.
+// flush sends as much as may be out. It goes batch by batch, so that members which have been waiting together stay on one path.
 func (a *appender) flush() {
 	if !a.closed && a.released < a.next {
 		a.admit()
@@ -123,7 +123,7 @@ func (a *appender) from(offset loglet.Offset) []*outgoing {
 	return a.kept[len(a.kept)-int(a.next-offset):]
 }
 
-// send sends a batch to the first member of a chain, and each member passes it on to the next.
+// send sends a batch to the first member of a path, and each member passes it on to the next.
 // All of them answer this node directly.
 func (a *appender) send(b *outgoing, path ...*stream) {
 	request := &writeRequest{Member: path[0].member, From: b.offset, Commit: b.commit, Queued: a.queuedAt(path, 0)}
@@ -167,7 +167,7 @@ func (a *appender) onAnswer(s *stream, b *outgoing) func(*openReply, error) {
 		default:
 			a.drop(s, err)
 		}
-		a.settle()
+		a.advanceCommit()
 	}
 }
 
@@ -190,8 +190,8 @@ func (a *appender) drop(s *stream, why error) {
 	}
 }
 
-// settle reports what a majority has synced, and fails the rest if no majority is left.
-func (a *appender) settle() {
+// advanceCommit reports what a majority has synced, and fails the rest if no majority is left.
+func (a *appender) advanceCommit() {
 	defer a.forget()
 	for a.err == nil && !a.closed && len(a.waiting) > 0 {
 		synced, possible := 0, 0
@@ -212,7 +212,7 @@ func (a *appender) settle() {
 			a.commit, a.committedBytes = a.commit+1, b.endBytes
 			a.ahead = a.ahead[min(1, len(a.ahead)):]
 			a.committed(b)
-			a.pop()(nil)
+			a.answerOldest(nil)
 		} else if synced+possible >= need {
 			return
 		} else {
@@ -222,7 +222,7 @@ func (a *appender) settle() {
 		}
 	}
 	for a.err != nil && !a.closed && len(a.waiting) > 0 {
-		a.pop()(a.err)
+		a.answerOldest(a.err)
 	}
 }
 
@@ -239,10 +239,10 @@ func (a *appender) forget() {
 	a.kept = rest
 }
 
-func (a *appender) pop() func(error) {
+func (a *appender) answerOldest(err error) {
 	done := a.waiting[0]
 	a.waiting = slices.Delete(a.waiting, 0, 1)
-	return done
+	done(err)
 }
 
 func (a *appender) Failing() []string {

@@ -45,7 +45,7 @@ type writeRequest struct {
 	rpc.Payload
 }
 
-// A hop is a member further down a chain, and the appender's call that it is to answer.
+// A hop is a member further down a path, and the appender's call that it is to answer.
 type hop struct {
 	Member loglet.Member
 	Ticket rpc.Ticket

@@ -23,7 +23,7 @@ const unusedLimit = time.Minute
 const gapTimeout = 2 * timeouts.ReplicaLag
 
 // arrivalWait is how long a read waits for a batch that a majority has committed without this replica.
-// That is usual at the end of a chain, and to ask the relay instead would load the link that commits wait for.
+// That is usual at the end of a path, and to ask the relay instead would load the link that commits wait for.
 const arrivalWait = 20 * time.Millisecond
 
 var (

@@ -7,7 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 )
 
-// Under load the appender's link is the limit, so it sends each batch once, down a chain:
+// Under load the appender's link is the limit, so it sends each batch once, down a path:
 //
 //	appender ──batch──▶ first member ──batch──▶ second member ...
 //	    ▲                    │                       │
@@ -27,7 +27,7 @@ const (
 	minSlack  = 2 * time.Millisecond
 	// Batches are queueing somewhere if a commit takes this much more than twice the quickest.
 	queueing = 20 * time.Millisecond
-	// A member stays at the end of the chain for at least demotedFor, and out of it for directFor.
+	// A member stays at the end of the path for at least demotedFor, and out of it for directFor.
 	demotedFor = 100 * time.Millisecond
 	directFor  = time.Second
 )
@@ -42,19 +42,19 @@ type router struct {
 	watching                   bool
 }
 
-// A relayState is a member's place in the chain.
+// A relayState is a member's place on the path.
 type relayState struct {
 	// heard is when it last acknowledged anything, or was sent the oldest batch that it lacks.
 	heard time.Time
-	// demoted, if set, is when it was last sent to the end of the chain.
+	// demoted, if set, is when it was last sent to the end of the path.
 	demoted time.Time
-	// Until directUntil it is left out of the chain, and gets its batches from the appender.
+	// Until directUntil it is left out of the path, and gets its batches from the appender.
 	directUntil time.Time
 }
 
 // route sends a batch to the members whose next it is.
 //
-// Only the first of a chain needs room on this node's link. If a member that is far behind left the chain,
+// Only the first of a path needs room on this node's link. If a member that is far behind left the path,
 // it would be sent its batches directly just when that link is fullest, and would never catch up.
 func (a *appender) route(b *outgoing) {
 	var path []*stream
@@ -131,7 +131,7 @@ func (s *stream) travelled(took time.Duration) {
 	s.queued += (took - s.fastest - s.queued) / 8
 }
 
-// queuedAt returns how long batches have lately queued on the link of a chain's ith member, as far as that can be told. See package headroom.
+// queuedAt returns how long batches have lately queued on the link of a path's ith member, as far as that can be told. See package headroom.
 func (a *appender) queuedAt(path []*stream, i int) time.Duration {
 	if i > 0 {
 		return path[i].queued - path[i-1].queued
@@ -195,7 +195,7 @@ func (a *appender) checkOn(s *stream) {
 // bypass sends again whatever was to reach others through a member.
 func (a *appender) bypass(s *stream) { a.resend(s, 1) }
 
-// resend cuts each chain so many places after a member, and sends its batch to those beyond the cut that lack it.
+// resend cuts each path so many places after a member, and sends its batch to those beyond the cut that lack it.
 func (a *appender) resend(s *stream, after int) {
 	if a.closed {
 		return

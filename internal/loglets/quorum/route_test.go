@@ -138,7 +138,7 @@ func TestASilentRelayIsBypassedWithinMilliseconds(t *testing.T) {
 				assert.Equal(t, 50, s.committed)
 				assert.Less(t, s.worst, time.Duration(len(c.silent))*5*time.Millisecond)
 				s.load(20, heavyBatch)
-				assert.Equal(t, 20, s.sentBy("a"), "the silent members should be at the end of the chain")
+				assert.Equal(t, 20, s.sentBy("a"), "the silent members should be at the end of the path")
 			})
 		})
 	}
@@ -220,7 +220,7 @@ func TestBatchesThatWaitedForRoomAreRelayedToo(t *testing.T) {
 	})
 }
 
-// Its disk is hung, so it goes on relaying, and nothing else would move it from the head of the chain.
+// Its disk is hung, so it goes on relaying, and nothing else would move it from the head of the path.
 func TestOnlyAWindowIsOutToARelayThatIsBehind(t *testing.T) {
 	relayScenario(t, 3, func(s *relayStage) {
 		s.lose(func(from, to string) bool { return from == "b" && to == "a" })

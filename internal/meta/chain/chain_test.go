@@ -65,14 +65,14 @@ func TestHoldingSkipsEmptySegments(t *testing.T) {
 
 func TestASwapLastsUntilItsOwnSegmentAndIsNotMadeTwice(t *testing.T) {
 	c, request := ending(t), SwapRequest{ID: 5, Layout: Layout{Protocol: "new"}}
-	c = apply(t, c, c.Ask(request))
-	if c = apply(t, c, extend(c, 100, batch.Boundary{}, c.Layout, segment(101))); c.Swap == nil || c.Ask(request) != nil {
+	c = apply(t, c, c.RequestSwap(request))
+	if c = apply(t, c, extend(c, 100, batch.Boundary{}, c.Layout, segment(101))); c.Swap == nil || c.RequestSwap(request) != nil {
 		t.Fatalf("after a failover, the swap request is %+v", c.Swap)
 	}
 	next := segment(102)
 	next.Origin.Swap = request.ID
 	c = apply(t, c, extend(c, 101, batch.Boundary{}, request.Layout, next))
-	if c.Swap != nil || c.Layout != request.Layout || c.Fulfilment(request.ID) != c.Open() || c.Ask(request) != nil {
+	if c.Swap != nil || c.Layout != request.Layout || c.Fulfilment(request.ID) != c.Open() || c.RequestSwap(request) != nil {
 		t.Errorf("after the swap, the head is %+v", c.Head)
 	}
 }

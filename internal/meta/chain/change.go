@@ -80,14 +80,14 @@ func (c *Chain) Tombstone(request uint64) Head {
 	return Head{Deletions: remember(request, c.Deletions)}
 }
 
-// Heard reports whether a swap request is waiting, was fulfilled, or gave way.
-func (c *Chain) Heard(request uint64) bool {
+// KnowsRequest reports whether a swap request is waiting, was fulfilled, or gave way.
+func (c *Chain) KnowsRequest(request uint64) bool {
 	return c.Swap != nil && c.Swap.ID == request || slices.Contains(c.Superseded, request) || c.Fulfilment(request) != nil
 }
 
-// Ask stores a swap request, in place of any other.
-func (c *Chain) Ask(request SwapRequest) *Change {
-	if c.Heard(request.ID) {
+// RequestSwap stores a swap request, in place of any other.
+func (c *Chain) RequestSwap(request SwapRequest) *Change {
+	if c.KnowsRequest(request.ID) {
 		return nil
 	}
 	change := &Change{Head: c.Head}

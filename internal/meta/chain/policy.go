@@ -125,7 +125,7 @@ func (c *Chain) Roll(open uint64, request SwapRequest) *Change {
 		return nil
 	}
 	request.Layout = c.Layout
-	return c.Ask(request)
+	return c.RequestSwap(request)
 }
 
 // LastCheckpoint is the number of the last sealed segment with a whole checkpoint. A

@@ -14,7 +14,7 @@ import (
 // gone on beyond its open segment. That segment may have been ended anywhere from its last
 // known commit point on, and its loglet then holds ghosts at positions that a successor gave
 // to other entries. So no seal can say where it ends. It is read no further than
-// [Segment.Restored], and the log is recovering until package rebuild has ruled out a
+// [Segment.Restored], and the log is recovering until package recovery has ruled out a
 // successor, or an operator has accepted the loss.
 
 // restoredRate is more positions a second than a log can give out.

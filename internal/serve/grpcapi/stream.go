@@ -100,7 +100,8 @@ func (a *appendStream) status(ctx context.Context, why error) error {
 func (a *appendStream) update(f func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if f(); !a.sending && !a.ended {
+	f()
+	if !a.sending && !a.ended {
 		a.sending = true
 		a.sender.Wake()
 	}
@@ -123,7 +124,8 @@ func (a *appendStream) receive(ctx context.Context, req *appendRequest) (err err
 func (a *appendStream) setReceiving(req *appendRequest) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.receiving = req != nil; a.receiving {
+	a.receiving = req != nil
+	if a.receiving {
 		a.logName = cmp.Or(a.logName, req.Log)
 	}
 	a.pace(false)
@@ -293,7 +295,8 @@ func (a *appendStream) answer(w *writer, cost int, answers []dedup.Answer, err e
 		if a.failure != nil {
 			return
 		}
-		if a.failure = err; err == nil {
+		a.failure = err
+		if err == nil {
 			a.unproven = nil
 		}
 		if a.response == nil {
@@ -310,7 +313,8 @@ func (a *appendStream) answer(w *writer, cost int, answers []dedup.Answer, err e
 			if failure.FailedCondition() {
 				a.stopped = w
 			}
-			if outcomes[i].Error = failure; failure == nil {
+			outcomes[i].Error = failure
+			if failure == nil {
 				outcomes[i].Position = answer.Value
 			}
 			a.response.Outcomes = append(a.response.Outcomes, &outcomes[i])

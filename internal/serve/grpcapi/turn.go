@@ -46,7 +46,8 @@ func (t *turn) use(bytes int) bool {
 	if t == nil {
 		return false
 	}
-	if t.expiry.Stop(); bytes > t.bytes {
+	t.expiry.Stop()
+	if bytes > t.bytes {
 		t.keep(0)
 		return false
 	}

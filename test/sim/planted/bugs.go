@@ -65,14 +65,14 @@ var bugs = []bug{
 		{"internal/log/gateway/outbox.go", "case err == nil && !slices.ContainsFunc(answers, dedup.Answer.Failed):", "case err == nil:"},
 	}},
 	{"refusal-of-what-a-successor-holds", "", []edit{
-		{"internal/log/gateway/outbox.go", "from.Attempt < r.latest", "false"},
+		{"internal/log/gateway/outbox.go", "from.Attempt < r.latestAttempt", "false"},
 	}},
 	{"failed-takeover-keeps-its-appends", "BUG_WITHDRAW_KEEPS_QUEUE", []edit{
 		{"internal/log/sequencer/state.go", "	s.abandon(everything, errNoTakeover)\n	clear(s.streams)", ""},
 		{"internal/log/sequencer/state.go", "s.assert(len(s.queue) == 0,", "s.assert(true,"},
 	}},
 	{"idle-successor-takes-appends", "BUG_PREPARED_QUEUES", []edit{
-		{sequencer, "	case Prepared:\n		reply(nil, errNoTakeover)\n		return", ""},
+		{"internal/log/sequencer/inbox.go", "	case Prepared:\n		reply(nil, errNoTakeover)\n		return", ""},
 		{"internal/log/sequencer/state.go", "s.assert(len(s.queue) == 0,", "s.assert(true,"},
 	}},
 
@@ -217,12 +217,12 @@ var bugs = []bug{
 		{commitPoint, "err := s.protocol.CheckOpen(t, s.Segment.Placement)", "var err error"},
 	}},
 	{"tail-from-earlier-round", "BUG_EARLIER_ROUND", []edit{
-		{commitPoint, "s.answer(round, ", "round, s.checks = append(round, s.checks...), nil; s.answer(round, "},
+		{commitPoint, "s.answerTailChecks(round, ", "round, s.checks = append(round, s.checks...), nil; s.answerTailChecks(round, "},
 	}},
 	{"tail-after-close", "BUG_TAIL_AFTER_CLOSE", []edit{
 		{commitPoint, " || !s.is(Open, Draining, Failed) {", " || s.Started.IsZero() {"},
 		{commitPoint, "errors.Join(err, s.closeErr)", "err"},
-		{commitPoint, "	if s.is(Closed) {\n		s.answer(s.checks", "if s.is(Closed) && s.closeErr != ErrClosed {\ns.answer(s.checks"},
+		{commitPoint, "\tif s.is(Closed) {\n\t\ts.answerTailChecks(s.tailChecks", "if s.is(Closed) && s.closeErr != ErrClosed {\ns.answerTailChecks(s.tailChecks"},
 	}},
 	{"gateway-shares-earlier-tail", "", []edit{
 		{"internal/log/gateway/tails.go", "c.answer(sharing, tail, nil)", "c.answer(c.arrived(), tail, nil)"},
@@ -320,7 +320,7 @@ var bugs = []bug{
 	}},
 	{"any-sequence-lands", "BUG_ANY_SEQUENCE", []edit{
 		{"internal/log/dedup/draft.go", "case r.Sequence > next:", "case false:"},
-		{sequencer, "case sequence != next:", "case sequence.Stream < next.Stream:"},
+		{"internal/log/sequencer/inbox.go", "case sequence != next:", "case sequence.Stream < next.Stream:"},
 	}},
 	{"forgotten-writer-is-new", "", []edit{
 		{"internal/log/dedup/table.go", "w.pastEpoch = max(w.pastEpoch, r.Epoch+1)", "w.pastEpoch = max(w.pastEpoch, r.Epoch)"},

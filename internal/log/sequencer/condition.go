@@ -1,0 +1,50 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// The controller asks these, to decide whether the segment should be replaced.
+
+// Full reports whether the segment has reached its size, and has its checkpoint.
+func (s *Sequencer) Full() bool { return s.fills(s.commitPoint) && s.commitPoint.Checkpointed() }
+
+// A large checkpoint raises the limit, or a log with many writers and small
+// segments would write little else. A trickle of small batches reaches it sooner,
+// because each takes a whole block of a disk.
+func (s *Sequencer) fills(e batch.Boundary) bool {
+	const block, minBlocks = 4 << 10, 16 << 10
+	limit := max(s.log.Chain.Layout.SegmentBytes, 4*s.checkpointBytes)
+	if s.host.logs.Store.OverShare(s.log.Chain) {
+		limit = max(limit, chain.DefaultSegmentBytes)
+	}
+	return e.Bytes >= limit || uint64(e.Offset) >= max(limit/block, minBlocks)
+}
+
+// Stalled is how long the loglet has had batches and committed none.
+func (s *Sequencer) Stalled() time.Duration {
+	if len(s.flights) == 0 {
+		return 0
+	}
+	return s.host.Since(s.progress)
+}
+
+// Active reports whether the sequencer has batches in flight, or has committed one within some time.
+func (s *Sequencer) Active(within time.Duration) bool {
+	return len(s.flights) > 0 || s.host.Since(s.progress) < within
+}
+
+// Failing names the nodes that the loglet has given up on.
+func (s *Sequencer) Failing() []string {
+	if s.appender == nil {
+		return nil
+	}
+	return loglet.Failing(s.appender)
+}
+
+// Saturated reports whether batches are queueing to leave this node.
+func (s *Sequencer) Saturated() bool { return s.Err == nil && loglet.Saturated(s.appender) }

@@ -1,0 +1,76 @@
+package sequencer
+
+import (
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// A StreamSequence numbers a submission. Those of one stream are decided in order or not at
+// all, so that each writer's appends keep theirs. A sender's later stream replaces
+// its earlier one, and repeats whatever that left unanswered.
+type StreamSequence struct {
+	Sender, Stream, Index uint64
+}
+
+// An inbox is the submissions that are not yet in a batch.
+type inbox struct {
+	streams     map[uint64]StreamSequence // the next of each sender
+	queue       []*submission
+	queuedBytes int
+}
+
+type submission struct {
+	sender  uint64
+	records []batch.Record // not yet decided
+	answers []dedup.Answer
+	reply   func([]dedup.Answer, error)
+}
+
+// submit queues a gateway's records for the next batch, if they are the next of its stream. The reply waits for their commit.
+func (s *Sequencer) submit(sequence StreamSequence, records []batch.Record, reply func([]dedup.Answer, error)) {
+	switch s.state {
+	case Prepared:
+		reply(nil, errNoTakeover)
+		return
+	case Failed, Closed:
+		reply(nil, s.Err)
+		return
+	}
+	switch next := s.streams[sequence.Sender]; {
+	case sequence.Stream > next.Stream && sequence.Index == 0:
+		s.abandon(func(sub *submission) bool { return sub.sender == sequence.Sender }, errDisorder)
+	case sequence.Stream == next.Stream && sequence.Index < next.Index:
+		return // The network repeated it, and the original will be answered.
+	case sequence != next:
+		reply(nil, errDisorder)
+		return
+	}
+	sequence.Index++
+	s.streams[sequence.Sender] = sequence
+	s.queue = append(s.queue, &submission{sequence.Sender, records, make([]dedup.Answer, 0, len(records)), reply})
+	s.queuedBytes += size(records)
+	s.cutSoon()
+}
+
+func size(records []batch.Record) (n int) {
+	for i := range records {
+		n += records[i].MaxSize()
+	}
+	return n
+}
+
+func everything(*submission) bool { return true }
+
+// abandon fails some of the queued submissions.
+func (s *Sequencer) abandon(doomed func(*submission) bool, err error) {
+	s.queue = slices.DeleteFunc(s.queue, func(sub *submission) bool {
+		if !doomed(sub) {
+			return false
+		}
+		s.queuedBytes -= size(sub.records)
+		sub.reply(nil, err)
+		return true
+	})
+}
