@@ -51,6 +51,39 @@ Someone who had written none of these commits read each diff beside the check as
 | The test of a promotion behind a witness's back | It waits for a node's clean stop, where it used to kill the node after 5 s | Right. A kill would leave another state than the one that the test is about |
 | `df72fa5`, `781390f`, `7ca9803`, `f4e8f4b`, `b67b978`, `7cf623f`, `394a8dd` | They set the stage again, or in another order | Right: each repeats only what comes before the fault, and asserts what it did before. A needless handover there goes unnoticed, so those must be counted elsewhere |
 
+## The second reading of the changes since `969ebed`
+
+Someone who had written none of them read the tests and allowances that changed with the fixes of the known faults and the new handover.
+
+| Check | What changed | Verdict |
+|---|---|---|
+| The argument of `recovery/missing.go` | A restore goes on without one machine | **Refuted once, and narrowed** (`7932124`): [a second restore could drop an entry that the first had shown](../one-missing-machine.md). Two weaker points stand, and are below |
+| The argument of `vouch/sealed.go` | A run's own record vouches for the copies that it had sealed | It holds. The seal comes before the record, the record measures the segments afterwards, and the former witnesses stay in force until two keep a later count |
+| `awaitConfession` in `verify` | A warning of a node that is down excused a healthy status | **Too wide**, since any such warning would do. The node must now be no member, and in no segment (`654ae29`) |
+| Healing restarts a node that started on a full disk | Seed 8100003137 was put down to the check | **It was the product's fault**, which `a7d96a0` fixed. The allowance is gone (`3705316`). A write that the file system does fail still spoils its copy until a restart |
+| The cursor storms | 936 cursors and not 1,000, which with the greedy ones is the new limit | Right. The simulator's swap still has 100 ms. Those of the real one had a minute each, and **now have 10 s** |
+| `canRestoreWithout` | It asks the product whether a disk is vouched for | Tolerable. It can only excuse a wait, and the auditor judges what a restore shows from the disks. A verdict that was always no would fail the scenarios, which have no such excuse |
+| One older disk as the missing machine | A log may go on although one disk is older | Right. Only if a seal is to end the last segment, and `checkNoLater` still forbids a missed one |
+| The audit of a loss skips retired nodes | | Right, though it also skips one that had answered before it retired |
+| A restore ends when its logs have gone on | The history learns of it sooner | Stricter, since chains count as promises from then on |
+| A successor that has lost its majority and its writer | It excuses an outage | Right, and the guarantees say so. A node that is up cannot excuse itself, since it would be the writer |
+| A full deduplication table | A refused probe counts as served | Right. Other appends must have landed since its tail check |
+| `requireUnhealthy` accepts a warning | | Right. It looks at the true chains, and at the faults in force |
+| `awaitThirdVoter` | A second loss waits for three voters | It narrows the promise, as the guarantees now do. It fails if none comes in a minute. A status that kept quiet would make the check stricter |
+| Restores that miss two nodes, or keep three replicas; losses on logs that are made with one replica | The old stage is now refused, or no longer a loss | Right. The assertions are the same. `TestAFollowerGetsEveryIntactEntryBeforeAGap` now has its intact entries on one replica, and not three |
+| `TestATrimOutlives…` | It accepts a log that has gone on | Right. A log that misses a segment stays held |
+| `TestASearchLeavesNoSpareAtTheActiveNode`, in Go and Python | It waits 5.2 s for a spare, and not 4 | Right: that is the longest that the backoff can take. In Go the old wait failed 26 of 200 runs, by up to a second, which explains a failure by 220 ms. The new one failed none of 3,000, and all 200 with the bug put back |
+| `TestAStandbyThatIsReplacedDuringItsReplay…` | Three voters lose the sequencer, and the read of heads is held too | Right. It follows the new rules to the same moment |
+| A sequencer is missed within 10 ms | It was 16 ms for twenty minutes | It is 10 again, in three cases where it was one |
+| `TestASequencerThatIsShortOfProcessorTimeStays` | The pauses build up, and do not start at 9 ms | **A milder workload, after a failure.** A first pause of 9 ms does move the log. The assertion became stricter: it must not move for any reason |
+| `TestAFrozenClusterWakesToNoStormOfConnections` | New | It bounds the mean of connections. The test of the fleet in `client` bounds each client's |
+| The tests of hedges, of the readers' tree and of the cursors' table | Deleted | They went with their mechanisms |
+
+The two weaker points of the restore were found by reading, and neither was reproduced. A node that cannot save its manifest still counts as having recorded a deletion, because a full disk is freed only by deleting. And while a cluster has
+fewer than three admitted nodes, newcomers can be each other's majority, so a restore in the cluster's first moments might not wait for them.
+
+Each reproduction of a known fault is now a regression test with the same or a tighter bound. That of bbolt became a rule of `replicatest`, with snapshots that are asked for; the original, with snapshots by size, passes too.
+
 ## Tests that failed now and then
 
 | Test | Cause | Change |
