@@ -217,15 +217,14 @@ func TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry(t *testing.T) {
 		s.n1.start()
 		awaitBegin(s.n3)
 		first := s.chain().Successor
-		appendsTo, noSealAt = "n2", "n3"
-		// Any other node's begin would be on its own disk too, and so would commit.
-		onlyN2TakesOver := s.drop(func(m *message) bool { return m.method == "store.range" && m.from != "n2" })
+		appendsTo, noSealAt = "nobody", "n3"
+		// Another node would write a begin to its own disk, or copy the first one while it seals.
+		onlyN2TakesOver := s.drop(func(m *message) bool { return (m.method == "quorum.seal" || m.method == "store.commit") && m.from != "n2" })
 		s.machine(first.Sequencer).kill()
 		s.machine(first.Sequencer).start()
-		awaitBegin(s.n2)
+		awaitBegin(s.n2) // It needs no network to write its own copy.
 		onlyN2TakesOver()
 
-		appendsTo = "nobody"
 		noSeals := s.drop(messages("quorum.seal", "", ""))
 		s.restore(nil, s.n3)
 		manifests := map[*machine][]byte{} // as they were before the log went on
