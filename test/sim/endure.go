@@ -300,7 +300,8 @@ func (o *ordeal) onlyWarrantsWarnings(report *engine.ClusterStatus) bool {
 			return false
 		}
 	}
-	return len(o.away) > 0 && len(o.broken)+len(o.slow) == 0
+	present := func(m *machine) bool { return !slices.Contains(o.away, m) } // Nobody can know of a bad disk in a machine that is away.
+	return len(o.away) > 0 && !slices.ContainsFunc(slices.Concat(o.broken, o.slow), present)
 }
 
 // requireTruth is called once the faults have had time to be noticed.
