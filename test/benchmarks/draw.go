@@ -75,7 +75,8 @@ func drawLatency(r report, path string) error {
 		return nil
 	}
 	p := plot.New()
-	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = r.Case, "seconds, warm-up included", "latency in each tenth of a second, ms"
+	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = r.Case, "seconds, warm-up included, with a point for each tenth", "latency, ms"
+	p.Title.Padding = 8
 	p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, plot.TickerFunc(logTicks)
 	grid := plotter.NewGrid()
 	grid.Vertical.Color, grid.Horizontal.Color = nil, color.Gray{Y: 220}
@@ -92,9 +93,16 @@ func drawLatency(r report, path string) error {
 	return p.Save(12*vg.Inch, 4*vg.Inch, path)
 }
 
-// logTicks leaves out the decade above the axis, for whose label the plot would keep room.
-func logTicks(low, high float64) []plot.Tick {
-	return slices.DeleteFunc(plot.LogTicks{Prec: -1}.Ticks(low, high), func(t plot.Tick) bool { return t.Value < low || t.Value > high })
+// logTicks labels 1, 2 and 5 in each decade, so that the height of a peak can be read.
+func logTicks(low, high float64) (ticks []plot.Tick) {
+	for decade := math.Pow(10, math.Floor(math.Log10(low))); decade <= high; decade *= 10 {
+		for _, value := range []float64{decade, 2 * decade, 5 * decade} {
+			if low <= value && value <= high {
+				ticks = append(ticks, plot.Tick{Value: value, Label: rounded(value)})
+			}
+		}
+	}
+	return ticks
 }
 
 // addEvents marks each event, and names the first of each kind. Neighbouring names are at different heights.
