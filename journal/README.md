@@ -136,6 +136,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 | Records of runs | |
 |---|---|
 | [The baseline](runs/baseline.md) | The first whole version, and its figures |
+| [The README's figures](runs/release.md) | Swaps and failures at peak, beside Dragonboat, Aeron and Kafka |
 | [Separate machines](runs/separate-machines.md) | What changes when links cost something, and power really goes |
 | [The promises, on separate machines](runs/promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |
