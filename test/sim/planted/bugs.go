@@ -34,6 +34,17 @@ var bugs = []bug{
 		{"internal/loglets/quorum/append.go", "need := majority(a.placement); synced >= need", "need := majority(a.placement); synced >= need || synced > 0 && synced+possible < need"},
 	}},
 
+	// What a new segment does first, and where it goes.
+	{"full-segment-ignores-room", "", []edit{
+		{"internal/control/controller/delegate.go", "c.Free/2 > free", "free < 0"},
+	}},
+	{"successor-starts-with-a-small-window", "", []edit{
+		{sequencer, "s.window.Open(backlogBytes)", "s.window.Open(0)"},
+	}},
+	{"retry-appends-behind-its-begin", "", []edit{
+		{sequencer, " && !s.Segment.Origin.Retry", ""},
+	}},
+
 	// What a reader is told of an entry.
 	{"entries-go-by-own-clock", "", []edit{
 		{sequencer, "s.host.peers.Time(), description, s.records", "s.host.Now(), description, s.records"},

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// The sequencer's node holds a copy of every segment, so its disk would be the first to fill up.
+func TestAFullSegmentTakesTheLogToANodeWithTwiceTheRoom(t *testing.T) {
+	for name, test := range map[string]struct {
+		capacity int64
+		moves    bool
+	}{
+		"with a third of the room": {terabyte / 3, true},
+		"with two thirds":          {2 * terabyte / 3, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{nodes: 5}, func(s *scenario) {
+				s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{SegmentBytes: 128 << 10}, Nodes: []string{"n1"}}, forever))
+				s.n1.fs.SetCapacity(test.capacity)
+				s.wait(3 * time.Second)
+				before := s.chain().Open()
+				s.expect(before.Sequencer == "n1", "the log has moved to %s before its segment was full", before.Sequencer)
+
+				w := s.newWriter(true)
+				w.add(checker.Batch{Entries: 1}, 200<<10)
+				s.expect(w.flush(s.task, s.n2, forever), "the append got no answer")
+				s.awaitSegment(before.Number + 1)
+				open := s.chain().Open()
+				s.expect(open.Origin.Kind == chain.ForFull && (open.Sequencer != "n1") == test.moves, "the sequencer is %s, because %s", open.Sequencer, open.Origin.Reason)
+			})
+		})
+	}
+}
+
+// backlog has each machine's gateway take 2 MiB of appends, which is what its own window lets out at first.
+func (s *scenario) backlog() {
+	for _, m := range s.machines {
+		w := s.newWriter(true)
+		for range 8 {
+			w.add(checker.Batch{Entries: 1}, 250<<10)
+		}
+		s.task.Go(func(t *loop.Task) {
+			for !w.flush(t, m, forever) {
+			}
+		})
+	}
+}
+
+// beginning returns the dossier of the successor, if that has written its begin.
+func (s *scenario) beginning() *dossier {
+	if next := s.chain().Successor; next != nil {
+		if d := s.audit.dossiers[next.Placement.ID]; d != nil && len(d.batches) > 0 {
+			return d
+		}
+	}
+	return nil
+}
+
+// swapWithoutAcknowledgements has n4 write its begin and hear from no replica, with a backlog behind it.
+func (s *scenario) swapWithoutAcknowledgements() *dossier {
+	s.hold(messages("quorum.append", "", ""))
+	s.inBackground(func(t *loop.Task) error {
+		return s.swap(t, s.n1, chain.SwapRequest{Nodes: []string{"n4", "n5", "n3"}}, forever)
+	})
+	s.soon(time.Second, "the successor has written its begin", func() bool { return s.beginning() != nil })
+	first := s.beginning()
+	s.backlog()
+	s.wait(100 * time.Millisecond)
+	return first
+}
+
+// A window that started small would take several fsyncs over what has gathered during the swap.
+func TestTheBacklogOfASwapSharesTheFsyncOfItsBegin(t *testing.T) {
+	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
+		sent := 0
+		for _, b := range s.swapWithoutAcknowledgements().batches {
+			sent += len(b)
+		}
+		s.expect(sent > 4<<20, "only %d bytes have followed the begin", sent)
+	})
+}
+
+// The batches of the attempt that failed may still be queued on the links. More of them would stall this attempt too.
+func TestAHandoverThatIsTriedAgainSendsNothingBehindItsBegin(t *testing.T) {
+	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
+		first := s.swapWithoutAcknowledgements()
+		var retry *dossier
+		s.soon(10*time.Second, "a handover is tried again", func() bool {
+			retry = s.beginning()
+			if retry == nil || retry == first {
+				return false
+			}
+			description, err := chain.ReadDescription(retry.batches[0])
+			s.succeed(err)
+			return description.Segment.Origin.Retry
+		})
+		s.backlog()
+		s.wait(500 * time.Millisecond)
+		s.expect(len(retry.batches) == 1, "%d batches have followed the begin", len(retry.batches)-1)
+	})
+}
