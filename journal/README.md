@@ -121,6 +121,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 | [Operators' mistakes](slips.md) | The node refuses what would destroy entries, and says what would be lost |
 | [One status](truth.md) | `status`, `/healthz` and the metrics show the same answers from every node |
 | [Metrics and probes](watching.md) | Counting on the loop, and few series for each log |
+| [The field's words](vocabulary.md) | A private vocabulary was replaced, and a stranger's ten worst stumbles were mended |
 | [Smaller choices](smaller-choices.md) | The command line, the OpenAPI description, and documents whose commands are tested |
 
 | The checks | |
