@@ -100,7 +100,8 @@ func (d *description) addChain(chain *api.GetChainResponse) {
 	d.SwappingTo, d.Sequencer, d.Nodes = chain.SwappingTo, open.Sequencer, append([]string{}, open.Nodes...)
 	d.Pinned = append([]string{}, chain.Pinned...)
 	for _, s := range chain.Segments {
-		if d.Bytes += s.Bytes; s.Location != "" {
+		d.Bytes += s.Bytes
+		if s.Location != "" {
 			d.ArchivedBytes += s.Bytes
 		}
 		if s.UnderReplicated {

@@ -78,7 +78,8 @@ type inspectedCopy struct {
 }
 
 func (c *inspectedCopy) add(b batch.Batch) {
-	if c.Batches++; c.Batches == 1 {
+	c.Batches++
+	if c.Batches == 1 {
 		c.Segment, c.Start = fmt.Sprintf("%016x", b.Segment()), b.Start().Position
 	}
 	c.End, c.Written = b.End().Position, b.Time().UTC()

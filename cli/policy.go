@@ -58,7 +58,8 @@ has held back meanwhile.`,
 	size("dedup-bytes", "the size of the deduplication table (default and most 64MiB)", func(p *api.Policy) *uint64 { return &p.DedupBytes })
 	archive := cmd.Flags().String("archive-to", "", "the s3:// or file:// `URL` to archive to; empty for none")
 	given("archive-to", func(p *api.Policy) {
-		if p.ArchiveTo = *archive; *archive == "" {
+		p.ArchiveTo = *archive
+		if *archive == "" {
 			p.ArchiveMirror = ""
 		}
 	})

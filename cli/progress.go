@@ -80,7 +80,8 @@ func newProgressBar(w io.Writer) *progressBar {
 // show reports whether less is left than before.
 func (b *progressBar) show(p *api.Progress, now time.Time) bool {
 	last := b.last
-	if b.last = p; last == nil {
+	b.last = p
+	if last == nil {
 		b.began = now
 	}
 	b.moved += last.GetBytesLeft() - min(last.GetBytesLeft(), p.BytesLeft)

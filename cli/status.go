@@ -64,7 +64,8 @@ func awaitHealth(ctx context.Context, c *client.Client, status *api.StatusRespon
 			return nil, errors.New("the cluster cannot lose a machine: " + redundancy.Impossible)
 		}
 		if next, err := c.Status(ctx); err == nil {
-			if status = next; status.Healthy && redundancy.Done {
+			status = next
+			if status.Healthy && redundancy.Done {
 				return status, nil
 			}
 		}

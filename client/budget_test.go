@@ -36,10 +36,10 @@ func overload(t *testing.T, refuse func(*fakeNode, func() error), call func(*Log
 			}
 		})
 	}
-	for attempts.Load() < calls+maxTokens+tokensPerSecond/2 && !t.Failed() {
+	for attempts.Load() < calls+maxCredits+creditsPerSecond/2 && !t.Failed() {
 		time.Sleep(time.Millisecond)
 	}
-	got, allowed := attempts.Load(), calls+maxTokens+tokensPerSecond*time.Since(began).Seconds()
+	got, allowed := attempts.Load(), calls+maxCredits+creditsPerSecond*time.Since(began).Seconds()
 	over.Store(true)
 	running.Wait()
 	if float64(got) > allowed {
@@ -90,7 +90,7 @@ func TestRetriesThatSucceedReleaseMoreThanTheyTook(t *testing.T) {
 			passed = append(passed, r)
 		}
 		if len(passed) < want {
-			t.Fatalf("in round %d only %d retries had a token", round, len(passed))
+			t.Fatalf("in round %d only %d retries had a credit", round, len(passed))
 		}
 		for _, r := range passed {
 			r.succeeded(&b)

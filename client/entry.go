@@ -39,10 +39,12 @@ func (c Chunk) All() iter.Seq[Entry] {
 				BatchStart: s.batchStart, BatchEnd: s.batchStart + s.batchSize,
 			}
 			for _, data := range entries[:s.count] {
-				if e.Position, e.Data = position, data; position == e.BatchEnd {
+				e.Position, e.Data = position, data
+				if position == e.BatchEnd {
 					e.BatchStart, e.BatchEnd = position, position+s.batchSize
 				}
-				if position++; !yield(e) {
+				position++
+				if !yield(e) {
 					return
 				}
 			}
@@ -85,7 +87,8 @@ func decodeNumbers(message []byte, other protowire.Number, fields ...*uint64) (b
 		if n < 0 {
 			return nil, n
 		}
-		switch message = message[n:]; {
+		message = message[n:]
+		switch {
 		case field == other && kind == protowire.BytesType:
 			bytes, n = protowire.ConsumeBytes(message)
 		case field != other && kind == protowire.VarintType && int(field) <= len(fields):

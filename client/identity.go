@@ -44,7 +44,8 @@ func (w *Writer) ensureEpoch() error {
 	}
 	w.identity, w.logID = identity, bounds.LogId
 	w.lastUse, w.window = began, time.Duration(bounds.DedupWindowMs)*time.Millisecond
-	if w.queue.replayEnd = used; !w.named {
+	w.queue.replayEnd = used
+	if !w.named {
 		w.queue.sequence, w.queue.pipelineStart = 0, 0
 		for _, b := range w.queue.batches {
 			b.attempts = 0

@@ -201,7 +201,8 @@ func (q *queue) take() ([]*batch, uint64) {
 		if q.sent > from && size+b.bytes > most {
 			break
 		}
-		if b.attempts++; b.attempts == 1 {
+		b.attempts++
+		if b.attempts == 1 {
 			b.firstSent = now
 		}
 		b.endsRequest = false
@@ -251,7 +252,8 @@ func (q *queue) abandon(err error) (failed []*batch) {
 	free := q.sequence
 	for len(q.batches) > 0 {
 		b := q.pop()
-		if b.err = err; b.attempts > 0 {
+		b.err = err
+		if b.attempts > 0 {
 			free = q.sequence
 			if !errors.Is(err, ErrUnknown) {
 				b.err = unknownOutcome(err)

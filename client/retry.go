@@ -25,7 +25,8 @@ func (r *retrier) failed(at *conn, why error) time.Duration {
 		// An overloaded node is likely as good as any. If it goes on refusing, it is refusing its other clients too.
 		at.hear(nil)
 		at.nodes.noteFailure(at.node, why)
-		if r.refusals++; r.refusals > 1 {
+		r.refusals++
+		if r.refusals > 1 {
 			return backoff(r.refusals) + rand.N(at.nodes.currentSpread()+1)
 		}
 		return backoff(r.refusals)
@@ -35,7 +36,8 @@ func (r *retrier) failed(at *conn, why error) time.Duration {
 		r.timeouts++
 		return 0
 	}
-	if r.failures++; !news { // The router paces the moves.
+	r.failures++
+	if !news { // The router paces the moves.
 		return 0
 	}
 	return backoff(r.failures - len(at.nodes.all) + 1)

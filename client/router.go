@@ -94,7 +94,8 @@ func (r *router) acquire(ctx context.Context) (*conn, error) {
 			err = ctx.Err()
 		}
 		r.mu.Lock()
-		if r.waiters--; err != nil {
+		r.waiters--
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -158,7 +159,8 @@ func (r *router) suspect(c *conn, why error, among []string) {
 		return
 	}
 	now := time.Now()
-	if r.suspicion.last = now; r.state != settled {
+	r.suspicion.last = now
+	if r.state != settled {
 		return
 	}
 	r.suspicion = suspicion{why, among, now, now}
@@ -176,7 +178,8 @@ func (r *router) suspect(c *conn, why error, among []string) {
 func (r *router) failed(c *conn, why error) (active bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if active = c == r.active; active {
+	active = c == r.active
+	if active {
 		r.outage.begin(time.Now())
 		r.move(why)
 	}

@@ -259,11 +259,13 @@ func (s *appendStream) match(outcomes []*api.Outcome) error {
 			b.position = outcome.Position
 			continue
 		}
-		switch b.err = e; {
+		b.err = e
+		switch {
 		case e.Code == api.Error_ALREADY_LANDED:
 		case !w.independent:
 			answersDue := q.sent > 0
-			if s.answered = append(s.answered, w.stopAfter(e)...); answersDue || w.identity == nil {
+			s.answered = append(s.answered, w.stopAfter(e)...)
+			if answersDue || w.identity == nil {
 				s.cancel(errRestart) // At once, so that no batch of the next pipeline goes on this stream.
 				return errRestart
 			}
@@ -282,7 +284,8 @@ func (s *appendStream) match(outcomes []*api.Outcome) error {
 func (s *appendStream) followSequencer() {
 	w := s.w
 	behind := w.queue.bytes >= heavyBytes // as it is on a node too slow to answer that much
-	if s.windowBytes += answerWeight; s.windowBytes < heavyBytes && !behind {
+	s.windowBytes += answerWeight
+	if s.windowBytes < heavyBytes && !behind {
 		return
 	}
 	heavy := behind || time.Since(s.window) < heavyWindow

@@ -68,7 +68,8 @@ func (l *Log) joinTailCheck(done func(uint64, error)) (*tailCheck, error) {
 		t.next = &tailCheck{done: make(chan struct{})}
 		t.next.ctx, t.next.cancel = context.WithCancel(context.Background())
 	}
-	if t.next.callers++; done != nil {
+	t.next.callers++
+	if done != nil {
 		t.next.callbacks = append(t.next.callbacks, done)
 	}
 	check := t.next
@@ -89,7 +90,8 @@ func (l *Log) checkTail(ctx context.Context) (*api.TailResponse, error) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if check.callers--; check.callers == 0 {
+	check.callers--
+	if check.callers == 0 {
 		check.cancel()
 		if t.next == check {
 			t.next = nil

@@ -23,7 +23,8 @@ type trust struct {
 }
 
 func newTrust(config *tls.Config) *trust {
-	if config = config.Clone(); config == nil {
+	config = config.Clone()
+	if config == nil {
 		config = new(tls.Config)
 	}
 	if config.ClientSessionCache == nil {

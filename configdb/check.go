@@ -52,7 +52,8 @@ func checkTxn(req *pb.TxnRequest) error {
 }
 
 func checkOps(req *pb.TxnRequest, allowed int) (err error) {
-	if allowed -= max(len(req.Compare), len(req.Success), len(req.Failure)); allowed < 0 {
+	allowed -= max(len(req.Compare), len(req.Success), len(req.Failure))
+	if allowed < 0 {
 		return rpctypes.ErrGRPCTooManyOps
 	}
 	for _, c := range req.Compare {

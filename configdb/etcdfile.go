@@ -117,7 +117,8 @@ func convertEtcdFile(path string, to io.Writer) error {
 					malformed = fmt.Errorf("%s has a malformed version at %x", path, key)
 					return
 				}
-				if kv.ModRevision = int64(binary.BigEndian.Uint64(key)); !yield(kv) {
+				kv.ModRevision = int64(binary.BigEndian.Uint64(key))
+				if !yield(kv) {
 					return
 				}
 			}
@@ -195,14 +196,16 @@ func writeEtcdFile(ctx context.Context, path string, dump mvcc.Dump) (err error)
 	var revision, index int64
 	size := 0
 	for kv := range dump.Versions {
-		if index++; kv.ModRevision != revision {
+		index++
+		if kv.ModRevision != revision {
 			revision, index = kv.ModRevision, 0
 		}
 		key := revisionKey(revision, index)
 		if kv.Version == 0 {
 			key, kv = append(key, 't'), &mvccpb.KeyValue{Key: kv.Key}
 		}
-		if size += add(key, kv); size >= transactionBytes {
+		size += add(key, kv)
+		if size >= transactionBytes {
 			if size, err = 0, flush(schema.Key.Name()); err != nil {
 				return err
 			}

@@ -88,7 +88,8 @@ func (db *DB) withLog(ctx context.Context, timeout time.Duration, interrupted er
 		if !sleep.For(ctx, refusalDelay) {
 			return etcdError(ctx.Err())
 		}
-		if contact = db.contact.Load(); !contact.inTouch || db.recovering() {
+		contact = db.contact.Load()
+		if !contact.inTouch || db.recovering() {
 			return errTryAnother
 		}
 	}
@@ -113,12 +114,12 @@ func (db *DB) recovering() bool {
 // unhealthy says why clients should go to another replica, in words that anyone may
 // see. A full database is not a reason: all replicas are, and clients must reach one to delete.
 func (db *DB) unhealthy() (reason string) {
-	switch doubt := context.Cause(db.replica.Trust()); {
+	switch uncertainty := context.Cause(db.replica.Trust()); {
 	case db.Err() != nil:
 		return replica.ErrStopped.Error()
-	case errors.Is(doubt, replica.ErrDiverged):
+	case errors.Is(uncertainty, replica.ErrDiverged):
 		return replica.ErrDiverged.Error()
-	case doubt != nil:
+	case uncertainty != nil:
 		return replica.ErrRecovering.Error()
 	case !db.contact.Load().inTouch:
 		return status.Convert(errCutOff).Message()

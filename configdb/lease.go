@@ -64,7 +64,8 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 			renewals.Go(func() error {
 				defer close(this)
 				resp, err := propose[*pb.LeaseKeepAliveResponse](ctx, s.db, opRenew, req)
-				if <-previous; err != nil {
+				<-previous
+				if err != nil {
 					return cmp.Or(s.db.requireLeader(ctx), err)
 				}
 				return stream.Send(resp)
@@ -78,7 +79,8 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 		case <-ctx.Done():
 			return renewals.Wait()
 		case <-contact.Done():
-			if contact = s.db.contact.Load(); !contact.inTouch {
+			contact = s.db.contact.Load()
+			if !contact.inTouch {
 				abandon()
 				renewals.Wait()
 				return cmp.Or(s.db.requireLeader(stream.Context()), errCutOff)

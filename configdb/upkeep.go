@@ -60,7 +60,8 @@ func (db *DB) compact(ctx context.Context) {
 			return
 		}
 		forced, _ := db.store.CompactionFor(max(db.config.HistoryBytes, db.config.QuotaBytes))
-		if revision = max(forced, min(revision, samples[0].revision)); revision > max(0, db.store.Stats().Compacted) {
+		revision = max(forced, min(revision, samples[0].revision))
+		if revision > max(0, db.store.Stats().Compacted) {
 			propose[*pb.CompactionResponse](ctx, db, opCompact, &pb.CompactionRequest{Revision: revision})
 		}
 	})

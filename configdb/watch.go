@@ -76,7 +76,8 @@ func (s watchServer) Watch(client pb.Watch_WatchServer) error {
 			err = ss.reasonToEnd()
 		case <-contact.Done():
 			// etcd's clients resume a watch elsewhere after any other error than "no leader".
-			if contact = s.db.contact.Load(); !contact.inTouch {
+			contact = s.db.contact.Load()
+			if !contact.inTouch {
 				err = cmp.Or(s.db.requireLeader(client.Context()), errCutOff)
 			}
 		case <-s.db.Done():
@@ -192,7 +193,8 @@ func (ss *session) send(responses ...*pb.WatchResponse) error {
 			delete(ss.watches, resp.WatchId)
 		} else if len(resp.Events) > 0 {
 			w := ss.watches[resp.WatchId]
-			if w.quiet = false; w.fragment {
+			w.quiet = false
+			if w.fragment {
 				if err := ss.sendFragments(resp); err != nil {
 					return err
 				}
@@ -209,7 +211,8 @@ func (ss *session) send(responses ...*pb.WatchResponse) error {
 func (ss *session) sendFragments(resp *pb.WatchResponse) error {
 	events, from, size := resp.Events, 0, 0
 	for i, event := range events {
-		if size += proto.Size(event); size > fragmentBytes && i > from {
+		size += proto.Size(event)
+		if size > fragmentBytes && i > from {
 			if err := ss.client.Send(&pb.WatchResponse{Header: resp.Header, WatchId: resp.WatchId, Events: events[from:i], Fragment: true}); err != nil {
 				return err
 			}

@@ -17,7 +17,7 @@ A timeout cannot tell a node that is gone from a cluster that is busy. A race ca
 arrive on one while the other is out. Racing only the connection costs one more round trip, and a writer still has one stream at a time. What it had sent to the old node stays counted as an attempt of unknown
 outcome, so no later error means "not in the log", and the writer keeps its identity. A needless hedge costs the cluster a connection, and no duplicate appends. The other form was not built.
 
-**Silence is lateness.** The node owes a heartbeat by a known time, and the client hedges when that is late by more than a margin. The margin comes from [the estimator that the nodes use](../internal/flow/silence/silence.go), with a floor of 40 ms. It replaced the
+**Silence is lateness.** The node owes a heartbeat by a known time, and the client hedges when that is late by more than a margin. The margin comes from the estimator that the nodes use, with a floor of 40 ms. It replaced the
 client's own moving average, and its separate timeouts for readers and for quiet writers. [One table](../client/timeouts.go) has what is left.
 
 **Heartbeats come early and then back off.** A quiet writer used to hear every 240 ms, and a follower every 250, so no timeout could be shorter. They now hear after 60 and 20 ms, and then at doubling intervals. A pause of one second costs a quiet writer

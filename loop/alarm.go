@@ -21,7 +21,8 @@ func (a *Alarm) Set(l *Loop, delay time.Duration, f func()) {
 		*a = Alarm{}
 		f()
 	}
-	if *a = (Alarm{soon: delay == 0}); a.soon {
+	*a = (Alarm{soon: delay == 0})
+	if a.soon {
 		l.Soon(ring)
 	} else {
 		a.stop = l.After(delay, ring)

@@ -38,7 +38,8 @@ func (b *addressBook) record(name, address string) {
 }
 
 func (b *addressBook) move(name, address string) {
-	if b.moved[name] = address; address == b.recorded[name] {
+	b.moved[name] = address
+	if address == b.recorded[name] {
 		delete(b.moved, name)
 	}
 	b.shared.Store(new(maps.Clone(b.moved)))

@@ -70,7 +70,8 @@ func (r *incarnation) startMembers() error {
 // search finds the store again for a node that was away while all its members were replaced, or moved.
 func (r *incarnation) search(t *loop.Task) {
 	for {
-		if t.Sleep(t.UntilBeat(searchEvery)); !r.members.Lost() {
+		t.Sleep(t.UntilBeat(searchEvery))
+		if !r.members.Lost() {
 			continue
 		}
 		addresses := r.config.seeds()

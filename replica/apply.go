@@ -53,7 +53,8 @@ func (r *Replica[R]) overcome(obstacle error) error {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.recovering = false; err != nil {
+	r.recovering = false
+	if err != nil {
 		r.corrupt = err
 	}
 	r.publish()
@@ -186,10 +187,10 @@ func (r *Replica[R]) applyBatch() error {
 		return failure
 	}
 	r.digest = r.machine.Digest()
-	doubt := r.distrust()
+	uncertainty := r.distrust()
 	for i := range b.commands {
 		if c := &b.commands[i]; c.Awaited {
-			r.proposals.finish(c.sequence, c.Result, doubt)
+			r.proposals.finish(c.sequence, c.Result, uncertainty)
 		}
 	}
 	return nil

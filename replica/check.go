@@ -65,7 +65,8 @@ func (cs checks) dispute() (worst *check) {
 }
 
 func (cs checks) with(c *check) checks {
-	if cs = append(cs, c); len(cs) <= openChecks {
+	cs = append(cs, c)
+	if len(cs) <= openChecks {
 		return cs
 	}
 	if cs.dispute() == cs[0] {

@@ -35,7 +35,8 @@ func parseEntry(raw []byte) (k kind, body []byte) {
 	if len(raw) <= len(magic) || string(raw[:len(magic)]) != magic {
 		return kindForeign, nil
 	}
-	if k = kind(raw[len(magic)]); k == kindCommand && len(raw) < headerSize {
+	k = kind(raw[len(magic)])
+	if k == kindCommand && len(raw) < headerSize {
 		return kindForeign, nil
 	}
 	return k, raw[len(magic)+1:]

@@ -141,7 +141,8 @@ type hashedFiles struct {
 
 func (r *Replica[R]) findReusable(ctx context.Context, u *upload) error {
 	held, err := r.takeStock(ctx)
-	if u.before = held.own; err != nil || len(u.before) < kept {
+	u.before = held.own
+	if err != nil || len(u.before) < kept {
 		return err
 	}
 	replaced, err := r.piecesOf(ctx, u.before[kept-1])

@@ -43,7 +43,8 @@ func (w *frameWriter) Write(data []byte) (written int, err error) {
 	for written < len(data) && err == nil {
 		n := min(len(data)-written, cap(w.frame)-len(w.frame))
 		w.frame = append(w.frame, data[written:written+n]...)
-		if written += n; len(w.frame) == cap(w.frame) {
+		written += n
+		if len(w.frame) == cap(w.frame) {
 			err = w.flush()
 		}
 	}
@@ -105,7 +106,8 @@ func (r *frameReader) next() ([]byte, error) {
 	if err := r.fill(frame[frameHeader:]); err != nil {
 		return nil, err
 	}
-	if r.crc = frameCRC(r.crc, frame); r.crc != binary.LittleEndian.Uint32(frame[4:]) {
+	r.crc = frameCRC(r.crc, frame)
+	if r.crc != binary.LittleEndian.Uint32(frame[4:]) {
 		return nil, errDamaged
 	}
 	if length == 0 {

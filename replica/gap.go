@@ -111,7 +111,8 @@ func (r *Replica[R]) crossGap() error {
 			}
 			err = c.exchange(quiet >= recoveryRounds || quiet > 0 && r.config.SingleReplica)
 		}
-		switch quiet++; {
+		quiet++
+		switch {
 		case errors.Is(err, client.ErrTrimmed), r.ctx.Err() != nil:
 			return nil
 		case err != nil:
@@ -180,7 +181,8 @@ func (c *crossing[R]) lookAtStore() (moved bool, err error) {
 			return false, err
 		}
 		// The lookahead may have asked a node that had not heard of the loss.
-		if c.base, c.lost = base, fromBase.gaps; !(plan{{Omit: c.lost}}).omits(c.gap.From) {
+		c.base, c.lost = base, fromBase.gaps
+		if !(plan{{Omit: c.lost}}).omits(c.gap.From) {
 			c.lost = append(c.lost, c.gap)
 		}
 	}

@@ -111,11 +111,11 @@ func (ps *proposals[R]) awaited(sequence uint64) bool {
 }
 
 // finish hands over a result, unless the replica distrusts the state that gave it.
-func (ps *proposals[R]) finish(sequence uint64, result R, doubt error) {
+func (ps *proposals[R]) finish(sequence uint64, result R, uncertainty error) {
 	switch p := ps.take(sequence); {
 	case p == nil:
-	case doubt != nil:
-		p.fail(fmt.Errorf("%w: %w", ErrResultLost, doubt))
+	case uncertainty != nil:
+		p.fail(fmt.Errorf("%w: %w", ErrResultLost, uncertainty))
 	default:
 		p.result = result
 		close(p.done)
@@ -133,7 +133,8 @@ func (ps *proposals[R]) landed(sequence, position uint64, err error) {
 	if err == nil && position < ps.skipped {
 		err = ps.why
 	}
-	if p.end = position + 1; err != nil {
+	p.end = position + 1
+	if err != nil {
 		delete(ps.waiting, sequence)
 		p.fail(err)
 	}

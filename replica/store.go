@@ -87,7 +87,8 @@ func (r *Replica[R]) takeStock(ctx context.Context) (held holdings, _ error) {
 		case err != nil:
 			return held, fmt.Errorf("look at %s: %w", name, err)
 		}
-		if source.body.Close(); h.Point.LogID != r.logID {
+		source.body.Close()
+		if h.Point.LogID != r.logID {
 			held.stranger = name
 		}
 		if h.Cluster == r.cluster {

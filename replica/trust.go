@@ -51,7 +51,8 @@ func (r *Replica[R]) judge() {
 	if why != nil {
 		next.end(why)
 	}
-	if r.trust.Store(next); old != nil {
+	r.trust.Store(next)
+	if old != nil {
 		old.end(why)
 	}
 	if why == ErrDiverged {

@@ -48,7 +48,8 @@ func (t *turn) due(c *Config, size int64, putOff bool) bool {
 
 // claimed takes no notice of a claim that was made in an earlier turn, however late it lands.
 func (t *turn) claimed(position, madeAt uint64) (won bool) {
-	if won = madeAt >= t.began; won {
+	won = madeAt >= t.began
+	if won {
 		*t = turn{since: time.Now(), began: position + 1}
 	}
 	return won

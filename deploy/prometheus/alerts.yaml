@@ -102,7 +102,7 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left. Trim a log or add a node."
 
       - alert: SwitchyardSlowAppends
-        expr: histogram_quantile(0.99, sum by (le) (rate(switchyard_append_wait_seconds_bucket[5m]))) > 0.1
+        expr: histogram_quantile(0.99, sum by (le) (rate(switchyard_append_latency_seconds_bucket[5m]))) > 0.1
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -33,7 +33,8 @@ func takeOver(ctx context.Context, ledger *client.Log) (*leader, error) {
 	l := &leader{writer: ledger.NewWriter(), generation: bounds.Generation}
 	// This fails with client.ErrFenced if another candidate has won meanwhile.
 	position, err := l.writer.Append(ctx, client.Batch{Entries: [][]byte{[]byte("candidate")}, Fence: bounds.Fence, Generation: l.generation})
-	if l.term = position + 1; err == nil {
+	l.term = position + 1
+	if err == nil {
 		_, err = l.writer.Append(ctx, client.Batch{Fence: l.term, Generation: l.generation})
 	}
 	if err == nil {

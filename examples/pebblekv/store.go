@@ -53,7 +53,8 @@ func (s *store) open() (err error) {
 		return err
 	}
 	saved, err := get(s.db, digestKey)
-	if s.digest = 0; saved != nil {
+	s.digest = 0
+	if saved != nil {
 		s.digest = binary.LittleEndian.Uint64(saved)
 	}
 	return err
@@ -61,7 +62,8 @@ func (s *store) open() (err error) {
 
 func (s *store) Close() error {
 	db := s.db
-	if s.db = nil; db == nil {
+	s.db = nil
+	if db == nil {
 		return nil
 	}
 	return db.Close()

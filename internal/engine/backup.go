@@ -40,7 +40,7 @@ func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error)
 		}
 	}
 	backup := e.Store.Backup()
-	if err := e.Store.AddCursorsAndTokens(t, backup, storeLost); err != nil {
+	if err := e.Store.AddCursorsAndAccessTokens(t, backup, storeLost); err != nil {
 		return nil, err
 	}
 	return backup, loop.Each(t, backup.Logs, func(t *loop.Task, i int, backedUp metastore.BackedUpLog) error {

@@ -88,7 +88,8 @@ func (j *diskJudge) judge(r *health.Report, now time.Time, status disk.Health, n
 	if j.state == health.DiskSlow {
 		limit /= 2
 	}
-	if r.Fsync = j.latency(); limit == 0 || r.Fsync <= limit {
+	r.Fsync = j.latency()
+	if limit == 0 || r.Fsync <= limit {
 		j.slowSince = time.Time{}
 	} else if j.slowSince.IsZero() {
 		j.slowSince = j.recent[slices.IndexFunc(j.recent, func(f fsync) bool { return f.took > limit })].began
@@ -109,7 +110,8 @@ func (j *diskJudge) judge(r *health.Report, now time.Time, status disk.Health, n
 		r.Degraded = status.Err.Error()
 	}
 
-	if j.state = r.DiskState; j.state != health.DiskFailed && j.state != health.DiskSlow {
+	j.state = r.DiskState
+	if j.state != health.DiskFailed && j.state != health.DiskSlow {
 		j.failedAt = time.Time{}
 		return
 	}

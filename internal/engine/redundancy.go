@@ -27,7 +27,8 @@ func (e *Engine) Redundancy(t *loop.Task) repair.Progress {
 	} else if why != "" {
 		p.Done, p.Stuck = false, append(p.Stuck, why)
 	}
-	if p.Impossible = cmp.Or(e.Repairer.TooFewNodes(false), p.Impossible); p.Impossible != "" {
+	p.Impossible = cmp.Or(e.Repairer.TooFewNodes(false), p.Impossible)
+	if p.Impossible != "" {
 		p.Done = false
 	}
 	return p

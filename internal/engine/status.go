@@ -158,7 +158,8 @@ func (e *Engine) describeLogs(s *ClusterStatus, heard []*nodeReport) {
 			if l == nil {
 				continue
 			}
-			if l.Add(part.Load); part.Tail != nil && (l.Tail == nil || *part.Tail > *l.Tail) {
+			l.Add(part.Load)
+			if part.Tail != nil && (l.Tail == nil || *part.Tail > *l.Tail) {
 				l.Tail = part.Tail
 			}
 			if part.TableFull {
@@ -229,7 +230,8 @@ func (e *Engine) describeCopies(t *loop.Task, s *ClusterStatus) {
 func tidy(lines []string) (unique []string) {
 	seen := map[string]bool{}
 	for _, line := range lines {
-		if line = strings.ReplaceAll(line, "\n", "; "); !seen[line] {
+		line = strings.ReplaceAll(line, "\n", "; ")
+		if !seen[line] {
 			seen[line], unique = true, append(unique, line)
 		}
 	}

@@ -33,7 +33,7 @@ func (e *Engine) sweepAccessTokens() {
 		if now.IsZero() {
 			return errors.New("too few nodes answer to tell the time")
 		}
-		next, err := e.Store.DeleteLapsedTokens(t, now.Add(-lapsedFor))
+		next, err := e.Store.DeleteLapsedAccessTokens(t, now.Add(-lapsedFor))
 		if !next.IsZero() {
 			// Tokens that lapse close together go together. It looks again within the hour, since the clocks may have been corrected by then.
 			sweep.TriggerIn(min(next.Sub(now), time.Hour) + lapsedFor + time.Second)

@@ -54,7 +54,8 @@ func (b *Recorder) admitters() []string {
 		if n.Swept == 0 || n.State != metastore.Serving && !b.peers.Get(n.Name).Up {
 			continue
 		}
-		if all = append(all, n.Name); !n.Joining {
+		all = append(all, n.Name)
+		if !n.Joining {
 			admitted = append(admitted, n.Name)
 		}
 	}

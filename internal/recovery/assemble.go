@@ -41,7 +41,8 @@ func (s *traces) assemblies(length loglet.Offset, original loglet.Placement) []a
 		if max(c.Width, c.Index) > maxWidth {
 			continue
 		}
-		if widths = append(widths, c.Width); c.Width == 0 {
+		widths = append(widths, c.Width)
+		if c.Width == 0 {
 			spread = max(spread, c.Index+1) // A segment with no more batches than stripes fits any width from here on.
 		}
 	}
@@ -98,8 +99,8 @@ func (c foundCopy) whole(length loglet.Offset) bool {
 }
 
 func (c foundCopy) size() (batches loglet.Offset) {
-	for _, held := range c.Stored {
-		batches += held.To - held.From
+	for _, recovering := range c.Stored {
+		batches += recovering.To - recovering.From
 	}
 	return batches
 }
@@ -109,7 +110,7 @@ func reach(copies []foundCopy, need int) (at loglet.Offset) {
 	for {
 		var ends []loglet.Offset
 		for _, c := range copies {
-			if i := slices.IndexFunc(c.Stored, func(held disk.Range) bool { return held.From <= at && at < held.To }); i >= 0 {
+			if i := slices.IndexFunc(c.Stored, func(recovering disk.Range) bool { return recovering.From <= at && at < recovering.To }); i >= 0 {
 				ends = append(ends, c.Stored[i].To)
 			}
 		}
@@ -223,7 +224,8 @@ func (e *evidence) place(a assembly, length loglet.Offset, replicas int, newID f
 		// must not make a group of two or four: it tolerates no more than one of one or three, and nothing would mend that.
 		complete := len(slices.DeleteFunc(slices.Clone(copies), func(c foundCopy) bool { return !c.whole(most) }))
 		for _, was := range earlier {
-			if former = append(former, groups(was)[i]...); len(was.Children) > 0 {
+			former = append(former, groups(was)[i]...)
+			if len(was.Children) > 0 {
 				was = was.Children[i]
 			}
 			if child.ID == 0 {

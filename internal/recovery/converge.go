@@ -37,7 +37,8 @@ func (w *walk) heardLess(next *chain.Chain) bool {
 // same reports whether a chain says what the one in the store does.
 func (w *walk) same(next *chain.Chain) bool {
 	same := *next
-	if same.Version = w.old.Version; next.Recovery != nil {
+	same.Version = w.old.Version
+	if next.Recovery != nil {
 		same.Recovery = new(*next.Recovery)
 		same.Recovery.By, same.Recovery.Beyond = w.old.Recovery.By, w.old.Recovery.Beyond // The latter rises by the second.
 	}
@@ -69,20 +70,20 @@ func (w *walk) view() uint64 {
 }
 
 // furtherOn reports whether a log is nearer to going on with a chain than with the recovering one that it has. It is a strict order.
-func furtherOn(next, held *chain.Chain) bool {
+func furtherOn(next, recovering *chain.Chain) bool {
 	if next.Recovery == nil {
 		return true
 	}
-	heard := cmp.Compare(len(held.Recovery.Unanswered), len(next.Recovery.Unanswered))
-	if next.ID != held.ID {
+	heard := cmp.Compare(len(recovering.Recovery.Unanswered), len(next.Recovery.Unanswered))
+	if next.ID != recovering.ID {
 		return heard > 0
 	}
 	foundTo := func(c *chain.Chain) batch.Position {
 		return *cmp.Or(c.Recovery.Missing, new(batch.Position(math.MaxInt64)))
 	}
 	return cmp.Or(heard,
-		compareBools(next.Recovery.Undecided == "", held.Recovery.Undecided == ""),
-		compareBools(later(next.Open(), held.Open()), later(held.Open(), next.Open())),
-		cmp.Compare(next.Open().Restored.Offset, held.Open().Restored.Offset),
-		cmp.Compare(foundTo(next), foundTo(held))) > 0
+		compareBools(next.Recovery.Undecided == "", recovering.Recovery.Undecided == ""),
+		compareBools(later(next.Open(), recovering.Open()), later(recovering.Open(), next.Open())),
+		cmp.Compare(next.Open().Restored.Offset, recovering.Open().Restored.Offset),
+		cmp.Compare(foundTo(next), foundTo(recovering))) > 0
 }

@@ -321,7 +321,8 @@ func (e *evidence) findBlindSpots() {
 	}
 	for _, l := range e.logs {
 		for _, s := range l.described {
-			if record(&s.description.Segment); s.description.Previous != nil {
+			record(&s.description.Segment)
+			if s.description.Previous != nil {
 				named[s.description.Previous.ID] = true
 			}
 		}

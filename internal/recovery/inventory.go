@@ -119,7 +119,7 @@ func (r *Rebuilder) examine(t *loop.Task, id uint64) copyReport {
 		contents, err := loop.Await(t, func(done func(disk.Contents, error)) { r.copies.Inspect(id, done) })
 		report.Contents, report.Failed = contents, report.Failed || err != nil
 		report.Damaged = contents.Damaged || report.Failed
-		next := slices.IndexFunc(contents.Stored, func(held disk.Range) bool { return held.To > at })
+		next := slices.IndexFunc(contents.Stored, func(recovering disk.Range) bool { return recovering.To > at })
 		if next < 0 || len(inner) == 2 || report.Failed {
 			break
 		}
@@ -177,7 +177,8 @@ func (r *Rebuilder) takeInventory(t *loop.Task, node string, incarnation uint64)
 		if p.More && len(p.Copies) == 0 || slices.ContainsFunc(p.Copies, func(c copyReport) bool { return max(c.Width, c.Index) > widest }) {
 			return nil, errors.New("its list of copies is malformed")
 		}
-		if found.copies, more = append(found.copies, p.Copies...), p.More; more {
+		found.copies, more = append(found.copies, p.Copies...), p.More
+		if more {
 			after = p.Copies[len(p.Copies)-1].ID
 		}
 	}
@@ -216,7 +217,8 @@ func (r *Rebuilder) list(t *loop.Task, place chain.Destination, earlier []stored
 	for some := range slices.Chunk(placements, listAtOnce) {
 		found := make([]stored, len(some))
 		err := loop.Each(t, some, func(t *loop.Task, i int, p loglet.Placement) (err error) {
-			if p.Protocol = place.Protocol; seen[p.ID].exact {
+			p.Protocol = place.Protocol
+			if seen[p.ID].exact {
 				found[i] = seen[p.ID]
 				return nil
 			}

@@ -128,7 +128,8 @@ func (r *Rebuilder) run(t *loop.Task) {
 		if ahead >= 0 && r.peers.Acquainted() && t.Since(began) >= time.Duration(ahead)*turnEvery {
 			r.failure = r.round(t)
 		}
-		if t.Sleep(minPause); r.news || r.changed.WaitFor(t, backoff.Next(t.Loop)) {
+		t.Sleep(minPause)
+		if r.news || r.changed.WaitFor(t, backoff.Next(t.Loop)) {
 			backoff.Reset()
 		}
 	}
@@ -279,7 +280,8 @@ func (r *Rebuilder) enrol(t *loop.Task, e *evidence) error {
 		}
 		before, _ := r.logs.Store.Node(record.Name)
 		after := before
-		if _ = edit(&after); after == before {
+		_ = edit(&after)
+		if after == before {
 			continue
 		}
 		if err := r.logs.Store.UpdateNode(t, record.Name, edit); err != nil {

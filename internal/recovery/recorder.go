@@ -244,7 +244,8 @@ func (b *Recorder) recordLogs(t *loop.Task) {
 	)
 	for i, c := range store.Chains() {
 		t.Breathe(i)
-		if recorded[c.Name] = c; c.Recovery != nil {
+		recorded[c.Name] = c
+		if c.Recovery != nil {
 			continue // The record is evidence for the rebuild, and must not be replaced by its guesses.
 		}
 		logs, live[c.ID] = append(logs, b.recordLog(t, c, old[c.ID])), c.Open().Number

@@ -28,7 +28,8 @@ func (w *walk) recordUnproven() {
 			if s.Restored == nil {
 				continue // Its successor says where it ends.
 			}
-			if from = s.Restored.Offset; s.End != nil {
+			from = s.Restored.Offset
+			if s.End != nil {
 				at++
 			}
 		}

@@ -202,7 +202,8 @@ func (w *walk) walkBack() {
 		if known := w.inKnown(s.Number, s.ID); known != nil && w.e.segment(next.ID).description == nil {
 			s.Restored = known.Restored // An end that an earlier round took from a commit point is no more exact now.
 		}
-		if w.prepend(s); !whole {
+		w.prepend(s)
+		if !whole {
 			w.recovery.Missing = &s.Start
 		}
 	}
@@ -355,7 +356,8 @@ func (w *walk) bridge(link chain.Link) {
 		w.recovery.Missing = &gap.Start
 	}
 	if before != nil {
-		if w.prepend(before); !whole {
+		w.prepend(before)
+		if !whole {
 			w.recovery.Missing = &before.Start
 		}
 	}

@@ -11,7 +11,7 @@ from google.protobuf.any_pb2 import Any as Detail
 from google.rpc.status_pb2 import Status
 
 from switchyard import aio
-from switchyard._budget import MAX_TOKENS, TOKENS_PER_SECOND
+from switchyard._budget import CREDITS_PER_SECOND, MAX_CREDITS
 from switchyard.v1 import log_pb2
 
 CALLS = 200
@@ -49,9 +49,9 @@ def test_refused_reads_are_retried_within_a_budget_and_all_pass_when_the_overloa
                 return [entry.data async for entry in client.log("log").read()]
 
             reads = asyncio.gather(*(read() for _ in range(CALLS)))
-            while attempts < CALLS + MAX_TOKENS + TOKENS_PER_SECOND / 2 and not reads.done():  # noqa: ASYNC110
+            while attempts < CALLS + MAX_CREDITS + CREDITS_PER_SECOND / 2 and not reads.done():  # noqa: ASYNC110
                 await asyncio.sleep(0.001)
-            got, allowed = attempts, CALLS + MAX_TOKENS + TOKENS_PER_SECOND * (time.monotonic() - began)
+            got, allowed = attempts, CALLS + MAX_CREDITS + CREDITS_PER_SECOND * (time.monotonic() - began)
             over = True
             assert await reads == [[b"entry"]] * CALLS
         await server.stop(None)

@@ -93,7 +93,7 @@ func awaitProblem(t *testing.T, c *client.Client, text string) {
 }
 
 // disks are the ways in which a node may come back. Each is prepared while the node runs.
-var disks = map[string]func(*testing.T, *localcluster.Process) (spoil func() error){
+var disks = map[string]func(*testing.T, *localcluster.Process) (corrupt func() error){
 	"empty": func(_ *testing.T, p *localcluster.Process) func() error { return p.Wipe },
 	"older": func(t *testing.T, p *localcluster.Process) func() error {
 		rollBack, err := p.Snapshot()
@@ -138,12 +138,12 @@ func TestAMetadataMemberDoesNotVoteFromALesserDisk(t *testing.T) {
 			a, b, c := cl.Node("n1"), cl.Node("n2"), cl.Node("n3")
 
 			heal := cl.cutOff(c)
-			spoil := prepare(t, a)
+			corrupt := prepare(t, a)
 			require.NoError(t, at(t, a, b).CreateLog(bounded(t), "orders", nil))
 			requireAppend(t, at(t, a, b).Log("orders"), "acknowledged", 0)
 			outliveTheWindow()
 			a.Kill()
-			require.NoError(t, spoil())
+			require.NoError(t, corrupt())
 			healB := cl.cutOff(b)
 			heal()
 			cl.revive(t, a)
@@ -180,11 +180,11 @@ func TestAReplicaDoesNotDecideATailFromALesserDisk(t *testing.T) {
 
 				// The metadata store is with c, so the segment stays where it is.
 				heal := cl.cutOff(append(withB, a)...)
-				spoil := prepare(t, a)
+				corrupt := prepare(t, a)
 				requireAppend(t, at(t, b).Log("orders"), "acknowledged", 1)
 				outliveTheWindow()
 				a.Kill()
-				require.NoError(t, spoil())
+				require.NoError(t, corrupt())
 				healB := cl.cutOff(withB...)
 				heal()
 				cl.revive(t, a)

@@ -87,14 +87,14 @@ func TestAMemberOfTheEtcdProtocolDoesNotVoteFromALesserDisk(t *testing.T) {
 			slow, spoilt, behind := members[0], members[1], members[2]
 
 			behind.Kill()
-			spoil := prepare(t, spoilt)
+			corrupt := prepare(t, spoilt)
 			for i := 2; i < 100; i++ {
 				want = append(want, fmt.Sprint("order ", i))
 				requireAppend(t, log, want[i], i)
 			}
 			outliveTheWindow()
 			c.Kill()
-			require.NoError(t, spoil())
+			require.NoError(t, corrupt())
 			c.restart(t, slices.DeleteFunc(c.Nodes(), func(p *localcluster.Process) bool { return p == slow })...)
 
 			ctx, cancel := context.WithTimeout(t.Context(), 2*undecided)

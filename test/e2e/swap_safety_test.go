@@ -131,6 +131,6 @@ func TestASwapToAProtocolThatCannotCarryTheLoadNeedsAConfirmation(t *testing.T) 
 }
 
 // An unrecorded cluster is not the one that the metadata store has a record of.
-type unrecorded struct{ etcdtest.Standing }
+type unrecorded struct{ etcdtest.Fixed }
 
 func (unrecorded) Generation() (uint64, error) { return 0, nil }

@@ -25,11 +25,11 @@ var onTheLoop = []string{
 
 // offTheLoop are the files among that code which may use more, and why that is safe.
 var offTheLoop = map[string]string{
-	"internal/storage/disk/fs.go":            "It is the real filesystem, which the simulator replaces.",
-	"internal/cluster/vouch/file.go":         "It is a witness's real file, which the simulator replaces.",
-	"internal/storage/disk/memfs/memfs.go":   "It is the simulated filesystem, which tests outside the simulator call from many goroutines.",
-	"internal/meta/metastore/cursortable.go": "The loop writes this mirror, and the API's goroutines read it.",
-	"internal/meta/metastore/tokens.go":      "The loop writes this mirror, and the API's goroutines read it.",
+	"internal/storage/disk/fs.go":             "It is the real filesystem, which the simulator replaces.",
+	"internal/cluster/vouch/file.go":          "It is a witness's real file, which the simulator replaces.",
+	"internal/storage/disk/memfs/memfs.go":    "It is the simulated filesystem, which tests outside the simulator call from many goroutines.",
+	"internal/meta/metastore/cursortable.go":  "The loop writes this mirror, and the API's goroutines read it.",
+	"internal/meta/metastore/accesstokens.go": "The loop writes this mirror, and the API's goroutines read it.",
 }
 
 // forbidden has, for each package, the names that are a clock, a lock, a socket, a file or shared randomness. Nil is all of them.
@@ -49,11 +49,11 @@ func breaches(t *testing.T, name string, source any) (found []string) {
 	file, err := parser.ParseFile(positions, name, source, parser.SkipObjectResolution)
 	require.NoError(t, err)
 	imported := map[string]string{
-		"internal/storage/disk/fs.go":            "It is the real filesystem, which the simulator replaces.",
-		"internal/cluster/vouch/file.go":         "It is a witness's real file, which the simulator replaces.",
-		"internal/storage/disk/memfs/memfs.go":   "It is the simulated filesystem, which tests outside the simulator call from many goroutines.",
-		"internal/meta/metastore/cursortable.go": "The loop writes this mirror, and the API's goroutines read it.",
-		"internal/meta/metastore/tokens.go":      "The loop writes this mirror, and the API's goroutines read it.",
+		"internal/storage/disk/fs.go":             "It is the real filesystem, which the simulator replaces.",
+		"internal/cluster/vouch/file.go":          "It is a witness's real file, which the simulator replaces.",
+		"internal/storage/disk/memfs/memfs.go":    "It is the simulated filesystem, which tests outside the simulator call from many goroutines.",
+		"internal/meta/metastore/cursortable.go":  "The loop writes this mirror, and the API's goroutines read it.",
+		"internal/meta/metastore/accesstokens.go": "The loop writes this mirror, and the API's goroutines read it.",
 	}
 	for _, spec := range file.Imports {
 		importPath, _ := strconv.Unquote(spec.Path.Value)

@@ -69,17 +69,17 @@ func sightings() (all []sighting) {
 	return all
 }
 
-// spoil calls try once for each extreme of each part of a decoded message, with that part set to it.
-func spoil(value any, set func(any), try func()) {
+// corrupt calls try once for each extreme of each part of a decoded message, with that part set to it.
+func corrupt(value any, set func(any), try func()) {
 	extremes := []any{nil}
 	switch v := value.(type) {
 	case map[string]any:
 		for _, key := range slices.Sorted(maps.Keys(v)) {
-			spoil(v[key], func(x any) { v[key] = x }, try)
+			corrupt(v[key], func(x any) { v[key] = x }, try)
 		}
 	case []any:
 		if len(v) > 0 {
-			spoil(v[0], func(x any) { v[0] = x }, try)
+			corrupt(v[0], func(x any) { v[0] = x }, try)
 		}
 	case uint64:
 		extremes = append(extremes, v+1, -1, math.MaxInt64, uint64(math.MaxUint64))
@@ -106,7 +106,7 @@ func FuzzFrames(f *testing.F) {
 		}
 		var decoded any
 		if decoder.Unmarshal(body, &decoded) == nil {
-			spoil(decoded, func(x any) { decoded = x }, func() {
+			corrupt(decoded, func(x any) { decoded = x }, func() {
 				body, _ := cbor.Marshal(decoded)
 				f.Add(uint8(i), kind, body, blob)
 			})

@@ -24,8 +24,8 @@ type store struct {
 	w *world
 	// full counts the faults under which it answers reads, and refuses writes.
 	full int
-	// parked are the watches that wait for the next transaction.
-	parked []func()
+	// waiting are the watches that wait for the next transaction.
+	waiting []func()
 	// observe sees each transaction at the instant at which it commits.
 	observe func([]metastore.Pair)
 }
@@ -57,9 +57,9 @@ func (s *store) commit(txn metastore.Txn) metastore.Revision {
 		return 0
 	}
 	s.observe(s.History[revision-1])
-	parked := s.parked
-	s.parked = nil
-	for _, wake := range parked {
+	waiting := s.waiting
+	s.waiting = nil
+	for _, wake := range waiting {
 		wake()
 	}
 	return revision
@@ -130,7 +130,7 @@ func (s *store) onceBeyond(revision metastore.Revision, f func()) {
 		return
 	}
 	timer := s.w.after(watchHold, f)
-	s.parked = append(s.parked, func() {
+	s.waiting = append(s.waiting, func() {
 		if timer.index >= 0 {
 			s.w.cancel(timer)
 			f()

@@ -52,7 +52,8 @@ func (d Dump) Encode(to io.Writer) error {
 	before := map[string]*version{}
 	for kv := range d.Versions {
 		v := &version{record: &record{key: string(kv.Key)}, value: kv.Value, created: kv.CreateRevision, modified: kv.ModRevision, count: kv.Version, lease: kv.Lease}
-		switch im.revision = max(im.revision, v.modified); {
+		im.revision = max(im.revision, v.modified)
+		switch {
 		case v.modified >= d.Compacted:
 			im.versions = append(im.versions, v)
 		case v.deletion():

@@ -41,7 +41,8 @@ func (p pin) scan(sp span, revision int64) iter.Seq[*version] {
 				if !sp.contains(key) {
 					return false
 				}
-				if visited++; visited > step {
+				visited++
+				if visited > step {
 					next, more = key, true
 				} else if v := r.at(revision); v != nil {
 					found = append(found, v)

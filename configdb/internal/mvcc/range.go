@@ -119,7 +119,8 @@ func (s *Store) RangeInPieces(req *pb.RangeRequest, pieceBytes int64) (*pb.Range
 			}
 			piece := keyValues(req, versions[:n])
 			clear(versions[:n])
-			if versions = versions[n:]; !yield(piece) {
+			versions = versions[n:]
+			if !yield(piece) {
 				return
 			}
 		}

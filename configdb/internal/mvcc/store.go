@@ -150,7 +150,8 @@ func (s *state) add(v *version) {
 func (s *state) install(v *version) *version {
 	r := v.record
 	old := r.at(math.MaxInt64)
-	if r.versions = append(r.versions, v); len(r.versions) == len(r.few)+1 {
+	r.versions = append(r.versions, v)
+	if len(r.versions) == len(r.few)+1 {
 		clear(r.few[:])
 	}
 	if old != nil {
@@ -190,7 +191,8 @@ func (r *record) after(revision int64) int {
 }
 
 func (r *record) dropOldest() {
-	if r.versions = dropFirst(r.versions); len(r.versions) <= len(r.few) {
+	r.versions = dropFirst(r.versions)
+	if len(r.versions) <= len(r.few) {
 		r.versions = append(r.few[:0], r.versions...)
 		clear(r.few[len(r.versions):])
 	}

@@ -64,7 +64,8 @@ func (sp span) interval() adt.Interval {
 }
 
 func (ws *watches) join(w *watch, sp span) {
-	if w.group = ws.groups[sp]; w.group == nil {
+	w.group = ws.groups[sp]
+	if w.group == nil {
 		w.group = &group{span: sp}
 		ws.groups[sp] = w.group
 		if !sp.single() {
@@ -85,7 +86,8 @@ func (ws *watches) leave(w *watch) {
 		g.idle[last] = nil
 		g.idle = g.idle[:last]
 	}
-	if g.size--; g.size == 0 {
+	g.size--
+	if g.size == 0 {
 		delete(ws.groups, g.span)
 		if !g.single() {
 			ws.ranges.Delete(g.interval())
@@ -103,7 +105,8 @@ func (w *watch) rest() {
 func (ws *watches) rouse(w *watch, revision int64) {
 	w.unsent = max(revision, w.start)
 	stream := w.stream
-	if stream.awake = append(stream.awake, w); len(stream.awake) == 1 {
+	stream.awake = append(stream.awake, w)
+	if len(stream.awake) == 1 {
 		ws.busy[stream] = struct{}{}
 		stream.signal()
 	}

@@ -207,7 +207,8 @@ func (w write) runSilently(b branch) {
 func fails(c *pb.Compare, versions iter.Seq[*version]) bool {
 	empty := true
 	for v := range versions {
-		if empty = false; !v.satisfies(c) {
+		empty = false
+		if !v.satisfies(c) {
 			return true
 		}
 	}

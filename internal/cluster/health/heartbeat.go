@@ -235,7 +235,8 @@ func (t *Table) time(p *Peer, length time.Duration, now time.Time) {
 // heartbeatFor returns this node's heartbeat. It promises none to a node that is down, which is pinged instead.
 func (t *Table) heartbeatFor(p *Peer) *heartbeat {
 	now, own := t.endpoint.Now(), &t.self.said
-	if own.InUse = now.Before(t.usedUntil); now.Before(t.beatUntil) {
+	own.InUse = now.Before(t.usedUntil)
+	if now.Before(t.beatUntil) {
 		own.Next = max(beatEvery, time.Duration(len(t.peers)-1)*beatCost)
 	}
 	said, received := *own, t.endpoint.ReceivedFrom(p.Name)

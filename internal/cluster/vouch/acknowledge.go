@@ -51,7 +51,8 @@ func (w *Witness) Appending() (whenWitnessed func(acknowledge func())) {
 		w.state.SetWitnesses(w.chooseWitnesses()) // An incarnation that has just begun does not wait for a tick.
 	}
 	count := w.state.NextCount()
-	if w.appends++; max(w.appends, w.appendsBefore) > quietAppends {
+	w.appends++
+	if max(w.appends, w.appendsBefore) > quietAppends {
 		count = w.tickBefore
 	}
 	if count > w.urgentUpTo && !slices.Contains(w.wanted, count) && !w.state.Witnessed(count) {
@@ -77,7 +78,7 @@ func (w *Witness) Unwitnessed() time.Duration {
 	return w.Since(w.deferred[0].since)
 }
 
-// tickAckQueue starts a tick, and reports whether the gate needs the witnesses to be told of it.
+// tickAckQueue starts a tick, and reports whether the queue needs the witnesses to be told of it.
 func (w *Witness) tickAckQueue() (needed bool) {
 	w.tickBefore, w.lastTick = w.lastTick, w.state.NextCount()
 	w.appendsBefore, w.appends = w.appends, 0
@@ -86,7 +87,8 @@ func (w *Witness) tickAckQueue() (needed bool) {
 
 	// A node that was cut off while most of its witnesses were replaced can never finish the change.
 	// A new incarnation can begin afresh, as no older disk is vouched for in the segments that name it.
-	if w.stranded++; len(w.state.former) == 0 || len(chosen) == 0 || !w.state.keep(chosen, w.state.changedAt) {
+	w.stranded++
+	if len(w.state.former) == 0 || len(chosen) == 0 || !w.state.keep(chosen, w.state.changedAt) {
 		w.stranded = 0
 	} else if w.stranded == timeoutTicks {
 		w.config.Stranded()

@@ -65,7 +65,8 @@ func (w *Witness) Publish(t *loop.Task, nodes []string) error {
 	for next := w.state.NextCount(); w.state.own.current().Count < next; {
 		w.state.news = true
 		w.save()
-		if w.saved.Wait(t); w.err != nil {
+		w.saved.Wait(t)
+		if w.err != nil {
 			return w.err
 		}
 	}

@@ -116,7 +116,8 @@ func NewState(name string, disk, incarnation uint64, found Record) *State {
 		}
 	}
 	l.own = append(l.own, counter)
-	if maps.Copy(l.heard, found.Heard); slices.ContainsFunc(l.heard[name], l.own.lacks) {
+	maps.Copy(l.heard, found.Heard)
+	if slices.ContainsFunc(l.heard[name], l.own.lacks) {
 		l.refutedBy = name
 	}
 	return l

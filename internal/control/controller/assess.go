@@ -126,7 +126,8 @@ func (s *logState) improvement(own *sequencer.Sequencer) *cause {
 		}
 	}
 	slices.Sort(sound)
-	if sound = slices.Compact(sound); fault != nil && (len(sound) >= s.log.Chain.Layout.Replicas || s.placer.EligibleBeside(sound)) {
+	sound = slices.Compact(sound)
+	if fault != nil && (len(sound) >= s.log.Chain.Layout.Replicas || s.placer.EligibleBeside(sound)) {
 		return fault
 	}
 	if absent := s.AbsentWriters(open); len(absent) > 0 && s.Since(s.peers.Get(absent[0]).Since) > placement.Probation {

@@ -49,7 +49,8 @@ func (s *logState) reviewPreflight() {
 	s.preflight.swap, s.preflight.err = request.ID, nil
 	s.preflight.task = s.Go(func(t *loop.Task) {
 		for backoff := (loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}); s.needsPreflight(); backoff.Wait(t) {
-			if s.preflight.err = s.try(t, request); s.preflight.err == nil {
+			s.preflight.err = s.try(t, request)
+			if s.preflight.err == nil {
 				s.preflight.passed = request.ID
 				s.Soon(s.review)
 				return

@@ -19,7 +19,8 @@ import (
 func CompletePin(request *chain.SwapRequest, had chain.Pin) error {
 	switch {
 	case request.Pin == nil:
-		if request.Layout.Pin = had; slices.ContainsFunc(request.Nodes, func(name string) bool { return !PinAllows(had, name) }) {
+		request.Layout.Pin = had
+		if slices.ContainsFunc(request.Nodes, func(name string) bool { return !PinAllows(had, name) }) {
 			return api.Errorf(api.Error_INVALID, "the log is pinned to %s, and would return there: "+
 				"add --pin to pin it to the new nodes, or --pin=false to unpin it", had)
 		}

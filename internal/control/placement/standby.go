@@ -19,7 +19,8 @@ func (pl *Placer) ChooseStandby(s *chain.Segment, warm ...string) string {
 			n.Health >= Stranded, n.Health >= Degraded, n.Zone != "" && n.Zone == own.Zone, !n.Eligible(),
 			slices.Contains(holders, n.Node), node.Metadata, !slices.Contains(warm, n.Node),
 		} {
-			if demerits *= 2; bad {
+			demerits *= 2
+			if bad {
 				demerits++
 			}
 		}

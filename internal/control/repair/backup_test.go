@@ -33,6 +33,6 @@ func TestABackupKeepsTheCursorsAndTheAccessTokens(t *testing.T) {
 		restored := metastore.New(rpc.NewEndpoint(r.Loop, "new", nil), kv, slog.New(slog.DiscardHandler))
 		r.Sleep(time.Second)
 		require.Equal(t, []metastore.Cursor{{Name: "reader", Position: 7}}, restored.Cursors.Of(r.chain().ID, ""))
-		require.Equal(t, "shop", restored.Tokens.Page(0).Tokens[0].Principal)
+		require.Equal(t, "shop", restored.AccessTokens.Page(0).AccessTokens[0].Principal)
 	})
 }

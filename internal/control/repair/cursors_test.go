@@ -124,10 +124,10 @@ func TestLapsedAccessTokensAreDeletedByAMajorityOfTheClocks(t *testing.T) {
 				require.NoError(t, put(metastore.AccessToken{Digest: "long", Expires: now.Add(24 * time.Hour)}))
 				require.NoError(t, put(metastore.AccessToken{Digest: "never"}))
 				require.NoError(t, put(metastore.AccessToken{Digest: "revoked"}))
-				revoked := store.Tokens.Page(0).Tokens[3]
+				revoked := store.AccessTokens.Page(0).AccessTokens[3]
 				revoked.Revoked = now
 				require.NoError(t, put(revoked))
-				revocation := store.Tokens.Page(0).Revision
+				revocation := store.AccessTokens.Page(0).Revision
 
 				r.Sleep(50 * time.Second)
 				require.Len(t, stored(), 4)
@@ -138,8 +138,8 @@ func TestLapsedAccessTokensAreDeletedByAMajorityOfTheClocks(t *testing.T) {
 				r.Sleep(20 * time.Second)
 				require.Equal(t, []string{"long", "never"}, stored())
 				for _, n := range r.nodes {
-					page := n.Store.Tokens.Page(0)
-					require.Len(t, page.Tokens, 2)
+					page := n.Store.AccessTokens.Page(0)
+					require.Len(t, page.AccessTokens, 2)
 					require.Equal(t, revocation, page.Purged)
 				}
 			})

@@ -83,7 +83,8 @@ func (l *lane) work(t *loop.Task) {
 				l.repairer.reviewSegment(next.logState, j.Number) // A failure may have made work for the other lane.
 			}
 		}
-		switch next.active = false; {
+		next.active = false
+		switch {
 		case next.Deleted:
 			delete(l.tickets, next.logState)
 		case !next.due.IsZero():
@@ -171,7 +172,8 @@ func (l *lane) jobAt(w *logState, number uint64) job {
 		// It looks again within the hour, since the clocks may have been corrected by then.
 		wait = min(max(w.Chain.Policy.ArchiveAfter-s.Age(k.peers.Reached()), time.Second), time.Hour)
 	case action != rest && (action == fill) == l.fills:
-		if wait = w.retryState(s).left(k.Now()); wait <= 0 {
+		wait = w.retryState(s).left(k.Now())
+		if wait <= 0 {
 			return job{s, action}
 		}
 	}

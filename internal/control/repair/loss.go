@@ -59,7 +59,8 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	}
 	// An earlier accepted loss has allowed for a successor that it gave up, and for any that came after one.
 	end := k.salvage(t, log, s, !ended && successor.AcceptedEnd == nil && !s.Contested)
-	if lost.From = end.Position; s.End == nil {
+	lost.From = end.Position
+	if s.End == nil {
 		lost.To = log.Chain.Resumption(end, ended)
 	} else if lost.To, lost.Batches = s.End.Position, uint64(s.End.Offset-end.Offset); end == *s.End {
 		return lost, nil
@@ -113,24 +114,25 @@ func (k *Repairer) inventoried(c *chain.Chain) error {
 
 // sureOfLoss fails if what this node could not read may only be out of its own reach.
 func (k *Repairer) sureOfLoss(s *chain.Segment) error {
-	doubt := func(format string, args ...any) error {
+	uncertainty := func(format string, args ...any) error {
 		return api.Errorf(api.Error_REFUSED, "%s may be cut off, so ask another node: %s", k.Name, fmt.Sprintf(format, args...))
 	}
 	members, heard := 0, 0
 	for _, n := range k.logs.Store.Nodes() {
 		if n.Metadata {
-			if members++; k.peers.Get(n.Name).Up {
+			members++
+			if k.peers.Get(n.Name).Up {
 				heard++
 			}
 		}
 	}
 	if members > 0 && heard < (members+1)/2 {
-		return doubt("it hears only %d of the metadata store's %d members", heard, members)
+		return uncertainty("it hears only %d of the metadata store's %d members", heard, members)
 	}
 	for _, holder := range s.Nodes() {
 		for _, p := range k.peers.All() {
 			if !k.peers.Get(holder).Up && p.Up && p.Name != k.Name && k.stillHears(p, holder) {
-				return doubt("%s still hears %s", p.Name, holder)
+				return uncertainty("%s still hears %s", p.Name, holder)
 			}
 		}
 	}

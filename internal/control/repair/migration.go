@@ -48,14 +48,17 @@ func (k *Repairer) Sending(t *loop.Task, log *virtuallog.Log) (Progress, error) 
 	}
 	var p Progress
 	for s := range c.Segments.All() {
-		if t.Breathe(int(s.Number - c.First)); k.migrationTarget(c, s) == (chain.Destination{}) {
+		t.Breathe(int(s.Number - c.First))
+		if k.migrationTarget(c, s) == (chain.Destination{}) {
 			continue
 		}
-		if p.add(s); k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {
+		p.add(s)
+		if k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {
 			p.Stuck = append(p.Stuck, k.describeMissing(c, s, s))
 		}
 	}
-	if p.Done = p.Segments == 0; !p.Done {
+	p.Done = p.Segments == 0
+	if !p.Done {
 		p.Stuck = append(p.Stuck, k.gather(t, topic{Log: c.Name})...)
 	}
 	return p, nil

@@ -107,7 +107,8 @@ func (k *Repairer) carry(t *loop.Task, w *logState, s *chain.Segment, action act
 		return nil, nil
 	}
 	return s.Revised(func(s *chain.Segment) {
-		if s.Whole = whole; action != fill {
+		s.Whole = whole
+		if action != fill {
 			s.Placement, s.Moving = target, nil
 		}
 	}), nil

@@ -82,7 +82,8 @@ func (k *Repairer) groups(s *chain.Segment) (groups []group) {
 		var g group
 		for _, name := range h.Nodes {
 			n := k.view.nodes[name]
-			if g.zones = append(g.zones, n.zone); n.up && !n.failed {
+			g.zones = append(g.zones, n.zone)
+			if n.up && !n.failed {
 				g.reachable++
 			}
 		}
@@ -92,7 +93,8 @@ func (k *Repairer) groups(s *chain.Segment) (groups []group) {
 		g := group{placed: true}
 		for _, m := range members {
 			writes := m.Incarnation != 0 && m.Incarnation == k.peers.Get(m.Node).Incarnation
-			if g.zones = append(g.zones, k.view.nodes[m.Node].zone); k.present(m) && (s.End != nil || writes) {
+			g.zones = append(g.zones, k.view.nodes[m.Node].zone)
+			if k.present(m) && (s.End != nil || writes) {
 				g.reachable++
 			}
 		}

@@ -35,7 +35,8 @@ type Progress struct {
 }
 
 func (p *Progress) add(s *chain.Segment) {
-	if p.Segments++; s.End != nil {
+	p.Segments++
+	if s.End != nil {
 		p.Bytes += s.End.Bytes
 	}
 }
@@ -52,7 +53,8 @@ func (k *Repairer) segments(t *loop.Task, keep func(*chain.Chain, *chain.Segment
 		for _, c := range k.logs.Store.Chains() {
 			for s := range c.Segments.All() {
 				seen++
-				if t.Breathe(seen); keep(c, s) && !yield(c, s) {
+				t.Breathe(seen)
+				if keep(c, s) && !yield(c, s) {
 					return
 				}
 			}

@@ -53,7 +53,8 @@ func (k *Repairer) refreshView(*loop.Task) error {
 			s.target = !s.leaving && !s.degraded && !p.Draining && !n.Joining
 			v.up = append(v.up, n.Name)
 		}
-		if v.zoned = v.zoned || n.Zone != ""; !s.leaving && (!p.Up || s.degraded) {
+		v.zoned = v.zoned || n.Zone != ""
+		if !s.leaving && (!p.Up || s.degraded) {
 			k.viewRefresh.TriggerIn(k.options.RepairAfter / 16)
 		}
 		if s.target {
@@ -62,7 +63,8 @@ func (k *Repairer) refreshView(*loop.Task) error {
 		v.nodes[n.Name], v.retiring = s, v.retiring || n.State == metastore.Retiring
 	}
 	changed := !maps.Equal(v.nodes, k.view.nodes)
-	if k.view = v; v.retiring {
+	k.view = v
+	if v.retiring {
 		k.retirement.Trigger()
 	}
 	if changed {

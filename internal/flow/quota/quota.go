@@ -38,7 +38,8 @@ func (q *Quota) Add(log uint64, n int) {
 		q.inUse = map[uint64]int{}
 	}
 	q.total += n
-	switch q.inUse[log] += n; {
+	q.inUse[log] += n
+	switch {
 	case q.inUse[log] == 0:
 		delete(q.inUse, log)
 	case q.inUse[log] < 0:

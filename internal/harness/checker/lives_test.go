@@ -38,7 +38,7 @@ func (s *saga) append(pipeline bool, err error) uint64 {
 }
 
 func TestEachCheckOfALogsLivesCatchesItsLie(t *testing.T) {
-	noSuchLog, doubt := failure(api.Error_NO_SUCH_LOG, 0), failure(api.Error_UNKNOWN, 0)
+	noSuchLog, uncertainty := failure(api.Error_NO_SUCH_LOG, 0), failure(api.Error_UNKNOWN, 0)
 	for name, test := range map[string]struct {
 		broken Promise
 		tell   func(*saga)
@@ -51,7 +51,7 @@ func TestEachCheckOfALogsLivesCatchesItsLie(t *testing.T) {
 			s.Got(1, 0, s.append(true, nil))
 		}},
 		"an entry is in two logs": {AtMostOnce, func(s *saga) {
-			entry := s.append(false, doubt)
+			entry := s.append(false, uncertainty)
 			s.delete()
 			s.create()
 			s.Got(0, 0, entry)
@@ -59,7 +59,7 @@ func TestEachCheckOfALogsLivesCatchesItsLie(t *testing.T) {
 		}},
 		"an entry is in a log that was gone": {Order, func(s *saga) {
 			s.delete()
-			s.Got(0, 0, s.append(false, doubt))
+			s.Got(0, 0, s.append(false, uncertainty))
 		}},
 		"a pipeline goes on in the next log": {PipelineStops, func(s *saga) {
 			s.Got(0, 0, s.append(true, nil))
@@ -81,8 +81,8 @@ func TestEachCheckOfALogsLivesCatchesItsLie(t *testing.T) {
 		"a shared writer does not go on": {HonestErrors, func(s *saga) { s.append(false, noSuchLog) }},
 		"a failed append is read":        {HonestErrors, func(s *saga) { s.Got(0, 0, s.append(true, noSuchLog)) }},
 		"a writer keeps failing": {HonestErrors, func(s *saga) {
-			s.append(false, doubt)
-			s.append(false, doubt)
+			s.append(false, uncertainty)
+			s.append(false, uncertainty)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

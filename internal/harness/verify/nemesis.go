@@ -24,7 +24,7 @@ type nemesis struct {
 	// guest is the node that has joined in this round, to be retired, and guests counts them.
 	guest  *localcluster.Process
 	guests int
-	// inForce counts the faults that are yet to be undone, and spoilt is set if this round has cost a disk.
+	// inForce counts the faults that are yet to be undone, and diskLost is set if this round has cost a disk.
 	inForce  int
 	diskLost bool
 	// backup is the file of the last backup of the metadata, and lost is when this round lost the store, if it did.

@@ -72,7 +72,8 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 		return Answer{Code: api.Error_REFUSED}, false
 	}
 
-	if r.Verdict = d.state.judge(r); r.Verdict != batch.Landed {
+	r.Verdict = d.state.judge(r)
+	if r.Verdict != batch.Landed {
 		r.Count, r.Entries, p.stoppedBelow = 0, nil, r.Sequence+1
 	} else if stranger {
 		p.stoppedBelow = min(r.PipelineStart, r.Sequence)
@@ -158,7 +159,8 @@ func (d *Draft) Commit(b batch.Heads) {
 			continue
 		}
 		d.records--
-		if d.reserved[r.Writer.Principal()]--; d.reserved[r.Writer.Principal()] == 0 {
+		d.reserved[r.Writer.Principal()]--
+		if d.reserved[r.Writer.Principal()] == 0 {
 			delete(d.reserved, r.Writer.Principal())
 		}
 		if p := d.pending[r.Writer]; len(p.answers) > 1 {

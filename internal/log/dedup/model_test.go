@@ -140,7 +140,7 @@ func (m *machine) Append(t *rapid.T) {
 	oneIn := func(n int, label string) bool { return rapid.IntRange(1, n).Draw(t, label) == n }
 	which := rapid.IntRange(max(0, len(m.writers)-6), len(m.writers)).Draw(t, "writer")
 	if which == len(m.writers) {
-		w := batch.Record{Writer: batch.WriterID{byte(which % 2), 4: byte(which), byte(which >> 8)}, HasEpoch: rapid.Bool().Draw(t, "born")}
+		w := batch.Record{Writer: batch.WriterID{byte(which % 2), 4: byte(which), byte(which >> 8)}, HasEpoch: rapid.Bool().Draw(t, "has epoch")}
 		if w.Named = !w.HasEpoch || rapid.Bool().Draw(t, "named"); w.HasEpoch {
 			w.Epoch = m.table.Age + rapid.SampledFrom([]uint64{0, 0, 0, 0, 2}).Draw(t, "too late by")
 		}

@@ -110,7 +110,8 @@ func (t *Table) Apply(b batch.Heads) {
 		return
 	}
 	for r := range b.Records() {
-		if t.group = append(t.group, *r); len(t.group) == prefetchGroup {
+		t.group = append(t.group, *r)
+		if len(t.group) == prefetchGroup {
 			t.applyGroup()
 		}
 	}

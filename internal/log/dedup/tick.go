@@ -38,7 +38,8 @@ type recentMax struct {
 }
 
 func (m *recentMax) observe(d, elapsed, window time.Duration) {
-	if m.age += elapsed; m.age > window+m.get()+TickEvery {
+	m.age += elapsed
+	if m.age > window+m.get()+TickEvery {
 		m.previous, m.current, m.age = m.current, 0, 0
 	}
 	m.current = max(m.current, d)

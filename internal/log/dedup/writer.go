@@ -154,7 +154,8 @@ func (t *Table) charge(w *writer, bytes int) {
 	if bytes == 0 {
 		return
 	}
-	if t.used[w.account()] += bytes; t.used[w.account()] == 0 {
+	t.used[w.account()] += bytes
+	if t.used[w.account()] == 0 {
 		delete(t.used, w.account())
 	}
 }

@@ -47,7 +47,8 @@ func (l *Load) Latency(quantile float64) time.Duration {
 		total += n
 	}
 	for i, bound := range WaitBounds {
-		if below += l.Waits[i]; float64(below) >= quantile*float64(total) || i == len(WaitBounds)-1 {
+		below += l.Waits[i]
+		if float64(below) >= quantile*float64(total) || i == len(WaitBounds)-1 {
 			return bound * time.Duration(min(total, 1))
 		}
 	}

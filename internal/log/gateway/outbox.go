@@ -67,7 +67,7 @@ type request struct {
 
 // A standby invites appends before it has ended the open segment. If the gateway then loses the standby, it
 // goes back to that segment, whose refusal says nothing of the copy that the successor holds and may yet land.
-var errHeldBySuccessor = api.Errorf(api.Error_UNKNOWN, "the append was turned down during a takeover, and the next sequencer may yet take it")
+var errQueuedAtSuccessor = api.Errorf(api.Error_UNKNOWN, "the append was turned down during a takeover, and the next sequencer may yet take it")
 
 func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
 	return outbox{
@@ -229,7 +229,7 @@ func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []ded
 		o.log.Progress()
 		if r.unresolved {
 			o.countAppends(r, nil, now)
-			r.done(nil, errHeldBySuccessor)
+			r.done(nil, errQueuedAtSuccessor)
 		} else {
 			o.countAppends(r, r.answers, now)
 			r.done(r.answers, nil)

@@ -82,7 +82,8 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 		first.Stripes = g.stripes(log, from)
 	}
 	from, more, err := startRead(t, log, r, first, from, to, yield)
-	if to = r.limited(from, to); !more || from >= to {
+	to = r.limited(from, to)
+	if !more || from >= to {
 		return err
 	}
 	taken := sample{since: t.Now()}

@@ -41,10 +41,12 @@ func startRead(t *loop.Task, log *virtuallog.Log, r Range, chunk Chunk, from, to
 			}
 			from, reached = max(from, min(found, to)), ok
 		}
-		if chunk.Position = from; !r.Follow {
+		chunk.Position = from
+		if !r.Follow {
 			chunk.End = new(max(from, r.limited(from, to)))
 		}
-		if more = yield(chunk); !more || reached || r.limited(from, to) <= from {
+		more = yield(chunk)
+		if !more || reached || r.limited(from, to) <= from {
 			return from, more, nil
 		}
 		if err := log.AwaitTime(t, *r.Since, reportEvery); err != nil {

@@ -48,7 +48,8 @@ func (g *Gateway) Routes() Routes {
 			r.Up = append(r.Up, p.Name)
 		}
 	}
-	if r.Settled = len(down) == 0; r.Settled {
+	r.Settled = len(down) == 0
+	if r.Settled {
 		return r
 	}
 	if g.peers.CutOff() {
@@ -58,7 +59,8 @@ func (g *Gateway) Routes() Routes {
 	for log := range g.logStates {
 		var to []string
 		if target := log.Target(); g.outOfReach(target, r.Otherwise != nil) {
-			if to = r.Otherwise; to == nil {
+			to = r.Otherwise
+			if to == nil {
 				to = g.inTouchWith(g.peers.Get(target.Sequencer))
 			}
 		}

@@ -96,7 +96,8 @@ func (c *tails) ask(t *loop.Task) {
 			break
 		}
 		c.log.Trouble()
-		if t.Sleep(retryPause(c.log)); c.asked > sharing {
+		t.Sleep(retryPause(c.log))
+		if c.asked > sharing {
 			break
 		}
 	}

@@ -38,7 +38,8 @@ func (s *Sequencer) sendPart() {
 		return
 	}
 	part, last := s.unwritten[:min(len(s.unwritten), partBytes)], len(s.unwritten) <= partBytes
-	if s.unwritten, s.partOut = s.unwritten[len(part):], true; last {
+	s.unwritten, s.partOut = s.unwritten[len(part):], true
+	if last {
 		s.unwritten = nil
 	}
 	s.send(batch.Checkpoint(s.Segment.ID, s.next, s.host.peers.Time(), nil, part, last), nil)

@@ -191,7 +191,8 @@ func (s *scan) fill(t *loop.Task) error {
 	for len(s.out) <= s.ahead {
 		at, held := s.at, 0
 		for _, sp := range s.out {
-			if at += batch.Position(sp.entries); sp.reservation != nil {
+			at += batch.Position(sp.entries)
+			if sp.reservation != nil {
 				held += sp.reservation.bytes
 			}
 		}

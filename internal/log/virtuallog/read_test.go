@@ -310,7 +310,7 @@ func TestAReaderIsToldWhenTrimmingOvertakesIt(t *testing.T) {
 }
 
 func TestALogletThatReturnsTheWrongBytesIsNotBelieved(t *testing.T) {
-	for name, spoil := range map[string]func(id uint64, batches [][]byte){
+	for name, corrupt := range map[string]func(id uint64, batches [][]byte){
 		"damaged":      func(_ uint64, batches [][]byte) { batches[1][20]++ },
 		"out of place": func(_ uint64, batches [][]byte) { batches[1] = batches[0] },
 		"from another history": func(id uint64, batches [][]byte) {
@@ -321,7 +321,7 @@ func TestALogletThatReturnsTheWrongBytesIsNotBelieved(t *testing.T) {
 			id := s.Chain.Open().ID
 			s.commit(1, 2)
 			s.roll()
-			spoil(id, s.shelf.batches[id])
+			corrupt(id, s.shelf.batches[id])
 			r := s.follow(0)
 			if s.Sleep(time.Minute); len(r.counts) > 1 || !api.AsError(r.err).Retryable() {
 				t.Errorf("%s: the reader saw %v, %v", name, r.counts, r.err)

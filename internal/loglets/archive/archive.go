@@ -178,7 +178,8 @@ func (s *Store) cache(key indexKey, x index) {
 	if s.indexes[key] != nil {
 		return
 	}
-	if s.indexes[key], s.cached = x, append(s.cached, key); len(s.cached) > cachedIndexes {
+	s.indexes[key], s.cached = x, append(s.cached, key)
+	if len(s.cached) > cachedIndexes {
 		delete(s.indexes, s.cached[0])
 		s.cached = s.cached[1:]
 	}

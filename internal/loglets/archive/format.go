@@ -80,7 +80,8 @@ func decodeBlocks(blocks []entry, data []byte) ([][]byte, error) {
 	var batches [][]byte
 	for _, e := range blocks {
 		block := data[:e.Size]
-		if data = data[e.Size:]; crc32.Checksum(block, castagnoli) != e.Sum {
+		data = data[e.Size:]
+		if crc32.Checksum(block, castagnoli) != e.Sum {
 			if len(batches) > 0 {
 				break
 			}
@@ -118,7 +119,8 @@ func (l *layout) add(raw []byte, last bool) (number int, part [][]byte) {
 	l.directory.add(l.block.Size, prefix, raw)
 	l.write(prefix)
 	l.write(raw)
-	if l.next++; l.block.Size < blockBytes && !last {
+	l.next++
+	if l.block.Size < blockBytes && !last {
 		return 0, nil
 	}
 	directory := l.directory.encode()
@@ -126,7 +128,8 @@ func (l *layout) add(raw []byte, last bool) (number int, part [][]byte) {
 	done := l.block
 	done.To, done.Directory, done.DirectorySum, l.directory = l.next, uint32(len(directory)), crc32.Checksum(directory, castagnoli), nil
 	l.index = append(l.index, done)
-	if l.block = (entry{From: l.next, Part: done.Part, Position: done.Position + done.Size}); l.block.Position < partBytes && !last {
+	l.block = (entry{From: l.next, Part: done.Part, Position: done.Position + done.Size})
+	if l.block.Position < partBytes && !last {
 		return 0, nil
 	}
 	l.block.Part, l.block.Position = done.Part+1, 0

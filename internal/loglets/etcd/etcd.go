@@ -211,7 +211,8 @@ func (l *Loglet) putGroup(t *loop.Task, p loglet.Placement, guard string, first 
 	var puts []*pb.RequestOp
 	k, size := keysOf(p), 0
 	for i, batch := range batches[:min(len(batches), maxGroupBatches)] {
-		if size += len(batch); size > maxGroupBytes && i > 0 {
+		size += len(batch)
+		if size > maxGroupBytes && i > 0 {
 			break
 		}
 		puts = append(puts, etcd.Put(k.batch(first+loglet.Offset(i)), batch))

@@ -144,7 +144,8 @@ func (p *Part) finishRetirement(t *loop.Task, record metastore.EtcdCluster) erro
 		return err
 	}
 	next := record
-	if next.State = metastore.Retired; p.user(t) != "" || p.store.Holding() {
+	next.State = metastore.Retired
+	if p.user(t) != "" || p.store.Holding() {
 		next.State = metastore.Serving
 	}
 	return p.store.ReplaceEtcdCluster(t, record, next)

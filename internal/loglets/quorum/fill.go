@@ -48,7 +48,8 @@ func (q *Loglet) fill(t *loop.Task, m loglet.Member, length loglet.Offset, sourc
 			write := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
 				return fillMethod.Call(t, q.endpoint, m.Node, request, timeouts.Write)
 			})
-			if writes = append(writes, write); write.DoneWithin(t, slowFill) {
+			writes = append(writes, write)
+			if write.DoneWithin(t, slowFill) {
 				awaitAllBut(0)
 			} else {
 				awaitAllBut(maxFills - 1)

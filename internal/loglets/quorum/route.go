@@ -62,7 +62,8 @@ func (a *appender) route(b *outgoing) {
 		switch {
 		case s.err != nil || s.sent != b.offset:
 		case b.relayed && s.member.Node != a.endpoint.Name && !b.appended.Before(s.directUntil):
-			if path = append(path, s); a.peers.Get(s.member.Node).Down {
+			path = append(path, s)
+			if a.peers.Get(s.member.Node).Down {
 				s.demoted = a.endpoint.Now()
 			}
 		case s.hasRoom():

@@ -58,7 +58,7 @@ func Create(request SwapRequest, first Segment) *Change {
 }
 
 // Fulfilment returns the segment that a swap request led to, if that is among the last
-// wishMemory. Like one whose segment was trimmed, an older swap request would be met again.
+// swapMemory. Like one whose segment was trimmed, an older swap request would be met again.
 func (c *Chain) Fulfilment(request uint64) *Segment {
 	const swapMemory = 256
 	for i := c.Segments.Len() - 1; i >= max(0, c.Segments.Len()-swapMemory); i-- {

@@ -55,7 +55,8 @@ func (s *Segment) Leftover(p loglet.Placement) (loglet.Placement, bool) {
 		if kept.ID != p.ID {
 			continue
 		}
-		if p = p.Filter(func(m loglet.Member) bool { return !kept.Has(m) }); len(p.AllMembers()) == 0 {
+		p = p.Filter(func(m loglet.Member) bool { return !kept.Has(m) })
+		if len(p.AllMembers()) == 0 {
 			return p, false
 		}
 	}

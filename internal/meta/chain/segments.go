@@ -139,7 +139,8 @@ func (b *branch) from(number uint64, height int) *branch {
 		return b
 	}
 	children, side := b.children, number>>(height-1)&1
-	if children[side] = children[side].from(number, height-1); side == 1 {
+	children[side] = children[side].from(number, height-1)
+	if side == 1 {
 		children[0] = nil
 	}
 	return join(children)

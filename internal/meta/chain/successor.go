@@ -62,7 +62,8 @@ func (c *Chain) Propose(open uint64, replaced *Successor, givenUp bool, next Suc
 
 func (c *Chain) dropSuccessor() *Change {
 	change := &Change{Head: c.Head}
-	if change.Head.Successor = nil; c.Successor != nil {
+	change.Head.Successor = nil
+	if c.Successor != nil {
 		change.Garbage = []loglet.Placement{c.Successor.Placement}
 	}
 	return change

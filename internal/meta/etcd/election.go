@@ -73,7 +73,8 @@ func (m *Member) leaderIsLost(transport http.RoundTripper) bool {
 	defer cancel()
 	answered := make(chan struct{})
 	m.users.Go(func() {
-		if _, _ = m.server.Range(ctx, probeRequest()); ctx.Err() == nil {
+		_, _ = m.server.Range(ctx, probeRequest())
+		if ctx.Err() == nil {
 			close(answered)
 		}
 	})

@@ -15,7 +15,7 @@ import (
 
 // through is a cluster that is reached by a given client.
 type through struct {
-	etcdtest.Standing
+	etcdtest.Fixed
 	client *etcd.Client
 }
 

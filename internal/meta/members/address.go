@@ -54,7 +54,8 @@ func (h *Host) moved(memberships []etcd.Membership) map[uint64]string {
 func (h *Host) followMoves(t *loop.Task) {
 	for routed := map[uint64]string(nil); ; t.Sleep(t.UntilBeat(reviewEvery)) {
 		before, now := routed, h.moved(h.State.Memberships)
-		if routed = now; !maps.Equal(before, now) {
+		routed = now
+		if !maps.Equal(before, now) {
 			h.route()
 		}
 		member := h.member

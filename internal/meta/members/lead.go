@@ -73,7 +73,8 @@ func (h *Host) listMemberships(memberships []etcd.Membership) []place {
 		if p.up && s.Name == "" {
 			p.up, timeout = false, timeout+startTimeout
 		}
-		if p.id, p.learner = s.ID, s.Learner; !p.up {
+		p.id, p.learner = s.ID, s.Learner
+		if !p.up {
 			since := h.loop.Now()
 			if peer := h.Peers.Get(p.node); peer.Down && !peer.Since.IsZero() {
 				since = peer.Since // A new leader does not begin to count again.

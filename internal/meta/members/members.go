@@ -148,7 +148,8 @@ func (h *Host) HandOver(t *loop.Task) {
 func (h *Host) Close() {
 	h.starting.Lock()
 	defer h.starting.Unlock()
-	if h.closed = true; h.started != nil {
+	h.closed = true
+	if h.started != nil {
 		h.started.Close()
 	}
 }

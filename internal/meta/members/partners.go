@@ -104,7 +104,8 @@ func (h *Host) MayPair() bool {
 // verdict vouches for the member's disk only if all those groups do.
 func (h *Host) verdict() (v vouch.Verdict) {
 	for _, g := range h.State.groups() {
-		if v = h.Witness.Verdict(g); !v.Vouched {
+		v = h.Witness.Verdict(g)
+		if !v.Vouched {
 			break
 		}
 	}

@@ -28,7 +28,8 @@ func (h *Host) relieve(t *loop.Task) {
 			_ = t.Block(changeTimeout, func(context.Context) error { return member.Depose() })
 		case t.Since(since) > relieveAfter+time.Duration(membership)*time.Second:
 			err := t.Block(changeTimeout, func(context.Context) error { return member.TakeLead() })
-			if since = t.Now(); err == nil {
+			since = t.Now()
+			if err == nil {
 				h.Logger.Info("took the lead of " + h.Kind.Cluster + " from a slow disk")
 			}
 		}

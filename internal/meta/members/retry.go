@@ -32,7 +32,8 @@ func (h *Host) retry(t *loop.Task) {
 	if err == nil && h.State.Own != 0 {
 		err = h.checkLog(t)
 	}
-	if h.failure, h.failed = err, t.Now(); err == nil {
+	h.failure, h.failed = err, t.Now()
+	if err == nil {
 		h.retryPause = min(max(2*h.retryPause, time.Second), maxRetryPause)
 		h.Logger.Info("this node's " + h.Kind.Member + " tries its data again")
 	}

@@ -46,7 +46,7 @@ func (s *Store) PutAccessToken(t *loop.Task, token AccessToken) (revision Revisi
 func (s *Store) DisabledAccessTokens(t *loop.Task) (disabled []AccessToken) {
 	if s.restoration.ID != 0 {
 		s.Aside(t, func() {
-			disabled = s.Tokens.Where(func(token *AccessToken) bool { return token.Disabled && token.Revoked.IsZero() })
+			disabled = s.AccessTokens.Where(func(token *AccessToken) bool { return token.Disabled && token.Revoked.IsZero() })
 		})
 	}
 	return disabled
@@ -75,20 +75,20 @@ func (s *Store) ConfirmAccessTokens(t *loop.Task, chosen func(*AccessToken) bool
 	}
 }
 
-// DeleteLapsedTokens deletes the tokens that had expired or been revoked by a time.
+// DeleteLapsedAccessTokens deletes the tokens that had expired or been revoked by a time.
 // It returns when the first of the others lapses, which is zero if none ever does.
-func (s *Store) DeleteLapsedTokens(t *loop.Task, by time.Time) (next time.Time, _ error) {
+func (s *Store) DeleteLapsedAccessTokens(t *loop.Task, by time.Time) (next time.Time, _ error) {
 	var (
 		lapsed           []AccessToken
 		purged, purgedAt Revision
 	)
 	s.Aside(t, func() {
-		s.Tokens.mu.RLock()
-		defer s.Tokens.mu.RUnlock()
-		purged, purgedAt = s.Tokens.purged, s.Tokens.purgedAt
-		lapsed = s.Tokens.where(func(token *AccessToken) bool {
+		s.AccessTokens.mu.RLock()
+		defer s.AccessTokens.mu.RUnlock()
+		purged, purgedAt = s.AccessTokens.purged, s.AccessTokens.purgedAt
+		lapsed = s.AccessTokens.where(func(token *AccessToken) bool {
 			at := token.Lapses()
-			if at.After(by) && s.Tokens.current(token) && !cmp.Or(next, at).Before(at) {
+			if at.After(by) && s.AccessTokens.current(token) && !cmp.Or(next, at).Before(at) {
 				next = at
 			}
 			return !at.IsZero() && !at.After(by)

@@ -21,12 +21,12 @@ const restoreKey = "restore"
 
 // A Backup is all that a mirror holds. To a restore it is one source of evidence, beside the copies themselves.
 type Backup struct {
-	Format  int           `json:"format"`
-	Cluster string        `json:"cluster"`
-	Taken   time.Time     `json:"taken"`
-	Nodes   []Node        `json:"nodes"`
-	Tokens  []AccessToken `json:"tokens,omitempty"`
-	Logs    []BackedUpLog `json:"logs"`
+	Format       int           `json:"format"`
+	Cluster      string        `json:"cluster"`
+	Taken        time.Time     `json:"taken"`
+	Nodes        []Node        `json:"nodes"`
+	AccessTokens []AccessToken `json:"tokens,omitempty"`
+	Logs         []BackedUpLog `json:"logs"`
 	// Archives are added by whoever restores it. See [Restoration].
 	Archives []string `json:"archives,omitempty"`
 }
@@ -45,7 +45,7 @@ type BackedUpLog struct {
 	Last bool `json:"last,omitempty"`
 }
 
-// Backup returns the mirror as it is, with no commit points, and without what [Store.AddCursorsAndTokens] adds.
+// Backup returns the mirror as it is, with no commit points, and without what [Store.AddCursorsAndAccessTokens] adds.
 func (s *Store) Backup() *Backup {
 	b := &Backup{Format: format, Taken: s.endpoint.Now()}
 	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {

@@ -235,7 +235,8 @@ func (s *Store) keepStaged(name string, pairs []Pair) {
 	staged := slices.DeleteFunc(append(s.staged[name], pairs...), func(p Pair) bool {
 		return p.Revision <= s.versions[name] || p.Key == headKey(name)
 	})
-	if s.staged[name] = staged; len(staged) == 0 {
+	s.staged[name] = staged
+	if len(staged) == 0 {
 		delete(s.staged, name)
 	}
 }

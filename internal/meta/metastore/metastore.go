@@ -57,8 +57,8 @@ const (
 // A Store is one node's view of the metadata store.
 type Store struct {
 	// Cursors and Tokens may be used from any goroutine. On the loop, use Tokens through [Store.Aside].
-	Cursors *Cursors
-	Tokens  *Tokens
+	Cursors      *Cursors
+	AccessTokens *AccessTokens
 	// MaxSegments is how many segments all the chains together should have. See room.go.
 	MaxSegments int
 	// Offload, if set, runs work away from the loop, and then done on it.
@@ -101,12 +101,12 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	s := &Store{
 		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments,
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
-		Cursors: new(Cursors), Tokens: new(Tokens), deletions: map[string][]uint64{}, staged: map[string][]Pair{},
+		Cursors: new(Cursors), AccessTokens: new(AccessTokens), deletions: map[string][]uint64{}, staged: map[string][]Pair{},
 		unrecorded: map[string]unrecorded{}, lastFloorTurns: map[uint64]*floorTurn{},
 	}
 	hintMethod.Handle(e, s.takeHint)
 	syncMethod.Serve(e, s.serveSync)
-	s.tokenMirror = &prefixMirror{store: s, prefix: accessPrefix, apply: s.Tokens.apply}
+	s.tokenMirror = &prefixMirror{store: s, prefix: accessPrefix, apply: s.AccessTokens.apply}
 	s.cursorMirror = &prefixMirror{store: s, prefix: cursorPrefix, apply: s.Cursors.apply}
 	e.Go(s.mirror)
 	e.Go(s.cursorMirror.run)
@@ -204,7 +204,8 @@ func (s *Store) mirror(t *loop.Task) {
 			err = s.kv.Watch(t, s.seen, func(pairs []Pair) {
 				s.cursorMirror.watched(pairs)
 				s.tokenMirror.watched(pairs)
-				if intact = intact && s.absorb(pairs) == nil; intact && len(pairs) > 0 {
+				intact = intact && s.absorb(pairs) == nil
+				if intact && len(pairs) > 0 {
 					s.seen = max(s.seen, pairs[0].Revision)
 				}
 			})

@@ -59,7 +59,8 @@ func (f *prefixMirror) watched(pairs []Pair) {
 	if len(pairs) == 0 || !strings.HasPrefix(pairs[0].Key, f.prefix) {
 		return
 	}
-	if f.queue = append(f.queue, pairs...); len(f.queue) > maxQueued {
+	f.queue = append(f.queue, pairs...)
+	if len(f.queue) > maxQueued {
 		f.interrupted()
 	}
 	f.woken.Broadcast()

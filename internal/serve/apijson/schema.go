@@ -38,7 +38,8 @@ func (s Schemas) Answer(message protoreflect.MessageDescriptor) Object {
 			}
 			properties[fieldName(field)], required = described(schema, field), append(required, fieldName(field))
 		}
-		if s[name]["properties"] = properties; len(required) > 0 {
+		s[name]["properties"] = properties
+		if len(required) > 0 {
 			s[name]["required"] = required
 		}
 	}

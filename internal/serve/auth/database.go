@@ -68,7 +68,8 @@ func (k *Keyring) Refresh(ctx context.Context, cluster *client.Client, log strin
 		if err != nil {
 			return err
 		}
-		if k.SetTime(news.Now.AsTime()); anew {
+		k.SetTime(news.Now.AsTime())
+		if anew {
 			k.Replace(news.Cluster, news.Revision, news.AccessTokens)
 		} else {
 			k.Update(news.Cluster, news.Revision, news.AccessTokens)

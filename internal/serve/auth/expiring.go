@@ -30,7 +30,8 @@ func (k *Keyring) Expiring(now time.Time, within time.Duration) (principals int,
 		if !expires.Before(limit) {
 			continue
 		}
-		if principals++; principals == 1 || expires.Before(at) || expires.Equal(at) && principal < first {
+		principals++
+		if principals == 1 || expires.Before(at) || expires.Equal(at) && principal < first {
 			first, at = principal, expires
 		}
 	}

@@ -102,7 +102,8 @@ func (k *Keyring) update(cluster string, revision int64, tokens []*api.AccessTok
 	}
 	for _, token := range tokens {
 		found, known := k.keys[token.Digest]
-		if known = known && !found.disabled; !known && token.Expires != nil {
+		known = known && !found.disabled
+		if !known && token.Expires != nil {
 			found = k.newKey(token.Principal, token.Grants, token.Expires.AsTime())
 		} else if !known {
 			found = k.newKey(token.Principal, token.Grants, time.Time{})
@@ -152,7 +153,8 @@ func (k *Keyring) newKey(principal string, grants Grants, expires time.Time) key
 }
 
 func (k key) end(reason error) {
-	if k.lapse(reason); k.expiry != nil {
+	k.lapse(reason)
+	if k.expiry != nil {
 		k.expiry.Stop()
 	}
 }

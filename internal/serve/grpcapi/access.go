@@ -27,7 +27,7 @@ const clockEvery = 10 * time.Second
 func (s *Server) fillKeyring() {
 	// An empty mirror may be waiting for a restore, whose tokens name the old cluster.
 	// Until the keyring is first updated, it calls no token wrong.
-	s.Engine.Store.Tokens.Observe(func(news metastore.TokenNews) {
+	s.Engine.Store.AccessTokens.Observe(func(news metastore.AccessTokenNews) {
 		if tokens := describeAccessTokens(news.Changed...); news.Whole {
 			s.Keyring.Replace(s.Cluster, int64(news.Revision), tokens)
 		} else {
@@ -53,7 +53,7 @@ func (s *Server) CreateAccessToken(ctx context.Context, req *api.CreateAccessTok
 	if err := auth.Check(req.Principal, req.Grants); err != nil {
 		return nil, err
 	}
-	if s.Engine.Store.Tokens.Bytes() >= maxTokenBytes {
+	if s.Engine.Store.AccessTokens.Bytes() >= maxTokenBytes {
 		return nil, api.Errorf(api.Error_INVALID, "there are too many access tokens: revoke some, and wait a minute for them to be deleted")
 	}
 	secret, digest := auth.NewSecret()
@@ -61,7 +61,8 @@ func (s *Server) CreateAccessToken(ctx context.Context, req *api.CreateAccessTok
 		Digest: digest, Principal: req.Principal, Grants: req.Grants, Created: s.Keyring.Now().UTC(), CreatedBy: auth.From(ctx).Principal(),
 	}
 	if req.Ttl != nil {
-		if token.Expires = token.Created.Add(req.Ttl.AsDuration()); !token.Expires.After(token.Created) {
+		token.Expires = token.Created.Add(req.Ttl.AsDuration())
+		if !token.Expires.After(token.Created) {
 			return nil, api.Errorf(api.Error_INVALID, "an access token's time to live must be above zero")
 		}
 	}
@@ -79,8 +80,8 @@ func (s *Server) ListAccessTokens(ctx context.Context, req *api.ListAccessTokens
 	if err := s.Loop.Do(ctx, s.Engine.Store.SyncAccessTokens); err != nil {
 		return nil, public(err)
 	}
-	page := s.Engine.Store.Tokens.Page(metastore.Revision(req.After))
-	response := &api.ListAccessTokensResponse{AccessTokens: describeAccessTokens(page.Tokens...)}
+	page := s.Engine.Store.AccessTokens.Page(metastore.Revision(req.After))
+	response := &api.ListAccessTokensResponse{AccessTokens: describeAccessTokens(page.AccessTokens...)}
 	if page.More {
 		response.Next = int64(page.Revision)
 	}
@@ -98,7 +99,7 @@ func (s *Server) RevokeAccessToken(ctx context.Context, req *api.RevokeAccessTok
 		if err := s.Loop.Do(ctx, store.SyncAccessTokens); err != nil {
 			return nil, public(err)
 		}
-		found := store.Tokens.Where(func(token *metastore.AccessToken) bool { return token.Digest[:auth.IDLength] == req.Id })
+		found := store.AccessTokens.Where(func(token *metastore.AccessToken) bool { return token.Digest[:auth.IDLength] == req.Id })
 		if len(found) == 0 {
 			return nil, api.Errorf(api.Error_INVALID, "no access token has that ID; one that expires or is revoked is deleted a minute later")
 		}
@@ -132,7 +133,7 @@ func (s *Server) ConfirmAccessTokens(ctx context.Context, req *api.ConfirmAccess
 	if err != nil {
 		return nil, public(err)
 	}
-	enabled := len(store.Tokens.Where(func(token *metastore.AccessToken) bool { return chosen(token) && token.Revoked.IsZero() }))
+	enabled := len(store.AccessTokens.Where(func(token *metastore.AccessToken) bool { return chosen(token) && token.Revoked.IsZero() }))
 	if !req.All && enabled < len(named) {
 		return nil, api.Errorf(api.Error_INVALID, "%d of those IDs belong to no access token, or to one that has been revoked", len(named)-enabled)
 	}
@@ -147,12 +148,13 @@ func (s *Server) MirrorAccessTokens(ctx context.Context, req *api.MirrorAccessTo
 	waiting, cancel := context.WithTimeout(ctx, mirrorWait)
 	defer cancel()
 	s.Keyring.Await(waiting, req.After)
-	page := s.Engine.Store.Tokens.Page(metastore.Revision(req.After))
+	page := s.Engine.Store.AccessTokens.Page(metastore.Revision(req.After))
 	response := &api.MirrorAccessTokensResponse{
 		Cluster: s.Cluster, Revision: int64(page.Revision), More: page.More, Purged: int64(page.Purged), Now: timestamppb.New(s.Keyring.Now()),
 	}
-	for _, token := range page.Tokens {
-		if token.Grants = auth.Grants(token.Grants).On(req.Log); len(token.Grants) > 0 {
+	for _, token := range page.AccessTokens {
+		token.Grants = auth.Grants(token.Grants).On(req.Log)
+		if len(token.Grants) > 0 {
 			response.AccessTokens = append(response.AccessTokens, describeAccessTokens(token)...)
 		}
 	}

@@ -85,7 +85,8 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 			response.Segments = append(response.Segments, s.describe(segment))
 		}
 		open := response.Segments[len(response.Segments)-1]
-		if open.Bytes, open.Unconfirmed = openBytes, !confirmed; c.Successor != nil {
+		open.Bytes, open.Unconfirmed = openBytes, !confirmed
+		if c.Successor != nil {
 			response.Successor = &api.Segment{
 				Number: c.Successor.Number, Protocol: c.Successor.Placement.Protocol, Sequencer: c.Successor.Sequencer, Nodes: c.Successor.Placement.Nodes(),
 			}

@@ -38,8 +38,8 @@ type budget struct {
 	refusal  error
 	refusals atomic.Uint64
 
-	mu            sync.Mutex
-	held, waiting quota.Quota
+	mu             sync.Mutex
+	inUse, waiting quota.Quota
 	// queues has one for each log with appends that wait, in the order in which they get a turn.
 	queues []*budgetQueue
 }
@@ -73,9 +73,9 @@ var logKeySeed = maphash.MakeSeed()
 func keyOf(log string) logKey { return maphash.String(logKeySeed, log) }
 
 // newBudget returns a budget for some kind of request, of which so much may be held and so much may wait.
-func newBudget(kind string, held, waiting int, timeout time.Duration) *budget {
+func newBudget(kind string, inUse, waiting int, timeout time.Duration) *budget {
 	return &budget{
-		held: quota.Quota{Size: held}, waiting: quota.Quota{Size: waiting}, timeout: timeout,
+		inUse: quota.Quota{Size: inUse}, waiting: quota.Quota{Size: waiting}, timeout: timeout,
 		refusal: api.Errorf(api.Error_REFUSED, "this node has more %s of the log than it can hold; try again", kind),
 	}
 }
@@ -84,7 +84,7 @@ func newBudget(kind string, held, waiting int, timeout time.Duration) *budget {
 func (b *budget) tryAcquire(log logKey, bytes int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return !slices.ContainsFunc(b.queues, func(q *budgetQueue) bool { return q.log == log }) && b.held.Take(log, bytes)
+	return !slices.ContainsFunc(b.queues, func(q *budgetQueue) bool { return q.log == log }) && b.inUse.Take(log, bytes)
 }
 
 func (b *budget) acquireAs(ctx context.Context, log logKey, client quota.Client, bytes int) error {
@@ -94,7 +94,7 @@ func (b *budget) acquireAs(ctx context.Context, log logKey, client quota.Client,
 func (b *budget) await(ctx context.Context, log logKey, client quota.Client, w *waiter) error {
 	b.mu.Lock()
 	i := slices.IndexFunc(b.queues, func(q *budgetQueue) bool { return q.log == log })
-	if i < 0 && b.held.Take(log, w.bytes) {
+	if i < 0 && b.inUse.Take(log, w.bytes) {
 		b.mu.Unlock()
 		return nil
 	}
@@ -150,7 +150,7 @@ func (b *budget) grant() {
 	for passed := 0; passed < len(b.queues); passed++ {
 		q := b.queues[0]
 		b.queues = append(b.queues[1:], q)
-		if w := q.waiters.Next().Request; b.held.Take(q.log, w.bytes) {
+		if w := q.waiters.Next().Request; b.inUse.Take(q.log, w.bytes) {
 			q.waiters.Serve(q.waiters.Next())
 			q.moved = time.Now()
 			b.left(q, w)
@@ -168,7 +168,7 @@ func (b *budget) refuse() error {
 func (b *budget) release(log logKey, bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.held.Add(log, -bytes)
+	b.inUse.Add(log, -bytes)
 	b.grant()
 }
 

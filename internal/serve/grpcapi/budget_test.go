@@ -81,7 +81,7 @@ func TestRequestsThatAreYetToBeReadAllWaitAndTakeTurns(t *testing.T) {
 			switch i % 3 {
 			case 0:
 				require.True(t, turn.use(size+1))
-				require.Equal(t, size+1, b.held.InUse())
+				require.Equal(t, size+1, b.inUse.InUse())
 				b.release(1, size+1)
 			case 1:
 				require.False(t, turn.use(2*size+1), "it costs more than its turn has room for")
@@ -92,6 +92,6 @@ func TestRequestsThatAreYetToBeReadAllWaitAndTakeTurns(t *testing.T) {
 			}
 		}
 		require.Zero(t, b.refusals.Load())
-		require.Zero(t, b.held.InUse()+b.waiting.InUse())
+		require.Zero(t, b.inUse.InUse()+b.waiting.InUse())
 	})
 }

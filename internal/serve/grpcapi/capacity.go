@@ -50,7 +50,8 @@ func (s *Server) warnOfCapacity(t *loop.Task, name, protocol string, withHistory
 	var own, all uint64
 	_ = loop.Each(t, logs, func(t *loop.Task, _ int, l *virtuallog.Log) error {
 		rate := s.throughput(t, l)
-		if all += rate; l == log {
+		all += rate
+		if l == log {
 			own = rate
 		}
 		return nil

@@ -193,7 +193,8 @@ func (req *appendRequest) decodeBatch(encoded []byte) error {
 		return err
 	}
 	record, err := newRecord(leading, count, size, &rest)
-	if req.invalid = err; err == nil {
+	req.invalid = err
+	if err == nil {
 		req.records = append(req.records, record)
 	}
 	return nil

@@ -96,7 +96,8 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 		)
 		select {
 		case o := <-offers:
-			if chunk, taken = o.chunk, o.taken; chunk.Count == 0 { // It holds nothing, so the task need not wait.
+			chunk, taken = o.chunk, o.taken
+			if chunk.Count == 0 { // It holds nothing, so the task need not wait.
 				s.Loop.Post(func() { o.taken(nil) })
 			}
 			next = chunk.Position + batch.Position(chunk.Count)

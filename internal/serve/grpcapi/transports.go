@@ -104,7 +104,8 @@ func (p *polledStream) Expect(size int) (wait func(context.Context)) {
 // Receive implements [direct.Session].
 func (p *polledStream) Receive(message []byte) (work func(), wait func(context.Context)) {
 	turn := p.turn // If it is not used, it expires.
-	if p.turn = nil; p.refusing || p.hasEnded() {
+	p.turn = nil
+	if p.refusing || p.hasEnded() {
 		return nil, nil
 	}
 	req := new(appendRequest)

@@ -67,7 +67,8 @@ func describeProgress(p repair.Progress) *api.Progress {
 func (s *Server) GetRedundancy(ctx context.Context, _ *api.GetRedundancyRequest) (*api.Progress, error) {
 	p, err := call(ctx, s, func(t *loop.Task) (repair.Progress, error) { return s.Engine.Redundancy(t), nil })
 	if !auth.From(ctx).May(auth.Metrics, "") { // As in a status, the reasons may name any log.
-		if p = (repair.Progress{Done: p.Done, Impossible: p.Impossible}); p.Impossible != "" {
+		p = (repair.Progress{Done: p.Done, Impossible: p.Impossible})
+		if p.Impossible != "" {
 			p.Impossible = "an access token that grants metrics shows why"
 		}
 	}

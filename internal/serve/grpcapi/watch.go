@@ -111,7 +111,8 @@ func (s *Server) tell(node string) {
 func (s *Server) respond(w *watcher) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.due.Store(false); w.ended {
+	w.due.Store(false)
+	if w.ended {
 		return nil
 	}
 	spread := spreadPerClient

@@ -53,7 +53,7 @@ func TestMetricsCountWhatHappened(t *testing.T) {
 	s.do(t, "POST /v1/logs/a/entries", `{"entries": ["x"], "expect_tail": 0}`)
 	s.ok(t, "PUT /v1/logs/a/cursors/c", `{"position": 1}`)
 	s.reports(t, `appends_total{outcome="acknowledged"} 1`, `appends_total{outcome="rejected"} 1`, `append_entries_total 3`,
-		`append_wait_seconds_count 2`, `read_entries_total 3`, `readers 1`, `connections 1`, `log_reader_position{log="a"} 3`,
+		`append_latency_seconds_count 2`, `read_entries_total 3`, `readers 1`, `connections 1`, `log_reader_position{log="a"} 3`,
 		`log_tail{log="a",protocol="quorum"} 3`, `log_cursor_lag_entries{log="a"} 2`)
 	assert.NotContains(t, sites["n2"].ok(t, "GET /metrics", ""), `log="a"`, "a log must not cost series on every node")
 

@@ -32,7 +32,7 @@ var (
 	appends       = counter("appends_total", "Appends that this node's gateway answered. Each is a batch, into which a client may have joined many.", "outcome")
 	appendEntries = counter("append_entries_total", "Entries in acknowledged appends.")
 	appendBytes   = counter("append_bytes_total", "Bytes in acknowledged appends.")
-	appendWait    = prometheus.NewDesc("switchyard_append_wait_seconds", "How long the gateway held an append, handovers included.", nil, nil)
+	appendWait    = prometheus.NewDesc("switchyard_append_latency_seconds", "How long the gateway held an append, handovers included.", nil, nil)
 	refusals      = counter("refusals_total", "Appends and reads turned away because the node was overloaded.")
 	calls         = counter("calls_total", "Calls at the admission gate. Those of the class refusal were turned away there, for any reason.", "class", "outcome")
 	evictions     = counter("evictions_total", "Connections of clients that were closed for the memory that they held.")
@@ -166,7 +166,8 @@ func (m *Monitor) sampleGateway() (s sample) {
 
 	buckets, count := map[float64]uint64{}, uint64(0)
 	for i, n := range t.Waits {
-		if count += n; i%gateway.BoundsPerDoubling == 0 {
+		count += n
+		if i%gateway.BoundsPerDoubling == 0 {
 			buckets[gateway.WaitBounds[i].Seconds()] = count
 		}
 	}

@@ -210,7 +210,8 @@ func (c *Conn) note(consumed, queued int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.consumed, c.queued = c.consumed+int64(consumed), c.queued+int64(queued)
-	if c.unchecked += int64(consumed + queued); c.unchecked > checkEvery {
+	c.unchecked += int64(consumed + queued)
+	if c.unchecked > checkEvery {
 		c.backlog()
 	}
 }
@@ -225,7 +226,8 @@ func (c *Conn) backlog() int64 {
 		return c.unsent
 	}
 	read, written, known := tcp.Traffic(c.socket)
-	if c.unchecked = 0; !known {
+	c.unchecked = 0
+	if !known {
 		return 0
 	}
 	c.consumed, c.queued = min(c.consumed, read), max(c.queued, written)

@@ -114,7 +114,8 @@ func EncodeFirst(segment uint64, at Boundary, now time.Time, description []byte,
 }
 
 func (b Batch) finish(kind Kind, segment uint64, at Boundary, now time.Time, entries int) Batch {
-	if b[4], b[5] = version, byte(kind); at.Partial {
+	b[4], b[5] = version, byte(kind)
+	if at.Partial {
 		b[5] |= partialBit
 	}
 	le.PutUint64(b[8:], segment)

@@ -227,7 +227,8 @@ func (e Entries) All() iter.Seq[[]byte] {
 			if size < 0 {
 				panic(ErrMalformed)
 			}
-			if rest = rest[1+size:]; !yield(entry) {
+			rest = rest[1+size:]
+			if !yield(entry) {
 				return
 			}
 		}

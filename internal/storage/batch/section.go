@@ -73,7 +73,8 @@ func (s Section) walk(data []byte, visit func(entry Section) bool) {
 			continue
 		}
 		_, n := protowire.ConsumeBytes(data[1:])
-		if s.To = s.From + 1 + n; n < 0 || 1+n > s.Rest || !visit(s) {
+		s.To = s.From + 1 + n
+		if n < 0 || 1+n > s.Rest || !visit(s) {
 			return
 		}
 		s.First, s.From, s.Rest, data = s.First+1, s.To, s.Rest-1-n, data[1+n:]

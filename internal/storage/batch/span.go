@@ -65,7 +65,8 @@ func parseSpans(b []byte, entries int) (spans Spans, ok bool) {
 		b = b[1:]
 		for i := range v {
 			var n int
-			if v[i], n = binary.Uvarint(b); n <= 0 {
+			v[i], n = binary.Uvarint(b)
+			if n <= 0 {
 				return nil, false
 			}
 			b = b[n:]

@@ -35,7 +35,8 @@ func (c *copyFile) readWarily(t *loop.Task, read func(File) error) error {
 		return err
 	}
 	c.unsaved = true
-	if c.save(t); c.retrying || c.deleted {
+	c.save(t)
+	if c.retrying || c.deleted {
 		return err
 	}
 	return c.store.block(t, func() error { return read(file) })

@@ -88,7 +88,8 @@ func (s *Store) makeLarge() {
 		}
 		return err
 	}, func(err error) {
-		if b.making = false; err == nil {
+		b.making = false
+		if err == nil {
 			b.large, b.made = append(b.large, buf), b.made+1
 		}
 	})

@@ -49,7 +49,8 @@ func (c *copyFile) withFile(f func(error)) {
 		f(nil)
 		return
 	}
-	if c.opening = append(c.opening, f); len(c.opening) > 1 {
+	c.opening = append(c.opening, f)
+	if len(c.opening) > 1 {
 		return
 	}
 	c.users++
@@ -86,7 +87,8 @@ func (c *copyFile) acquire(t *loop.Task) error {
 }
 
 func (c *copyFile) release() {
-	if c.users--; c.users == 0 && c.deleted {
+	c.users--
+	if c.users == 0 && c.deleted {
 		c.changed.Broadcast()
 	}
 	c.store.closeIdle()

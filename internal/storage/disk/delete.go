@@ -20,7 +20,8 @@ func (s *Store) Delete(id uint64, done func(error)) {
 		return
 	}
 	c.deleted, c.refusal, c.recent = true, ErrDeleted, recent{}
-	if c.deleting = append(c.deleting, done); len(c.deleting) == 1 {
+	c.deleting = append(c.deleting, done)
+	if len(c.deleting) == 1 {
 		s.loop.Go(func(t *loop.Task) {
 			err := c.remove(t)
 			waiting := c.deleting
@@ -186,7 +187,8 @@ func (s *Store) freeStep(t *loop.Task) {
 	default:
 		f.size = size
 	}
-	if s.measure(t); !hurry {
+	s.measure(t)
+	if !hurry {
 		t.Sleep(freePause)
 	}
 }

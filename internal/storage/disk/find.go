@@ -71,7 +71,8 @@ func (c *copyFile) find(t *loop.Task, q loglet.Query) (e loglet.Excerpt, err err
 				return e, err
 			}
 			intact := prefix(batches, p.To-p.From, maxFrameSize)
-			if e = batch.Find(p.From, intact, q); len(e.Entries) == 0 && len(intact) < len(batches) {
+			e = batch.Find(p.From, intact, q)
+			if len(e.Entries) == 0 && len(intact) < len(batches) {
 				return e, c.miss()
 			}
 		}

@@ -148,7 +148,8 @@ type positions struct{ first, end uint64 }
 // extend takes in the next batch.
 func (p *positions) extend(raw []byte, isFirst bool) {
 	if header, ok := batch.Header(raw); ok {
-		if p.end = uint64(header.End().Position); isFirst {
+		p.end = uint64(header.End().Position)
+		if isFirst {
 			p.first = uint64(header.Start().Position)
 		}
 	}

@@ -36,7 +36,8 @@ func shift[T any](queue *[]T) T {
 	q := *queue
 	head := q[0]
 	clear(q[:1])
-	if *queue = q[1:]; len(q) == 1 {
+	*queue = q[1:]
+	if len(q) == 1 {
 		*queue = nil
 	}
 	return head

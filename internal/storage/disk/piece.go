@@ -52,7 +52,8 @@ func (c *copyFile) piece(at point, priority loglet.Priority) *piece {
 }
 
 func (p *piece) start(err error) {
-	if p.started = true; err != nil {
+	p.started = true
+	if err != nil {
 		p.finish(nil, err)
 		return
 	}

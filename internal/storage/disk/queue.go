@@ -173,11 +173,13 @@ func (q *queue) remove(match func(*turn) bool) (removed []*turn) {
 func (q *queue) next() *turn {
 	f := slices.MinFunc(q.flows, func(a, b *flow) int { return cmp.Compare(a.served, b.served) })
 	i := 0
-	if f.given++; f.given%fairEvery != 0 && !f.lookup && f.Class == loglet.History {
+	f.given++
+	if f.given%fairEvery != 0 && !f.lookup && f.Class == loglet.History {
 		i = slices.Index(f.waiting, slices.MinFunc(f.waiting, func(a, b *turn) int { return cmp.Compare(a.position, b.position) }))
 	}
 	u := f.waiting[i]
-	if f.waiting = slices.Delete(f.waiting, i, i+1); len(f.waiting) == 0 {
+	f.waiting = slices.Delete(f.waiting, i, i+1)
+	if len(f.waiting) == 0 {
 		q.flows = slices.DeleteFunc(q.flows, func(other *flow) bool { return other == f })
 	}
 	f.served += u.bytes

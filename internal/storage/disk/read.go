@@ -89,7 +89,8 @@ func (c *copyFile) read(t *loop.Task, want Range, limit int, priority loglet.Pri
 		}
 		batches = append(batches, read[max(want.From, p.From)-p.From:]...)
 	}
-	if batches = prefix(batches, want.To-want.From, limit); len(batches) > 0 {
+	batches = prefix(batches, want.To-want.From, limit)
+	if len(batches) > 0 {
 		return batches, nil
 	}
 	return nil, c.miss()
@@ -120,7 +121,8 @@ func (s *Store) Scrub(id uint64, done func(Contents, error)) {
 			err  error
 		)
 		for rest.From < rest.To && err == nil {
-			if t.Sleep(max(scrubPause, scrubRest*took)); s.beingWritten() {
+			t.Sleep(max(scrubPause, scrubRest*took))
+			if s.beingWritten() {
 				t.Sleep(3 * scrubPause)
 			}
 			began := t.Now()

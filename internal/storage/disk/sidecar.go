@@ -71,7 +71,8 @@ func (i identity) decodeSidecar(buf []byte) index {
 	for n := range x.points {
 		for k := range v {
 			var size int
-			if v[k], size = binary.Varint(rest); size <= 0 {
+			v[k], size = binary.Varint(rest)
+			if size <= 0 {
 				return index{}
 			}
 			rest = rest[size:]

@@ -61,7 +61,8 @@ func (c *copyFile) save(t *loop.Task) {
 	if err != nil && !c.retrying {
 		_ = s.fail(c, err)
 	}
-	if c.saving, c.retrying = false, err != nil; c.retrying {
+	c.saving, c.retrying = false, err != nil
+	if c.retrying {
 		c.unsaved = true
 		c.tidy()
 	}

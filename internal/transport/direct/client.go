@@ -123,7 +123,8 @@ func (c *Client) tryTake() (*clientConn, *news, error) {
 	}
 	for len(c.idle) > 0 {
 		l := c.idle[len(c.idle)-1]
-		if c.idle = slices.Delete(c.idle, len(c.idle)-1, len(c.idle)); l.expiry.Stop() {
+		c.idle = slices.Delete(c.idle, len(c.idle)-1, len(c.idle))
+		if l.expiry.Stop() {
 			return l, nil, nil
 		}
 	}
@@ -294,7 +295,8 @@ func (s *clientStream) CloseSend() error {
 
 // write leaves it to RecvMsg to say why it failed, since a status may be on its way.
 func (s *clientStream) write(f frames) error {
-	if s.unsent = nil; s.conn.write(f) != nil && s.streaming {
+	s.unsent = nil
+	if s.conn.write(f) != nil && s.streaming {
 		return io.EOF
 	}
 	return nil

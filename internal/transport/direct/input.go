@@ -37,8 +37,10 @@ func (p *PolledConn) receive(r *round) (wait func(context.Context)) {
 	data := r.buffer[:copy(r.buffer, p.unparsed)]
 	p.turn = turnBytes
 	for err := error(nil); ; {
-		if data, wait = p.parse(data, r); wait != nil || err != nil {
-			if p.unparsed = clone(data); wait == nil && err != syscall.EAGAIN {
+		data, wait = p.parse(data, r)
+		if wait != nil || err != nil {
+			p.unparsed = clone(data)
+			if wait == nil && err != syscall.EAGAIN {
 				p.lost(err)
 			}
 			return wait
@@ -62,7 +64,8 @@ func (p *PolledConn) receive(r *round) (wait func(context.Context)) {
 // parse hands on the messages that are whole, and returns the bytes that it has not used.
 func (p *PolledConn) parse(data []byte, r *round) (rest []byte, wait func(context.Context)) {
 	if message := p.arriving; message != nil && len(message) == p.size {
-		if p.arriving = nil; p.size > firstCredit {
+		p.arriving = nil
+		if p.size > firstCredit {
 			p.meter.Reserve(0)
 		}
 		wait = r.add(p.session.Receive(message))
@@ -70,13 +73,15 @@ func (p *PolledConn) parse(data []byte, r *round) (rest []byte, wait func(contex
 	for wait == nil && !p.discarding && len(data) >= headerSize {
 		kind, size := parseHeader(data)
 		if kind == kindMessage && size <= api.MaxMessageBytes && headerSize+size > len(data) && !p.expected {
-			if wait = p.session.Expect(size); wait != nil {
+			wait = p.session.Expect(size)
+			if wait != nil {
 				p.expected = true
 				return data, wait
 			}
 		}
 		p.expected = false
-		switch data = data[headerSize:]; {
+		data = data[headerSize:]
+		switch {
 		case size > api.MaxMessageBytes:
 			p.discardAfter(tooLarge(api.MaxMessageBytes))
 		case kind == kindEnd:

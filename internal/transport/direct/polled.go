@@ -79,7 +79,8 @@ func Poll(call context.Context) *PolledConn {
 	buffered, _ := l.in.Peek(l.in.Buffered())
 	p := &PolledConn{poller: poller, meter: unmetered{}, fd: fd, paused: true}
 	p.input = input{unparsed: clone(buffered), credit: l.credit}
-	if p.conn = (*socket)(p); l.beneathTLS != nil {
+	p.conn = (*socket)(p)
+	if l.beneathTLS != nil {
 		p.conn, l.beneathTLS.polled = l.conn, (*socket)(p)
 	}
 	l.polled = p
@@ -126,7 +127,8 @@ func (p *PolledConn) await(wait func(context.Context)) {
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.paused = false; !p.ending {
+		p.paused = false
+		if !p.ending {
 			p.cancel = nil
 		}
 		p.watch()
@@ -251,7 +253,8 @@ func (p *PolledConn) hangUp() {
 	_ = p.poller.sockets.change(fd, p.watched, nothing) // Closing does that too, unless a child process is being started.
 	p.poller.remove(fd)
 	closeSocket(fd, len(p.unsent) > 0)
-	if p.fd, p.watched, p.unsent = -1, nothing, nil; p.cancel != nil {
+	p.fd, p.watched, p.unsent = -1, nothing, nil
+	if p.cancel != nil {
 		p.cancel()
 	}
 	p.mu.Unlock()
@@ -272,7 +275,8 @@ func (s *socket) Read(b []byte) (int, error) {
 		return 0, syscall.EAGAIN
 	}
 	n, err := receiveNow(s.fd, b)
-	if s.turn -= n; n < len(b) {
+	s.turn -= n
+	if n < len(b) {
 		s.turn = 0 // That was all, and it would cost a system call to make sure.
 	}
 	return n, err

@@ -179,7 +179,8 @@ func (p *poller) stop() {
 func (p *poller) wake(l *PolledConn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.woken = append(p.woken, l); len(p.woken) == 1 {
+	p.woken = append(p.woken, l)
+	if len(p.woken) == 1 {
 		select {
 		case p.woke <- struct{}{}:
 		default:

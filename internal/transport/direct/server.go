@@ -175,7 +175,8 @@ func (s *Server) serveCall(ctx context.Context, l *serverConn, call string, hang
 			err = stream.ctx.Err()
 		}
 	}
-	if stream.cancel(); l.polled != nil {
+	stream.cancel()
+	if l.polled != nil {
 		return false
 	}
 	if err == nil && reusable(fields[0]) {

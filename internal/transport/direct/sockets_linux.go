@@ -14,13 +14,13 @@ import (
 
 // A socketSet is an epoll instance that a goroutine can wait for without holding a thread.
 //
-// Go's own poller watches the gate, which is an epoll instance that holds only the set. While
-// the goroutine sleeps between rounds, the gate is shut, so arriving messages wake no thread.
+// Go's own poller watches the outer set, which is an epoll instance that holds only the set. While
+// the goroutine sleeps between rounds, the outer set is disarmed, so arriving messages wake no thread.
 type socketSet struct {
-	set, gate, timer int
-	// These let Go's poller wait for the gate and for the timer. Go's own timers may be a millisecond late.
-	gateFile, timerFile *os.File
-	gateReady           syscall.RawConn
+	set, outer, timer int
+	// These let Go's poller wait for the outer set and for the timer. Go's own timers may be a millisecond late.
+	outerFile, timerFile *os.File
+	outerReady           syscall.RawConn
 
 	shut   bool
 	events [256]unix.EpollEvent
@@ -29,16 +29,16 @@ type socketSet struct {
 
 func newSocketSet() (*socketSet, error) {
 	set, setErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	gate, gateErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	outer, outerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	timer, timerErr := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	err := errors.Join(setErr, gateErr, timerErr, unix.SetNonblock(gate, true),
-		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, set, &unix.EpollEvent{Events: unix.EPOLLIN}))
-	s := &socketSet{set: set, gate: gate, timer: timer, gateFile: os.NewFile(uintptr(gate), "gate"), timerFile: os.NewFile(uintptr(timer), "timer")}
+	err := errors.Join(setErr, outerErr, timerErr, unix.SetNonblock(outer, true),
+		unix.EpollCtl(outer, unix.EPOLL_CTL_ADD, set, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	s := &socketSet{set: set, outer: outer, timer: timer, outerFile: os.NewFile(uintptr(outer), "outer set"), timerFile: os.NewFile(uintptr(timer), "timer")}
 	if err == nil { // A deadline is refused if Go's poller has not taken the file.
-		err = errors.Join(s.gateFile.SetReadDeadline(time.Time{}), s.timerFile.SetReadDeadline(time.Time{}))
+		err = errors.Join(s.outerFile.SetReadDeadline(time.Time{}), s.timerFile.SetReadDeadline(time.Time{}))
 	}
 	if err == nil {
-		s.gateReady, err = s.gateFile.SyscallConn()
+		s.outerReady, err = s.outerFile.SyscallConn()
 	}
 	if err != nil {
 		s.close()
@@ -66,9 +66,10 @@ func (s *socketSet) change(fd int, from, to interest) error {
 
 // wait returns some of the sockets that are ready. It fails once the set has been interrupted.
 func (s *socketSet) wait() ([]int, error) {
-	err := s.gateReady.Read(func(uintptr) bool {
-		if s.poll(); len(s.fds) == 0 && s.shut {
-			s.setGate(false) // That notices whatever has arrived since the poll.
+	err := s.outerReady.Read(func(uintptr) bool {
+		s.poll()
+		if len(s.fds) == 0 && s.shut {
+			s.armOuter(false) // That notices whatever has arrived since the poll.
 		}
 		return len(s.fds) > 0
 	})
@@ -77,25 +78,27 @@ func (s *socketSet) wait() ([]int, error) {
 
 func (s *socketSet) poll() {
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.set), uintptr(unsafe.Pointer(&s.events)), uintptr(len(s.events)), 0, 0, 0)
-	if s.fds = s.fds[:0]; errno == 0 { // Without a timeout, it cannot be interrupted.
+	s.fds = s.fds[:0]
+	if errno == 0 { // Without a timeout, it cannot be interrupted.
 		for _, event := range s.events[:n] {
 			s.fds = append(s.fds, int(event.Fd))
 		}
 	}
 }
 
-func (s *socketSet) setGate(shut bool) {
+func (s *socketSet) armOuter(shut bool) {
 	event := unix.EpollEvent{Events: unix.EPOLLIN}
-	if s.shut = shut; shut {
+	s.shut = shut
+	if shut {
 		event.Events = 0
 	}
-	_ = unix.EpollCtl(s.gate, unix.EPOLL_CTL_MOD, s.set, &event) // It allocates nothing, so it cannot fail.
+	_ = unix.EpollCtl(s.outer, unix.EPOLL_CTL_MOD, s.set, &event) // It allocates nothing, so it cannot fail.
 }
 
 // sleep lets messages gather.
 func (s *socketSet) sleep(d time.Duration) {
 	if !s.shut {
-		s.setGate(true)
+		s.armOuter(true)
 	}
 	if unix.TimerfdSettime(s.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, 1)))}, nil) == nil {
 		var expirations [8]byte
@@ -103,10 +106,10 @@ func (s *socketSet) sleep(d time.Duration) {
 	}
 }
 
-func (s *socketSet) interrupt() { _ = s.gateFile.SetReadDeadline(time.Unix(0, 1)) } // It fails only once closed.
+func (s *socketSet) interrupt() { _ = s.outerFile.SetReadDeadline(time.Unix(0, 1)) } // It fails only once closed.
 
 func (s *socketSet) close() {
-	s.gateFile.Close()
+	s.outerFile.Close()
 	s.timerFile.Close()
 	unix.Close(s.set)
 }

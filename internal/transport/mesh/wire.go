@@ -73,7 +73,8 @@ func readFrame(r *bufio.Reader, limit int) (rpc.Frame, error) {
 		if lengths[i], err = readLength(r); err != nil {
 			return rpc.Frame{}, err
 		}
-		if total += lengths[i]; total > limit {
+		total += lengths[i]
+		if total > limit {
 			return rpc.Frame{}, errTooLarge
 		}
 	}

@@ -38,7 +38,8 @@ func Traffic(socket syscall.RawConn) (read, written int64, known bool) {
 		unacknowledged, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 		unread, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
-		if known = err == nil; known {
+		known = err == nil
+		if known {
 			read, written = int64(info.Bytes_received)-int64(unread), int64(info.Bytes_acked)+int64(unacknowledged)
 		}
 	})

@@ -3,7 +3,7 @@
 import asyncio
 
 from switchyard import errors
-from switchyard._budget import TOKENS_PER_CALL, TOKENS_PER_RETRY
+from switchyard._budget import CREDITS_PER_CALL, CREDITS_PER_RETRY
 from switchyard._connection import Connection
 from switchyard._failures import Stalled
 from switchyard._router import Router
@@ -17,11 +17,11 @@ class Retrier:
 
     def __init__(self, router: Router, kind: str = "") -> None:
         self._router, self._nodes, self._budget = router, router.nodes, router.nodes.budgets[kind]
-        self._paid = False  # whether the last attempt took a token
+        self._paid = False  # whether the last attempt took a credit
         self.failures = self._refusals = self.timeouts = 0
 
     def succeeded(self) -> None:
-        self._budget.earn(TOKENS_PER_RETRY if self._paid else TOKENS_PER_CALL)
+        self._budget.earn(CREDITS_PER_RETRY if self._paid else CREDITS_PER_CALL)
         self._paid = False
         self.failures = self._refusals = self.timeouts = 0
 

@@ -38,12 +38,12 @@ func BuildDiskRig(t testing.TB) (string, error) {
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "building the disk rig: %s", output)
 
-	trial, err := localcluster.MountDisk(rig, filepath.Join(dir, "probe"))
+	probe, err := localcluster.MountDisk(rig, filepath.Join(dir, "probe"))
 	if errors.Is(err, localcluster.ErrNoFUSE) && !needsFUSE() {
 		return "", err
 	}
 	require.NoError(t, err)
-	trial.Unmount()
+	probe.Unmount()
 	return rig, nil
 }
 

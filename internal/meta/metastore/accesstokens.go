@@ -28,9 +28,9 @@ type AccessToken struct {
 // Lapses is when the token was revoked or else expires. It is zero for one that is valid for ever.
 func (a AccessToken) Lapses() time.Time { return cmp.Or(a.Revoked, a.Expires) }
 
-// Tokens is the mirror of the access tokens. The zero value is empty. It is safe for
+// AccessTokens is the mirror of the access tokens. The zero value is empty. It is safe for
 // concurrent use, and its methods take time in proportion to its size, so keep them off the loop.
-type Tokens struct {
+type AccessTokens struct {
 	mu       sync.RWMutex
 	byDigest map[string]*AccessToken
 	// order lists them by revision, among some that have since been replaced or deleted.
@@ -40,11 +40,11 @@ type Tokens struct {
 	// purged is the highest revision at which a token was revoked that has since been deleted.
 	// purgedAt is the revision of the key that says so.
 	purged, purgedAt Revision
-	observe          func(TokenNews)
+	observe          func(AccessTokenNews)
 }
 
-// TokenNews is what became of the access tokens up to a revision.
-type TokenNews struct {
+// AccessTokenNews is what became of the access tokens up to a revision.
+type AccessTokenNews struct {
 	// Changed were made or revoked. If the news is Whole, there are no others.
 	Changed  []AccessToken
 	Deleted  []string // digests
@@ -53,16 +53,17 @@ type TokenNews struct {
 }
 
 // Observe calls f with all the tokens, once there have been any, and then with each change. It calls f with a lock held.
-func (m *Tokens) Observe(f func(TokenNews)) {
+func (m *AccessTokens) Observe(f func(AccessTokenNews)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.observe = f; m.revision > 0 {
-		f(TokenNews{Changed: m.where(func(*AccessToken) bool { return true }), Whole: true, Revision: m.revision})
+	m.observe = f
+	if m.revision > 0 {
+		f(AccessTokenNews{Changed: m.where(func(*AccessToken) bool { return true }), Whole: true, Revision: m.revision})
 	}
 }
 
-func (m *Tokens) apply(pairs []Pair, revision Revision, whole bool) error {
-	news := TokenNews{Whole: whole, Revision: revision}
+func (m *AccessTokens) apply(pairs []Pair, revision Revision, whole bool) error {
+	news := AccessTokenNews{Whole: whole, Revision: revision}
 	var purged, purgedAt Revision
 	for _, pair := range pairs {
 		digest, isToken := strings.CutPrefix(pair.Key, tokenPrefix)
@@ -105,16 +106,16 @@ func (m *Tokens) apply(pairs []Pair, revision Revision, whole bool) error {
 	return nil
 }
 
-func (m *Tokens) remove(digest string) {
+func (m *AccessTokens) remove(digest string) {
 	if old := m.byDigest[digest]; old != nil {
 		m.bytes -= old.size
 		delete(m.byDigest, digest)
 	}
 }
 
-func (m *Tokens) current(token *AccessToken) bool { return m.byDigest[token.Digest] == token }
+func (m *AccessTokens) current(token *AccessToken) bool { return m.byDigest[token.Digest] == token }
 
-func (m *Tokens) where(keep func(*AccessToken) bool) (tokens []AccessToken) {
+func (m *AccessTokens) where(keep func(*AccessToken) bool) (tokens []AccessToken) {
 	for _, token := range m.order {
 		if keep(token) && m.current(token) {
 			tokens = append(tokens, *token)
@@ -124,14 +125,14 @@ func (m *Tokens) where(keep func(*AccessToken) bool) (tokens []AccessToken) {
 }
 
 // Where returns the tokens that keep accepts, in the order in which they were made or revoked.
-func (m *Tokens) Where(keep func(*AccessToken) bool) []AccessToken {
+func (m *AccessTokens) Where(keep func(*AccessToken) bool) []AccessToken {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.where(keep)
 }
 
 // Bytes is how much of the store the tokens take.
-func (m *Tokens) Bytes() int {
+func (m *AccessTokens) Bytes() int {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.bytes
@@ -139,7 +140,7 @@ func (m *Tokens) Bytes() int {
 
 // A Page is the tokens that were made or revoked in a range of revisions.
 type Page struct {
-	Tokens []AccessToken
+	AccessTokens []AccessToken
 	// Revision is where the range ends, and More is set if the mirror goes further.
 	Revision Revision
 	More     bool
@@ -151,7 +152,7 @@ type Page struct {
 const pageBytes = 1 << 20
 
 // Page returns the page that follows a revision. It costs only as much as it returns.
-func (m *Tokens) Page(after Revision) Page {
+func (m *AccessTokens) Page(after Revision) Page {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	page, bytes := Page{Revision: m.revision, Purged: m.purged}, 0
@@ -160,8 +161,9 @@ func (m *Tokens) Page(after Revision) Page {
 			page.Revision, page.More = after, true
 			break
 		}
-		if after = token.Revision; m.current(token) {
-			page.Tokens, bytes = append(page.Tokens, *token), bytes+token.size
+		after = token.Revision
+		if m.current(token) {
+			page.AccessTokens, bytes = append(page.AccessTokens, *token), bytes+token.size
 		}
 	}
 	return page
