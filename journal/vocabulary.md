@@ -22,7 +22,7 @@ Someone who had written none of the code started at `docs/architecture.md`, and 
 | 9 | Verbs named nothing, or two things: `Ask`, `Hear`, `Heard`, `settle`, `check`, `follow`, `with`, `lastResort`. The relays' *chain* was not the log's | `RequestSwap` and `AskProgress`, `LearnHandover`, `KnowsRequest`, `completeRequest` and `advanceCommit`, and so on. Relays form a *path* |
 | 10 | `sequencer.go` mixed the queue, the batches and the controller's questions, and `submit`, `send` and `commit` had no comment | `inbox.go` and `condition.go`. The package comment names the four functions that an append passes |
 
-`assessOwn` is one table of causes, and is best read whole. Other functions of over 20 branches remain, off these two paths. The largest are `Repairer.AcceptLoss`, `walk.endLast` and `Engine.describeLogs`.
+`assessOwn` is one table of causes, and is best read whole. Other functions of over 20 branches remain, off these two paths. The largest, with 26 or 27, are recovery's `walk.endLast`, the members' `plan` and the client's `reader.stream`.
 
 ## How the words were changed
 

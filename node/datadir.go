@@ -109,23 +109,10 @@ func openDataDir(dir, node, initialMembers string) (_ *dataDir, err error) {
 		}
 	}()
 
-	m := new(memory)
-	f.memory.Store(m)
-	if f.written, err = os.ReadFile(f.path(memoryFile)); errors.Is(err, fs.ErrNotExist) {
-		*m, err = memory{Format: dataDirFormat, Node: node, Disk: newID(), Ticket: newID()}, nil
-	} else if err == nil {
-		err = m.parse(f.written)
+	if err := f.load(node, initialMembers); err != nil {
+		return nil, err
 	}
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("cannot read the identity of the data directory %s: %w", dir, err)
-	case m.Node != node:
-		return nil, fmt.Errorf("the data directory %s belongs to node %s, not to %s", dir, m.Node, node)
-	case m.Cluster == "":
-		m.InitialMembers = initialMembers
-	case m.InitialMembers != initialMembers && m.InitialMembers != "" && initialMembers != "":
-		return nil, fmt.Errorf("the data directory %s belongs to another cluster, whose initial members are %q; if only their addresses have changed, use --join instead", dir, m.InitialMembers)
-	}
+	m := f.memory.Load()
 	cluster, err := f.checkSegments()
 	if err != nil {
 		return nil, err
@@ -148,6 +135,28 @@ func openDataDir(dir, node, initialMembers string) (_ *dataDir, err error) {
 		return nil, err
 	}
 	return f, errors.Join(f.update(func(*memory) {}), disk.SyncDir(f.dir))
+}
+
+// load reads the directory's identity, or draws one if it has none. It fails if that is another node's or another cluster's.
+func (f *dataDir) load(node, initialMembers string) (err error) {
+	m := new(memory)
+	f.memory.Store(m)
+	if f.written, err = os.ReadFile(f.path(memoryFile)); errors.Is(err, fs.ErrNotExist) {
+		*m, err = memory{Format: dataDirFormat, Node: node, Disk: newID(), Ticket: newID()}, nil
+	} else if err == nil {
+		err = m.parse(f.written)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("cannot read the identity of the data directory %s: %w", f.dir, err)
+	case m.Node != node:
+		return fmt.Errorf("the data directory %s belongs to node %s, not to %s", f.dir, m.Node, node)
+	case m.Cluster == "":
+		m.InitialMembers = initialMembers
+	case m.InitialMembers != initialMembers && m.InitialMembers != "" && initialMembers != "":
+		return fmt.Errorf("the data directory %s belongs to another cluster, whose initial members are %q; if only their addresses have changed, use --join instead", f.dir, m.InitialMembers)
+	}
+	return nil
 }
 
 // keepZone records the node's zone. It fails if the node had one and now has none, since

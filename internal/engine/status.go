@@ -172,33 +172,38 @@ func (e *Engine) describeLogs(s *ClusterStatus, heard []*nodeReport) {
 		}
 	}
 	for _, c := range e.Store.Chains() {
-		l, open, log := s.Logs[c.Name], c.Open(), e.Logs.Get(c.Name)
-		l.Stopped = true
-		if c.Recovering() {
-			s.found.say(Fault, "%v", c.Refusal())
-		} else if e.Peers.Lost(open.Sequencer, open.Incarnation, log.Opened) {
-			s.found.say(Symptom, "log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet; if that lasts, bring back the nodes that are down", c.Name, open.Sequencer)
-		} else if err := e.Gateway.NoRoom(log); err != nil {
-			s.found.say(Fault, "%v", err)
-		} else if faults[c.Name] != "" {
-			s.found.say(Symptom, "log %q does not serve, as %s: mend the nodes that are named here, or swap it to other nodes or another protocol", c.Name, faults[c.Name])
-		} else {
-			l.Stopped = false
-		}
-		// In a severe overload a gateway can go without an answer for seconds, though the sequencer commits.
-		if l.Saturated && (!l.Stopped || commits[c.Name]) {
-			s.found.say(Fault, "log %q cannot keep up, and %s entries wait at the nodes alone: send it less, or swap it from %s to a faster protocol or faster nodes",
-				c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol)
-		}
-		if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimTarget > c.Trim) {
-			s.found.say(Fault, "log %q is not trimmed, since a restore may have set back its policy or lost a cursor: check those, and run 'switchyard log confirm %[1]s'", c.Name)
-		}
-		if warning := e.Placer.PinWarning(c); warning != "" {
-			s.Warnings = append(s.Warnings, warning)
-		}
-		if c.Swap != nil {
-			s.found.say(Symptom, "log %q has not finished its swap to %s: if that lasts, swap it back with 'switchyard swap %[1]s --to %[3]s'", c.Name, c.Swap.Layout.Protocol, open.Placement.Protocol)
-		}
+		e.diagnoseLog(s, c, faults[c.Name], commits[c.Name])
+	}
+}
+
+// diagnoseLog adds a log's findings, given the fault that the nodes report of it, if any, and whether its sequencer commits.
+func (e *Engine) diagnoseLog(s *ClusterStatus, c *chain.Chain, fault string, commits bool) {
+	l, open, log := s.Logs[c.Name], c.Open(), e.Logs.Get(c.Name)
+	l.Stopped = true
+	if c.Recovering() {
+		s.found.say(Fault, "%v", c.Refusal())
+	} else if e.Peers.Lost(open.Sequencer, open.Incarnation, log.Opened) {
+		s.found.say(Symptom, "log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet; if that lasts, bring back the nodes that are down", c.Name, open.Sequencer)
+	} else if err := e.Gateway.NoRoom(log); err != nil {
+		s.found.say(Fault, "%v", err)
+	} else if fault != "" {
+		s.found.say(Symptom, "log %q does not serve, as %s: mend the nodes that are named here, or swap it to other nodes or another protocol", c.Name, fault)
+	} else {
+		l.Stopped = false
+	}
+	// In a severe overload a gateway can go without an answer for seconds, though the sequencer commits.
+	if l.Saturated && (!l.Stopped || commits) {
+		s.found.say(Fault, "log %q cannot keep up, and %s entries wait at the nodes alone: send it less, or swap it from %s to a faster protocol or faster nodes",
+			c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol)
+	}
+	if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimTarget > c.Trim) {
+		s.found.say(Fault, "log %q is not trimmed, since a restore may have set back its policy or lost a cursor: check those, and run 'switchyard log confirm %[1]s'", c.Name)
+	}
+	if warning := e.Placer.PinWarning(c); warning != "" {
+		s.Warnings = append(s.Warnings, warning)
+	}
+	if c.Swap != nil {
+		s.found.say(Symptom, "log %q has not finished its swap to %s: if that lasts, swap it back with 'switchyard swap %[1]s --to %[3]s'", c.Name, c.Swap.Layout.Protocol, open.Placement.Protocol)
 	}
 }
 

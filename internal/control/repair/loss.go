@@ -62,8 +62,11 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	lost.From = end.Position
 	if s.End == nil {
 		lost.To = log.Chain.Resumption(end, ended)
-	} else if lost.To, lost.Batches = s.End.Position, uint64(s.End.Offset-end.Offset); end == *s.End {
-		return lost, nil
+	} else {
+		lost.To, lost.Batches = s.End.Position, uint64(s.End.Offset-end.Offset)
+		if end == *s.End {
+			return lost, nil
+		}
 	}
 	if err := k.sureOfLoss(s); err != nil {
 		return Loss{}, err
@@ -82,23 +85,29 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		lost.Saved, lost.File = saved, k.Name+":"+path
 	}
 	err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
-		switch now := c.Segment(s.Number); {
-		case now == nil && c.Rebuild == rebuild, now != nil && now.End != nil && *now.End == end:
-			return nil, nil
-		case now != nil && now.End == nil && now.AcceptedEnd != nil && *now.AcceptedEnd == end && (ended || c.Successor == nil || c.Successor.AcceptedEnd != nil):
-			return nil, nil
-		case c.Rebuild != rebuild || now.Version != s.Version || (now.End == nil) != (s.End == nil),
-			now.End == nil && (now.AcceptedEnd != nil && now.AcceptedEnd.Offset < end.Offset || c.SuccessorID() != successor.Identity()):
-			return nil, api.Errorf(api.Error_UNKNOWN, "segment %d has changed meanwhile", s.Number)
-		case s.End == nil:
-			return c.AcceptLoss(end, ended), nil
-		}
-		return c.Cut(s, end), nil
+		return lossChange(c, s, end, successor, ended, rebuild)
 	})
 	if err == nil {
 		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "segment", s.Number, "from", lost.From, "to", lost.To, "saved", saved, "file", path)
 	}
 	return lost, err
+}
+
+// lossChange ends a segment at a boundary. It is nil if the chain has that already, and fails if the segment, the
+// successor or the rebuild is no longer the one that the loss was worked out from. If ended is set, the successor could be ended.
+func lossChange(c *chain.Chain, s *chain.Segment, end batch.Boundary, successor *chain.Successor, ended bool, rebuild uint64) (*chain.Change, error) {
+	switch now := c.Segment(s.Number); {
+	case now == nil && c.Rebuild == rebuild, now != nil && now.End != nil && *now.End == end:
+		return nil, nil
+	case now != nil && now.End == nil && now.AcceptedEnd != nil && *now.AcceptedEnd == end && (ended || c.Successor == nil || c.Successor.AcceptedEnd != nil):
+		return nil, nil
+	case c.Rebuild != rebuild || now.Version != s.Version || (now.End == nil) != (s.End == nil),
+		now.End == nil && (now.AcceptedEnd != nil && now.AcceptedEnd.Offset < end.Offset || c.SuccessorID() != successor.Identity()):
+		return nil, api.Errorf(api.Error_UNKNOWN, "segment %d has changed meanwhile", s.Number)
+	case s.End == nil:
+		return c.AcceptLoss(end, ended), nil
+	}
+	return c.Cut(s, end), nil
 }
 
 // inventoried fails if a restored log is disabled, or may be about to gain what a node has not yet listed.
@@ -114,7 +123,7 @@ func (k *Repairer) inventoried(c *chain.Chain) error {
 
 // sureOfLoss fails if what this node could not read may only be out of its own reach.
 func (k *Repairer) sureOfLoss(s *chain.Segment) error {
-	uncertainty := func(format string, args ...any) error {
+	maybeCutOff := func(format string, args ...any) error {
 		return api.Errorf(api.Error_REFUSED, "%s may be cut off, so ask another node: %s", k.Name, fmt.Sprintf(format, args...))
 	}
 	members, heard := 0, 0
@@ -127,12 +136,12 @@ func (k *Repairer) sureOfLoss(s *chain.Segment) error {
 		}
 	}
 	if members > 0 && heard < (members+1)/2 {
-		return uncertainty("it hears only %d of the metadata store's %d members", heard, members)
+		return maybeCutOff("it hears only %d of the metadata store's %d members", heard, members)
 	}
 	for _, holder := range s.Nodes() {
 		for _, p := range k.peers.All() {
 			if !k.peers.Get(holder).Up && p.Up && p.Name != k.Name && k.stillHears(p, holder) {
-				return uncertainty("%s still hears %s", p.Name, holder)
+				return maybeCutOff("%s still hears %s", p.Name, holder)
 			}
 		}
 	}

@@ -207,7 +207,7 @@ var bugs = []bug{
 		{"internal/meta/chain/loss.go", " && c.SuccessorID() != h.Next.ID", ""},
 	}},
 	{"table-crosses-a-gap", "", []edit{
-		{"internal/log/sequencer/host.go", "r.dedupState.table.Tail < c.LostTo", "false"},
+		{"internal/log/sequencer/host.go", "r.dedupState.table.Tail < c.LostTo", "false && c.LostTo > 0"},
 	}},
 	{"sweep-deletes-a-successor", "", []edit{
 		{"internal/control/repair/scrub.go", "w.Chain.All()", "w.Chain.Segments.All()"},
@@ -228,7 +228,7 @@ var bugs = []bug{
 		{commitPoint, "err := s.protocol.CheckOpen(t, s.Segment.Placement)", "var err error"},
 	}},
 	{"tail-from-earlier-round", "BUG_EARLIER_ROUND", []edit{
-		{commitPoint, "s.answerTailChecks(round, ", "round, s.checks = append(round, s.checks...), nil; s.answerTailChecks(round, "},
+		{commitPoint, "s.answerTailChecks(round, ", "round, s.tailChecks = append(round, s.tailChecks...), nil; s.answerTailChecks(round, "},
 	}},
 	{"tail-after-close", "BUG_TAIL_AFTER_CLOSE", []edit{
 		{commitPoint, " || !s.is(Open, Draining, Failed) {", " || s.Started.IsZero() {"},
