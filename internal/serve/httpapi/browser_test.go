@@ -212,6 +212,13 @@ func TestAFailoverIsShownAsItWas(t *testing.T) {
 		const row = document.querySelector("#history tr:last-child");
 		row.cells[3].textContent = "sequencer a-node-with-a-long-name.eu-west-1.example.com could not keep up, and then two replicas dropped out";
 		return row.lastChild.getBoundingClientRect().right <= row.closest(".scroll").getBoundingClientRect().right + 1;`), "a long reason hides the pause")
+
+	// The failover's own segment is replaced at once, and is too narrow for a label.
+	require.JSONEq(t, `["paused 21 ms"]`, p.evaluate(`
+		const { drawTrack } = await import("./dashboard/track.js");
+		const segment = (number, start, end, pause_ms) => ({ number, start, end, pause_ms, protocol: "quorum", nodes: [], bytes: 0, reason: "lost" });
+		drawTrack({ cursors: [], segments: [segment(0, 0, 1e6, null), segment(1, 1e6, 1e6 + 10, 21), segment(2, 1e6 + 10, null, 1)] }, 2e6);
+		return [...document.querySelectorAll("#track .pause")].map((label) => label.textContent);`))
 }
 
 func TestThePageShowsAndAllowsOnlyWhatItsAccessTokenGrants(t *testing.T) {

@@ -1,4 +1,4 @@
-// The rate and the wait over time, on a ground coloured by the protocol in use.
+// The rate and the latency over time, on a ground coloured by the protocol in use.
 
 import { $, compact, duration, show, svg } from "./dom.js";
 

@@ -13,7 +13,7 @@ export function drawLog({ name, chain, tail, activity, samples }) {
   show($("figures"), Object.entries({
     "Entries a second": latest?.rate != null ? count(latest.rate) : "–",
     "Bytes a second": latest?.bytes != null ? size(latest.bytes) : "–",
-    "Wait, 99%": duration(latest?.p99),
+    "Latency, p99": duration(latest?.p99),
     "Tail": count(tail),
     "Trim point": count(chain.trim_point),
     "Size": size(chain.segments.reduce((bytes, s) => bytes + s.bytes, 0)),

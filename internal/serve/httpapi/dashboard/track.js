@@ -55,14 +55,19 @@ export function drawTrack(chain, tail) {
     svg("g", {}, cursors(all, chain.cursors, axis, width)));
 }
 
-// points leads from one stretch to the next, and says how long appends paused there.
+// labelled is the least width of a stretch that has room for its pause.
+const labelled = 40;
+
+// points leads from one stretch to the next, and says how long appends paused there. A failover's segment is
+// soon replaced, and has no room for its own pause, so the next one shows the longer of the two.
 function points(from, to, y) {
   if (from.protocol === to.protocol && to.reason === "the segment was full") return [];
   const x = from.x + from.width, middle = (x + to.x) / 2;
+  const pause = Math.max(to.pause_ms, from.width > labelled ? 0 : from.pause_ms ?? 0);
   return [
     svg("path", { class: "switch", d: `M${x} ${y(from.protocol)}C${middle + 4} ${y(from.protocol)} ${middle - 4} ${y(to.protocol)} ${to.x} ${y(to.protocol)}` }),
-    to.pause_ms != null && to.width > 40 &&
-      svg("text", { class: "pause", x: to.x, y: y(to.protocol) - thickness / 2 - 4 }, to.width > 90 && "paused ", duration(to.pause_ms)),
+    to.pause_ms != null && to.width > labelled &&
+      svg("text", { class: "pause", x: to.x, y: y(to.protocol) - thickness / 2 - 4 }, to.width > 90 && "paused ", duration(pause)),
   ];
 }
 
