@@ -219,7 +219,9 @@ func TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry(t *testing.T) {
 		first := s.chain().Successor
 		appendsTo, noSealAt = "nobody", "n3"
 		// Another node would write a begin to its own disk, or copy the first one while it seals.
-		onlyN2TakesOver := s.drop(func(m *message) bool { return (m.method == "quorum.seal" || m.method == "store.commit") && m.from != "n2" })
+		onlyN2TakesOver := s.drop(func(m *message) bool {
+			return (m.method == "quorum.seal" || m.method == "store.commit") && m.from != "n2"
+		})
 		s.machine(first.Sequencer).kill()
 		s.machine(first.Sequencer).start()
 		awaitBegin(s.n2) // It needs no network to write its own copy.
