@@ -32,7 +32,7 @@ func (c *secureCluster) plantTokens(t *testing.T, count int, like metastore.Acce
 		for range min(120, count-len(secrets)) {
 			secret, digest := auth.NewSecret()
 			like.Digest, like.Principal, secrets = digest, fmt.Sprint("service", len(secrets)), append(secrets, secret)
-			txn.Success = append(txn.Success, etcd.Put("switchyard/access/tokens/"+digest, append([]byte("1"), must(json.Marshal(like))(t)...)))
+			txn.Success = append(txn.Success, etcd.Put("switchyard/access/tokens/"+digest, append([]byte("2"), must(json.Marshal(like))(t)...)))
 		}
 		txn.Success = append(txn.Success, etcd.Put("switchyard/access/version", []byte("1")))
 		await(t, "the store takes the tokens", func() bool {
@@ -123,7 +123,7 @@ func TestAReplicaThatMissedARevocationFindsOutAfterTheTokenIsDeleted(t *testing.
 	require.NoError(t, json.Unmarshal(find().Kvs[0].Value[1:], &token))
 	token.Revoked = time.Now().Add(-time.Hour)
 	must(store.Write(bounded(t), &pb.TxnRequest{Success: []*pb.RequestOp{
-		etcd.Put("switchyard/access/tokens/"+token.Digest, append([]byte("1"), must(json.Marshal(token))(t)...)),
+		etcd.Put("switchyard/access/tokens/"+token.Digest, append([]byte("2"), must(json.Marshal(token))(t)...)),
 		etcd.Put("switchyard/access/version", []byte("1")),
 	}}))(t)
 	await(t, "the token is deleted", func() bool { return len(find().Kvs) == 0 })
