@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -145,5 +146,19 @@ func TestSendTailAnswersEveryCallerOnce(t *testing.T) {
 	c.Close()
 	if err := <-failed; err == nil {
 		t.Error("a frozen node answered")
+	}
+}
+
+func TestACallThatReachesNoNodeSaysWhy(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	must(t, listener.Close())
+	c, err := Dial([]string{listener.Addr().String()})
+	must(t, err)
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := c.CreateLog(ctx, "orders", nil); !strings.Contains(err.Error(), "connection refused") {
+		t.Fatalf("got %q, which does not say that the connection was refused", err)
 	}
 }

@@ -335,10 +335,14 @@ func (r *router) try(n *node) {
 	r.candidate = c
 	go func() { // It ends when the connection is closed, or its watch ends.
 		var first *api.WatchNodeResponse
-		err := r.nodes.attempt(c.ctx, pause, timeout, func(ctx context.Context) (err error) {
-			first, err = c.greet(ctx, watched)
-			return err
+		var greetErr error
+		err := r.nodes.attempt(c.ctx, pause, timeout, func(ctx context.Context) error {
+			first, greetErr = c.greet(ctx, watched)
+			return greetErr
 		})
+		if err == context.Canceled && greetErr != nil { // A failed greeting closes the connection, which says less than why it failed.
+			err = greetErr
+		}
 		r.locked(func() { r.attempted(c, first, err) })
 		if c.watch == nil {
 			return
