@@ -174,11 +174,11 @@ func (d *demo) check(ctx context.Context) error {
 	table := tabwriter.NewWriter(d.out, 0, 0, 2, ' ', 0)
 	printChain(table, chain)
 	fmt.Fprintln(table)
-	row(table, "", "APPENDS/S", "WAIT P50", "P99", "WORST", "LONGEST PAUSE")
+	row(table, "", "APPENDS/S", "LATENCY P50", "P99", "WORST", "LONGEST PAUSE")
 	for _, r := range d.summary {
 		row(table, r.when, count(r.AppendsPerSecond), millis(r.Latency.P50), millis(r.Latency.P99), millis(r.Latency.Max), millis(r.LongestPause))
 	}
-	fmt.Fprintln(table, "\nA wait runs from when an append was due until a majority had it on disk and said so.")
+	fmt.Fprintln(table, "\nLatency runs from when an append was due until a majority had it on disk and said so.")
 	return table.Flush()
 }
 
@@ -206,7 +206,7 @@ func (d *demo) watch(began time.Time, event, calm string) {
 		if f.Seconds == 0 {
 			return // the load was abandoned
 		}
-		fmt.Fprintf(d.out, "   %9s/s   wait p50 %9s   p99 %9s   worst %9s", count(f.AppendsPerSecond), millis(f.Latency.P50), millis(f.Latency.P99), millis(f.Latency.Max))
+		fmt.Fprintf(d.out, "   %9s/s   latency p50 %9s   p99 %9s   worst %9s", count(f.AppendsPerSecond), millis(f.Latency.P50), millis(f.Latency.P99), millis(f.Latency.Max))
 		if f.Refused > 0 {
 			fmt.Fprintf(d.out, "   %s refused", count(f.Refused))
 		}

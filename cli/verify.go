@@ -81,7 +81,7 @@ and its timeline. An interrupt ends the faults early.`,
 	flags.StringVar(&config.Dir, "dir", "", "an empty `directory` for the cluster, which is kept (default a temporary one)")
 	flags.StringVar(&save, "save", "", "save the history in this `file`")
 	flags.StringVar(&check, "check", "", "check the history in this `file` instead of making one")
-	flags.StringVar(&timeline, "timeline", "", "draw the waits and faults in this HTML `file`")
+	flags.StringVar(&timeline, "timeline", "", "draw the latencies and faults in this HTML `file`")
 	out = addJSONFlag(cmd)
 	return cmd
 }
