@@ -142,6 +142,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 | [The promises, on separate machines](runs/promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |
 | [Visible on all](runs/visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
+| [The deployments](runs/deployments.md) | What happened under systemd, Podman, Compose, a Kubernetes API server and Ceph |
 | [The review](runs/review.md) | Reading what the checks reach least |
 | [Checks that had been relaxed](runs/relaxed-checks.md) | A second reader's verdict on each, and the bounds that were put back |
 | [The suite](runs/suite.md) | Few clusters at once, and what a starved machine exposed |
