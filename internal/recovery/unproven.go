@@ -10,6 +10,8 @@ import (
 
 // recordUnproven records the batches that were found, and that the chain does not show because a missing successor may have given
 // their positions to other entries. Each is recorded with the segment whose loss would give it up: the open one, or a missing stretch.
+//
+// A node that has answered an earlier round counts as having answered, though this one may not reach it. So what that round found is kept.
 func (w *walk) recordUnproven() {
 	segments := slices.DeleteFunc(slices.Clone(w.segments), (*chain.Segment).Empty)
 	slices.Reverse(segments)
@@ -19,22 +21,12 @@ func (w *walk) recordUnproven() {
 	if !w.recovering() {
 		return
 	}
+	recorded := map[uint64]loglet.Offset{} // how far, by segment ID
 	for i, found := range w.described {
 		w.t.Breathe(i)
 		own := &found.description.Segment
-		at := min(len(segments)-1, sort.Search(len(segments), func(i int) bool { return segments[i].Number >= own.Number }))
-		var from loglet.Offset
-		if s := segments[at]; s.ID == own.ID && !s.Unplaced() {
-			if s.Restored == nil {
-				continue // Its successor says where it ends.
-			}
-			from = s.Restored.Offset
-			if s.End != nil {
-				at++
-			}
-		}
-		owner := segments[at]
-		if !owner.Unplaced() && (owner.End != nil || w.recovery.Undecided == "" || own.Number < owner.Number || own.Era() < owner.Era()) {
+		owner, from := w.givenUpWith(segments, own.Number, own.ID)
+		if owner == nil || !owner.Unplaced() && own.Era() < owner.Era() {
 			continue
 		}
 		a, ok := best(found.assemblies(endless, own.Placement), endless, w.head.Layout.Replicas, own.Placement, own.Placement)
@@ -44,5 +36,38 @@ func (w *walk) recordUnproven() {
 		// Nothing is written under this placement, so it needs no IDs of its own, and every round comes to the same.
 		p, _ := w.e.place(a, a.tail(1), w.head.Layout.Replicas, func() uint64 { return own.ID }, own.Placement)
 		owner.Unproven = append(owner.Unproven, chain.Unproven{Number: own.Number, ID: own.ID, Placement: p, From: from, To: a.tail(1)})
+		recorded[own.ID] = a.tail(1)
 	}
+	if w.known == nil {
+		return
+	}
+	for s := range w.known.Segments.All() {
+		for _, u := range s.Unproven {
+			owner, from := w.givenUpWith(segments, u.Number, u.ID)
+			u.From = max(u.From, from, recorded[u.ID])
+			if owner != nil && u.From < u.To {
+				owner.Unproven, recorded[u.ID] = append(owner.Unproven, u), u.To
+			}
+		}
+	}
+}
+
+// givenUpWith returns the one of a chain's segments whose loss would give up batches of the segment
+// with a number and an ID, and the offset of the first such batch. It is nil if there is none.
+func (w *walk) givenUpWith(segments []*chain.Segment, number, id uint64) (owner *chain.Segment, from loglet.Offset) {
+	at := min(len(segments)-1, sort.Search(len(segments), func(i int) bool { return segments[i].Number >= number }))
+	if s := segments[at]; s.ID == id && !s.Unplaced() {
+		if s.Restored == nil {
+			return nil, 0 // Its successor says where it ends.
+		}
+		from = s.Restored.Offset
+		if s.End != nil {
+			at++
+		}
+	}
+	owner = segments[at]
+	if !owner.Unplaced() && (owner.End != nil || w.recovery.Undecided == "" || number < owner.Number) {
+		return nil, 0
+	}
+	return owner, from
 }

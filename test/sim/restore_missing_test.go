@@ -74,6 +74,21 @@ func TestARestoreWithoutTwoMachinesSavesWhatItGivesUp(t *testing.T) {
 	})
 }
 
+// The last entry is on n1, whose chain says so. That is replaced by the chain of a node that cannot list n1's copies.
+func TestWhatOnlyAnEarlierRoundHasFoundIsSavedToo(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.wait(15 * time.Second)
+		s.drop(messages("quorum.append", "", "n3"))
+		s.write(s.n1)
+		s.drop(func(m *message) bool { return m.method == "rebuild.account" && across("n1")(m) })
+		s.restore(nil, s.n2, s.n5)
+		s.expectRecovering("may hold a later part")
+		s.acceptLosses(s.task, []*workload{{client: s.client}}, []*machine{s.n2, s.n5})
+		s.expect(s.result.Reached[UnprovenSaved] == 1, "%d entries were saved", s.result.Reached[UnprovenSaved])
+		s.over = true
+	})
+}
+
 func TestALogCannotGoDownToOneReplica(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (*chain.Segment, error) {
