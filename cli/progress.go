@@ -88,7 +88,7 @@ func (b *progressBar) show(p *api.Progress, now time.Time) bool {
 	b.clear()
 	for _, reason := range p.Stuck {
 		if !slices.Contains(last.GetStuck(), reason) {
-			fmt.Fprintln(b.w, "stuck:", reason)
+			fmt.Fprintln(b.w, "waiting:", reason)
 		}
 	}
 
