@@ -59,3 +59,16 @@ that share the machines' cores. Under a second `bench`, one node was rolled back
 
 Real systemd, ssh, Docker or Kubernetes. An upgrade across a change of format: these two builds were twenty minutes apart. On separate
 machines: the `etcd` protocol, a restore, a lost majority, and a new authority. A real S3 bucket, the Python client, the dashboard in a browser, and `make test`.
+
+## Before the first release
+
+Someone else who had written none of it took a fresh clone of `5353086`, and of later commits as the fixes landed. The README, the demo, the tutorial, the Python page and the config database's first example were followed as written.
+
+| Stumble | Now |
+|---|---|
+| With no cluster running, every command said that its last failure was `context canceled` | It says that the connection was refused |
+| The README's example was a fragment, and it and the Python one failed when run a second time | Both run twice, and the first is a whole program |
+| The tutorial failed in a directory where `dev` had already made a log `orders` | It says to remove that cluster |
+| Nothing said how to use the client from another module, while no version is published | The examples' page does |
+| A retirement that was going well printed `stuck` three times | It prints `waiting` |
+| After a failover of 21 ms the dashboard's track said `paused 1.3 ms`, which was the handover that followed | It shows the longer pause |
