@@ -35,6 +35,15 @@ func TestANodeThatIsCutOffNamesTheOthers(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsCutOffTogetherWithTheSequencerNamesTheOthers(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.write(s.n5)
+		s.drop(across("n1", "n5"))
+		s.start(s.n5)
+		s.soon(400*time.Millisecond, "the node advises the others", func() bool { return slices.Equal(s.advice(s.n5), []string{"n2", "n3", "n4"}) })
+	})
+}
+
 func TestANodeThatHasLostOnlyTheSequencerNamesThoseThatHaveNot(t *testing.T) {
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		m, want := s.n5, []string{"n2", "n3", "n4"}

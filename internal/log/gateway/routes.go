@@ -58,7 +58,7 @@ func (g *Gateway) Routes() Routes {
 	r.Elsewhere = map[string][]string{}
 	for log := range g.logStates {
 		var to []string
-		if target := log.Target(); g.outOfReach(target, r.Otherwise != nil) {
+		if target := log.Target(); g.outOfReach(target) {
 			to = r.Otherwise
 			if to == nil {
 				to = g.inTouchWith(g.peers.Get(target.Sequencer))
@@ -71,17 +71,18 @@ func (g *Gateway) Routes() Routes {
 	return r
 }
 
-// outOfReach reports whether this node has lost a segment's sequencer, or is its sequencer and has lost its majority.
-func (g *Gateway) outOfReach(s *chain.Segment, inMinority bool) bool {
-	if s.Sequencer != g.endpoint.Name {
-		return g.peers.Get(s.Sequencer).Down
-	}
-	nodes := s.Placement.Nodes()
+// outOfReach reports whether this node has lost a segment's sequencer, or that has lost its majority.
+// The sequencer may be on this node, or on another that is cut off together with it.
+func (g *Gateway) outOfReach(s *chain.Segment) bool {
+	sequencer, nodes := g.peers.Get(s.Sequencer), s.Placement.Nodes()
 	all := len(nodes)
-	if all == 0 { // The protocol chooses its own members.
-		return inMinority
+	switch {
+	case sequencer.Down:
+		return true
+	case all == 0: // The protocol chooses its own members.
+		return g.peers.IsCutOff(sequencer)
 	}
-	return 2*len(slices.DeleteFunc(nodes, func(name string) bool { return g.peers.Get(name).Down })) <= all
+	return 2*len(slices.DeleteFunc(nodes, func(name string) bool { return !sequencer.Reaches(name) })) <= all
 }
 
 // inTouchWith names the nodes that still hear one which this node has lost.
