@@ -171,7 +171,7 @@ func (r *router) suspect(c *conn, why error, among []string) {
 	}
 	r.drop(&r.candidate)
 	r.spare.watch.ask()
-	r.enter(asking, spareTimeout+r.randomSpread())
+	r.enter(asking, spareTimeout+rand.N(min(3*r.nodes.currentSpread(), maxSearchSpread)+1))
 }
 
 // failed notes that a call has failed, and reports whether its connection was still the active one.

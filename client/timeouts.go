@@ -16,6 +16,9 @@ const (
 	grace = 500 * time.Millisecond
 	// spareTimeout is how long the spare has to answer, before the client tries other nodes.
 	spareTimeout = time.Second
+	// If the spare is silent too, it is likelier that the whole cluster is than that both are lost. So in a large
+	// fleet the search for a third node begins at a random time within three times the spread, up to this.
+	maxSearchSpread = 6 * time.Second
 	// stall is when a call gives up on a node that is alive, and does nothing for it.
 	stall = 4 * time.Second
 	// linger is how long a connection stays open for the answers that it owes, after the client has moved on.

@@ -37,6 +37,8 @@ type watcher struct {
 	mu    sync.Mutex // orders the responses
 	node  string
 	ended bool
+	// inUse is called when the client is told to move here, so that its connection is no longer closed as a spare.
+	inUse func()
 }
 
 // WatchNode implements [api.LogServer].
@@ -66,6 +68,7 @@ func (s *Server) WatchNode(stream api.Log_WatchNodeServer) error {
 				return api.Errorf(api.Error_REFUSED, "this node is short of file descriptors, and takes no spare connections")
 			}
 			defer release()
+			w.inUse = release
 		}
 		time.Sleep(questionSpacing - time.Since(asked))
 		s.watchers.watch(w, req.Node)
@@ -125,6 +128,9 @@ func (s *Server) respond(w *watcher) error {
 	if r := s.routing.Load(); r != nil {
 		response.Leave = response.Serving && slices.Contains(r.lost, w.node)
 		response.Endpoints, response.SameZone = r.stay.Endpoints, r.sameZone
+	}
+	if response.Leave && w.inUse != nil {
+		w.inUse()
 	}
 	return w.stream.Send(response)
 }
