@@ -108,6 +108,28 @@ func TestNothingMovesWhenTheWholeClusterFreezesAndResumesNodeByNode(t *testing.T
 	})
 }
 
+func TestABatchInFlightOutlastsALongFreezeOfTheWholeCluster(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.write(s.n1)
+		release := s.hold(messages("quorum.append.reply", "", "n1"))
+		a := s.start(s.n1)
+		s.wait(5 * time.Millisecond)
+		var resumes []func()
+		for _, m := range s.machines {
+			resumes = append(resumes, s.pause(m))
+		}
+		s.wait(10 * time.Second)
+		for _, resume := range resumes {
+			resume()
+		}
+		s.wait(300 * time.Millisecond) // Every node has a backlog.
+		release()
+		s.awaitAnswer(a)
+		s.wait(2 * time.Second)
+		s.expect(s.chain().Open().Number == 0, "the log was handed over because %s", s.chain().Open().Origin.Reason)
+	})
+}
+
 // A sweep of seeds reaches the cuts only at the end of some runs. This goes straight to them.
 func TestRandomCutsHeldInPlace(t *testing.T) {
 	for seed := *firstFlag; seed < *firstFlag+*seedsFlag; seed++ {

@@ -65,6 +65,7 @@ type Table struct {
 	due time.Time
 	// cutOffAt is when this node lost touch with the majority, or zero. Until abstainUntil it casts no new vote.
 	cutOffAt, abstainUntil time.Time
+	resumed                time.Time
 
 	// listed is set once the nodes are known. Until then this node would be a majority by itself.
 	listed bool

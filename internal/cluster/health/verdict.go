@@ -73,8 +73,14 @@ func (t *Table) abstainFor(away time.Duration) {
 func (t *Table) notePause() {
 	if late := t.endpoint.Since(t.due); !t.due.IsZero() && late > minOverdue {
 		t.abstainFor(late)
+		if late > timeouts.ReplicaLag {
+			t.resumed = t.endpoint.Now()
+		}
 	}
 }
+
+// Resumed is when this node last came back from a long pause. What it had been waiting for has had no chance before that.
+func (t *Table) Resumed() time.Time { return t.resumed }
 
 // noteReturn is called when a link that was down comes up.
 func (t *Table) noteReturn() {

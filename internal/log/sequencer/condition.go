@@ -25,12 +25,12 @@ func (s *Sequencer) fills(e batch.Boundary) bool {
 	return e.Bytes >= limit || uint64(e.Offset) >= max(limit/block, minBlocks)
 }
 
-// Stalled is how long the loglet has had batches and committed none.
+// Stalled is how long the loglet has had batches and committed none, while this node was running.
 func (s *Sequencer) Stalled() time.Duration {
 	if len(s.flights) == 0 {
 		return 0
 	}
-	return s.host.Since(s.progress)
+	return min(s.host.Since(s.progress), s.host.Since(s.host.peers.Resumed()))
 }
 
 // Active reports whether the sequencer has batches in flight, or has committed one within some time.

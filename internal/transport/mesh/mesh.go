@@ -227,13 +227,18 @@ func (m *Mesh) watch() {
 	ticker := time.NewTicker(timeouts.Reconnect / 3)
 	defer ticker.Stop()
 	for {
+		began := time.Now()
 		select {
 		case <-m.ctx.Done():
 			return
 		case <-ticker.C:
 		}
+		paused := time.Since(began) > 2*timeouts.Reconnect/3
 		m.mu.Lock()
 		for _, p := range m.peers {
+			if paused { // The silence was this process's own, and the peer's answer may be waiting to be read.
+				p.unanswered.Store(0)
+			}
 			if since := p.unanswered.Load(); since != 0 && time.Since(time.Unix(0, since)) > timeouts.Reconnect {
 				p.unanswered.Store(0)
 				p.silences.Add(1)

@@ -102,6 +102,8 @@ type traffic struct {
 	bytes uint64
 }
 
+const lastChance = 1500 * time.Millisecond
+
 type pending struct {
 	to     string
 	settle func(body []byte, blobs [][]byte, err error)
@@ -261,7 +263,14 @@ func (m Method[Req, Resp]) begin(e *Endpoint, to string, timeout time.Duration, 
 		}
 		done(resp, err)
 	}
-	stop = e.After(timeout, func() { finish(nil, loop.ErrTimeout) })
+	// Suppose that this process is paused for longer than the timeout. When it wakes, the reply is just behind
+	// the timer. So the last part of a long timeout has a timer of its own, which starts only then.
+	expire := func() { finish(nil, loop.ErrTimeout) }
+	if timeout <= 2*lastChance {
+		stop = e.After(timeout, expire)
+	} else {
+		stop = e.After(timeout-lastChance, func() { stop = e.After(lastChance, expire) })
+	}
 	e.calls[id] = pending{to, func(body []byte, blobs [][]byte, err error) {
 		if err != nil {
 			finish(nil, err)

@@ -19,6 +19,7 @@ is only suspected, because it is silent towards this client or says that it is c
 import asyncio
 import dataclasses
 import enum
+import random
 from collections.abc import Sequence
 
 from switchyard import errors
@@ -31,6 +32,7 @@ from switchyard._timeouts import (
     GRACE,
     LINGER,
     MAX_CONNECT_TIMEOUT,
+    MAX_SEARCH_SPREAD,
     MAX_SPARE_PAUSE,
     SILENCE,
     SPARE_TIMEOUT,
@@ -169,7 +171,7 @@ class Router:
             self._search()
         else:
             self._spare.ask()
-            self._enter(State.ASKING, SPARE_TIMEOUT + self.nodes.random_spread())
+            self._enter(State.ASKING, SPARE_TIMEOUT + random.uniform(0, min(3 * self.nodes.spread, MAX_SEARCH_SPREAD)))
 
     def _connect(self) -> None:
         """Tries the next node for an active connection."""
