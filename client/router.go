@@ -38,7 +38,6 @@ type router struct {
 	outage     outage
 	sparePause time.Duration // it doubles while no spare is to be had
 	suspicion  suspicion
-	asked      time.Time
 	// A heavy writer's router prefers the sequencer's endpoint, and keeps its spare at the standby's.
 	sequencer, standby string
 
@@ -149,16 +148,6 @@ func (r *router) heard(c *conn, routing *api.Routing) {
 	case r.spare == nil && r.state == settled && r.sparePause > forgiveAfter: // A node may have come back.
 		r.sparePause = 0
 		r.settle()
-	}
-}
-
-// ask has the spare say so if the active node is lost now or within a second.
-func (r *router) ask(c *conn) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if c == r.active && r.spare != nil && time.Since(r.asked) >= questionLasts {
-		r.asked = time.Now()
-		r.spare.watch.ask()
 	}
 }
 

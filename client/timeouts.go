@@ -10,8 +10,6 @@ import (
 // These are all the client's timeouts. None is on the path of a failover, which the
 // cluster announces: they are for the faults that only this client can see. See [router].
 const (
-	// askAfter is how long a call waits before the client asks its spare whether the node is lost. The question stands for questionLasts.
-	askAfter, questionLasts = 20 * time.Millisecond, time.Second
 	// silence is how long a node may owe a call a response before the client asks its spare.
 	silence = api.Keepalive * 3 / 2
 	// grace is how long the silent node still has once the spare has answered.

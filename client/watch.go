@@ -32,7 +32,7 @@ func (c *conn) greet(ctx context.Context, watched string) (*api.WatchNodeRespons
 	stream, err := api.NewLogClient(c).WatchNode(c.ctx)
 	var response *api.WatchNodeResponse
 	if err == nil {
-		_ = stream.Send(new(api.WatchNodeRequest)) // Recv says what went wrong.
+		_ = stream.Send(&api.WatchNodeRequest{Node: watched}) // Recv says what went wrong.
 		response, err = stream.Recv()
 	}
 	if err != nil && (final(err) != nil || isFromNode(err)) {

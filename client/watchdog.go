@@ -40,7 +40,7 @@ func (d *watchdog) start(timeout time.Duration) {
 		uncounted := max(now.Sub(c.silentTo)-silence/2, 0)
 		d.began = c.silentFrom.Add(uncounted)
 	}
-	if left := min(askAfter, timeout-now.Sub(d.began)); d.timer == nil {
+	if left := timeout - now.Sub(d.began); d.timer == nil {
 		d.timer = time.AfterFunc(left, d.expire)
 	} else {
 		d.timer.Reset(left)
@@ -74,15 +74,9 @@ func (d *watchdog) expire() {
 		d.heard = c.heard
 		d.timer.Reset(silence)
 	}
-	if d.running && !due {
-		d.timer.Reset(min(questionLasts, d.timeout-waited))
-	}
-	early := d.running && !due && c.router != nil
 	stalled := waited >= d.timeout+stall
 	c.mu.Unlock()
 	switch {
-	case early:
-		c.router.ask(c)
 	case !due:
 	case alive && stalled: // The node answers other calls, so it is this one's connection or its log that is stuck.
 		d.cancel(errStalled)

@@ -33,8 +33,6 @@ type watcher struct {
 	stream api.Log_WatchNodeServer
 	// due is set while a goroutine is on its way to say that the node is lost.
 	due atomic.Bool
-	// until is when its question lapses, in nanoseconds since 1970.
-	until atomic.Int64
 
 	mu    sync.Mutex // orders the responses
 	node  string
@@ -73,7 +71,6 @@ func (s *Server) WatchNode(stream api.Log_WatchNodeServer) error {
 			w.inUse = release
 		}
 		time.Sleep(questionSpacing - time.Since(asked))
-		w.until.Store(time.Now().Add(time.Second).UnixNano())
 		s.watchers.watch(w, req.Node)
 		if err := s.respond(w); err != nil {
 			return err
@@ -108,7 +105,7 @@ func (s *Server) tell(node string) {
 	s.watchers.mu.Lock()
 	defer s.watchers.mu.Unlock()
 	for w := range s.watchers.byNode[node] {
-		if time.Now().UnixNano() < w.until.Load() && !w.due.Swap(true) {
+		if !w.due.Swap(true) {
 			go func() { _ = s.respond(w) }() // The handler learns of a failure for itself.
 		}
 	}
