@@ -1,7 +1,7 @@
 # On separate machines
 
 - **Question.** What changes when links cost something, and power really goes?
-- **Answer.** These runs replace every machine, cut the power, replay 221 GB, and measure swaps, stripes and many logs on up to 45 machines.
+- **Answer.** These runs replace every machine, cut the power, replay 221 GB, and measure swaps, stripes and many logs on up to 45 machines. In the last two, failovers and 60,000 clients with TLS miss their targets.
 - **Status.** The figures are of the builds that the headings name.
 - **Commits.** `234f04c`, `72b6253` and `c9655de`, and others as given with each run.
 
@@ -217,3 +217,109 @@ The mesh then made a lane's connection at its first use, which would explain the
 
 At 1% loss and 30,000/s, in runs of 60 s, there were 2, 1, 3 and 0 failovers that nobody asked for, against 1, 0 and 1 for `7b2e298`. The worst latency of a run was 73 to 183 ms, and 99 to 188 for `7b2e298`.
 In the same runs a replica was replaced three times, and never with `7b2e298`. A lost handshake of one of the four connections that [relaying](../relaying.md) uses would do that, and was the other reason to make them in advance.
+
+## Swaps and failovers at 100,000 appends a second (3705316)
+
+**The targets were a swap within 1.5 times a calm window's worst latency, and a failover within 3 times. Both were missed, and the build is no better here than `969ebed`.**
+A swap costs 2.2 times, and a failover about 6 times.
+
+Seven servers of 8 cores took 1 KiB entries from twelve writers on two machines, and twelve readers had a machine each. The two builds ran by turns, three times each, and each with its own client.
+A run lasted 111 s. Every 5 s the sequencer of that moment was swapped to the next server, killed, or frozen. A lost node was started again after 1.5 s. The load was that of `test/sizing`,
+with a change, not kept, that aims each event at the current sequencer. In every run, every reader found all 11,100,000 entries as they were acknowledged.
+
+An event's figure is the worst latency in the 1.4 s after it, which includes a failover's second handover. A calm window is as long, and ends 0.3 s before an event.
+Each cell has the median and the worst, in milliseconds, of 7 events or 21 calm windows for each run.
+
+| | Calm | Swap | Kill | Freeze | Readers' lag: p50; p99 |
+|---|---|---|---|---|---|
+| `3705316`, first run | 34; 243 | 72; 834 | 165; 268 | 205; 283 | 70; 3,666 |
+| Second | 35; 5,705 | 540; 3,748 | 241; 6,273 | 236; 1,238 | 779; 7,619 |
+| Third | 31; 1,741 | 71; 2,148 | 222; 429 | 184; 1,053 | 716; 3,539 |
+| **All three** | **33; 5,705** | **72; 3,748** | **192; 6,273** | **222; 1,238** | |
+| `969ebed`, first run | 33; 133 | 63; 87 | 293; 701 | 138; 823 | 73; 5,796 |
+| Second | 43; 179 | 69; 273 | 178; 266 | 280; 570 | 41; 617 |
+| Third | 35; 1,907 | 109; 588 | 243; 471 | 295; 1,130 | 88; 4,031 |
+| **All three** | **35; 1,907** | **69; 588** | **211; 701** | **195; 1,130** | |
+| `3705316` at 25,000/s, one run of 5 events each | 27; 48 | 39; 45 | 121; 179 | 151; 197 | 32; 1,100 |
+
+Worst against worst, the ratios are within the targets, but they mean nothing: the worst calm windows still held the backlog of the event before them.
+
+The steps are from the line that the new sequencer logs. Detection is what they leave of the pause.
+
+| Median; worst | Swap | Kill | Freeze | `969ebed`: swap | Kill | Freeze |
+|---|---|---|---|---|---|---|
+| Detection | | 71; 126 | 78; 254 | | 58; 174 | 62; 297 |
+| Ending the old segment | 11; 205 | 7; 48 | 12; 45 | 10; 31 | 10; 238 | 8; 65 |
+| Replay | 0 | **4; 11** | **3; 12** | 0 | 12; 282 | 34; 296 |
+| Beginning the new one | 8; 24 | 12; 69 | 13; 32 | 5; 24 | 19; 40 | 14; 95 |
+| The whole pause | 20; 213 | 104; 250 | 108; 291 | 17; 55 | 113; 595 | 115; 560 |
+| The second handover's pause | | 16; 116 | 20; 235 | | 26; 110 | 26; 107 |
+
+Of 42 failovers, 41 took two handovers and one took three. All 42 of `969ebed` took two. The second replaces the lost node as a replica, 0.4 to 0.5 s after the event.
+The worst latency around it is 32 to 48 ms at the median, so it is not what a failover costs.
+
+### What limits them
+
+- **Detection is 70% of a failover's pause.** A node is given three times the longest that its heartbeats have lately been late, and these machines are late often.
+  The shorter replay saved 8 to 30 ms, and detection took about 15 of that back. A kill is noticed hardly sooner than a freeze, though it closes connections; why was not established.
+- **The rest is the backlog.** A failover's worst latency is its pause and about 100 ms more, and a swap's is its pause and 56 ms more. At a quarter of the rate the pauses are the same,
+  but those additions are 37 to 51 ms and 17 ms, and a swap is within its target. A pause of 100 ms at the full rate leaves 10 MB to cross the new sequencer's link twice, beside the load and the readers.
+- **The waits of seconds came when the log landed on a machine that could not carry it.** The hosts took up to 2.8 of a server's 8 cores over a whole run, and over 4 for seconds.
+  In both of the worst episodes a standby that was losing 3 to 4 cores took over, fell behind, and was replaced as too slow after 3 to 5 s. In the second run the next swap then put the log back there.
+  The standby is chosen without regard to how often its node is kept from running. That is the first thing to try. The first run's 834 ms was also a new sequencer falling behind, but it lost under one core.
+
+The hosts' load differed from run to run, so three runs cannot say whether this build's worse extremes are its own. Nothing was tuned.
+
+## 60,000 clients with TLS and an access token each (3705316)
+
+**The target was to carry 150,000 appends a second wherever an echo server does with half its CPU to spare, with a p99 within 3 times that of twelve writers. It was missed.**
+The highest rate that was carried was 75,000/s, with 4 to 7 times the p99.
+
+Nine servers of 8 cores served ten machines of 4 cores, each with 6,000 clients and `--skew 0.7`. Each client held a spare connection. There were **no following readers**: the writers
+read the log back afterwards, and in every run found each entry as acknowledged. No append was refused or left unanswered. The hosts took 1 to 3 cores from three or four of the servers throughout.
+
+The echo server answers each 1 KiB message with 16 bytes over TLS, from two epoll loops, and stores nothing. Its clients also held spares, but their traffic was even.
+Runs measured 12 to 20 s. Latencies are the worst client machine's, in milliseconds, and CPU is that of the nine server processes.
+
+| 150,000/s offered | Carried | p50 | p99 | CPU for an append | New connections |
+|---|---|---|---|---|---|
+| The echo server, three runs | all | 10, 16, 13 | 31, 52, 39 | 33 µs | |
+| 60,000 clients, two runs | 127,500; 82,800 | 4,858; 8,127 | 10,732; 16,581 | about 90; 118 µs | 71; 1,725 |
+| The same, pinned to the three servers that lost least | 140,800 | 1,394 | 3,297 | 78 µs | 0 |
+| 60,000 clients, `969ebed` | 79,200 | 7,533 | 15,000 | 177 µs | 74,558 |
+| Twelve writers with TLS | 133,300 | 516 | 2,202 | 41 µs | 36 |
+| The same, pinned | 141,300 | 1,153 | 1,532 | 36 µs | 0 |
+| A bare relay through those three servers, without TLS or disks | all, and at most 197,600 | 8 | 26 | | |
+
+The echo server's machines were busy for 19 or 20 of their 72 cores, tunnels included, so the target applies.
+
+In the next table, a calm p99 is that of the median tenth of a second. The sequencer's node was killed for good 14 s into a run.
+
+| Rate | Calm p99: twelve writers | 60,000 clients | Worst latency of the kill | `969ebed`: calm p99; the kill |
+|---|---|---|---|---|
+| 50,000/s | 44, on a sequencer that lost 2 cores | 52, 39, 52 | 349, 374, 273 | 39; 450 |
+| 75,000/s | 15 | 106, 62 | 1,037 (the first run only) | |
+| 100,000/s | 19 | not carried: 94,500/s, and a p99 of 6,529 | | |
+
+At 50,000/s the calm window before the kill had a worst latency of 60 to 107. One of the 14 runs of this build had a needless failover, on an empty log, two seconds after the cluster had started.
+
+### What limits it
+
+**At the peak, it is the path through the sequencer, and not the number of clients.** On the same three servers, twelve writers and 60,000 clients both stopped at 141,000/s, which is 71% of what the bare relay carried.
+The echo server spreads its traffic over nine links, while a log's crosses one of them twice. Each roll paused for 87 to 118 ms there, against about 20 when the load is carried, as it would with a full window queued for the replicas.
+The sequencer's process used 1.8 cores, and its machine 3.6 of 8. Without a pin, the rate depends on which machine the log starts on. The run of 82,800/s stayed for 20 s on one that was losing 1.3 cores, before the log was moved.
+On such machines the clients do cost something: twelve writers were carried at 100,000/s and 60,000 clients were not, in one run each and on different sequencers.
+
+Overload did not feed itself. The clients made hardly any new connections, and the largest node grew to 2.2 GiB.
+
+Profiles of all nine nodes, over 4 s of the first run at the peak, show no single cause:
+
+| | Share of the CPU |
+|---|---|
+| Receiving from and sending to other nodes, with their TLS and the work that a frame starts | 24% |
+| Reading from and writing to clients in the pollers, with their TLS | 25% |
+| Go's scheduler, of which 5 points are its heap of timers | 20% |
+| Looking for access tokens that are about to expire | 6% |
+| Garbage collection | 4% |
+
+The search for tokens is waste, though it is not the limit. Every node goes through all of them every 2 s, which takes about 120 ms when all 60,000 expire within a week, as the load's do. It was left as it is.
