@@ -41,6 +41,8 @@ type dossier struct {
 	forStandby, answered bool
 	// previous is what its begin says, until a chain has opened it.
 	previous *chain.Link
+	// replayed is where a rebuild has ended the segment. The auditor's table has the batches before that.
+	replayed loglet.Offset
 }
 
 // isMoved reports whether a placement is one to which a chain has moved a sealed segment. It took no appends, so it has no
@@ -84,6 +86,9 @@ func (s spy) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.Exce
 	finder, ok := s.Loglet.(loglet.Finder)
 	if !ok {
 		return loglet.Excerpt{}, errors.ErrUnsupported
+	}
+	if q.Length == 0 {
+		s.p.w.violate("%s looks for position %d in a segment of which it takes nothing to be committed", s.p.name, q.From)
 	}
 	e, err := finder.Find(t, p, q)
 	if err == nil && len(e.Entries) == 0 && !slices.ContainsFunc(s.p.w.machines, func(m *machine) bool { return m.lossy }) {

@@ -33,8 +33,10 @@ func (l *Log) locate(t *loop.Task, s *chain.Segment, p batch.Position, class log
 		at := &location{segment: s.ID, position: p}
 		ls.locations = append(ls.locations[max(len(ls.locations)+1-maxLocations, 0):], at)
 		i = len(ls.locations) - 1
+		// The segment may be sealed before the task starts, and the commit point is then another segment's.
+		q := loglet.Query{From: uint64(p), To: uint64(p + 1), Length: l.end(s).Offset, Priority: loglet.Priority{Class: class, Log: l.Chain.ID}}
 		ls.Go(func(t *loop.Task) {
-			at.offset, at.err = l.findOffset(t, s, p, class)
+			at.offset, at.err = l.findOffset(t, s, q)
 			at.known = true
 			at.found.Broadcast()
 		})
@@ -46,8 +48,7 @@ func (l *Log) locate(t *loop.Task, s *chain.Segment, p batch.Position, class log
 	return at.offset, at.err
 }
 
-func (l *Log) findOffset(t *loop.Task, s *chain.Segment, p batch.Position, class loglet.Class) (loglet.Offset, error) {
-	q := loglet.Query{From: uint64(p), To: uint64(p + 1), Length: l.end(s).Offset, Priority: loglet.Priority{Class: class, Log: l.Chain.ID}}
+func (l *Log) findOffset(t *loop.Task, s *chain.Segment, q loglet.Query) (loglet.Offset, error) {
 	e, err := l.logs.find(t, s, q)
 	if errors.Is(err, loglet.ErrOverloaded) {
 		return 0, overloaded(l)
@@ -55,6 +56,6 @@ func (l *Log) findOffset(t *loop.Task, s *chain.Segment, p batch.Position, class
 	if piece, unsound := batch.CheckExcerpt(e, s.ID, q); err == nil && unsound == nil && piece.Count == 1 {
 		return e.Next - 1, nil
 	}
-	_, before, err := l.search(t, s.Number, byPosition, uint64(p), class)
+	_, before, err := l.search(t, s.Number, byPosition, q.From, q.Class)
 	return before.Offset, err
 }
