@@ -43,6 +43,8 @@ type shelf struct {
 	location string
 	batches  []batch.Batch
 	commit   loglet.Offset
+	// damaged, if set, is the offset of a batch that is listed and cannot be read.
+	damaged loglet.Offset
 }
 
 // An archive is a [loglet.Lister] in memory. It takes no appends, so a log that is rebuilt stays as it was rebuilt.
@@ -80,7 +82,7 @@ func (a *archive) Inspect(_ *loop.Task, p loglet.Placement) (loglet.Extent, erro
 }
 
 func (a *archive) Read(_ *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
-	if batches := a.find(p).batches; int(r.From) < len(batches) {
+	if batches := a.find(p).batches; int(r.From) < len(batches) && (r.From == 0 || r.From != a.find(p).damaged) {
 		return [][]byte{batches[r.From]}, nil
 	}
 	return nil, errors.New("no such batch")
@@ -135,7 +137,7 @@ func (s *scenario) write(d chain.Description, entries int) segment {
 		record := batch.Record{Count: 1, Entries: batch.PackEntries([][]byte{[]byte("entry")})}
 		batches = append(batches, batch.Encode(d.Segment.ID, batches[len(batches)-1].End(), s.Now(), []batch.Record{record}))
 	}
-	written := segment{&shelf{here, batches, loglet.Offset(entries)}, d}
+	written := segment{&shelf{location: here, batches: batches, commit: loglet.Offset(entries)}, d}
 	s.archive.shelves[d.Segment.ID] = []*shelf{written.shelf}
 	return written
 }
@@ -257,6 +259,16 @@ func TestWhileANodeIsSilentTheLogEndsAtItsCommitPointAndNothingIsCollected(t *te
 
 		require.NoError(t, s.engine.Repairer.Retire(s.Task, "b"))
 		s.expect("4-8", "b may hold a later part") // Retiring a node is not its answer.
+	})
+}
+
+func TestADamagedBatchAtTheCommitPointCostsOnlyItself(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.manifest.Nodes = append(s.manifest.Nodes, recovery.NodeRecord{Name: "b"})
+		last := s.write(chain.Description{}, 9)
+		last.commit, last.damaged = 7, 6
+		s.restore()
+		s.expect("0-5", "b may hold a later part")
 	})
 }
 
@@ -413,7 +425,7 @@ func TestACutBringsBackNoTrimmedSegmentThatCannotBeRead(t *testing.T) {
 		// The archive is gone. Another has the later segments, and the start of the first, which is trimmed.
 		s.manifest.Logs[0].Trim, s.archive.down, second.location, last.location = 4, here, there, there
 		s.manifest.Logs[0].Archives = append(s.manifest.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
-		s.archive.shelves[s.NewID()], first.location = []*shelf{{there, first.batches[:2], 1}}, "gone"
+		s.archive.shelves[s.NewID()], first.location = []*shelf{{location: there, batches: first.batches[:2], commit: 1}}, "gone"
 		s.restore()
 		s.expect("4-5 5-5", "may hold a later part")
 
@@ -432,7 +444,7 @@ func TestATrimmedSegmentThatWasGivenUpStaysSo(t *testing.T) {
 		last.batches[0], last.commit = batch.Checkpoint(begin.ID, begin.Beginning(), s.Now(), last.description.Encode(), nil, false), 1
 		s.manifest.Logs[0].Trim, s.archive.down, last.location = 4, here, there
 		s.manifest.Logs[0].Archives = append(s.manifest.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
-		s.archive.shelves[s.NewID()], first.location = []*shelf{{there, first.batches[:2], 1}}, "gone"
+		s.archive.shelves[s.NewID()], first.location = []*shelf{{location: there, batches: first.batches[:2], commit: 1}}, "gone"
 		s.restore()
 		s.expect("0-4 4-4", "may hold a later part")
 

@@ -216,12 +216,23 @@ func (w *walk) committed(s *chain.Segment) batch.Boundary {
 			copied := *s
 			copied.End = nil
 			copied.Placement, _ = w.e.place(a, commit, w.head.Layout.Replicas, w.NewID)
-			if boundary, err := w.boundaryAt(&copied, commit); err == nil { // A lower one is as true.
-				raise(&boundary)
-			}
+			raise(w.highestReadable(&copied, end.Offset, commit))
 		}
 	}
 	return end
+}
+
+// highestReadable returns the boundary at offset high. If the batch before that is damaged, it
+// searches by halves for a lower one above low, which is as true. It is nil if it finds none.
+func (w *walk) highestReadable(s *chain.Segment, low, high loglet.Offset) (found *batch.Boundary) {
+	for probe := high; low < high; probe = (low + high + 1) / 2 {
+		if boundary, err := w.boundaryAt(s, probe); err == nil {
+			low, found = probe, &boundary
+		} else {
+			high = probe - 1
+		}
+	}
+	return found
 }
 
 // boundaryAt reads the boundary before an offset.
