@@ -223,7 +223,11 @@ func (a *auditor) sealed(log *auditedLog, s *chain.Segment) {
 		w.violate("segment %d of log %s ends at %+v, which is not the end of a batch that it was sent", s.Number, d.log, *s.End)
 		return
 	}
-	for _, b := range d.batches[:end] {
+	if end < d.replayed {
+		w.violate("segment %d of log %s ends at offset %d, and a restore had shown %d batches of it", s.Number, d.log, end, d.replayed)
+		return
+	}
+	for _, b := range d.batches[d.replayed:end] {
 		log.table.Apply(b.Heads())
 	}
 	d.segment = s

@@ -102,13 +102,18 @@ func (a *auditor) reopened(log *auditedLog, c *chain.Chain) {
 		w.violate("a rebuild has reopened segment %d of log %s on another placement than its own", open.Number, c.Name)
 		return
 	}
-	if d.segment.End != nil {
+	// An earlier restore may have ended it by a begin that never committed. The seal must then find as much as that showed.
+	if d.segment.End != nil && d.segment.End.Offset != d.replayed {
 		w.violate("a rebuild has reopened segment %d of log %s, which had been ended", open.Number, c.Name)
 	}
+	d.segment = new(*d.segment)
+	d.segment.End = nil
 	if link := d.previous; link != nil && !a.replay(log, a.bySegment[link.ID], link.End) {
 		w.violate("log %s goes on from a begin that ends the segment before it lower than a chain had", c.Name)
 	}
-	a.opened(log)
+	if d.replayed == 0 { // Or else it was opened before, and the table has gone beyond its checkpoint.
+		a.opened(log)
+	}
 }
 
 // follow keeps up with a log that has a gap, and checks nothing of it.
@@ -275,7 +280,7 @@ func (a *auditor) replay(log *auditedLog, d *dossier, end batch.Boundary) bool {
 	if link := d.previous; link != nil && !a.replay(log, a.bySegment[link.ID], link.End) {
 		return false
 	}
-	var applied loglet.Offset
+	applied := d.replayed
 	if d.previous = nil; d.segment.End != nil {
 		applied = d.segment.End.Offset
 	}
@@ -286,7 +291,7 @@ func (a *auditor) replay(log *auditedLog, d *dossier, end batch.Boundary) bool {
 		log.table.Apply(b.Heads())
 	}
 	d.segment = new(*d.segment)
-	d.segment.End = &end
+	d.segment.End, d.replayed = &end, end.Offset
 	return true
 }
 

@@ -301,7 +301,8 @@ func (o *ordeal) onlyWarrantsWarnings(report *engine.ClusterStatus) bool {
 		}
 	}
 	present := func(m *machine) bool { return !slices.Contains(o.away, m) } // Nobody can know of a bad disk in a machine that is away.
-	return len(o.away) > 0 && !slices.ContainsFunc(slices.Concat(o.broken, o.slow), present)
+	limps := slices.ContainsFunc(o.slow, present) && len(o.sound()) >= 2    // A disk is slow only beside two faster ones.
+	return len(o.away) > 0 && !slices.ContainsFunc(o.broken, present) && !limps
 }
 
 // requireTruth is called once the faults have had time to be noticed.

@@ -265,7 +265,7 @@ func (w *world) canRestoreWithout(missing *machine) bool {
 			}
 		}
 		return c.Layout.Replicas == 1 || d == nil || len(d.batches) == 0 || d.filled > 0 || d.segment.Number == 0 && !d.acknowledged() ||
-			d.segment.ID != c.Open().ID && w.mayHaveShownMore(d) ||
+			d.segment.ID != c.Open().ID && d.batches[0] != nil && w.mayHaveShownMore(d) ||
 			slices.ContainsFunc(stripes(d.placement), func(p loglet.Placement) bool {
 				sound := p.Filter(func(m loglet.Member) bool { return m.Node != missing.name && w.machine(m.Node).disk == m.Disk })
 				return len(sound.Members) <= len(p.Members)/2
@@ -276,7 +276,10 @@ func (w *world) canRestoreWithout(missing *machine) bool {
 // mayHaveShownMore reports whether an earlier restore without one machine came after a
 // segment's attempt, and the segment before it was sent batches that its begin leaves out.
 func (w *world) mayHaveShownMore(d *dossier) bool {
-	return d.previous != nil && len(w.audit.bySegment[d.previous.ID].batches) > int(d.previous.End.Offset) &&
+	description, err := chain.ReadDescription(d.batches[0])
+	must(err)
+	link := description.Previous
+	return link != nil && len(w.audit.bySegment[link.ID].batches) > int(link.End.Offset) &&
 		slices.ContainsFunc(w.machines, func(m *machine) bool {
 			manifest, _ := recovery.ReadManifest(m.manifest)
 			return manifest.EpochBefore(w.audit.truth.Restoration().ID) > d.segment.Attempt>>32
