@@ -1,6 +1,7 @@
 package etcd_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -136,6 +137,33 @@ func TestLosingTheLeaderLosesNothing(t *testing.T) {
 	slices.Sort(counts)
 	if all := len(counts); len(slices.Compact(counts)) != all {
 		t.Error("two swaps of the same count both succeeded")
+	}
+}
+
+// The leader's stream to the frozen member is full when that member is removed.
+func TestTheLeaderGoesOnAfterRemovingAMemberThatHasStoppedReading(t *testing.T) {
+	s := startSite(t, etcd.Metadata)
+	s.lead(t, s.Members[0])
+	frozen := s.Members[2]
+	writer := newNode(t, s.member, []string{s.Members[0].Config.ListenClient}, "/")
+	writer.increment()
+	frozen.Freeze()
+	defer frozen.Thaw()
+	for range 64 {
+		writer.put(pair{Key: "large", Value: make([]byte, 512<<10)})
+	}
+
+	memberships := s.member.Memberships()
+	i := slices.IndexFunc(memberships, func(m etcd.Membership) bool { return m.Name == frozen.Config.Name })
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	for len(s.member.Memberships()) == 3 && ctx.Err() == nil {
+		_ = writer.Client().Remove(ctx, memberships[i].ID) // The memberships say whether it worked.
+		time.Sleep(10 * time.Millisecond)
+	}
+	writer.increment()
+	if left := s.member.Memberships(); len(left) != 2 || ctx.Err() != nil {
+		t.Errorf("after 10 s the leader had not gone on, and the members are now %v", left)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/soheilhy/cmux"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
@@ -35,13 +36,36 @@ func (m *Member) listen() error {
 		ReadHeaderTimeout: time.Minute,
 		ErrorLog:          slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug),
 	}
-	go func() { m.fail(m.peers.Serve(m.config.Identity.ForNodes(peers))) }()
+	go func() { m.fail(m.peers.Serve(m.config.Identity.ForNodes(peerListener{peers}))) }()
 
 	clients, err := tcp.Listen(m.config.ListenClient)
 	if err == nil {
 		m.users.Go(func() { m.serveClients(m.config.Identity.ForNodes(clients)) })
 	}
 	return err
+}
+
+// A peerListener gives up on a member that has stopped reading, as package embed's does.
+//
+// A member is frozen or cut off under load, and the leader's stream to it fills. The member is then removed. The leader
+// waits for that stream's writer while it applies the removal, and until then it sends nothing to the others either.
+type peerListener struct{ net.Listener }
+
+func (l peerListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return peerConn{conn}, nil
+}
+
+type peerConn struct{ net.Conn }
+
+func (c peerConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(rafthttp.ConnWriteTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
 }
 
 // serveClients serves etcd's gRPC API, /health and /metrics until the member closes.
