@@ -393,6 +393,9 @@ func (w *world) acceptLosses(t *loop.Task, loads []*workload, absent []*machine)
 		if round == 0 {
 			t.Sleep(100 * time.Millisecond)
 			w.replaceStore(w.fillStore(t, nil))
+			for _, m := range w.machines {
+				m.powered = true // As above, for those that have retired meanwhile.
+			}
 			w.bringBack(absent)
 		}
 	}
