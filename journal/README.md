@@ -14,7 +14,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 7. [How is a torn write told from lost data?](disk-format.md)
 8. [How do five nodes serve 60,000 connections?](direct-transport.md)
 9. [What crosses the sequencer's link?](relaying.md)
-10. [How do twelve readers each get the whole log?](readers-tree.md)
+10. [How do twelve readers each get the whole log?](fan-out.md)
 
 ## By subject
 
@@ -52,7 +52,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 
 | Reads | |
 |---|---|
-| [The readers' tree](readers-tree.md) | Nodes feed each other, and readers move to the leaves |
+| [Fan-out](fan-out.md) | Heavy readers take stripes from several nodes, and only what the appends leave. It replaced a tree |
 | [Classes of reads](read-classes.md) | Bounded queues with guaranteed rates replace four feedback loops |
 | [Lookups](lookups.md) | One old entry costs 23 KiB of disk reads, however it was batched |
 | [Tail rounds](tail-rounds.md) | Several rounds are out at once, evenly spaced |
@@ -138,6 +138,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 |---|---|
 | [The baseline](runs/baseline.md) | The first whole version, and its figures |
 | [The README's figures](runs/release.md) | Swaps and failures at peak, beside Dragonboat, Aeron and Kafka |
+| [A large log](runs/large-log.md) | 265 GB in 3,700 segments, through the loss of one machine, and then of eight |
 | [Separate machines](runs/separate-machines.md) | What changes when links cost something, and power really goes |
 | [The promises, on separate machines](runs/promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |
