@@ -66,7 +66,9 @@ func (s *scenario) loseABatchWithoutEntries() {
 func TestALostBatchWithoutEntriesIsGivenUpToo(t *testing.T) {
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.loseABatchWithoutEntries()
+		withTheBatch := s.chain().Segment(1).End.Offset
 		s.goOnWithoutTheAbsent()
+		s.expect(s.chain().Segment(1).End.Offset == withTheBatch-1, "the chain still has the batch that is lost")
 	})
 }
 

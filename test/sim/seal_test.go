@@ -326,7 +326,9 @@ func TestAPartitionCostsLittleMoreThanItLasts(t *testing.T) {
 
 func TestALogIsNotDeletedWhileItMayStillAcknowledge(t *testing.T) {
 	tell(t, setting{nodes: 4}, func(s *scenario) {
-		s.drop(across("n4", storeName))
+		s.drop(func(m *message) bool { // It does reach the nodes that record a deletion, or it would fail for want of those.
+			return m.from == "n4" && (strings.HasPrefix(m.method, "quorum.") || strings.HasPrefix(m.method, "sequencer."))
+		})
 		_, err := ask(s.task, s.n4, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, s.name, 1) })
 		s.expect(err != nil && s.chain() != nil, "a node that could not seal the log deleted it")
 		s.write(s.n2)

@@ -110,6 +110,20 @@ func TestGarbageIsHarmless(t *testing.T) {
 	member.Close()
 }
 
+func TestALogPassesTheCheckOnlyForTheMemberThatWroteIt(t *testing.T) {
+	config := alone(t, etcd.Metadata)
+	member := startLocal(t, config)
+	id := member.ID()
+	member.Close()
+
+	if err := etcd.CheckLog(config.Dir, id, 0); err != nil {
+		t.Error(err)
+	}
+	if etcd.CheckLog(config.Dir, id+1, 0) == nil {
+		t.Error("another member would run on this log")
+	}
+}
+
 func TestDamagedDirectoryIsAnErrorNotAnExit(t *testing.T) {
 	config := alone(t, etcd.Metadata)
 	member := startLocal(t, config)

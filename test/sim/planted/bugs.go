@@ -567,6 +567,7 @@ var bugs = []bug{
 	}},
 	{"empty-node-is-the-whole-cluster", "", []edit{
 		{"internal/recovery/evidence.go", " || !e.remembers && e.answered[n.Name] == nil", ""},
+		{"internal/recovery/rebuild.go", "!e.remembers && slices.ContainsFunc(store.Nodes(), unknown)", "false && slices.ContainsFunc(store.Nodes(), unknown)"},
 	}},
 
 	// An operator's mix-ups, which only verify makes.

@@ -45,7 +45,7 @@ const (
 func main() {
 	log.SetFlags(0)
 	flag.Parse()
-	fmt.Println("| Bug | Model | Seeds | Scenarios | `verify` | Databases |\n|---|---|---|---|---|---|")
+	fmt.Println("| Bug | Model | Seeds | Scenarios | `verify` | Package's tests |\n|---|---|---|---|---|---|")
 	var errs []error
 	if out, err := run("go", "-C", "test", "test", "./sim", "-timeout", "45m", "-run", "^Test", "-seeds", fmt.Sprint(*seeds)); err != nil {
 		log.Fatalf("the simulator fails with no bug planted:\n%s", out)
@@ -94,8 +94,12 @@ func (b bug) try() error {
 			return err
 		}
 	}
-	fmt.Printf("| `%s` | %s | %s | %s | %s | %s |\n", b.name, model, bySeeds, byScenarios, byVerify, skipped)
+	byPackage := skipped
 	if !caught(bySeeds, byScenarios, byVerify) {
+		byPackage = testPackage(overlay, filepath.Dir(b.edits[0].file))
+	}
+	fmt.Printf("| `%s` | %s | %s | %s | %s | %s |\n", b.name, model, bySeeds, byScenarios, byVerify, byPackage)
+	if !caught(bySeeds, byScenarios, byVerify, byPackage) {
 		return errors.New("nothing caught it")
 	}
 	return nil
@@ -186,6 +190,17 @@ func runScenarios(simulator string) string {
 	out, _ := run(simulator, "-test.run", "^Test", "-test.skip", "Seed", fmt.Sprint("-test.failfast=", *quick))
 	if n := len(failedScenario.FindAllString(out, -1)); n > 0 {
 		return fmt.Sprint(n)
+	}
+	return missed
+}
+
+var failedTest = regexp.MustCompile(`--- FAIL: (\w+)`)
+
+// testPackage names the first test that fails in the package which has the bug.
+func testPackage(overlay, dir string) string {
+	out, _ := run("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "./"+dir)
+	if found := failedTest.FindStringSubmatch(out); found != nil {
+		return found[1]
 	}
 	return missed
 }
