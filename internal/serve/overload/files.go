@@ -7,8 +7,8 @@ import (
 
 // Suppose that a node may open 20,000 files, and has 7,000 clients and as many spare connections. Each node that
 // is lost brings it more. If clients took the last descriptor, the node could open no segment and reach no peer,
-// and would fail like the one before it. So a tenth of the limit is kept for the node itself. Spare connections
-// are only a convenience, so they stop a tenth earlier again, and are closed to make room for connections that work.
+// and would fail like the one before it. So a twentieth of the limit is kept for the node itself. Spare connections
+// are only a convenience, so they stop as much earlier again, and are closed to make room for connections that work.
 
 // fileLimits returns how many connections a node takes, and how many it may have and still take a spare one.
 func fileLimits() (most, mostWithSpares int) {
@@ -17,7 +17,8 @@ func fileLimits() (most, mostWithSpares int) {
 		limit.Cur = 1024
 	}
 	files := int(min(limit.Cur, 1<<30))
-	return files / 10 * 9, files / 10 * 8
+	own := max(files/20, min(files/4, 512))
+	return files - own, files - 2*own
 }
 
 // makeRoom reports whether there is room for one more connection. The lock is held, and the caller must close the spare, if there is one.
