@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,6 +31,9 @@ func virtually(t *testing.T, n int, test func(*testing.T, *fakeCluster, *Log)) {
 }
 
 func startInMemory(t *testing.T, n, bufferBytes int) *fakeCluster {
+	// In virtual time, Go 1.26's race detector crashes if two threads start timers that are already due, as bufconn does.
+	procs := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(procs) })
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for gRPC to finish closing
 	return startFake(t, n, func(f *fakeCluster) { f.inMemory, f.bufferBytes = map[string]*bufconn.Listener{}, bufferBytes })
 }

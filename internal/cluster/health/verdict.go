@@ -198,6 +198,8 @@ func (t *Table) Judge(name string, incarnation uint64, since time.Time, q Quorum
 		return Keep
 	case p.Up && p.Incarnation != incarnation || t.find(name) == nil:
 		return Replace
+	case len(q.Replicas) == 1 && q.Replicas[0] == name && !p.Down && p.Lost:
+		return Keep // Nobody can seal its only copy until it is back, so haste would only move the log after a hiccup.
 	case t.suspects(p) && t.outvoted(p, q):
 		return Replace
 	case p.Up && !t.CanServe(p, q) && t.CanServe(t.self, q) && !t.abstains():
