@@ -291,7 +291,9 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 		invited := slices.ContainsFunc(l.described, func(s *traces) bool {
 			return slices.ContainsFunc(s.stored, func(p stored) bool { return slices.Contains(store.Restoration().Archives, p.Location) })
 		})
-		vanished := len(l.described) == 0 && l.known == nil && (len(l.records) == 0 || l.deleted() && len(e.silent) == 0)
+		// A deletion that was only asked for may not have happened, and the log's segments may be anywhere that has not answered.
+		allAnswered := len(e.silent) == 0 && !slices.ContainsFunc(slices.Concat(e.anyLog, l.archives), e.silentPlace)
+		vanished := len(l.described) == 0 && l.known == nil && (len(l.records) == 0 || l.deleted() && allAnswered)
 		if l.wanted(store) && (l.ours || invited) && !vanished {
 			byName[l.name] = append(byName[l.name], l)
 		}

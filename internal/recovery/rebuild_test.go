@@ -466,6 +466,15 @@ func TestSegmentsThatWereGivenUpDoNotComeBackAsTheTail(t *testing.T) {
 	})
 }
 
+func TestALogWhoseDeletionWasOnlyAskedForIsNotGoneWhileItsSegmentsAreOutOfReach(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.write(chain.Description{}, 6)
+		s.manifest.Deletions, s.archive.down = []recovery.Deletion{{Log: 1}}, here
+		s.restore()
+		s.expect("0-0", "its deletion had been asked for")
+	})
+}
+
 func TestAMirrorAnswersForAnArchiveThatIsDown(t *testing.T) {
 	tell(t, func(s *scenario) {
 		s.manifest.Logs[0].Archives[0].Mirror, s.archive.down = there, here
