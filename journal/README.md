@@ -147,4 +147,5 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 | [The review](runs/review.md) | Reading what the checks reach least |
 | [Checks that had been relaxed](runs/relaxed-checks.md) | A second reader's verdict on each, and the bounds that were put back |
 | [The suite](runs/suite.md) | Few clusters at once, and what a starved machine exposed |
+| [The sweep](runs/sweep.md) | 210,000 seeds, `verify` and the planted bugs after the new handover, and what is still open |
 | [First use](runs/first-use.md) | Where a newcomer stumbled, on one machine and on five |
