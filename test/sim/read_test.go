@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/rounds"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -43,20 +44,25 @@ func TestADeposedSequencerAnswersNoTailCheck(t *testing.T) {
 	})
 }
 
-// etcd#20418.
+// etcd#20418. The later check has a round of its own, or it finds so many rounds out that it must wait for one to end.
 func TestALateConfirmationDoesNotServeALaterTailCheck(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *scenario) {
-		confirm := s.hold(messages("quorum.check.reply", "", "n1"))
-		s.inBackground(func(t *loop.Task) error { _, err := s.checkTail(t, s.n1, time.Second); return err })
-		s.wait(20 * time.Millisecond)
-		s.drop(func(m *message) bool { return across("n1", "n4")(m) && m.method != "quorum.check.reply" })
-		s.write(s.n2)
+	for _, earlier := range []int{1, rounds.MaxOut} {
+		tell(t, setting{nodes: 4}, func(s *scenario) {
+			confirm := s.hold(messages("quorum.check.reply", "", "n1"))
+			for range earlier {
+				s.inBackground(func(t *loop.Task) error { _, err := s.checkTail(t, s.n1, time.Second); return err })
+				s.wait(time.Millisecond)
+			}
+			s.wait(20 * time.Millisecond)
+			s.drop(func(m *message) bool { return across("n1", "n4")(m) && m.method != "quorum.check.reply" })
+			s.write(s.n2)
 
-		s.task.After(20*time.Millisecond, confirm)
-		_, err := s.checkTail(s.task, s.n4, time.Second)
-		s.expect(s.record.Tails[0].Tail == 1, "the confirmation came too late even for the first check")
-		s.expect(err != nil, "the later check was answered")
-	})
+			s.task.After(20*time.Millisecond, confirm)
+			_, err := s.checkTail(s.task, s.n4, time.Second)
+			s.expect(s.record.Tails[0].Tail == 1, "the confirmation came too late even for the first check")
+			s.expect(err != nil, "the later check was answered")
+		})
+	}
 }
 
 // etcd#20418, at the gateway.
