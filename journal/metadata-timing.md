@@ -86,17 +86,17 @@ clusters of five nodes on one core, in which a client at each node wrote a curso
 
 No run had a gap of a minute, and neither change helped, so nothing was changed. Long gaps came only where each thread waited for the core behind 150 others.
 
-A second attempt took an hour, on two cores of a machine that was itself overloaded. One core ran `TestHTTP` under the race detector, four to eight at a time, as when the fault was seen. 19 of 352 runs failed, each on a single call
-that timed out or an answer that said that a voter had not responded. In the worst round reads timed out on and off for about a minute, while a node's retirement still went through. The other core ran the cursors' writers again, for three minutes a turn.
+A second attempt took an hour, on two cores of a machine that was itself overloaded. One core ran `TestHTTP` under the race detector, four to eight at a time, as when the fault was seen. 19 of 352 runs failed. Fifteen of those failed on a call
+that timed out or got no answer from a voter, and the other four were not looked into. In the worst round reads timed out on and off for about a minute, while a node's retirement still went through. The other core ran the cursors' writers again, for three minutes a turn.
 
 | On the core | Build | Longest gap, in two turns |
 |---|---|--:|
-| Six clusters of four | With the race detector | 22.6 s |
+| Six clusters of four | With the race detector | 31.8 s, in three turns |
 | The same, with a write every 2 s | With it | 9.9 s |
 | Three or four clusters of four | With it | 1.4 s |
 | Two of five, and 20 busy loops | With it | 3.7 s |
 | Six of five; twelve of four | Without | 5.0 s; 2.6 s |
 | Three of five, and 40 busy loops | Without | 1.0 s |
 
-No gap reached half a minute, and every cluster wrote again within 3 s of getting a second core. So nothing suggests that a starved store keeps itself starved.
+No gap came near a minute, and every cluster wrote again within 3 s of getting a second core. So nothing suggests that a starved store keeps itself starved.
 [One way to lose a minute](runs/sweep.md#verify) was found elsewhere: a leader that removed a member which had stopped reading.

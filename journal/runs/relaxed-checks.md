@@ -79,7 +79,7 @@ Someone who had written none of them read the tests and allowances that changed 
 | `TestAFrozenClusterWakesToNoStormOfConnections` | New | It bounds the mean of connections. The test of the fleet in `client` bounds each client's |
 | The tests of hedges, of the readers' tree and of the cursors' table | Deleted | They went with their mechanisms |
 
-That reader then changed checks too, and **those have had no second reader**: `d492dbe`, `811789c`, `fcb78eb`, `9099470` and `9bf1a6a`, and the excuse that came with `7932124`. [The sweep](sweep.md) says why for most.
+That reader then changed checks too, and **those have had no second reader**: `d492dbe`, `811789c`, `fcb78eb`, `9099470`, `9bf1a6a` and `0568109`, and the excuse that came with `7932124`. [The sweep](sweep.md) says why for most.
 
 The two weaker points of the restore were found by reading, and neither was reproduced. A node that cannot save its manifest still counts as having recorded a deletion, because a full disk is freed only by deleting. And while a cluster has
 fewer than three admitted nodes, newcomers can be each other's majority, so a restore in the cluster's first moments might not wait for them.
