@@ -46,7 +46,7 @@ Five nodes on one machine, with the disk rig. No run broke a promise about the o
 |---|--:|--:|---|
 | `811789c` | 10 of 5 min | 5 | Five logs could not keep up with the load that they were given: see below |
 | `ff8d27e` | 9 of 2 to 4 min | 7 | One could not keep up, at 8,000 a second of 1 KiB with TLS. **Seed 106004 left the `etcd` protocol down for a minute, with three of its four members up** |
-| `9099470` | 10 of 2 to 4 min | 8 | The same load could not be kept up with again (107006, stopped before its last checks). In 107001 one plain append to the log with a window of 2 s got `EXPIRED` in under 2 s, 5 s after a clock had been a month ahead. **That is not explained** |
+| `9099470` | 10 of 2 to 4 min | 8 | The same load could not be kept up with again (107006, stopped before its last checks). In 107001 one plain append to the log with a window of 2 s got `EXPIRED` in under 2 s, 5 s after a clock had been a month ahead. **The cause is not confirmed.** A client keeps a writer that has been idle for half a window, so it may expire after the other half, and `verify` allows that on its idle log but not on this one |
 
 The clean runs of the last row include seed 106004, three with TLS, 30,000 a second of 1 KiB on `quorum` and `striped`, and 100,000 a second of 256 bytes on `quorum`.
 
