@@ -26,6 +26,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
 	"github.com/switchyard-log/switchyard/internal/serve/httpapi"
@@ -200,9 +201,10 @@ func (c *secureCluster) setCursors(t *testing.T, token accessToken, log, owner s
 	setting.Wait()
 }
 
-// Each call lists all of the log's cursors. The bound is in real time, so the test does not run beside others.
+// Each call lists all of the log's cursors. The bound is in real time, so the test does not run beside
+// others, and its nodes are the binary that ships: the gate's rates are not meant for one that the race detector slows tenfold.
 func TestAReaderOfOneLogCannotStopAnotherByAskingForItsChain(t *testing.T) {
-	c := startSecure(t, localcluster.Config{Nodes: 5})
+	c := startSecure(t, localcluster.Config{Nodes: 5, Binary: localtest.PlainBinary(t)})
 	orders := c.createLog(t, "orders", nil)
 	c.createLog(t, "a", nil, "x")
 	token := c.issue(t, "intern", "read:a")

@@ -193,7 +193,7 @@ func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 		require.Equal(t, []string{"sealed", "open"}, read)
 		if want != nil { // The first restore's own gap and entries come first.
 			read, resumed = readUntilGap(t, log, resumed)
-			require.Equal(t, want[:len(read)], read)
+			require.True(t, slices.Equal(want[:len(read)], read), "%q does not begin %q", read, want)
 		}
 		require.Greater(t, resumed, highest)
 
