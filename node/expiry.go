@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -20,11 +21,12 @@ const (
 // It looks away from the loop, since that reads files and goes through every token.
 func (r *incarnation) watchExpiries(t *loop.Task) {
 	var problems, warnings []string
+	tokens := new(auth.Outlook)
 	r.engine.AddProblems(engine.Cause, func() []string { return problems })
 	r.engine.AddWarnings(func() []string { return warnings })
 	for ; ; t.Sleep(t.UntilBeat(expiryEvery)) {
 		found, err := loop.Block(t, time.Minute, func(context.Context) ([2][]string, error) {
-			problems, warnings := r.expiries(time.Now())
+			problems, warnings := r.expiries(time.Now(), tokens)
 			return [2][]string{problems, warnings}, nil
 		})
 		if err == nil {
@@ -33,7 +35,7 @@ func (r *incarnation) watchExpiries(t *loop.Task) {
 	}
 }
 
-func (r *incarnation) expiries(now time.Time) (problems, warnings []string) {
+func (r *incarnation) expiries(now time.Time, tokens *auth.Outlook) (problems, warnings []string) {
 	const renew = "renew it with 'switchyard certs'"
 	if at := r.identity.Expires(); at.Before(now) {
 		problems = append(problems, fmt.Sprintf("the certificate of node %s expired at %s, so it can make no new connection: %s", r.config.Name, stamp(at), renew))
@@ -46,7 +48,8 @@ func (r *incarnation) expiries(now time.Time) (problems, warnings []string) {
 	} else if !at.IsZero() && at.Sub(now) < certificateNotice {
 		warnings = append(warnings, fmt.Sprintf("the cluster's certificate authority expires at %s: %s", stamp(at), replace))
 	}
-	if n, first, at := r.keyring.Expiring(now, tokenNotice); n == 1 {
+	tokens.Refresh(r.keyring, now, tokenNotice)
+	if n, first, at := tokens.Principals, tokens.First, tokens.At; n == 1 {
 		warnings = append(warnings, fmt.Sprintf("the access token of %s expires at %s: make its successor with 'switchyard access create'", first, stamp(at)))
 	} else if n > 1 {
 		warnings = append(warnings, fmt.Sprintf("the access tokens of %d principals expire within a week, first that of %s at %s: make their successors with 'switchyard access create'", n, first, stamp(at)))

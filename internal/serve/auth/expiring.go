@@ -2,9 +2,26 @@ package auth
 
 import "time"
 
-// Expiring counts the principals that will have no valid token left after some time, and names
-// the first of them. One whose token already has a successor is not among them.
-func (k *Keyring) Expiring(now time.Time, within time.Duration) (principals int, first string, at time.Time) {
+// An Outlook counts the principals that will soon have no valid token left, and names the first
+// of them. One whose token already has a successor is not among them.
+type Outlook struct {
+	Principals int
+	First      string
+	At         time.Time
+
+	stale time.Time
+}
+
+// Refresh looks some time ahead. That goes through every token, and the warning has days to spare,
+// so the last result stands for a millisecond for each token: a minute, with 60,000.
+func (o *Outlook) Refresh(k *Keyring, now time.Time, within time.Duration) {
+	if !now.Before(o.stale) {
+		o.Principals, o.First, o.At = k.expiring(now, within)
+		o.stale = now.Add(time.Duration(k.Len()) * time.Millisecond)
+	}
+}
+
+func (k *Keyring) expiring(now time.Time, within time.Duration) (principals int, first string, at time.Time) {
 	limit, last := now.Add(within), map[string]time.Time{}
 	k.mu.RLock()
 	// Few of 60,000 principals have a token that is about to expire, so the others stay out of the map.
