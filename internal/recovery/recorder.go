@@ -79,7 +79,7 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 	deletionMethod.Serve(e, func(t *loop.Task, _ string, d *Deletion) (*rpc.Nothing, error) {
 		b.manifest.Deletions = withDeletion(b.manifest.Deletions, *d)
 		b.Flush(t)
-		return &rpc.Nothing{}, nil
+		return &rpc.Nothing{}, b.err
 	})
 	flushMethod.Serve(e, func(t *loop.Task, _ string, _ *rpc.Nothing) (*rpc.Nothing, error) {
 		err := logs.Store.Sync(t)
@@ -125,7 +125,7 @@ func (b *Recorder) FlushEverywhere(t *loop.Task) {
 // AnnounceDeletion has the nodes record that a log is about to be deleted. Its copies outlive
 // it for a while, and a rebuild would otherwise take them for a log that is still wanted.
 //
-// It fails unless two nodes have answered, since a restore may do without either of them. It waits for a bad
+// It fails unless two nodes have saved it, since a restore may do without either of them. It waits for a bad
 // disk only to make up the two: the log is sealed meanwhile, and a handover would soon undo the deletion's work.
 func (b *Recorder) AnnounceDeletion(t *loop.Task, log, open uint64) error {
 	var sound, degraded []string
@@ -151,7 +151,7 @@ func (b *Recorder) AnnounceDeletion(t *loop.Task, log, open uint64) error {
 		b.Go(func(t *loop.Task) { _ = loop.Each(t, degraded, announce) })
 	}
 	if recorded < 2 && len(b.logs.Store.Nodes()) >= 3 {
-		return fmt.Errorf("two nodes must record a log's deletion, and %s reaches only %d", b.Name, recorded)
+		return fmt.Errorf("two nodes must record a log's deletion, and %s found only %d that could", b.Name, recorded)
 	}
 	return nil
 }

@@ -39,6 +39,8 @@ type machine struct {
 	leaving bool
 	// absent is set while nobody starts it, after the metadata store was lost.
 	absent bool
+	// manifestFails is set while its manifest cannot be saved.
+	manifestFails bool
 	// backup is its directory at a time since which every witness has heard from it.
 	backup dataDir
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/engine"
@@ -30,6 +31,9 @@ const (
 
 func (m *machine) manifestFile() recovery.File {
 	return recovery.File{Found: m.manifest, Save: func(manifest []byte) error {
+		if m.manifestFails {
+			return syscall.EIO
+		}
 		m.manifest = manifest
 		return nil
 	}}

@@ -195,6 +195,20 @@ func TestALogIsNotDeletedWhileOnlyOneNodeWouldRememberIt(t *testing.T) {
 	})
 }
 
+func TestANodeThatCannotSaveADeletionHasNotRecordedIt(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
+			return e.CreateLog(t, "scratch", chain.SwapRequest{ID: t.NewID()})
+		})
+		deleteLog := func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) }
+		s.n2.manifestFails, s.n3.manifestFails = true, true
+		_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, deleteLog(t, n.engine) })
+		s.expect(err != nil && s.audit.truth.Chain("scratch") != nil, "the log has been deleted")
+		s.n3.manifestFails = false
+		s.operate(deleteLog)
+	})
+}
+
 func TestARestoreKeepsTheRepairedCopiesOfANodeThatStartsAMomentLate(t *testing.T) {
 	tell(t, setting{nodes: 4, upkeep: repair.Options{RepairAfter: time.Second}}, func(s *scenario) {
 		s.swapTo("quorum", "n1", "n2", "n3")
