@@ -302,3 +302,35 @@ func TestAStandbyLetsAPlannedHandoverReplaceItsSuccessor(t *testing.T) {
 		s.awaitSegment(1)
 	})
 }
+
+// The standby records a successor in which n3 can take no appends, though it does in the open segment. That one could not take over from n1.
+func TestAStandbyReplacesASuccessorThatLeavesOutAReplica(t *testing.T) {
+	for name, down := range map[string]bool{"it took the replica for down": true, "it had not heard of its restart": false} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{}, func(s *scenario) {
+				incarnation := func(p loglet.Placement) uint64 { return p.On("n3").Members[0].Incarnation }
+				s.wait(2 * time.Second) // No heartbeats are due any more.
+				mend := s.drop(messages("peers.ping", "n2", "n3"))
+				s.n3.cutPower()
+				s.n3.start()
+				if s.net.reset("n3", "n1"); down {
+					s.net.reset("n3", "n2")
+				}
+				s.soon(time.Second, "n1 has heard of the restart", func() bool {
+					return s.n1.node.engine.Peers.Get("n3").Incarnation == s.n3.node.engine.Incarnation
+				})
+				s.swapTo("quorum", "n1", "n2", "n3")
+				s.soon(time.Second, "n3 is in the open segment again", func() bool {
+					return incarnation(s.chain().Open().Placement) == s.n3.node.engine.Incarnation && s.chain().Successor != nil
+				})
+				named := incarnation(s.chain().Successor.Placement)
+				s.expect(s.standby() == s.n2 && named != s.n3.node.engine.Incarnation && (named == 0) == down, "the successor names incarnation %d", named)
+				mend()
+				s.wait(2 * time.Second)
+				s.drop(across(storeName))
+				s.n1.cutPower()
+				s.write(s.n2)
+			})
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -77,9 +78,23 @@ func (s *logState) lacksSuccessor() bool {
 		return false
 	case own != nil:
 		// Whoever has closed this node's successor is about to record another, and must not be raced.
-		return own.Err != nil && s.Since(own.Stopped) > timeouts.Abandoned
+		return own.Err != nil && s.Since(own.Stopped) > timeouts.Abandoned || own.Waiting() && s.leavesOutWriter(own.Segment, open)
 	}
 	return c.Successor == nil || s.Since(s.successorSince) > timeouts.Abandoned
+}
+
+// leavesOutWriter reports whether a successor is sealed to a replica that is up and takes part in the open segment. The standby
+// took it for down, or had not heard of its restart. Nothing else would mend that, since the open segment is sound.
+func (s *logState) leavesOutWriter(successor, open *chain.Segment) bool {
+	return slices.ContainsFunc(successor.Placement.AllMembers(), func(m loglet.Member) bool {
+		p := s.peers.Get(m.Node)
+		if !p.Up || m.Incarnation == p.Incarnation {
+			return false
+		}
+		node, _ := s.logs.Store.Node(m.Node)
+		writes := func(other loglet.Member) bool { return other.Node == m.Node && other.Incarnation == p.Incarnation }
+		return !node.Joining && slices.ContainsFunc(open.Placement.AllMembers(), writes)
+	})
 }
 
 func (s *logState) prepareTakeover(t *loop.Task) error {
