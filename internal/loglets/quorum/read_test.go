@@ -19,6 +19,7 @@ import (
 // A library is three members that answer every read with their names, unless they refuse it, and a fourth node.
 type library struct {
 	*loop.Task
+	network   *rpctest.Network
 	placement loglet.Placement
 	nodes     map[string]*Loglet
 	refusing  map[string]bool
@@ -28,9 +29,9 @@ type library struct {
 var memberNames = []string{"a", "b", "c"}
 
 func newLibrary(task *loop.Task, load map[string]int) *library {
-	l, network := &library{Task: task, nodes: map[string]*Loglet{}, refusing: map[string]bool{}}, rpctest.New(task.Loop)
+	l := &library{Task: task, network: rpctest.New(task.Loop), nodes: map[string]*Loglet{}, refusing: map[string]bool{}}
 	for _, name := range append(memberNames, "d") {
-		e := network.Join(name)
+		e := l.network.Join(name)
 		table := health.New(e, func() health.Report { return health.Report{Load: load[name]} })
 		table.SetNodes(append(memberNames, "d"))
 		answer := func(_ string, _ *readRequest, reply func(*readReply, error)) {
@@ -123,5 +124,22 @@ func TestAReadIsRefusedOnlyIfEveryMemberRefusesIt(t *testing.T) {
 		l.refusing["c"] = true
 		_, err := l.ask("d", loglet.History, 0)
 		require.ErrorIs(t, err, loglet.ErrOverloaded)
+	})
+}
+
+func TestASlowMemberIsAskedBeforeOneThatIsDown(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		const slow = 250 * time.Millisecond
+		l := newLibrary(task, nil)
+		l.refusing["a"], l.delays = true, map[string]time.Duration{"b": slow}
+		l.network.Isolate("c")
+		task.Sleep(5 * time.Second)
+		l.sources(t, "d", loglet.History, stretch, 0) // It learns which is slow.
+		for n := range loglet.Offset(50) {
+			began := task.Now()
+			_, err := l.ask("d", loglet.History, n*stretch)
+			require.NoError(t, err)
+			require.Less(t, task.Since(began), slow+minHedge, "the read waited for the member that is down")
+		}
 	})
 }
