@@ -334,7 +334,7 @@ func (o *ordeal) shortfall() string {
 
 // requireRelief waits until no segment depends on a harmed machine, where there are enough others.
 func (o *ordeal) requireRelief(t *loop.Task) {
-	defer o.newDeadline().enforce(func(took time.Duration) {
+	defer o.newDeadline(slices.Concat(o.away, o.broken, o.slow)...).enforce(func(took time.Duration) {
 		o.violate("%s: after %v, %s", checker.NoOutage, took.Round(time.Second), o.shortfall())
 	})()
 	// A disk is slow only beside two that are not.

@@ -20,23 +20,31 @@ type deadline struct {
 	began time.Duration
 	// owed is the most that the chains then gave the repairers cause to copy.
 	owed uint64
-	// before is what each node had copied until then.
-	before map[*node]uint64
+	// largest is the size of the largest segment, which a scrub of the archives takes in one turn.
+	largest uint64
+	// copied and scrubbed are what each node had done until then.
+	copied, scrubbed map[*node]uint64
 }
 
-func (w *world) newDeadline() deadline {
-	d := deadline{w: w, began: w.now, before: map[*node]uint64{}}
+// newDeadline takes the machines whose copies are to be made again, besides those that are leaving or have lost their disks.
+func (w *world) newDeadline(harmed ...*machine) deadline {
+	d := deadline{w: w, began: w.now, copied: map[*node]uint64{}, scrubbed: map[*node]uint64{}}
 	for _, m := range w.machines {
 		if m.node != nil {
-			d.before[m.node] = m.node.engine.Repairer.Copied
+			d.copied[m.node], d.scrubbed[m.node] = m.node.engine.Repairer.Copied, m.node.engine.Repairer.Scrubbed
 		}
+	}
+	replaceable := func(member loglet.Member) bool {
+		m := w.machine(member.Node)
+		return m.leaving || m.disk != member.Disk || slices.Contains(harmed, m)
 	}
 	for _, c := range w.audit.truth.Chains() {
 		for s := range c.Segments.All() {
 			if s.End == nil {
 				continue
 			}
-			if !s.Whole || slices.ContainsFunc(s.Placement.AllMembers(), w.replaceable) {
+			d.largest = max(d.largest, s.End.Bytes)
+			if !s.Whole || slices.ContainsFunc(s.Placement.AllMembers(), replaceable) {
 				d.owed += s.End.Bytes
 			}
 			if s.Number < c.Migration.Below && !c.Migration.Holds(s.Placement) {
@@ -45,11 +53,6 @@ func (w *world) newDeadline() deadline {
 		}
 	}
 	return d
-}
-
-func (w *world) replaceable(member loglet.Member) bool {
-	m := w.machine(member.Node)
-	return m.leaving || m.disk != member.Disk
 }
 
 // enforce calls missed when the time is up, unless it is stopped first.
@@ -71,12 +74,14 @@ func (d deadline) enforce(missed func(took time.Duration)) (stop func()) {
 
 // left is how much longer the repairers may take. Beyond upkeepLimit they must not have copied
 // more than was owed, and one must have kept to the full rate for all but livenessLimit.
+// A scrub of the archives counts towards that rate, but only for one turn with each chunk that was copied.
 func (d deadline) left() time.Duration {
+	const chunk = 1 << 20
 	var all, most uint64
 	for _, m := range d.w.machines {
 		if m.node != nil {
-			copied := m.node.engine.Repairer.Copied - d.before[m.node]
-			all, most = all+copied, max(most, copied)
+			copied, scrubbed := m.node.engine.Repairer.Copied-d.copied[m.node], m.node.engine.Repairer.Scrubbed-d.scrubbed[m.node]
+			all, most = all+copied, max(most, copied+min(scrubbed, copied/chunk*d.largest))
 		}
 	}
 	limit := upkeepLimit

@@ -26,7 +26,9 @@ func (k *Repairer) scrubArchives(t *loop.Task) {
 }
 
 func (k *Repairer) scrubArchived(t *loop.Task, w *logState, s *chain.Segment) {
-	t.Sleep(k.spend(s.End.Bytes * uint64(len(chain.Sites(s.Placement)))))
+	bytes := s.End.Bytes * uint64(len(chain.Sites(s.Placement)))
+	k.Scrubbed += bytes
+	t.Sleep(k.spend(bytes))
 	store := k.logs.Protocols[s.Placement.Protocol]
 	// A segment that was trimmed or moved meanwhile is expected to be gone.
 	if err := store.Fill(t, s.Placement, s.End.Offset, lacking); err != nil && w.has(s) {

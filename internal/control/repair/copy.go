@@ -98,6 +98,7 @@ func (k *Repairer) source(w *logState, s *chain.Segment) loglet.Source {
 		}
 		last = batches[len(batches)-1].End()
 		bytes, took := last.Bytes-batches[0].Start().Bytes, t.Since(resumed)
+		k.Copied += bytes
 		t.Sleep(max(restAfter(bytes, took, k.options.Rate), k.spend(bytes)))
 		resumed, chunk = t.Now(), chunkAfter(took, k.options.Rate)
 		return raw(batches), nil
@@ -123,10 +124,9 @@ func raw(batches []batch.Batch) [][]byte {
 	return all
 }
 
-// spend returns how long this node must wait to copy some more bytes. Idle time earns
+// spend returns how long this node must wait to copy or scrub some more bytes. Idle time earns
 // no credit, because it is the bursts that appends feel.
 func (k *Repairer) spend(bytes uint64) time.Duration {
-	k.Copied += bytes
 	wait := max(0, -k.Since(k.paidUntil))
 	k.paidUntil = k.Now().Add(wait + time.Duration(bytes*uint64(time.Second)/k.options.Rate))
 	return wait

@@ -43,8 +43,9 @@ var Defaults = Options{RepairAfter: 15 * time.Second, Rate: 128 << 20, ScrubEver
 // A Repairer is one node's share of that work.
 type Repairer struct {
 	*rpc.Endpoint
-	// Copied is how many bytes of segments this node has set out to copy.
-	Copied uint64
+	// Copied is how many bytes of segments this node has set out to copy, and Scrubbed
+	// how many of archives to check. The two take turns at [Options.Rate].
+	Copied, Scrubbed uint64
 	// BeforeDelete is called before this node deletes garbage, once its mirror shows why that is garbage.
 	// BeforeSharedDelete takes its place for garbage that is on no node, such as an archive's.
 	BeforeDelete, BeforeSharedDelete func(*loop.Task)
