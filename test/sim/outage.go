@@ -137,9 +137,10 @@ func (c *combination) requireService(t *loop.Task, l *workload, up []*machine) {
 				_, _ = l.checkTail(t, through(), time.Second) // The next writer needs a later epoch.
 			}
 		}
-		c.retry(t, func() error {
-			return l.read(t, through(), gateway.Range{From: new(from), Client: "probe:1"}, time.Second, &from)
-		})
+		// Each attempt reads to the tail of its own time, which a busy log may move faster than its disks are read.
+		for tail := max(l.tail, from+1); l.read(t, through(), gateway.Range{From: new(from), Client: "probe:1"}, time.Second, &from) != nil && from < tail; {
+			t.Sleep(5 * time.Millisecond)
+		}
 	})
 	l.tasks = append(l.tasks, probe)
 	c.until(t, func() bool { return !probe.Running() || c.now-began > serviceLimit })
