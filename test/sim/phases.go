@@ -11,6 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -118,6 +119,9 @@ func (w *world) settle(t *loop.Task) {
 	}
 	for _, m := range w.machines {
 		if m.leaving {
+			if n, _ := w.audit.truth.Node(m.name); m.absent && n.State == metastore.Serving {
+				w.retire(t, m) // It had retired just before the store was lost, and no manifest said so yet.
+			}
 			await("retire "+m.name, func(t *loop.Task, e *engine.Engine) (repair.Progress, error) { return e.Repairer.Retirement(t, m.name) })
 			m.cutPower()
 			m.dataDir = w.newDataDir()

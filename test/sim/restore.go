@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/recovery"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -162,13 +164,15 @@ func (w *world) replaceStore(restored *store) {
 	w.audit.watchStore()
 	for _, m := range w.machines {
 		if m.leaving && !m.absent { // The new store does not know.
-			w.outside.loop.Go(func(t *loop.Task) {
-				w.retry(t, func() error {
-					return w.command(t, func(t *loop.Task, e *engine.Engine) error { return e.Repairer.Retire(t, m.name) })
-				})
-			})
+			w.outside.loop.Go(func(t *loop.Task) { w.retire(t, m) })
 		}
 	}
+}
+
+func (w *world) retire(t *loop.Task, m *machine) {
+	w.retry(t, func() error {
+		return w.command(t, func(t *loop.Task, e *engine.Engine) error { return e.Repairer.Retire(t, m.name) })
+	})
 }
 
 func (w *world) bringBack(machines []*machine) {
@@ -246,6 +250,7 @@ func (w *world) rebuilt() bool {
 // canRestoreWithout reports whether the logs must go on although one machine is missing. Every other must be vouched
 // for, and each log must have committed a segment with several replicas, of which a majority are on the disks that it names.
 // An earlier restore that was cut short must not have copied that segment elsewhere, or have been able to show more than its begin does.
+// And some machine that is present must have each of the log's older batches.
 func (w *world) canRestoreWithout(missing *machine) bool {
 	var names []string
 	for _, m := range w.machines {
@@ -258,6 +263,8 @@ func (w *world) canRestoreWithout(missing *machine) bool {
 			return false
 		}
 	}
+	manifest, _ := recovery.ReadManifest(missing.manifest)
+	putBack := !missing.absent && manifest.Disk == missing.disk
 	return len(names) >= 3 && !slices.ContainsFunc(w.audit.truth.Chains(), func(c *chain.Chain) bool {
 		if c.Recovery == nil {
 			return false
@@ -270,11 +277,56 @@ func (w *world) canRestoreWithout(missing *machine) bool {
 		}
 		return c.Layout.Replicas == 1 || d == nil || len(d.batches) == 0 || d.filled > 0 || d.segment.Number == 0 && !d.acknowledged() ||
 			d.segment.ID != c.Open().ID && d.batches[0] != nil && w.mayHaveShownMore(d) ||
+			w.lacksOlderEntries(c, d.segment.Number) ||
 			slices.ContainsFunc(stripes(d.placement), func(p loglet.Placement) bool {
-				sound := p.Filter(func(m loglet.Member) bool { return m.Node != missing.name && w.machine(m.Node).disk == m.Disk })
+				sound := p.Filter(func(m loglet.Member) bool {
+					// A machine whose files were put back answers like one that never had them. Then only a majority of files shows that none is lost.
+					return m.Node != missing.name && w.machine(m.Node).disk == m.Disk && (!putBack || w.machine(m.Node).hasFile(m.Copy))
+				})
 				return len(sound.Members) <= len(p.Members)/2
 			})
 	})
+}
+
+// lacksOlderEntries reports whether a log has a segment below some number, and above its trim point,
+// with a batch that no machine which is present has in any file.
+func (w *world) lacksOlderEntries(c *chain.Chain, below uint64) bool {
+	type place struct {
+		segment uint64
+		offset  loglet.Offset
+	}
+	found := map[place]bool{}
+	for _, m := range w.machines {
+		if m.absent {
+			continue
+		}
+		reports, err := disk.CheckFS(m.fs.Crash(nil), disk.CheckOptions{Visit: func(_ loglet.Offset, raw []byte) {
+			found[place{batch.Batch(raw).Segment(), batch.Batch(raw).Start().Offset}] = true
+		}})
+		must(err)
+		for range reports { // Each is read as it is asked for.
+		}
+	}
+	lost := w.audit.lost[c.Name]
+	if lost == nil || lost.ID != c.ID {
+		return false
+	}
+	for s := range lost.Segments.All() {
+		if s.Number >= below || s.End == nil || s.End.Position <= c.Trim || len(s.Placement.AllMembers()) == 0 {
+			continue
+		}
+		for offset := range s.End.Offset {
+			if !found[place{s.ID, offset}] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *machine) hasFile(copyID uint64) bool {
+	files, _ := m.fs.List()
+	return slices.ContainsFunc(files, func(f disk.Entry) bool { return strings.HasPrefix(f.Name, fmt.Sprintf("%016x-", copyID)) })
 }
 
 // mayHaveShownMore reports whether an earlier restore without one machine came after a
