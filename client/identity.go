@@ -73,7 +73,12 @@ func (w *Writer) nextSequence(identity *api.Writer) (uint64, error) {
 // first one landed. So the writer renews its epoch first, while nothing is unresolved.
 // A wrong clock here can cause that error again, but never a wrong answer.
 func (w *Writer) stale() bool {
-	if w.window == 0 || w.epoch != nil || len(w.queue.batches) == 0 || w.queue.unresolved() {
+	return len(w.queue.batches) > 0 && !w.queue.unresolved() && w.aged()
+}
+
+// aged reports whether half of the window has passed since the writer's last use. The lock is held.
+func (w *Writer) aged() bool {
+	if w.window == 0 || w.epoch != nil {
 		return false
 	}
 	// The monotonic clock stands still while a machine is suspended, and the wall clock does not.

@@ -191,14 +191,14 @@ func (q *queue) mostUnanswered() int {
 }
 
 // take returns the batches of the next request, and the first one's number.
-func (q *queue) take() ([]*batch, uint64) {
+func (q *queue) take(onlyRetries bool) ([]*batch, uint64) {
 	from, size, now := q.sent, 0, time.Now()
 	most := api.CoalesceBytes
 	if q.quiet && q.join && from == 0 && q.batches[0].attempts > 0 {
 		most = api.SmallRequestBytes / 2 // What has waited longest goes first and alone, since a small request does not queue.
 	}
 	for _, b := range q.batches[from:min(len(q.batches), from+fullBatches, q.mostUnanswered())] {
-		if q.sent > from && size+b.bytes > most {
+		if q.sent > from && size+b.bytes > most || onlyRetries && b.attempts == 0 {
 			break
 		}
 		b.attempts++

@@ -122,7 +122,9 @@ func (s *appendStream) send() {
 	w := s.w
 	for {
 		w.mu.Lock()
-		if s.ctx.Err() != nil || !w.queue.ready() || s.spent && w.queue.batches[w.queue.sent].attempts == 0 {
+		// A new batch waits for the next identity, rather than expire with those that are in doubt.
+		onlyRetries := s.spent || w.queue.unresolved() && w.aged()
+		if s.ctx.Err() != nil || !w.queue.ready() || onlyRetries && w.queue.batches[w.queue.sent].attempts == 0 {
 			s.sending = false
 			if delay := w.queue.delay(); delay > 0 && delay != window.UntilAnswered {
 				w.wakeAfter(delay)
@@ -145,7 +147,7 @@ func (s *appendStream) send() {
 		if !s.delivering {
 			s.dog.start(silence)
 		}
-		batches, sequence := w.queue.take()
+		batches, sequence := w.queue.take(onlyRetries)
 		request := encodeRequest(s.greeting, batches, sequence, terms{
 			settled: w.queue.sequence, pipelineStart: w.queue.pipelineStart, generation: w.queue.generation,
 			independent: w.independent,

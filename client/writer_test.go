@@ -435,6 +435,34 @@ func TestAnIdleWriterRenewsItsEpochBeforeAnythingIsInDoubt(t *testing.T) {
 	l.wantAllLanded(f)
 }
 
+func TestAPlainAppendExpiresOnlyAfterHalfAWindowWithoutAnAnswer(t *testing.T) {
+	const window = 2 * time.Second
+	for name, idle := range map[string]time.Duration{"a busy writer": 0, "one that was idle for almost half": window/2 - 10*ms} {
+		t.Run(name, func(t *testing.T) {
+			virtually(t, 2, func(t *testing.T, f *fakeCluster, _ *Log) {
+				f.locked(func() { f.window = window })
+				log := f.dial(t).Log("log")
+				start := func(entry []byte) <-chan error {
+					answer := make(chan error, 1)
+					go func() { _, err := log.Append(bounded(t), entry); answer <- err }()
+					return answer
+				}
+				appendOne(t, log)
+				time.Sleep(idle)
+				f.nodes[0].mute.Store(true)
+				older := start(nil)
+				time.Sleep(window - idle - 10*ms)
+				newer := start(make([]byte, api.CoalesceBytes)) // It is too large to wait for the answer to the other.
+				time.Sleep(10 * ms)
+				f.forgetWriters() // A window has passed since the first append.
+				f.nodes[0].stop()
+				wantError(t, <-older, ErrExpired)
+				must(t, <-newer)
+			})
+		})
+	}
+}
+
 // A failedSend is a stream on which a request goes through, although its sender is told that it failed.
 type failedSend struct{ grpc.ClientStream }
 

@@ -95,7 +95,7 @@ func startWorkload(ctx context.Context, r *run) (*workload, error) {
 	w.audit = w.newTarget("audit", 1<<20)
 	w.churn = w.newTarget("churn", 1<<20)
 	w.idle = w.newTarget("idle", 1<<20)
-	w.churn.expiresAfter, w.idle.expiresAfter = churnWindow, idleWindow/2
+	w.churn.expiresAfter, w.idle.expiresAfter = churnWindow/2, idleWindow/2
 	err := w.connect()
 	if err == nil {
 		err = w.createLogs(ctx)

@@ -34,7 +34,12 @@ class Identity:
         second attempt is EXPIRED, and nobody can tell whether the first one landed. So the writer renews its epoch
         first, while nothing is unresolved. A wrong clock here can cause that error again, but never a wrong answer.
         """
-        if self._window == 0 or self._epoch is not None or self._queue.unresolved:
+        return not self._queue.unresolved and self.aged
+
+    @property
+    def aged(self) -> bool:
+        """Whether half of the window has passed since the writer's last use."""
+        if self._window == 0 or self._epoch is not None:
             return False
         # The monotonic clock stands still while a machine is suspended, and the wall clock does not.
         return max(time.monotonic(), time.time() - self._wall_clock_offset) - self._last_use > self._window / 2

@@ -133,13 +133,15 @@ class Queue:
         full = len(self.due) >= _FULL_BATCHES or self._bytes - self._sent_bytes >= _FULL_BYTES
         return full or self._requests < _FEW_REQUESTS
 
-    def take(self, request: log_pb2.AppendStreamRequest) -> None:
+    def take(self, request: log_pb2.AppendStreamRequest, only_retries: bool) -> None:
         """Fills the next request."""
         request.settled, request.pipeline_start = self.sequence, self._pipeline_start
         request.independent = self.independent
         size, now = 0, time.monotonic()
         for _ in range(min(len(self.due), _FULL_BATCHES, self._room)):
             if request.batches and size + self.due[0].size > _FULL_BYTES:
+                break
+            if only_retries and self.due[0].attempts == 0:
                 break
             batch = self.due.popleft()
             expect_tail, fence, generation = batch.conditions

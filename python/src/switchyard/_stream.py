@@ -88,14 +88,16 @@ class Stream:
     async def _requests(self) -> AsyncIterator[log_pb2.AppendStreamRequest]:
         queue, request = self._queue, self._greeting
         while not self._over:
-            if not queue.ready or (self._spent and queue.due[0].attempts == 0):
+            # A new batch waits for the next identity, rather than expire with those that are in doubt.
+            only_retries = self._spent or (queue.unresolved and self._identity.aged)
+            if not queue.ready or (only_retries and queue.due[0].attempts == 0):
                 await asyncio.wait([self._changes.next()])
                 continue
             # The first request goes in any case, or a round trip of half the window would stop the writer for good.
             if request is not self._greeting and not queue.sent and self._identity.stale:
                 self._stale = True
                 return
-            queue.take(request)
+            queue.take(request, only_retries)
             yield request
             request = log_pb2.AppendStreamRequest()
 
