@@ -163,7 +163,11 @@ func (w *world) blackOut(t *loop.Task) []*machine {
 
 // within fails the run if f takes too long.
 func (w *world) within(t *loop.Task, what string, f func(*loop.Task)) {
-	defer t.After(livenessLimit, func() { w.violate("%s: the cluster did not %s within %v", checker.ServiceResumes, what, livenessLimit) })()
+	w.withinLimit(t, livenessLimit, what, f)
+}
+
+func (w *world) withinLimit(t *loop.Task, limit time.Duration, what string, f func(*loop.Task)) {
+	defer t.After(limit, func() { w.violate("%s: the cluster did not %s within %v", checker.ServiceResumes, what, limit) })()
 	f(t)
 }
 
@@ -251,13 +255,33 @@ func (c *client) finish(t *loop.Task, machines []*machine, followers []*follower
 		}
 		f.task.Cancel()
 	}
-	c.within(t, "read all of "+c.name, func(t *loop.Task) {
+	c.withinLimit(t, livenessLimit+c.slowReads(machines), "read all of "+c.name, func(t *loop.Task) {
 		m := pick(c.dice, machines...)
 		c.readThrough(t, func() *machine { return m }, nil)
 	})
 	if s := pick(c.dice, slices.Collect(c.chain().Segments.All())...); s.End != nil {
 		c.audit.checkDurable(s, s.End.Offset)
 	}
+}
+
+// slowReads is the time that limping disks may add to a read of the whole log: one operation for each batch of a
+// segment that has no majority on the sound machines. The few copies that are there may be damaged.
+func (c *client) slowReads(sound []*machine) (total time.Duration) {
+	for s := range c.chain().Segments.All() {
+		var delay time.Duration
+		for _, p := range stripes(s.Placement) {
+			harmed := p.Filter(func(m loglet.Member) bool { return !slices.Contains(sound, c.machine(m.Node)) }).Nodes()
+			for _, name := range harmed {
+				if n := c.machine(name).node; n != nil && 2*len(harmed) > len(p.Members) {
+					delay = max(delay, n.diskDelay)
+				}
+			}
+		}
+		if s.End != nil {
+			total += time.Duration(s.End.Offset) * delay
+		}
+	}
+	return total
 }
 
 // readThrough reads from the trim point to a position, or else to the tail. Like a real client it goes on where a
