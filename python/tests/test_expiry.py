@@ -84,8 +84,8 @@ class SlowNode(log_pb2_grpc.LogServicer):
 
 def test_an_append_does_not_expire_with_an_older_one_that_is_in_doubt() -> None:
     async def scenario() -> None:
-        server, node = grpc.aio.server(), SlowNode()
-        log_pb2_grpc.add_LogServicer_to_server(node, server)  # type: ignore[abstract]
+        server, node = grpc.aio.server(), SlowNode()  # type: ignore[abstract]
+        log_pb2_grpc.add_LogServicer_to_server(node, server)
         port = server.add_insecure_port("127.0.0.1:0")
         await server.start()
         try:

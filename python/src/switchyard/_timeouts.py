@@ -9,7 +9,7 @@ import random
 SILENCE = 1.5  # how long a node may owe a call a response before the client asks its spare; keepalives come each second
 GRACE = 0.5  # how long the silent node still has once the spare has answered
 SPARE_TIMEOUT = 1.0  # how long the spare has to answer, before the client tries other nodes
-MAX_SEARCH_SPREAD = 6.0  # in a large fleet, that search begins at a random time within three times the spread, up to this
+MAX_SEARCH_SPREAD = 6.0  # in a large fleet, that search begins at random within three times the spread, up to this
 STALL = 4.0  # when a call gives up on a node that is alive, and does nothing for it
 LINGER = 0.1  # the least time after a move before the old connection is closed, or a new spare is made
 FORGIVE_AFTER = 2.0  # how long a node that has failed is not connected to by choice
