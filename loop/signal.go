@@ -12,8 +12,9 @@ type Signal struct {
 }
 
 type waiter struct {
-	wake  func(error)
-	woken bool // by a broadcast, and so no longer listed
+	task     *Task
+	woken    bool // by a broadcast, and so no longer listed
+	timedOut bool
 }
 
 // Broadcast wakes every task that is waiting now.
@@ -22,28 +23,36 @@ func (s *Signal) Broadcast() {
 	s.waiters = nil
 	for _, w := range waiters {
 		w.woken = true
-		w.wake(nil)
+		if !w.timedOut {
+			w.task.wake()
+		}
 	}
 }
 
 // Wait waits for the next broadcast.
 func (s *Signal) Wait(t *Task) {
-	w := new(waiter)
-	defer s.forget(w)
-	_ = t.Wait(func(done func(error)) { s.add(w, done) })
+	defer s.forget(s.add(t))
+	t.park()
 }
 
 // WaitFor waits up to d for the next broadcast, and reports whether it came.
 func (s *Signal) WaitFor(t *Task, d time.Duration) bool {
-	w := new(waiter)
+	w := s.add(t)
 	defer s.forget(w)
-	defer t.After(d, func() { w.wake(ErrTimeout) })()
-	return t.Wait(func(done func(error)) { s.add(w, done) }) == nil
+	defer t.After(d, func() {
+		if !w.woken {
+			w.timedOut = true
+			t.wake()
+		}
+	})()
+	t.park()
+	return !w.timedOut
 }
 
-func (s *Signal) add(w *waiter, wake func(error)) {
-	w.wake = wake
+func (s *Signal) add(t *Task) *waiter {
+	w := &waiter{task: t}
 	s.waiters = append(s.waiters, w)
+	return w
 }
 
 func (s *Signal) forget(w *waiter) {

@@ -21,6 +21,8 @@ type Task struct {
 	resume func() (struct{}, bool)
 	stop   func()
 	yield  func(struct{}) bool
+	// stepFunc is the method step as a value, which would otherwise be allocated for each wait.
+	stepFunc func()
 
 	entry     *list.Element
 	children  []*Task
@@ -33,6 +35,7 @@ type unwinding struct{}
 // Go starts f as a task, soon.
 func (l *Loop) Go(f func(*Task)) *Task {
 	t := &Task{Loop: l}
+	t.stepFunc = t.step
 	t.entry = l.tasks.PushBack(t)
 	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
@@ -44,7 +47,7 @@ func (l *Loop) Go(f func(*Task)) *Task {
 		t.yield = yield
 		f(t)
 	})
-	l.Soon(t.step)
+	t.wake()
 	return t
 }
 
@@ -59,6 +62,16 @@ func (t *Task) Cancel() {
 
 // Running reports whether the task has neither ended nor been cancelled.
 func (t *Task) Running() bool { return t != nil && !t.cancelled }
+
+// wake has the task go on, soon.
+func (t *Task) wake() { t.Soon(t.stepFunc) }
+
+// park gives the loop back until the task is woken, which must happen exactly once.
+func (t *Task) park() {
+	if !t.yield(struct{}{}) {
+		panic(unwinding{})
+	}
+}
 
 func (t *Task) step() {
 	if !t.cancelled {
@@ -82,27 +95,25 @@ func (t *Task) finish() {
 
 // Await calls start, and waits for the first call of the function that it hands over.
 func Await[T any](t *Task, start func(done func(T, error))) (T, error) {
-	var (
+	var call struct { // One variable is one allocation.
 		value            T
 		err              error
 		settled, waiting bool
-	)
-	start(func(v T, e error) {
-		if settled {
+	}
+	start(func(value T, err error) {
+		if call.settled {
 			return
 		}
-		value, err, settled = v, e, true
-		if waiting {
-			t.Soon(t.step)
+		call.value, call.err, call.settled = value, err, true
+		if call.waiting {
+			t.wake()
 		}
 	})
-	if !settled {
-		waiting = true
-		if !t.yield(struct{}{}) {
-			panic(unwinding{})
-		}
+	if !call.settled {
+		call.waiting = true
+		t.park()
 	}
-	return value, err
+	return call.value, call.err
 }
 
 // Wait is [Await] for a result that is only an error.

@@ -178,3 +178,21 @@ func TestAPanicKeepsTheStackOfItsTask(t *testing.T) {
 }
 
 func explode(*loop.Task) { panic("boom") }
+
+// Each commit wakes every reader that waits on a node.
+func TestAWaitForASignalAllocatesOnlyItsPlaceInTheList(t *testing.T) {
+	live := loop.Start()
+	defer live.Stop()
+	var signal loop.Signal
+	live.Post(func() {
+		live.Go(func(t *loop.Task) {
+			for {
+				signal.Wait(t)
+			}
+		})
+	})
+	broadcast := signal.Broadcast
+	if allocations := testing.AllocsPerRun(1000, func() { live.Post(broadcast) }); allocations > 2 {
+		t.Errorf("a wait allocates %v times", allocations)
+	}
+}
