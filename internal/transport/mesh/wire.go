@@ -10,6 +10,7 @@ import (
 	"net"
 
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
 // A connection carries frames one way. It opens with the magic, which holds the
@@ -124,8 +125,7 @@ func (e *encoder) add(f rpc.Frame) {
 
 func (e *encoder) flush(w io.Writer) error {
 	e.parts = append(e.parts, e.scratch[e.mark:])
-	parts := e.parts
-	_, err := parts.WriteTo(w)
+	err := tcp.WriteAll(w, e.parts...)
 	clear(e.parts)
 	e.parts, e.scratch, e.mark = e.parts[:0], e.scratch[:0], 0
 	return err
