@@ -45,6 +45,8 @@ type Window struct {
 	// Spacing is the least time between two small messages, and MaxBytes what the window opens to however slow the stream is.
 	Spacing  time.Duration
 	MaxBytes int
+	// MinSpacing, if larger than Spacing, applies instead while answers are prompt. It does not slow a stream that is queueing.
+	MinSpacing time.Duration
 	// FastBytes, if larger, is the most that it opens to for a stream that answers so much within drainTime.
 	FastBytes int
 
@@ -70,7 +72,7 @@ func (w *Window) Delay(now time.Time, queued int) time.Duration {
 		return 0
 	}
 	oldest, newest := w.flights[0], w.flights[len(w.flights)-1]
-	spacing := w.Spacing + newest.sent.Sub(oldest.sent)/ageFraction
+	spacing := max(w.Spacing+newest.sent.Sub(oldest.sent)/ageFraction, w.MinSpacing)
 	if waited := now.Sub(newest.sent); waited >= 0 && waited < spacing { // A clock that has been set back delays nothing.
 		// Under load the next append or answer comes sooner than a timer could, and asks again.
 		return max(spacing-waited, time.Millisecond)

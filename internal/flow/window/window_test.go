@@ -37,6 +37,16 @@ func TestSmallMessagesAreSpacedAndLargeOnesAreNot(t *testing.T) {
 	require.Zero(t, w.Delay(start.Add(-time.Hour), 1), "a clock that was set back holds the stream")
 }
 
+func TestTheLeastSpacingDoesNotSlowAStreamThatIsQueueing(t *testing.T) {
+	spaced := func() *Window { return &Window{Spacing: spacing, MinSpacing: 2 * spacing, MaxBytes: 8 << 20} }
+	require.Equal(t, 2*spacing, stall(spaced(), 5*time.Millisecond))
+
+	w, later := spaced(), start.Add(32*time.Millisecond)
+	w.Sent(start, 1)
+	w.Sent(later, 1)
+	require.Zero(t, w.Delay(later.Add(spacing+time.Millisecond), 1))
+}
+
 func TestASlowFsyncDoesNotStopTheStream(t *testing.T) {
 	require.Less(t, stall(&Window{Spacing: spacing, MaxBytes: 8 << 20}, 20*time.Millisecond), time.Millisecond)
 }

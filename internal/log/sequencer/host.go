@@ -178,7 +178,8 @@ func (h *Host) arrangeFollowing(log *virtuallog.Log, r *role) {
 func (h *Host) newSequencer(log *virtuallog.Log, s *chain.Segment) *Sequencer {
 	return &Sequencer{
 		Segment: s, host: h, log: log, inbox: inbox{streams: map[uint64]StreamSequence{}},
-		commitPoint: s.Beginning(), next: s.Beginning(), window: window.Window{Spacing: batchSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
+		commitPoint: s.Beginning(), next: s.Beginning(),
+		window: window.Window{Spacing: batchSpacing, MinSpacing: minBatchSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
 	}
 }
 

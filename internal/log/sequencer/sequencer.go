@@ -29,7 +29,10 @@ import (
 // Group commit: appends that arrive within batchSpacing of the last batch collect in the next, so
 // batches grow with the load. The window bounds those in flight, and so what a seal must repair.
 const (
-	batchSpacing    = 300 * time.Microsecond
+	batchSpacing = 300 * time.Microsecond
+	// Batches that are closer than minBatchSpacing would share an fsync anyway, but each
+	// would cost its own acknowledgements, commit point and message to every reader.
+	minBatchSpacing = 600 * time.Microsecond
 	windowBytes     = 12 << 20
 	fastWindowBytes = 32 << 20
 	// backlogBytes is what a handover leaves behind at peak when an fsync takes 10 ms.
