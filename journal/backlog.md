@@ -40,3 +40,22 @@ the sequencer and of each gateway start at 2 MiB, and open by what is answered.
 - Draining the batches in flight before the seal. On paper the oldest append then waits as long, only in another place.
 - Half of the writes to a recycled file still cost a second one, for its time of modification. That is ext4 without a journal, which writes the inode even for
   `fdatasync`. Flushing the device through some other file would avoid it, and would not be durable on every filesystem.
+
+## What is in place before a planned handover
+
+This was established by reading the code and by two tests, and not by a new measurement. [The handover's page](../docs/handover.md#what-is-in-place-before-the-boundary) has the list.
+
+- `TestTheDataPathIsInPlaceBeforeAPlannedHandoversBoundary` swaps to three nodes that have had no part in the log, and stops the swap twice. Before the old sequencer is asked to close, the files are made, the table is
+  fetched and the successor is recorded. Before the next sequencer knows the boundary, a gateway has sent it an append, and a stripe's advice names the new segment's stripe servers.
+- The simulator has no connections. `TestTheConnectionsForAppendsAreMadeBeforeTheyAreNeeded` covers the mesh's. Only the lane for history and for the table is still dialled on first use, and appends do not wait for that in a planned handover.
+- A reader dials a stripe server that is new to it with its first stripe there. It asks for stripes up to eight ahead of the commit point, which is about 25 ms at peak.
+
+**A heavy writer is not in place**, unless the log moves to its standby. It connects to the new sequencer's node after the boundary. `TestNoAppendWaitsWhileAHeavyWriterConnectsToTheNextSequencer` shows that no append
+waits for that. What it pays is one more hop until it has moved, and then one answer's time in which it sends nothing.
+
+| Option | |
+|---|---|
+| Name the chain's successor to writers, in place of the standby | It needs no change to the client. But the drain begins as soon as the successor is recorded, so the writer would gain only the length of the pause |
+| Wait between recording the successor and draining, until writers have connected | It is a new timer in the handover, for a connection that no append waits for |
+| Move the writer before the boundary | Its appends would take the extra hop before the swap instead of after it, and it would still stop to move |
+| **Leave it** | |
