@@ -96,6 +96,23 @@ I first released all the waiting batches at once. That burst made the majority q
 
 Still not handled: a sequencer that is slow only to receive. And on links that are so saturated that a write times out, a log still replaces its own segment every few seconds, though its sequencer stays.
 
+## The thresholds for "busy"
+
+`969ebed` had seven, and two of them decided how closely a sequencer was watched or whom a reader blamed. **No verdict on a node depends on a rate now**: heartbeats run whenever any log is in use, and the readers' tree is gone.
+Six thresholds remain. The plan was that the sequencer would measure one rate and publish it with the commit point. That was not built, because only two of the six are about a log's rate, and those
+need different rates over different times. Each says when a different cost is worth paying, and a wrong answer moves no sequencer.
+
+| Whose load | Above | What follows | Why it is not another's | It fails with the threshold at zero or without limit |
+|---|---|---|---|---|
+| A log's, over its open segment | 4 MiB/s | The next segment gets recycled files | They help long before a link is full | `TestOnlyALogThatGrowsQuicklyGetsBusySegments` |
+| A loglet's, over 30 ms | 16 MiB/s | Batches are relayed | It must follow a burst, and relaying adds a hop that a log of 4 MiB/s should not pay | `TestALightLoadIsNotRelayed`, `TestASilentRelayIsBypassedWithinMilliseconds` |
+| One read's | 16 MiB/s, or far behind | It goes by stripes | A read of a quiet log's history is heavy too | `TestAFollowerOfALightLogIsNotToldToReadByStripes` |
+| One writer's | 8 MiB/s, or 512 answers a second | It moves to the sequencer's node | 60,000 light writers of a busy log must stay spread | `TestALightWriterStaysWhereItIs`, `TestHeavyWriterMovesToTheSequencer` |
+| One writer's | 20 appends in a second or two | It may have several requests out | A writer that is far too light to move still needs that | `TestOnlyAQuietWriterHoldsItsAppendsBehindOneThatIsUnanswered` |
+| A node's replicas', of all logs | 8 appends in a tick | Acknowledgements do not wait for a witness's fsync | It is part of [a guarantee](witness-quorum.md) | `TestTwoQuietReplicasThatAreCutOffAcknowledgeNothing`, `TestTwoBusyReplicasThatAreCutOffStopWithinTwoTicks` |
+
+Each was set both ways, and a test in its row failed each time. Four of those tests were written for this.
+
 ## The second handover
 
 A standby's successor is on the open segment's own nodes, so after a failover one replica is the lost node, and a second handover replaces it 0.2 to 0.6 s later. Putting the standby in the sequencer's place in the successor
