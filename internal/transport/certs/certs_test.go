@@ -116,6 +116,8 @@ func (p *party) ping(t *testing.T, address, node string) error {
 func TestBothEndsSayWhyAHandshakeFailed(t *testing.T) {
 	t.Parallel()
 	ours, theirs := t.TempDir(), t.TempDir()
+	_, err := certs.OpenAuthority(ours) // The cases run in any order, and a foreign node trusts it too.
+	require.NoError(t, err)
 	with := func(edit func(*certs.Request)) func(string) string {
 		return func(name string) string {
 			request := node(name)
