@@ -191,7 +191,7 @@ func (l *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, so
 }
 
 // Delete implements [loglet.Store]. The space returns when etcd next compacts
-// and defragments, which its members do within seconds.
+// and defragments, which takes longer the more it holds.
 func (l *Loglet) Delete(t *loop.Task, p loglet.Placement) error {
 	k := keysOf(p)
 	// A full etcd refuses any transaction that could write, so the usual case has none.

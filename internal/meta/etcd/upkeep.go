@@ -7,15 +7,18 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 const (
 	// worthFreeing is the least free space that justifies rewriting the database.
 	// It is well above the 16 MiB by which the file grows.
 	worthFreeing = 40 << 20
-	// A compaction reads and hashes every value in the database, however little it drops, and writes wait
-	// for each part of that. So it is done only so often that it reads compactionRate bytes a second.
-	compactionRate = 128 << 20
+	// A compaction reads and hashes every value in the database, however little it drops. Writes wait for each part of
+	// that, and for the two syncs that follow it. So the next one waits compactionRest times as long as the last took.
+	compactionRest = 9
 	// A database that has grown by more than this since the last look will soon use its free space again.
 	busyGrowth = 1 << 20
 	idleLooks  = 3
@@ -27,10 +30,10 @@ func (m *Member) keepSmall() {
 	ticker := time.NewTicker(history)
 	defer ticker.Stop()
 	var (
-		previous  int64 // the revision at the last tick
-		wasteful  int   // for how many ticks the file has been mostly free
-		used      int64 // at the last tick
-		compacted time.Time
+		previous int64 // the revision at the last tick
+		wasteful int   // for how many ticks the file has been mostly free
+		used     int64 // at the last tick
+		rested   time.Time
 	)
 	for {
 		select {
@@ -38,16 +41,22 @@ func (m *Member) keepSmall() {
 		case <-m.stopping.Done():
 			return
 		}
-		ctx, cancel := context.WithTimeout(m.stopping, history)
-		wasUsed := used
+		wasUsed, revision := used, m.server.KV().Rev()
 		used = m.server.Backend().SizeInUse()
-		if full := len(m.server.Alarms()) > 0; m.Leads() && (full || time.Since(compacted).Seconds()*compactionRate >= float64(used)) {
-			m.compact(ctx, previous)
-			compacted = time.Now()
-		}
+		began, full := time.Now(), len(m.server.Alarms()) > 0
+		ctx, cancel := context.WithTimeout(m.stopping, history)
 		m.clearAlarm(ctx)
+		switch {
+		case !m.Leads():
+		case previous > max(1, m.server.KV().FirstRev()) && (full || began.After(rested)):
+			m.compact(ctx, previous)
+			rested = time.Now().Add(compactionRest * time.Since(began))
+		case previous == revision && m.server.Backend().Size() > worthFreeing:
+			// bbolt counts a page as free only after later commits, which an idle cluster lacks.
+			_, _ = m.server.Put(ctx, &pb.PutRequest{Key: []byte("/switchyard-upkeep")})
+		}
 		cancel()
-		previous = m.server.KV().Rev()
+		previous = revision
 
 		// A member applies nothing while it defragments, and keeps in memory all that arrives meanwhile. So members
 		// take turns, and a large one waits until it is idle. One look cannot show that, if it follows a compaction.
@@ -70,14 +79,22 @@ func (m *Member) keepSmall() {
 	}
 }
 
-// compact drops the revisions before the given one. If it fails, the next covers it.
+// compact drops the revisions before the given one, and waits until this member has done so. If it fails, the next covers it.
 func (m *Member) compact(ctx context.Context, revision int64) {
-	if revision > max(1, m.server.KV().FirstRev()) {
-		_, _ = m.server.Compact(ctx, &pb.CompactionRequest{Revision: revision})
-	} else if revision == m.server.KV().Rev() && m.server.Backend().Size() > worthFreeing {
-		// bbolt counts a page as free only after later commits, which an idle cluster lacks.
-		_, _ = m.server.Put(ctx, &pb.PutRequest{Key: []byte("/switchyard-upkeep")})
+	// etcd can wait for the work itself, but nothing interrupts that wait.
+	_, _ = m.server.Compact(ctx, &pb.CompactionRequest{Revision: revision})
+	// A member that no longer leads may be sent another database, and closes this one.
+	for m.Leads() && m.compacting() && sleep.For(m.stopping, 10*time.Millisecond) {
 	}
+}
+
+func (m *Member) compacting() bool {
+	tx := m.server.Backend().ReadTx()
+	tx.RLock()
+	defer tx.RUnlock()
+	scheduled, _ := mvcc.UnsafeReadScheduledCompact(tx)
+	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
+	return finished < scheduled
 }
 
 func (m *Member) mostlyFree() bool {

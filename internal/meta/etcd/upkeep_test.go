@@ -11,18 +11,44 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
 
-// A compaction reads the whole database, and a defragmentation copies it. Writes wait for both.
-func TestABusyMemberSeldomCompactsAndDefragmentsOnlyOnceItIsIdle(t *testing.T) {
+// writeAlone starts a member of its own, and returns it with a function that writes to it.
+func writeAlone(t *testing.T) (*etcd.Member, func(...*pb.RequestOp)) {
 	member := startLocal(t, alone(t, etcd.Data))
 	client, err := etcd.NewClient(etcd.Data, member, nil, nil)
 	require.NoError(t, err)
-	defer client.Close()
-	write := func(op *pb.RequestOp) {
+	t.Cleanup(client.Close)
+	return member, func(ops ...*pb.RequestOp) {
 		require.Eventually(t, func() bool {
-			_, err := client.Write(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{op}})
+			_, err := client.Write(t.Context(), &pb.TxnRequest{Success: ops})
 			return err == nil
 		}, time.Minute, time.Millisecond)
 	}
+}
+
+// A compaction goes through the whole database, and writes wait for each part of it. etcd sleeps for 10 ms after
+// each part, so with these keys one takes at least 2 s on any machine, although the database is small.
+func TestAMemberSpendsLittleOfItsTimeOnCompactions(t *testing.T) {
+	member, write := writeAlone(t)
+	for part := range 200 {
+		var puts []*pb.RequestOp
+		for i := range 128 {
+			puts = append(puts, etcd.Put(fmt.Sprint(part, "/", i), nil))
+		}
+		write(puts...)
+	}
+	compactions := 0
+	for end, last := time.Now().Add(8*time.Second), member.Compacted(); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		write(etcd.Put("busy", nil))
+		if now := member.Compacted(); now != last {
+			compactions, last = compactions+1, now
+		}
+	}
+	require.LessOrEqual(t, compactions, 3) // The first two may be up to revisions that had fewer keys.
+}
+
+// A defragmentation copies the whole database, and writes wait for it.
+func TestABusyMemberDefragmentsOnlyOnceItIsIdle(t *testing.T) {
+	member, write := writeAlone(t)
 	written, value := 0, make([]byte, 1<<20)
 	put := func(prefix string) {
 		written++
@@ -35,21 +61,12 @@ func TestABusyMemberSeldomCompactsAndDefragmentsOnlyOnceItIsIdle(t *testing.T) {
 	for range 400 {
 		put("old/")
 	}
-	// putFor writes about 10 MiB a second, and returns how many compactions it saw.
-	putFor := func(d time.Duration) (compactions int) {
-		for end, last := time.Now().Add(d), member.Compacted(); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-			put("kept/")
-			if now := member.Compacted(); now != last {
-				compactions, last = compactions+1, now
-			}
-		}
-		return compactions
-	}
-	require.LessOrEqual(t, putFor(6*time.Second), 3)
-
 	large := size()
 	write(etcd.DeletePrefix("old/"))
-	putFor(9 * time.Second)
+	for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		put("kept/") // about 10 MiB a second
+	}
 	require.GreaterOrEqual(t, size(), large, "it defragmented while it was busy")
-	require.Eventually(t, func() bool { return size() < large*3/4 }, time.Minute, 100*time.Millisecond)
+	// It takes a compaction, and the rest between those is ten times as long on a machine that is ten times slower.
+	require.Eventually(t, func() bool { return size() < large*3/4 }, 5*time.Minute, 100*time.Millisecond)
 }
