@@ -42,6 +42,8 @@ type Controller struct {
 
 	logStates []*logState // oldest first
 	byLog     map[*virtuallog.Log]*logState
+	// swapQueues has the swap requests that this node has yet to store, oldest first.
+	swapQueues map[*virtuallog.Log][]*loop.Signal
 
 	symptom    symptom
 	comparison comparison
@@ -85,7 +87,7 @@ type logState struct {
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *placement.Placer, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
-		byLog: map[*virtuallog.Log]*logState{}, placer: placer,
+		swapQueues: map[*virtuallog.Log][]*loop.Signal{}, byLog: map[*virtuallog.Log]*logState{}, placer: placer,
 	}
 	c.Handovers = handover.New(e, logs, peers, sequencers, func() int { return c.Witnesses() }, logger)
 	logs.OnChange(c.chainChanged)

@@ -48,7 +48,17 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, request chain.SwapR
 }
 
 // storeRequest puts a request in the chain, which has room for one. It gives each earlier one some time to be fulfilled.
+// A node's requests for a log take turns. Otherwise each change to the chain would send them all to the metadata store.
 func (c *Controller) storeRequest(t *loop.Task, log *virtuallog.Log, request chain.SwapRequest) error {
+	if log.Chain.KnowsRequest(request.ID) {
+		return nil
+	}
+	turn := new(loop.Signal)
+	c.swapQueues[log] = append(c.swapQueues[log], turn)
+	defer c.leaveSwapQueue(log, turn)
+	for c.swapQueues[log][0] != turn {
+		turn.Wait(t)
+	}
 	var (
 		ahead uint64 // the request that this one waits for
 		began time.Time
@@ -83,6 +93,16 @@ func (c *Controller) storeRequest(t *loop.Task, log *virtuallog.Log, request cha
 		}
 	}
 	return nil
+}
+
+func (c *Controller) leaveSwapQueue(log *virtuallog.Log, turn *loop.Signal) {
+	queue := slices.DeleteFunc(c.swapQueues[log], func(s *loop.Signal) bool { return s == turn })
+	if len(queue) == 0 {
+		delete(c.swapQueues, log)
+		return
+	}
+	c.swapQueues[log] = queue
+	queue[0].Broadcast()
 }
 
 // awaitSwap returns the segment that fulfils the stored request with an ID.

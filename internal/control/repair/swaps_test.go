@@ -1,0 +1,29 @@
+package repair_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// The chain has room for one request. Those that wait must not all ask the metadata store whenever it changes.
+func TestSwapsThatWaitCostTheMetadataStoreNothing(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.create(chain.Layout{})
+		requestsForEach := func(swaps int) int {
+			before := r.requests
+			require.NoError(t, loop.Each(r.Task, make([]int, swaps), func(task *loop.Task, i, _ int) error {
+				_, err := r.nodes[fmt.Sprint("n", 1+i%5)].Swap(task, "log", chain.SwapRequest{ID: r.NewID()})
+				return err
+			}))
+			return (r.requests - before) / swaps
+		}
+		few, many := requestsForEach(10), requestsForEach(200)
+		require.Less(t, many, 2*few)
+	})
+}
