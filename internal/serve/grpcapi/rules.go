@@ -61,7 +61,7 @@ func ClassOf(method string) admission.Class {
 		return admission.Local
 	case api.Log_Identify_FullMethodName, api.Log_SetCursor_FullMethodName, api.Log_DeleteCursor_FullMethodName,
 		api.Log_Trim_FullMethodName, api.Log_ResetFence_FullMethodName,
-		api.Admin_CreateLog_FullMethodName, api.Admin_DeleteLog_FullMethodName, api.Admin_SetPolicy_FullMethodName,
+		api.Admin_CreateLog_FullMethodName, api.Admin_DeleteLog_FullMethodName,
 		api.Access_MirrorAccessTokens_FullMethodName:
 		return admission.Metadata
 	}
