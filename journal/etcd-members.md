@@ -81,7 +81,7 @@ At 30,000 appends a second of 1 KiB on machines of eight cores, a log on `etcd` 
 appender has one transaction in flight, and the windows before it did hold the writers back. What went wrong is that etcd became slower the more it was given, for three reasons.
 
 - **Every member keeps its last 600 Raft entries in memory**, and in an overload each was a full transaction of 1.25 MiB. That is 750 MiB, in a node whose limit was 864.
-- **A compaction reads and hashes every value**, however little it drops, and the leader asked for one each second. They now come only so often that they read 128 MiB a second, in parts of 128 keys.
+- **A compaction reads and hashes every value**, however little it drops, and the leader asked for one each second. They were then made to come only so often that they read 128 MiB a second, in parts of 128 keys. [That was not enough](#compactions-that-never-ended).
 - **A member defragmented under load** as soon as a trim had emptied half of its file. It applies nothing meanwhile, and queues all that arrives. A large member now waits until it is idle.
 
 These runs offered 80,000 appends a second of 1 KiB for 15 s, to five nodes on one overloaded machine, so the rates are rough. There was one run of each, and two at 320 KiB.
@@ -95,5 +95,31 @@ These runs offered 80,000 appends a second of 1 KiB for 15 s, to five nodes on o
 
 Keeping fewer entries would also have saved the memory. But a member that falls further behind than that needs the whole database, and at a light load 100 entries are a fifth of a second.
 
-Three things are left. Nothing waits for a member that applies more slowly than the majority commits, and its queue is in memory. A batch of 1 MiB is still one transaction, so a log of those keeps 600 MiB.
-And `verify` at 30,000 a second passed on the 32-core machine both before and after, so the original failure, on eight cores, has not been seen to go.
+### Compactions that never ended
+
+[The sweep](runs/sweep.md) then saw the failure again. It was reproduced with `verify --secure` at 30,000 a second of 1 KiB, on three cores, with the data in memory and 9 ms added to every fsync.
+
+**The backlog is in the clients.** The nodes held about 30,000 entries, which is their budget. But each of `verify`'s eight writers buffers 64 MiB before `Send` blocks, so half a gigabyte is still to be sent when the load stops.
+That takes a minute at 9 MB/s. A writer that wants to be pushed back sooner sets `BufferBytes`.
+
+**The protocol had slowed down to less than that.** In profiles of a drain, compactions took 21 to 45% of each node's processor time. etcd commits after each part of a compaction, which is two syncs, and then sleeps for 10 ms.
+So one takes as long as the keys are many and the disk is slow, and a pace that went by bytes asked for the next before the last had ended. The leader now waits for its compaction, and then rests nine times as long.
+
+| With 9 ms added to every fsync, on three cores | Paced by bytes | Paced by time |
+|---|---|---|
+| Three nodes, 2,000 small appends a second for 15 s: p50 | 44.3, 43.9 ms | 20.5, 21.6 ms |
+| Then as many of 1 KiB as they take, for 30 s | 11,900 and 11,500 a second | 21,300 and 22,200 |
+| The worst latency in the first of those runs | 6.0 s | **8.7 s** |
+| `verify`, one run of each: the rate after the load had stopped | 2,300 to 9,700 a second | 10,000 to 19,000 |
+| Its writers were flushed | Not within a minute, and two probes had waited over 10 s | In about 30 s, with no violation |
+
+**The memory was the mapped database.** `verify` gives its nodes a `--memory` of 1 GiB, which leaves 864 MiB to Go's runtime. In three overloaded runs, sampled every 2 s, no node's anonymous memory was seen above 855 MiB, and two heap profiles showed 321 and 384 MiB live.
+But nodes had up to 1,579 MiB resident, of which 727 were mapped files. etcd maps its whole database when it opens it, and each compaction touches all of it. Those pages are the kernel's cache, which it takes back when memory is short.
+`verify`'s check counts them all the same, and was left as it is. So a run that keeps more than about 100 MiB on `etcd` can fail it.
+
+What is left:
+
+- A compaction still slows the writes while it runs. Where its pages had to be read from the rig, it nearly stopped them for 3 to 4 s.
+- Space comes back later on a slow machine, since the rest is longer there.
+- Nothing waits for a member that applies more slowly than the majority commits, and its queue is in memory.
+- A batch of 1 MiB is still one transaction, so a log of those keeps 600 MiB.

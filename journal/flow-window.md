@@ -65,6 +65,22 @@ A copy writes at most 8 MiB between two fsyncs, so the first row is the ceiling.
 What is left is about the offered load, and a backlog that one hiccup has made then stays. Nothing was changed: the window closes there on purpose, since a slow answer may mean a saturated link.
 The run of 1.3 s itself cannot be examined again, so this is its likely cause and no proof.
 
+A second look bore that out. It had one writer of 16 KiB entries and no readers, the data in memory, and a swap about every second. A longer fsync stood in for a rig with less room.
+
+| Added to each fsync | Flat out, calm and with swaps, MB/s | Offered | A tenth of a second's worst latency, median |
+|---|---|---|---|
+| 10 ms | 281 and 255; 319 and 297 | 150 | 39 to 42 ms calm, and 41 to 53 with swaps |
+| 35 ms | 113 and 94; 120 and 94 | 105 | 83 to 157 ms calm. With swaps it grew steadily, to 719 in 12 s |
+
+So a backlog stands exactly when the load is more than the disk takes between the pauses. At 35 ms a swap paused the log for about 150, which is most of the fifth that is lost. The slow start that was suspected is not it, and nothing was kept:
+
+| Tried, once or twice each | At 35 ms | At 10 ms |
+|---|---|---|
+| After a handover, a window keeps what it was answered in the last 100 ms | 118 and 96; 125 and 93 | 302 and 281 |
+| The sequencer's window is 16 MiB and a gateway's 20, not 12 and 16 | 124 and 94 | 281 and 267 |
+| They are 18 and 20, and a stream's budget is 20 and not 12 | 135 and 98 | 331 and 329 |
+| A fast stream's window is what drains in 200 ms | 120 and 90 | |
+
 ## What is left
 
 I had expected waking threads to be the limit. On this machine it was the disk. Of a median of 2.2 ms, a replica took 1.14 from a batch's arrival to its fsync, which is two writes

@@ -54,8 +54,8 @@ The clean runs of the last row include seed 106004, three with TLS, 30,000 a sec
 It sent nothing to the others until the cut ended. `1d7a24e` gives up after 5 s, as etcd itself does, and its test hangs without that. The metadata store runs the same code.
 
 **The loads that were too high** were my choice. With no fault but a wrong clock, 20,000 and 30,000 a second of 1 KiB on `etcd` failed in the same way. So did the default load with TLS on one machine, whose disk took 9 ms for a sync where the others took 0.2 to 1.1.
-The runs at 50,000 and 100,000 a second of 1 KiB fell behind too, and filled their machines' disks. But two things there are the product's, and are open. Overloaded on `etcd` with TLS, three nodes reached 1,144 to 1,332 MiB, against a bound of 1 GiB.
-And at 30,000 a second of 1 KiB on `etcd`, some writers had not been flushed a minute after the load had stopped.
+The runs at 50,000 and 100,000 a second of 1 KiB fell behind too, and filled their machines' disks. But two things there were the product's. Overloaded on `etcd` with TLS, three nodes reached 1,144 to 1,332 MiB, against a bound of 1 GiB.
+And at 30,000 a second of 1 KiB on `etcd`, some writers had not been flushed a minute after the load had stopped. [The first is etcd's mapped file, and the second was its compactions](../etcd-members.md#compactions-that-never-ended).
 
 ## Planted bugs
 
