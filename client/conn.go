@@ -92,6 +92,7 @@ func (c *conn) attempt(ctx context.Context, connect func(context.Context) error)
 		if err := c.nodes.attempt(ctx, pause, timeout, connect); err != errSilent || c.router == nil {
 			return err
 		}
+		c.router.awaitSearch(ctx)
 	}
 }
 

@@ -169,13 +169,15 @@ func (ns *nodes) attempt(ctx context.Context, pause, timeout time.Duration, conn
 	if !sleep(ctx, pause) {
 		return ctx.Err()
 	}
+	due := time.Now()
 	select {
 	case ns.dialing <- struct{}{}:
 		defer func() { <-ns.dialing }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errSilent)
+	// A timeout is in proportion to the outage, which has gone on meanwhile.
+	ctx, cancel := context.WithTimeoutCause(ctx, min(timeout+time.Since(due), maxConnectTimeout), errSilent)
 	defer cancel()
 	if err := connect(ctx); err != nil {
 		return reason(ctx, err)

@@ -32,6 +32,8 @@ type router struct {
 	state routerState
 	// The timer runs in settled, asking and leaving.
 	timer *time.Timer
+	// searched is closed when the state is no longer searching, and is nil in the other states.
+	searched chan struct{}
 	// active is nil in idle and connecting. The candidate is being connected to.
 	active, spare, candidate *conn
 
@@ -107,6 +109,20 @@ func (r *router) current() *conn {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.active
+}
+
+// awaitSearch waits while the router is searching. A client has one attempt under way
+// at a time, so another at the silent node would hold up the search for its whole timeout.
+func (r *router) awaitSearch(ctx context.Context) {
+	r.mu.Lock()
+	searched := r.searched
+	r.mu.Unlock()
+	if searched != nil {
+		select {
+		case <-searched:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // prefer tells a heavy writer's router where the log's sequencer and its standby are.
@@ -206,6 +222,12 @@ func (r *router) enter(state routerState, timeout time.Duration) {
 		r.timer.Stop()
 	}
 	r.state, r.timer = state, nil
+	if state == searching && r.searched == nil {
+		r.searched = make(chan struct{})
+	} else if state != searching && r.searched != nil {
+		close(r.searched)
+		r.searched = nil
+	}
 	if timeout == never {
 		return
 	}

@@ -327,6 +327,24 @@ func TestACallerThatGivesUpSoonerLeavesInTheSameTime(t *testing.T) {
 	}
 }
 
+// A client has one attempt under way at a time, and those at its own silent node must not hold up the search for another.
+func TestAClientWithoutASpareGetsPastTwoSilentNodes(t *testing.T) {
+	for name, call := range abandoning {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startInMemory(t, 5, 0)
+				log := f.dial(t).Log("log")
+				appendOne(t, log)
+				for _, n := range f.nodes[:2] {
+					n.frozen.shut()
+					f.declareLost(n)
+				}
+				takes(t, 0, 2*reconnectTimeout+maxConnectPause, func() { insist(t.Context(), log, 500*ms, call) })
+			})
+		})
+	}
+}
+
 func TestACallerThatGivesUpSoonerAndCallsRarelyLeavesToo(t *testing.T) {
 	for name, call := range abandoning {
 		t.Run(name, func(t *testing.T) {

@@ -16,6 +16,7 @@ from switchyard._timeouts import (
     FORGIVE_AFTER,
     GRACE,
     LINGER,
+    MAX_CONNECT_PAUSE,
     RECONNECT_TIMEOUT,
     SILENCE,
     SPARE_TIMEOUT,
@@ -124,6 +125,20 @@ def test_every_call_finds_a_third_node_if_the_spare_is_lost_too(call: Call) -> N
         # A call that needs a new connection to the frozen node keeps the search waiting for that attempt.
         with takes(SILENCE + SPARE_TIMEOUT, RECONNECT_TIMEOUT + GRACE + (RECONNECT_TIMEOUT - SILENCE)):
             assert await call(log) == 2
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_a_client_without_a_spare_gets_past_two_silent_nodes(call: Call) -> None:
+    async def scenario(cluster: Cluster) -> None:
+        log = cluster.dial()
+        await append(log)
+        for node in cluster.nodes[:2]:
+            node.freeze()
+            cluster.declare_lost(node)
+        with takes(0, 2 * RECONNECT_TIMEOUT + MAX_CONNECT_PAUSE):
+            await insist(call, log, 0.5)
+
+    run(5, scenario)
 
 
 @pytest.mark.parametrize("call", CALLS)

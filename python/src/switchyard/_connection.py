@@ -99,6 +99,8 @@ class Connection:
             pause, limit = self._outage.attempt(RECONNECT_TIMEOUT, self._nodes.spread)
             with contextlib.suppress(TimeoutError):
                 return await self._nodes.attempt(pause, limit, connect)
+            # There is one attempt at a time, so another here would hold up the search for its whole limit.
+            await self._router.not_searching.wait()
 
     async def await_response(self, response: asyncio.Future[Any], owed_after: float = SILENCE) -> None:
         """Waits for a response, until the router leaves the node. If the node is silent for long, it tells the router.

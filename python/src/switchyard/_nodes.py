@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 from switchyard._budget import RetryBudget
 from switchyard._credentials import Credentials
 from switchyard._failures import GaveUp
-from switchyard._timeouts import FORGIVE_AFTER, now
+from switchyard._timeouts import FORGIVE_AFTER, MAX_CONNECT_TIMEOUT, now
 
 T = TypeVar("T")
 
@@ -75,7 +75,9 @@ class Nodes:
     async def attempt(self, pause: float, limit: float, connect: Callable[[], Awaitable[T]]) -> T:
         """Makes one connection attempt, after a pause and once no other is under way. It may raise TimeoutError."""
         await asyncio.sleep(pause)
-        async with self._dialing, asyncio.timeout(limit):
+        due = now()
+        # A limit is in proportion to the outage, which has gone on during the wait for the other attempt.
+        async with self._dialing, asyncio.timeout(min(limit + now() - due, MAX_CONNECT_TIMEOUT)):
             return await connect()
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:

@@ -71,6 +71,7 @@ class Router:
     def __init__(self, nodes: Nodes) -> None:
         self.nodes = nodes
         self._state = State.IDLE
+        self.not_searching = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None  # It runs in SETTLED, ASKING and LEAVING.
         self.active: Connection | None = None  # None in IDLE and CONNECTING
         self._spare: Connection | None = None
@@ -146,6 +147,10 @@ class Router:
         if self._timer is not None:
             self._timer.cancel()
         self._state = state
+        if state == State.SEARCHING:
+            self.not_searching.clear()
+        else:
+            self.not_searching.set()
         self._timer = None if timeout is None else asyncio.get_running_loop().call_later(timeout, self._time_out)
 
     def _time_out(self) -> None:
