@@ -15,10 +15,10 @@ import (
 const (
 	// A node holds up to nodeBudget of unanswered appends. One log has at most half of that
 	// (see package quota), and one stream up to streamBudget.
-	nodeBudget   = 96 << 20
+	nodeBudget   = 144 << 20
 	streamBudget = 12 << 20
-	// smallBudget comes on top, for lone small requests. One log's half holds one from each of 15,000 writers.
-	smallBudget = 48 << 20
+	// A stream that has waited for its turn may send streamQuantum more without waiting again.
+	streamQuantum = api.CoalesceBytes
 	// Beyond that, appends wait their turn: up to maxWaiting of them, shared in the same way, for up to maxWait.
 	maxWaiting = 96 << 20
 	maxWait    = time.Second
@@ -40,6 +40,9 @@ type budget struct {
 
 	mu             sync.Mutex
 	inUse, waiting quota.Quota
+	// overtaking is the part of inUse that did not queue. It and the pace are only for appends.
+	overtaking quota.Quota
+	pace       *pace
 	// queues has one for each log with appends that wait, in the order in which they get a turn.
 	queues []*budgetQueue
 }
@@ -53,7 +56,7 @@ type budgetQueue struct {
 
 type waiter struct {
 	bytes   int
-	granted chan struct{}
+	granted chan struct{} // nil unless it has had to wait
 	// An unread request takes no memory while it waits. See [turn].
 	unread, stream bool
 }
@@ -84,7 +87,24 @@ func newBudget(kind string, inUse, waiting int, timeout time.Duration) *budget {
 func (b *budget) tryAcquire(log logKey, bytes int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return !slices.ContainsFunc(b.queues, func(q *budgetQueue) bool { return q.log == log }) && b.inUse.Take(log, bytes)
+	return !slices.ContainsFunc(b.queues, func(q *budgetQueue) bool { return q.log == log }) && b.take(log, bytes)
+}
+
+// take is for a request that has no other ahead of it.
+func (b *budget) take(log logKey, bytes int) bool {
+	overtaking := b.overtaking.Of(log)
+	return b.pace.allows(b.inUse.Of(log)-overtaking, overtaking) && b.inUse.Take(log, bytes)
+}
+
+// overtake takes room whoever is waiting, and whatever the pace. The room goes back by [budget.releaseOvertaken].
+func (b *budget) overtake(log logKey, bytes int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	ok := b.inUse.Take(log, bytes)
+	if ok {
+		b.overtaking.Add(log, bytes)
+	}
+	return ok
 }
 
 func (b *budget) acquireAs(ctx context.Context, log logKey, client quota.Client, bytes int) error {
@@ -94,7 +114,7 @@ func (b *budget) acquireAs(ctx context.Context, log logKey, client quota.Client,
 func (b *budget) await(ctx context.Context, log logKey, client quota.Client, w *waiter) error {
 	b.mu.Lock()
 	i := slices.IndexFunc(b.queues, func(q *budgetQueue) bool { return q.log == log })
-	if i < 0 && b.inUse.Take(log, w.bytes) {
+	if i < 0 && b.take(log, w.bytes) {
 		b.mu.Unlock()
 		return nil
 	}
@@ -150,7 +170,7 @@ func (b *budget) grant() {
 	for passed := 0; passed < len(b.queues); passed++ {
 		q := b.queues[0]
 		b.queues = append(b.queues[1:], q)
-		if w := q.waiters.Next().Request; b.inUse.Take(q.log, w.bytes) {
+		if w := q.waiters.Next().Request; b.take(q.log, w.bytes) {
 			q.waiters.Serve(q.waiters.Next())
 			q.moved = time.Now()
 			b.left(q, w)
@@ -165,9 +185,30 @@ func (b *budget) refuse() error {
 	return b.refusal
 }
 
+// release gives back the room of a request that has been answered.
 func (b *budget) release(log logKey, bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.pace.note(bytes)
+	b.free(log, bytes)
+}
+
+func (b *budget) releaseOvertaken(log logKey, bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.overtaking.Add(log, -bytes)
+	b.pace.note(bytes)
+	b.free(log, bytes)
+}
+
+// releaseUnused gives back room that no request has taken up.
+func (b *budget) releaseUnused(log logKey, bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.free(log, bytes)
+}
+
+func (b *budget) free(log logKey, bytes int) {
 	b.inUse.Add(log, -bytes)
 	b.grant()
 }

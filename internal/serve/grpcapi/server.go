@@ -48,7 +48,7 @@ type Server struct {
 	api.UnimplementedAccessServer
 	Config
 
-	budget, smallAppends             *budget
+	budget                           *budget
 	startingReads, startingFollowers *budget
 	writers                          writerPool
 	routing                          atomic.Pointer[routing]
@@ -62,10 +62,10 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		Config: config, budget: newBudget("appends", nodeBudget, maxWaiting, maxWait),
-		smallAppends:      newBudget("small appends", smallBudget, 0, 0),
 		startingReads:     newBudget("reads", maxStarting, maxWaitingReads, maxReadWait),
 		startingFollowers: newBudget("new followers", maxStarting, maxWaitingReads, maxReadWait),
 	}
+	s.budget.pace = new(pace)
 	limit := admission.Limits[admission.Metadata]
 	s.misses = rate.NewLimiter(rate.Limit(limit.PerSecond), limit.Burst)
 	s.watchers.byNode = map[string]map[*watcher]struct{}{}

@@ -30,6 +30,8 @@ type appendStream struct {
 	mayRaiseFence bool
 	// pipeline is the caller's last pipeline_start, if the writer is the node's own.
 	pipeline uint64
+	// quantum is what is left of the stream's last turn. See [appendStream.overtake].
+	quantum int
 
 	sequencer, standby string // the nodes that the client was last told of; used on the loop
 
@@ -180,14 +182,17 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 	if err != nil {
 		return err
 	}
-	room := a.smallAppends
-	if !a.takeSmall(req, pending) {
-		room = a.budget
-		if err := room.await(ctx, a.logKey, "", &waiter{bytes: req.cost(), stream: true}); err != nil {
+	overtook := a.overtake(req, pending)
+	if !overtook {
+		w := &waiter{bytes: req.cost(), stream: true}
+		if err := a.budget.await(ctx, a.logKey, "", w); err != nil {
 			return err
 		}
+		if w.granted != nil {
+			a.quantum = streamQuantum
+		}
 	}
-	a.Loop.Post(a.accept(req, pending, room))
+	a.Loop.Post(a.accept(req, pending, overtook))
 	return req.invalid
 }
 
@@ -199,22 +204,34 @@ func (a *appendStream) trySubmit(req *appendRequest, t *turn) (work func()) {
 		t.use(0)
 		return nil
 	}
-	if a.takeSmall(req, pending) {
+	overtook := a.overtake(req, pending)
+	if overtook {
 		t.use(0)
-		return a.accept(req, pending, a.smallAppends)
-	}
-	if !t.use(req.cost()) && !a.budget.tryAcquire(a.logKey, req.cost()) {
+	} else if !t.use(req.cost()) && !a.budget.tryAcquire(a.logKey, req.cost()) {
 		return nil
 	}
-	return a.accept(req, pending, a.budget)
+	if t != nil {
+		a.quantum = streamQuantum
+	}
+	return a.accept(req, pending, overtook)
 }
 
-// takeSmall takes room for a small request that is its stream's only one, and reports whether it could.
+// overtake takes room for a request that need not queue, and reports whether it could.
 //
-// Suppose that a pause has left thousands of writers with a backlog each. One that sends a single
-// small append would wait seconds behind them all. So such requests have a budget of their own.
-func (a *appendStream) takeSmall(req *appendRequest, pending int) bool {
-	return pending == 0 && req.cost() <= api.SmallRequestBytes && a.smallAppends.tryAcquire(a.logKey, req.cost())
+// Suppose that a pause has left thousands of writers with a backlog each. One that sends a single small
+// append would wait seconds behind them all, so it goes first. And one that has waited three seconds for
+// its turn has by then three seconds' more to send. If that queued too, it would never catch up. So a turn
+// is good for a quantum of further requests, as in deficit round robin.
+func (a *appendStream) overtake(req *appendRequest, pending int) bool {
+	cost := req.cost()
+	if pending == 0 && cost <= api.SmallRequestBytes {
+		a.quantum = 0 // It has caught up.
+	} else if cost <= a.quantum {
+		a.quantum -= cost
+	} else {
+		return false
+	}
+	return a.budget.overtake(a.logKey, cost)
 }
 
 // cost is what the request counts against the budget.
@@ -225,8 +242,8 @@ func (req *appendRequest) cost() (bytes int) {
 	return bytes
 }
 
-// accept takes a request that has its share of a budget, behind so many unanswered batches. It returns the work for the loop.
-func (a *appendStream) accept(req *appendRequest, pending int, room *budget) (work func()) {
+// accept takes a request that has its share of the budget, behind so many unanswered batches. It returns the work for the loop.
+func (a *appendStream) accept(req *appendRequest, pending int, overtook bool) (work func()) {
 	records, cost := req.records, req.cost()
 	w, terms := a.writer, terms{req.Settled, req.PipelineStart, req.Independent, a.mayRaiseFence}
 	if w.own {
@@ -242,7 +259,11 @@ func (a *appendStream) accept(req *appendRequest, pending int, room *budget) (wo
 	return func() {
 		deleted := a.log.Deleted
 		a.Engine.Gateway.Append(a.log, records, func(answers []dedup.Answer, err error) {
-			room.release(a.logKey, cost)
+			if overtook {
+				a.budget.releaseOvertaken(a.logKey, cost)
+			} else {
+				a.budget.release(a.logKey, cost)
+			}
 			if deleted {
 				err = neverSent(err)
 			}

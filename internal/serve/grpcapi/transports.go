@@ -85,7 +85,7 @@ func (s *Server) servePolled(call context.Context, polled *direct.PolledConn, fi
 
 // Expect implements [direct.Session].
 func (p *polledStream) Expect(size int) (wait func(context.Context)) {
-	if p.refusing || size <= api.SmallRequestBytes || !p.budget.hasQueue(p.logKey) {
+	if p.refusing || size <= max(api.SmallRequestBytes, p.quantum) || !p.budget.hasQueue(p.logKey) {
 		return nil
 	}
 	return func(ctx context.Context) {

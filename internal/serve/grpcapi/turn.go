@@ -58,6 +58,6 @@ func (t *turn) keep(bytes int) bool {
 	if t.over.Swap(true) {
 		return false
 	}
-	t.budget.release(t.log, t.bytes-bytes)
+	t.budget.releaseUnused(t.log, t.bytes-bytes)
 	return true
 }

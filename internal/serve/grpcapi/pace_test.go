@@ -1,0 +1,75 @@
+package grpcapi
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+const megabyte = 1 << 20
+
+// fill admits requests of a megabyte for as long as they need not wait, and returns how many.
+func fill(b *budget) (admitted int) {
+	for b.tryAcquire(1, megabyte) {
+		admitted++
+	}
+	return admitted
+}
+
+func TestANodeAdmitsAboutWhatItAnswersWithinTheTargetDelay(t *testing.T) {
+	for megabytesPerSecond, want := range map[int]int{10: 8, 100: 20, 1000: 48} {
+		synctest.Test(t, func(t *testing.T) {
+			b := New(Config{}).budget
+			require.Equal(t, 8, fill(b))
+			for range 2 * megabytesPerSecond {
+				time.Sleep(time.Second / time.Duration(megabytesPerSecond))
+				b.release(1, megabyte)
+				fill(b)
+			}
+			require.InDelta(t, want, b.inUse.Of(1)/megabyte, 1)
+			require.True(t, b.overtake(1, megabyte))
+		})
+	}
+}
+
+func TestRequestsThatOvertakeSlowTheQueueAndCannotStarveIt(t *testing.T) {
+	b := New(Config{}).budget
+	require.True(t, b.overtake(1, 30*megabyte))
+	require.Equal(t, 4, fill(b))
+}
+
+func TestAStreamThatHasWaitedForItsTurnCatchesUpWithoutWaitingAgain(t *testing.T) {
+	a := &appendStream{Server: New(Config{}), logKey: 1}
+	a.init(a.Server, nil)
+	a.writer = new(writer)
+	defer a.keepalive.Stop()
+	request := func(kilobytes int) *appendRequest {
+		return &appendRequest{records: []batch.Record{{Entries: make([]byte, kilobytes<<10-requestOverhead)}}}
+	}
+	takeTurn := func() {
+		a.budget.releaseUnused(1, a.budget.inUse.Of(1)-a.budget.overtaking.Of(1))
+		turn, err := a.budget.awaitTurn(t.Context(), 1, 20<<10)
+		require.NoError(t, err)
+		require.NotNil(t, a.trySubmit(request(20), turn))
+		fill(a.budget)
+	}
+	fill(a.budget)
+	require.Nil(t, a.trySubmit(request(20), nil))
+
+	takeTurn()
+	for range streamQuantum / (16 << 10) {
+		require.NotNil(t, a.trySubmit(request(16), nil))
+	}
+	require.Nil(t, a.trySubmit(request(16), nil), "a greedy stream queues again")
+
+	// What a stream has not used of its turn is not kept for the next pause.
+	takeTurn()
+	a.pendingBatches = 0
+	require.NotNil(t, a.trySubmit(request(api.SmallRequestBytes>>10), nil))
+	require.Nil(t, a.trySubmit(request(16), nil))
+}
