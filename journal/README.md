@@ -8,7 +8,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 1. [How does a log change its sequencer without waiting for the metadata store?](successor.md)
 2. [How can a simulator drive the code that ships?](one-loop.md)
 3. [Who decides that a node is lost?](failure-detection.md)
-4. [When does a client leave its node?](hedging.md)
+4. [When does a client leave its node?](spare-connection.md)
 5. [How is a disk that has gone back in time noticed?](vouching.md)
 6. [How is an append made exactly once in bounded memory?](deduplication.md)
 7. [How is a torn write told from lost data?](disk-format.md)
@@ -66,7 +66,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 | [The admission gate](admission.md) | Every call takes a token from its principal's share |
 | [Fresh memory](memory.md) | A page that was never touched can cost more than a sync |
 | [The clients](client.md) | Batching for fast writers, and one Python implementation for asyncio and threads |
-| [Leaving a bad node](hedging.md) | A spare connection tells a client when to move, after timeouts and hedges both multiplied the load |
+| [Leaving a bad node](spare-connection.md) | A spare connection tells a client when to move, after timeouts and hedges both multiplied the load |
 
 | The disk | |
 |---|---|

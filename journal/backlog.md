@@ -1,5 +1,10 @@
 # After the pause
 
+- **Question.** Why was a swap's worst latency three times its pause?
+- **Answer.** The appends that had waited longest were in one batch with the whole backlog. Batches and syncs now start small.
+- **Status.** It stands. A planned handover [now drains](drain.md), which this page left undone.
+- **Commits.** The page is of `7638d2d`.
+
 **The problem.** A swap paused the log for 3 to 4 ms, yet its worst wait was 9 to 12. Timestamps at every step of every node showed where the
 rest went. This is a typical swap at 150,000/s, in milliseconds from the seal, on a machine whose disk was shared with other work.
 

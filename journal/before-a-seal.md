@@ -1,8 +1,9 @@
 # Before a seal
 
-**The question:** what must be known before a log that works is sealed by choice?
-**The answer:** that the metadata store has just taken a write, that the next protocol has just answered, and that it can carry the load.
-**The commits:** "controller: a working log is sealed only when the store and the next protocol have answered".
+- **Question.** What must be known before a log that works is sealed by choice?
+- **Answer.** That the metadata store has just taken a write, that the next protocol has just answered, and that it can carry the load.
+- **Status.** It stands.
+- **Commits.** `eee982b`.
 
 ## The store
 

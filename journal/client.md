@@ -2,7 +2,7 @@
 
 - **Question.** How does one writer carry a million entries a second, and how does Python get the same guarantees?
 - **Answer.** A writer joins what piles up under one token, and copies it once. Python has one implementation, for asyncio, which follows the same rules.
-- **Status.** The batching stands. Both clients now keep a spare connection and [are told when to leave](hedging.md), so their sections on timeouts are history.
+- **Status.** The batching stands. Both clients now keep a spare connection and [are told when to leave](spare-connection.md), so their sections on timeouts are history.
 - **Commits.** The Go client is `9b5048e`, with its buffers in `da7fe71`, and the Python client `72b6253`. Hedging is `3fe00f0` and `f9b5e5b`. The spare is `e702cb7`, and `7bd2482` in Python.
 
 ## The Go client
@@ -31,7 +31,7 @@ ran other work too, against a server that answers at once and stores nothing, so
 
 ### Leaving a node
 
-Hedging replaced the timeouts of this section, and [the spare](hedging.md) has replaced that.
+Hedging replaced the timeouts of this section, and [the spare](spare-connection.md) has replaced that.
 
 - **The watchdog counts four ticks of 30 ms instead of reading the clock.** A pause of the client's own process is then one
   tick, however long it lasts. It does not run while nothing is owed, or while the caller's callbacks do.

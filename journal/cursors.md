@@ -1,8 +1,9 @@
 # Cursors and access tokens
 
-**Question.** Where do cursors and 60,000 access tokens live, so that appends and handovers do not notice them?
-**Answer.** In the metadata store, under a key each, outside the chain. A log may have about a thousand cursors.
-**Commits.** `cursors, metastore: cursors and access tokens leave the chain's key and the loop`; `sim, verify: cursors that race with trims, and cursor storms`; `metastore, controller: no log's admin can fill the metadata store`; `client: concurrent changes share a probe`.
+- **Question.** Where do cursors and 60,000 access tokens live, so that appends and handovers do not notice them?
+- **Answer.** In the metadata store, under a key each, outside the chain. A log may have about a thousand cursors.
+- **Status.** It stands.
+- **Commits.** `8b4aa60`, `8ca5592`, `08cf468` and `ad27bb9`.
 
 **The problem.** Cursors were in a chain's head, which a handover must win by compare-and-swap after it has sealed. With 500 readers moving once a second a failover took
 6.9 s, and with 1,000 a swap never happened. Each move rewrote all the cursors, so one reader filled the store's 2 GiB in 94 s. Each poll of a database replica copied and

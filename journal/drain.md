@@ -1,8 +1,9 @@
 # Draining, against a begin with batches in flight
 
-**Question:** should a planned handover wait for the old segment's batches in flight, or send the successor's begin at once?
-**Answer:** it waits. Not waiting saves half an fsync on paper, and nothing that could be measured in a swap. What clients felt was three other delays, which are gone.
-**Commits:** draining is `424289b`, and the client's part is "client: a writer that moves to the sequencer's node first takes its old stream's acknowledgements". The begin with batches in flight is `3f6c5bd`, which was not kept.
+- **Question.** Should a planned handover wait for the old segment's batches in flight, or send the successor's begin at once?
+- **Answer.** It waits. Not waiting saves half an fsync on paper, and nothing that could be measured in a swap. What clients felt was three other delays, which are gone.
+- **Status.** It stands.
+- **Commits.** Draining is `424289b`, and the client's part is `8193293`. The begin with batches in flight is `3f6c5bd`, which was not kept.
 
 ## Counting first
 

@@ -1,5 +1,10 @@
 # Filling the next segment while the chain is written
 
+- **Question.** Should appends go to the next segment before the chain has confirmed it?
+- **Answer.** No. That saved 2 ms, and could leave data that nothing marks as dead.
+- **Status.** Superseded: [a prepared successor](successor.md) is in the chain beforehand, and saves the same time.
+- **Commits.** The experiment is `31ccbb0`, and the other side `1224977`.
+
 A swap stops the writes, seals the segment, writes the chain, and starts again. Instrumented on a busy machine, a roll at peak
 paused for about 4.5 ms: 1.1 to 1.6 for the seal, and 2.4 to 2.5 for the compare-and-swap. The larger part is a wait for the
 metadata store in which the next segment's replicas do nothing.

@@ -1,5 +1,10 @@
 # Choices inside the handover
 
+- **Question.** Who drives a handover, and how is it written so that it can be checked?
+- **Answer.** The next sequencer drives it. A sequencer has one named state, and each transition is written once, under the name that the model gives it.
+- **Status.** It stands, but [a prepared successor](successor.md) has since taken the metadata store off its path, and [a majority](failure-detection.md) decides when a sequencer is lost.
+- **Commits.** The first choices are in `a836454`. The state machine is `9698cba`, and the replay by heads `14b2691`.
+
 **The next sequencer drives.** The alternative was one elected controller. It would add an election to the worst failure, a hop
 to every handover, and a way to move the deduplication table. The standby already has the table and is already watching the sequencer.
 
@@ -23,8 +28,25 @@ seeks once and then streams, so `Seek` searches by interpolation instead.
 trip on a gateway that holds no copy, and would put every follower on the one link that limits the log.
 
 **Nobody takes over from a sequencer that only they cannot reach.** On paper, two nodes cut off from each other took the log from
-one another for ever. Heartbeats now say whom their sender finds unreachable, and a node defers to any earlier successor
-that still hears the sequencer. One that gets no answers asks the sequencer first, so a long replay is not interrupted for ever.
+one another for ever. So a node deferred to any earlier successor that still heard the sequencer. That let a sequencer with one link
+keep a log that it could not serve, and [a majority now decides](failure-detection.md).
+
+## One state machine
+
+A sequencer's phase was inferred from seven fields, spread with the handover's steps over six structs. No fault had been found there, but two had hidden in the
+standby's invitation to gateways, which the model did not have. And nothing tied the model to the code but a reader's care.
+
+| Option | |
+|---|---|
+| Keep the fields, and assert the combinations that may occur | The least change, but the states would still have no names. Not built |
+| One state for the whole handover, across its nodes | No node knows that state, so no code could hold it. Not built |
+| **One state for each sequencer, and a table of transitions** | Chosen. Each transition asserts where it starts from. `spec/states.pml` has the same table, and the simulator checks every run's transitions against it |
+
+It was meant to change no behaviour. But two corners had to be narrowed to be given a name: only an open sequencer drains, and it passes its queue only to a successor
+whose takeover is still under way. The invitation has a model of its own, `spec/invitation.pml`. [The sweep](runs/sweep.md) of 210,000 seeds then found no fault in the handover's safety.
+
+**The replay.** A standby holds no copy, so on separate machines it read megabytes over one link while appends waited: 19 to 28 ms, where a replica took 1. Making the standby a replica again
+would have put it on the write path. But the deduplication table needs only each record's head, so the replicas now send just those, and [the replay takes 3 to 4 ms](runs/separate-machines.md).
 
 ## What the first review found
 

@@ -1,8 +1,13 @@
 # 60,000 connections
 
+- **Question.** What is harmless for twelve clients, and ruins 60,000?
+- **Answer.** Anything that does more work when the cluster is slow: timeouts that reconnect, heartbeats for each waiting request, and backlogs that are sent as many requests. After those, the CPU of an append that travels alone.
+- **Status.** [A spare connection](spare-connection.md) and [a paced queue](queued-streams.md) have ended the collapses. The targets for latency and CPU are **missed**, as [the last section](#the-headline-benchmark) says.
+- **Commits.** The first sections are of `7638d2d` and before. The benchmark is `d9bf3b2`, and the fewer pollers `a2f60de`.
+
 **The problem.** The first run with 60,000 connections never reached 60,000. A pause of a few hundred milliseconds at the start
 became a collapse that lasted as long as the load did. All figures here are from one 32-core machine that ran the five nodes
-*and* five client processes, with other work beside them; [the quiet runs](../docs/performance.md) are elsewhere.
+*and* five client processes, with other work beside them.
 
 Each cause was something that is harmless for twelve clients, and makes a slow node slower when there are 12,000.
 
@@ -12,7 +17,7 @@ Each cause was something that is harmless for twelve clients, and makes a slow n
 | A held append drew a heartbeat every 20 ms | Writes, with nothing being answered | Such a writer asks for one every 250 ms | After these three: the full rate, median 7.3 ms |
 | Pooled gRPC buffers of 128 and 256 KiB | 161 MB of them, borrowed all at once after a pause | 32 and 64 KiB on the server | |
 
-[Hedging](hedging.md) has since replaced the first two of these changes. At the full size two more causes showed.
+[A spare connection](spare-connection.md) has since replaced the first two of these changes. At the full size two more causes showed.
 
 - **A backlog was sent as separate requests**, so a slow cluster was asked for more. A quiet writer now has one request out, and
   what piles up joins the next. With this the collapse ends by itself: the backlog cleared 8 s after the load stopped, not 85 s.
@@ -41,5 +46,5 @@ These runs had 24 of the cores, for the nodes and the clients together.
 - A roll costs 20 to 30 ms more than with few writers, to encode and commit a checkpoint of 60,000. At peak that alone is nearly 1% of the time.
   Keeping the writers in blocks took the encoding from 22 ms to between 14 and 17 (`BenchmarkCrowd`, with cold caches). Larger blocks did no better.
 
-On all 32 cores of a quiet machine 150,000/s is now carried, with a p99 of 31 to 57 ms and [little to spare](../docs/performance.md#the-targets).
+On all 32 cores of a quiet machine 150,000/s is now carried, with a p99 of 31 to 57 ms and little to spare.
 A p99 of 15 ms would need both gone: pooled buffers, so that collections are rare, and a checkpoint that is mostly made before the seal. Neither was built. [The goroutines went later](direct-transport.md#append-streams-without-goroutines).

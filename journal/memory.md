@@ -1,5 +1,10 @@
 # Fresh memory
 
+- **Question.** Why was a node slow just as it took a log over, and how much memory may it use?
+- **Answer.** The first touch of a page can cost more than a sync, so a node keeps its heap resident. Its limit follows its machine or container.
+- **Status.** It stands, but for the ceiling, which went with the limit of 1 GiB.
+- **Commits.** The page is of `7638d2d`. Huge pages are `da6f3f3`, and the limit is `d5d5b90`.
+
 **The problem.** Some swaps had writes of 12 to 126 ms on all three replicas at once, and a node that had just restarted was slow to take a log over. The disk
 was blamed. Then a test of something else, whether huge pages would speed up a crowd, took 7.3 s to touch 512 MiB.
 
@@ -24,3 +29,9 @@ by less as it nears 320 MiB, down to a quarter. What is live then is mostly larg
 
 **Huge pages for that heap** (`da6f3f3`) lost. With 60,000 connections at 80,000/s the nodes used 12.1 cores against 12.0. The p99 was 32 ms against 51, in one run each
 of a figure that varies as much by itself. They cost seconds of a core at each start.
+
+## The limit
+
+A node used to promise 1 GiB. With 60,000 clients and TLS that left the collector no room for garbage, and to fit at all took an allowance for each connection and token, the ceiling above, and small TLS records.
+All three are gone. The limit is now a share of the machine's or the container's memory, or `--memory`, and [the guard](overload.md#the-guard) still closes the connections that hold most as a node nears it.
+In the headline benchmark a node grows to about 2 GiB.

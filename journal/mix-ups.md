@@ -1,8 +1,9 @@
 # Sound data in the wrong place
 
-**The question.** The guards notice a disk that is empty or older. What if an operator puts data that is sound where it does not belong?
-**The answer.** Four such mix-ups did harm, and each is now refused before anything is written.
-**The commits.** `members: a member does not run on another member's data`; `node: refuse another node's segments, another cluster's backup, and a restore beside the live cluster`.
+- **Question.** The guards notice a disk that is empty or older. What if an operator puts data that is sound where it does not belong?
+- **Answer.** Four such mix-ups did harm, and each is now refused before anything is written.
+- **Status.** It stands.
+- **Commits.** `b6f5e5c` and `829091e`.
 
 Each was first tried on real processes. The tests are in `e2e/mixups_test.go`.
 

@@ -1,8 +1,9 @@
 # A part of a data directory put back alone, and a rollback that restarts hide
 
-**Question.** How does a node notice an older copy of only part of its data directory, and how do witnesses keep the proof of a rollback for ever?
-**Answer.** The counter records how far each part has been synced, and evidence is dropped only once the disk has been compared with it.
-**Commits.** `vouch: notice a part put back alone, and a rollback behind any number of restarts`
+- **Question.** How does a node notice an older copy of only part of its data directory, and how do witnesses keep the proof of a rollback for ever?
+- **Answer.** The counter records how far each part has been synced, and evidence is dropped only once the disk has been compared with it.
+- **Status.** It stands.
+- **Commits.** `98eba32`.
 
 ## The problem
 

@@ -1,8 +1,9 @@
-# A gigabyte, whatever the clients do
+# Bounded memory, whatever the clients do
 
-**Question.** How is a node's memory bounded when most of what a client can take lies inside gRPC, and how does an overload end?
-**Answer.** Budgets with a share for each log, then a guard that closes the connections which hold most. Clients ration their retries.
-**Commits.** `server, overload: no log and no connection takes a node's memory`; `client, python: retries after refusals have a budget`.
+- **Question.** How is a node's memory bounded when most of what a client can take lies inside gRPC, and how does an overload end?
+- **Answer.** Budgets with a share for each log, then a guard that closes the connections which hold most. Clients ration their retries.
+- **Status.** The budgets and the guard stand. The gigabyte does not: [a node's limit follows its machine](memory.md#the-limit), and the tests set it to 1 GiB.
+- **Commits.** `26fa41d` and `68e2467`.
 
 ## The problem
 

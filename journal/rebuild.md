@@ -1,8 +1,9 @@
 # Rebuilding the chains from the segments
 
-**Question.** How can the logs go on after the metadata store is lost, with an old backup or with none, without losing an entry or showing a ghost?
-**Answer.** Each segment describes itself, each node keeps notes of what no segment shows, and a log goes on only when everything that could hold a later segment has answered.
-**Commits.** `batch, chain, sequencer: a segment's first batch describes the segment`; `loglet: a protocol without members can list what it holds`; `rebuild: make the chains again from the disks and the archives`; `sim, verify: lose and restore the metadata store`
+- **Question.** How can the logs go on after the metadata store is lost, with an old backup or with none, without losing an entry or showing a ghost?
+- **Answer.** Each segment describes itself, each node keeps notes of what no segment shows, and a log goes on only when everything that could hold a later segment has answered.
+- **Status.** It stands, but a restore now goes on with [one machine missing](one-missing-machine.md).
+- **Commits.** `559b41f`, `81b5043`, `21f8dad` and `74a9c78`.
 
 ## The problem
 

@@ -1,8 +1,9 @@
 # What the failing seeds of restores meant
 
-**The question.** Eight seeds had broken a safety audit, and six of them passed again after later commits. Were those six fixed, or had their timing changed?
-**The answer.** Three had been fixed. Three were bugs that were still there. The two that still failed were mistakes in the simulator.
-**The commits.** `sim: two accusations that came from the simulator's own model`; `rebuild: four ways in which a restore believed too much`; `chain, keeper: a second accepted loss chooses its own end and its own gap`; `rebuild: a group has an odd number of members`; `rebuild: nodes whose views differ settle on one chain`; `keeper, cli: accept-loss gives up lost batches that hold no entries`.
+- **Question.** Eight seeds had broken a safety audit, and six of them passed again after later commits. Were those six fixed, or had their timing changed?
+- **Answer.** Three had been fixed. Three were bugs that were still there. The two that still failed were mistakes in the simulator.
+- **Status.** It is a record.
+- **Commits.** `398b072`, `ce2d2cc`, `323bae2`, `3ed91c5`, `febdced` and `c08f281`.
 
 Any change to the code changes what a seed does, so a seed that passes again proves nothing. Each was replayed at the commit where it had failed. Each bug is now a scenario test, and is planted.
 

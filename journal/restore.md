@@ -1,5 +1,10 @@
 # Restoring the metadata without giving a position twice
 
+- **Question.** Where does a log go on after its metadata has been restored from an old backup?
+- **Answer.** Beyond any position that it can have given out.
+- **Status.** It stands, and [rebuilding](rebuild.md) has since made the backup unnecessary.
+- **Commits.** The page is of `f12dbea`.
+
 A backup names a log's open segment. After it, that segment may have been sealed and others opened. Sealing it again would
 continue the log at positions that were acknowledged, and might show ghosts that the real seal had left out.
 

@@ -1,8 +1,9 @@
 # The prepared successor
 
-**Question:** how can a swap, a roll or a failover avoid waiting for the metadata store?
-**Answer:** the chain records one successor ahead of time, and that segment's first batch decides the handover. The store hears afterwards.
-**Commits:** "controller, sequencer: a prepared successor takes the store off the handover's path". The handover before it is in `7b2e298`.
+- **Question.** How can a swap, a roll or a failover avoid waiting for the metadata store?
+- **Answer.** The chain records one successor ahead of time, and that segment's first batch decides the handover. The store hears afterwards.
+- **Status.** It stands. The figures here are of the builds that first had it, and [failure detection](failure-detection.md) has later ones.
+- **Commits.** `cbbc8a1`. The handover before it is in `7b2e298`.
 
 ## The problem
 

@@ -1,5 +1,10 @@
 # Telling an intact disk from an older copy
 
+- **Question.** How does a node that restarts prove that its disk has not gone back in time?
+- **Answer.** Other nodes keep a count that it tells them, and vouch for it if the disk is no older than that.
+- **Status.** It stands, with [a quorum of witnesses](witness-quorum.md) on five nodes or more.
+- **Commits.** The page is of `f12dbea`.
+
 Two scenarios must end differently. Everything loses power, one of three machines never returns, and the others resume. Or C is
 cut off, A and B acknowledge more, and A returns from an older disk while B is cut off: then A and C must decide nothing. A's
 disk looks the same in both, so the evidence is C's: a count that A tells it, and whether C was in touch until it went down.

@@ -1,8 +1,9 @@
 # A quorum of witnesses
 
-**Question.** How can a replica be vouched for when it restarts just as the other replica of its majority dies?
-**Answer.** On five nodes or more it acknowledges only while two others keep its count, so all but one of them can vouch for it.
-**Commits.** `vouch: a quorum of witnesses, so that a replica may restart as its sequencer dies`
+- **Question.** How can a replica be vouched for when it restarts just as the other replica of its majority dies?
+- **Answer.** On five nodes or more it acknowledges only while two others keep its count, so all but one of them can vouch for it.
+- **Status.** It stands.
+- **Commits.** `4ba0601`.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 - **Question.** With the prepared successor, do the six promises hold while real links are cut and machines lose power under load?
 - **Answer.** In these runs, yes: no answer was wrong, and appends resumed wherever the majorities lived. A client of a node that is cut off from its peers waits 2 to 8 s, and some rolls take two attempts.
-- **Status.** It is of those builds. Clients now [leave a node](../hedging.md) in another way.
+- **Status.** It is of those builds. Clients now [leave a node](../spare-connection.md) in another way.
 - **Commits.** Runs A to D are of `1eba3cc`, and E and F of `52781c5`. [The second round](#the-second-round) found failures that these runs could not.
 
 ## What was checked
