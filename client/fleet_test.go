@@ -152,6 +152,22 @@ func TestALostNodesClientsMoveAtOnceAndReplaceTheirSparesSlowly(t *testing.T) {
 	})
 }
 
+func TestANodeWithManyClientsHasLongerToGetRoundToEach(t *testing.T) {
+	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
+		before := f.accepted()
+		f.nodes[0].frozen.shut()
+		time.AfterFunc(silence+grace+fleetSpread-ms, f.nodes[0].frozen.open)
+		var callers sync.WaitGroup
+		for _, m := range fleet {
+			callers.Go(func() { appendOne(t, m.log) })
+		}
+		callers.Wait()
+		if time.Sleep(2 * fleetSpread); f.accepted() != before {
+			t.Errorf("%d clients have left it", f.accepted()-before)
+		}
+	})
+}
+
 func TestAttemptsAtADeadClusterThinOut(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
 		for _, n := range f.nodes {

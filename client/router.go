@@ -455,8 +455,9 @@ func (r *router) told(c *conn, response *api.WatchNodeResponse) {
 		r.move(errCutOff)
 	default:
 		// If the spare was slow too, the whole cluster has been paused, and the active node has a backlog to get through.
+		// And an overloaded node takes longer to get round to a request, the more clients it has.
 		r.drop(&r.candidate)
-		r.enter(leaving, grace+min(time.Since(r.suspicion.first), stall))
+		r.enter(leaving, grace+min(time.Since(r.suspicion.first)+r.nodes.currentSpread(), stall))
 	}
 }
 

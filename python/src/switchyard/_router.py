@@ -304,8 +304,9 @@ class Router:
             self._move(CUT_OFF)
         else:
             # If the spare was slow too, the whole cluster has been paused, and the active node has a backlog.
+            # And an overloaded node takes longer to get round to a request, the more clients it has.
             self._drop_candidate()
-            self._enter(State.LEAVING, GRACE + min(now() - self._suspicion.first, STALL))
+            self._enter(State.LEAVING, GRACE + min(now() - self._suspicion.first + self.nodes.spread, STALL))
 
     def _learn(self, response: log_pb2.WatchNodeResponse) -> None:
         self.nodes.note_up(response.endpoints)
