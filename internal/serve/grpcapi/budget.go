@@ -23,7 +23,7 @@ const (
 	maxWaiting = 96 << 20
 	maxWait    = time.Second
 	// To refuse a stream is to end it, and its writer then sends everything again. So a stream
-	// goes on waiting for as long as others of the log are being let in, up to maxStreamWait.
+	// goes on waiting for as long as others of the log are being answered, up to maxStreamWait.
 	maxStreamWait = 30 * time.Second
 	// requestOverhead is what an append costs beyond its bytes.
 	requestOverhead = 256
@@ -51,7 +51,7 @@ type budget struct {
 type budgetQueue struct {
 	log     logKey
 	waiters quota.Queue[*waiter]
-	moved   time.Time // when one was last let in
+	moved   time.Time // when one was last let in, or any of the log's requests was answered
 }
 
 type waiter struct {
@@ -87,7 +87,15 @@ func newBudget(kind string, inUse, waiting int, timeout time.Duration) *budget {
 func (b *budget) tryAcquire(log logKey, bytes int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return !slices.ContainsFunc(b.queues, func(q *budgetQueue) bool { return q.log == log }) && b.take(log, bytes)
+	return b.queue(log) == nil && b.take(log, bytes)
+}
+
+// queue returns nil if none of a log's requests are waiting. The lock is held.
+func (b *budget) queue(log logKey) *budgetQueue {
+	if i := slices.IndexFunc(b.queues, func(q *budgetQueue) bool { return q.log == log }); i >= 0 {
+		return b.queues[i]
+	}
+	return nil
 }
 
 // take is for a request that has no other ahead of it.
@@ -113,20 +121,20 @@ func (b *budget) acquireAs(ctx context.Context, log logKey, client quota.Client,
 
 func (b *budget) await(ctx context.Context, log logKey, client quota.Client, w *waiter) error {
 	b.mu.Lock()
-	i := slices.IndexFunc(b.queues, func(q *budgetQueue) bool { return q.log == log })
-	if i < 0 && b.take(log, w.bytes) {
+	q, began := b.queue(log), time.Now()
+	if q == nil && b.take(log, w.bytes) {
 		b.mu.Unlock()
 		return nil
 	}
-	if !w.unread && !b.waiting.Allows(log, w.bytes) && (i < 0 || !b.queues[i].waiters.Welcomes(client)) {
+	if !w.unread && !b.waiting.Allows(log, w.bytes) && (q == nil || !q.waiters.Welcomes(client)) {
 		b.mu.Unlock()
 		return b.refuse()
 	}
 	b.waiting.Add(log, w.memory())
-	if i < 0 {
-		i, b.queues = len(b.queues), append(b.queues, &budgetQueue{log: log})
+	if q == nil {
+		q = &budgetQueue{log: log}
+		b.queues = append(b.queues, q)
 	}
-	q, began := b.queues[i], time.Now()
 	w.granted = make(chan struct{})
 	place := q.waiters.Join(client, w)
 	b.mu.Unlock()
@@ -189,22 +197,28 @@ func (b *budget) refuse() error {
 func (b *budget) release(log logKey, bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.pace.note(bytes)
-	b.free(log, bytes)
+	b.answered(log, bytes)
 }
 
 func (b *budget) releaseOvertaken(log logKey, bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.overtaking.Add(log, -bytes)
-	b.pace.note(bytes)
-	b.free(log, bytes)
+	b.answered(log, bytes)
 }
 
 // releaseUnused gives back room that no request has taken up.
 func (b *budget) releaseUnused(log logKey, bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.free(log, bytes)
+}
+
+func (b *budget) answered(log logKey, bytes int) {
+	b.pace.note(bytes)
+	if q := b.queue(log); q != nil {
+		q.moved = time.Now()
+	}
 	b.free(log, bytes)
 }
 

@@ -43,6 +43,22 @@ func TestRequestsThatOvertakeSlowTheQueueAndCannotStarveIt(t *testing.T) {
 	require.Equal(t, 4, fill(b))
 }
 
+func TestAStreamIsNotRefusedWhileThoseThatOvertakeItAreAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(Config{}).budget
+		fill(b)
+		go func() {
+			for range 10 {
+				b.overtake(1, 100)
+				time.Sleep(maxWait / 2)
+				b.releaseOvertaken(1, 100)
+			}
+			b.release(1, megabyte)
+		}()
+		require.NoError(t, b.await(t.Context(), 1, "", &waiter{bytes: 100, stream: true}))
+	})
+}
+
 func TestAStreamThatHasWaitedForItsTurnCatchesUpWithoutWaitingAgain(t *testing.T) {
 	a := &appendStream{Server: New(Config{}), logKey: 1}
 	a.init(a.Server, nil)

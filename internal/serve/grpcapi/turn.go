@@ -2,7 +2,6 @@ package grpcapi
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -28,7 +27,7 @@ type turn struct {
 func (b *budget) hasQueue(log logKey) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.ContainsFunc(b.queues, func(q *budgetQueue) bool { return q.log == log })
+	return b.queue(log) != nil
 }
 
 // awaitTurn is given the size of a message. What its batches will cost is not known yet, so the turn has room to spare.
