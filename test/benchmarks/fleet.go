@@ -138,7 +138,8 @@ func (f *fleet) record(p *loadProcess, s bench.Slot) {
 	f.grew.Broadcast()
 	if *verbose && i >= 10 && i%10 == 0 && f.reported(s.End()) {
 		second := f.slots[i-9 : i+1].Figures()
-		log.Printf("%s %7.0f/s  %s  backlog %d  dials %d", stamp(s.End()), second.AppendsPerSecond, second.Latency, f.slots[i].Backlog, second.Dials)
+		log.Printf("%s %7.0f/s  %s  backlog %d  dials %d  lag %.0f ms",
+			stamp(s.End()), second.AppendsPerSecond, second.Latency, f.slots[i].Backlog, second.Dials, second.ReaderLag.Max)
 	}
 }
 
