@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
@@ -98,6 +99,29 @@ func TestALoadThatIsTooMuchForAnyLinkMovesNothing(t *testing.T) {
 		s.floodFor(s.n5, 56*time.Second)
 		s.expect(s.chain().Open().Sequencer == "n1" && s.handovers(chain.ForSlow) == 0, "%d moves", s.handovers(chain.ForSlow))
 		s.expect(tests > 0 && tests <= 14, "other nodes were asked for %d load tests", tests)
+	})
+}
+
+// The sequencer's queue is first come, first served. If it were longer than a gateway waits, a
+// gateway would send its appends again, to the back of that queue, and might never get through.
+func TestAnOverloadQueuesAtTheBusyGatewaysAndNotAtTheSequencer(t *testing.T) {
+	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
+		var floods []*loop.Task
+		busy := []*machine{s.n2, s.n3, s.n4}
+		for _, m := range busy {
+			s.flood(m, 14) // This opens its window.
+		}
+		s.throttle(messages("", "", ""), 16<<20)
+		for _, m := range busy {
+			floods = append(floods, s.task.Go(func(t *loop.Task) { (&scenario{client: s.client, task: t}).flood(m, 48) }))
+		}
+		s.wait(4500 * time.Millisecond)
+		began := s.now
+		s.write(s.n5)
+		s.expect(s.now-began < timeouts.Resend, "a lone append took %v", s.now-began)
+		s.expect(slices.ContainsFunc(floods, (*loop.Task).Running), "the floods ended too soon")
+		s.heal()
+		s.soon(time.Minute, "the floods have ended", func() bool { return !slices.ContainsFunc(floods, (*loop.Task).Running) })
 	})
 }
 

@@ -49,6 +49,8 @@ type Window struct {
 	MinSpacing time.Duration
 	// FastBytes, if larger, is the most that it opens to for a stream that answers so much within drainTime.
 	FastBytes int
+	// MaxLatency, if set, is the latency beyond which an answer closes the window again, as far as its first size.
+	MaxLatency time.Duration
 
 	flights []flight // oldest first
 	bytes   int      // of the flights
@@ -90,7 +92,9 @@ func (w *Window) Answered(now time.Time) time.Duration {
 	f := w.flights[0]
 	w.flights, w.bytes = w.flights[:copy(w.flights, w.flights[1:])], w.bytes-f.bytes
 	latency := now.Sub(f.sent)
-	if latency < slowAnswer {
+	if w.MaxLatency > 0 && latency > w.MaxLatency {
+		w.opened = max(min(w.opened, w.MaxBytes-initialBytes)-f.bytes, 0)
+	} else if latency < slowAnswer {
 		w.Open(f.bytes)
 	}
 	w.recent = w.recent*math.Exp(-float64(max(now.Sub(w.lastAnswer), 0))/float64(drainTime)) + float64(f.bytes)

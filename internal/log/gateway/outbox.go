@@ -69,10 +69,13 @@ type request struct {
 // goes back to that segment, whose refusal says nothing of the copy that the successor holds and may yet land.
 var errQueuedAtSuccessor = api.Errorf(api.Error_UNKNOWN, "the append was turned down during a takeover, and the next sequencer may yet take it")
 
+// Suppose that nine gateways each have a full window at a sequencer that is overloaded. A submission then waits there
+// for seconds, and a gateway that hears nothing for that long sends it again, to the back of the queue. So the windows
+// close well before that, and the backlog stays with the gateways that have it.
 func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
 	return outbox{
 		Gateway: g, log: log, sequence: sequencer.StreamSequence{Sender: g.endpoint.NewID()},
-		window: window.Window{Spacing: submissionSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
+		window: window.Window{Spacing: submissionSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes, MaxLatency: timeouts.Backlog},
 	}
 }
 
