@@ -24,7 +24,7 @@ const (
 	maxWait    = time.Second
 	// To refuse a stream is to end it, and its writer then sends everything again. So a stream
 	// goes on waiting for as long as others of the log are being answered, up to maxStreamWait.
-	maxStreamWait = time.Second
+	maxStreamWait = 30 * time.Second
 	// requestOverhead is what an append costs beyond its bytes.
 	requestOverhead = 256
 )
