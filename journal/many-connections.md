@@ -48,3 +48,7 @@ These runs had 24 of the cores, for the nodes and the clients together.
 
 On all 32 cores of a quiet machine 150,000/s is now carried, with a p99 of 31 to 57 ms and little to spare.
 A p99 of 15 ms would need both gone: pooled buffers, so that collections are rare, and a checkpoint that is mostly made before the seal. Neither was built. [The goroutines went later](direct-transport.md#append-streams-without-goroutines).
+
+## The headline benchmark
+
+[Performance](../docs/performance.md) has its figures.
