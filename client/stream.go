@@ -122,7 +122,7 @@ func (s *appendStream) send() {
 	w := s.w
 	for {
 		w.mu.Lock()
-		// A new batch waits for the next identity, rather than expire with those that are in doubt.
+		// A new batch waits for the next identity, rather than expire with those that are unresolved.
 		onlyRetries := s.spent || w.queue.unresolved() && w.aged()
 		if s.ctx.Err() != nil || !w.queue.ready() || onlyRetries && w.queue.batches[w.queue.sent].attempts == 0 {
 			s.sending = false

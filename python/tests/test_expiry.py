@@ -58,7 +58,7 @@ def test_a_batch_unresolved_never_takes_a_new_token() -> None:
 
 
 class SlowNode(log_pb2_grpc.LogServicer):
-    """Forgets its first writer while that one's first append is in doubt, and gives any other position 7."""
+    """Forgets its first writer while that one's first append is unresolved, and gives any other position 7."""
 
     def __init__(self) -> None:
         self.first, self.asked, self.forgotten = "", asyncio.Event(), asyncio.Event()

@@ -29,16 +29,16 @@ type Client struct {
 	// pace says how long a small read may take before it is worth asking elsewhere.
 	pace pace
 
-	mu      sync.Mutex
-	local   *route    // may be nil
-	remotes []*route  // those that failed lately come last
-	shunned time.Time // when the local member last failed to answer first
-	term    uint64    // the highest Raft term seen
+	mu          sync.Mutex
+	local       *route    // may be nil
+	remotes     []*route  // those that failed lately come last
+	localFailed time.Time // when the local member last failed to answer first
+	term        uint64    // the highest Raft term seen
 }
 
 const (
-	// shunFor is how long a client prefers others after the local member let it down.
-	shunFor = 2 * time.Second
+	// avoidLocalFor is how long a client prefers others after the local member let it down.
+	avoidLocalFor = 2 * time.Second
 	// maxHedgeDelay bounds how far a client adapts to a slow cluster.
 	maxHedgeDelay = 250 * time.Millisecond
 )
@@ -130,7 +130,7 @@ func (c *Client) Close() {
 func (c *Client) routes() []*route {
 	c.mu.Lock()
 	all := slices.Clone(c.remotes)
-	if c.local != nil && time.Since(c.shunned) < shunFor {
+	if c.local != nil && time.Since(c.localFailed) < avoidLocalFor {
 		all = slices.Insert(all, min(1, len(all)), c.local)
 	} else if c.local != nil {
 		all = slices.Insert(all, 0, c.local)
@@ -153,7 +153,7 @@ func (c *Client) demote(r *route) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if r == c.local {
-		c.shunned = time.Now()
+		c.localFailed = time.Now()
 	} else if i := slices.Index(c.remotes, r); i >= 0 {
 		c.remotes = append(slices.Delete(c.remotes, i, i+1), r)
 	}

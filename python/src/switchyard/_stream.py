@@ -88,7 +88,7 @@ class Stream:
     async def _requests(self) -> AsyncIterator[log_pb2.AppendStreamRequest]:
         queue, request = self._queue, self._greeting
         while not self._over:
-            # A new batch waits for the next identity, rather than expire with those that are in doubt.
+            # A new batch waits for the next identity, rather than expire with those that are unresolved.
             only_retries = self._spent or (queue.unresolved and self._identity.aged)
             if not queue.ready or (only_retries and queue.due[0].attempts == 0):
                 await asyncio.wait([self._changes.next()])
