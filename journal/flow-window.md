@@ -15,6 +15,7 @@ sequencer's own node also paced calls that cost nothing.
 
 Two messages may always be in flight. Beyond that, a message that is not full waits until a fixed spacing has passed since the last, plus a 32nd of the age of the oldest.
 So a slow disk adds under a millisecond of waiting, and a stream that is stalled for a second has about 150 messages in flight. A timer sends what is held if nothing else wakes the stream.
+The sequencer's spacing has since been given [a floor of 0.6 ms](data-path.md#winning-back-the-calm-path).
 
 ## Measurements
 
