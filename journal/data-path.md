@@ -2,8 +2,8 @@
 
 - **Question.** Why did an append take 4.4 ms, on a disk that syncs in a third of a millisecond?
 - **Answer.** Mostly because of system calls and waking threads, and not copying. So the work was to wake fewer.
-- **Status.** The changes to entries, timers and frames stand. [One flow window](flow-window.md) has replaced the count of batches in flight, and the Go client now has [a transport of its own](direct-transport.md). A later attempt [to win back CPU](#winning-back-the-calm-path) took about 5% off the nodes, in a smaller setting than the one that had lost it.
-- **Commits.** Before is `a836454`. The changes are `94d6eac`, `56b660e`, `3092050` and `1224977`, and later `6582afd`, `f11f683` and `54c7d61`.
+- **Status.** The changes to entries, timers and frames stand. [One flow window](flow-window.md) has replaced the count of batches in flight, and the Go client now has [a transport of its own](direct-transport.md). A later attempt [to win back CPU](#winning-back-the-calm-path) took 2 to 3% off the nodes, and **did not** close the gap.
+- **Commits.** Before is `a836454`. The changes are `94d6eac`, `56b660e`, `3092050` and `1224977`, and later `6582afd` and `54c7d61`. Raw system calls are `f11f683`, and were not kept.
 
 **The problem.** The first whole version already held 150,000 appends a second, at a median of 4.4 ms on a busy machine, against a
 disk that syncs in a third of a millisecond. These are single runs of a few seconds that guided the work;
@@ -99,7 +99,7 @@ Five runs that switched nothing gave from 0 to −1.2%.
 
 | Change | The nodes' CPU | Kept |
 |---|---|---|
-| Short socket calls do not tell Go's scheduler, so they wake neither its monitor nor a third thread | −2.7, −1.1, −3.0, −3.1, −2.2%. With 4 writers and 6 readers −3.0%, and with 2,000 writers and none −1.1% | Yes. With readers, threads switch 10 to 17% less often. The load generator gains nothing |
+| Short socket calls do not tell Go's scheduler, so they wake neither its monitor nor a third thread | −2.7, −1.1, −3.0, −3.1, −2.2%. With 4 writers and 6 readers −3.0%, and with 2,000 writers and none −1.1% | No (`f11f683`). Threads switched 10 to 17% less often, but it took raw system calls in every node and client, which the race detector cannot follow |
 | Small batches are at least 0.6 ms apart, not 0.3 | −2.7, −2.0, −0.9%. At 150,000 a second without readers −3.6, −3.1% | Yes. The median latency moved by −0.04 to +0.09 ms, and the p99 by −0.3 to +0.8 |
 | A wait on the loop allocates less | Not measured alone. Waits were about 2.5% of a profile | Yes |
 | Small batches are 1 ms apart | −3.9%, and −5.3% without readers | No: the p99 rose by 0.4 ms in both |
@@ -116,4 +116,4 @@ Some of the early runs were at 30,000 or 40,000 a second, and one of each of fiv
 - **`54c7d61` claims 7%, which is wrong.** The scratch build's switch for the spacing also turned on the pacing of the commit point, since one's name was part of the other's. The table has the figures apart.
 - The spacing was first raised for all streams, also those that are queueing. `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave` then had an append of 206 ms, against its limit of 200. So it is only a floor, and
   that scenario's twelve seeds give exactly what they gave before. **Four of those twelve fail with or without it**: one of the readers gets nothing for three seconds. The test's own seed passes. That has not been looked into.
-- With the race detector the sockets make ordinary calls, because it learns the order of events from those. So only package `tcp`'s own tests and runs of the plain binary cover the others.
+- The totals above include the raw system calls, which were then taken out. So about half of that gain is left.

@@ -29,7 +29,6 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
 // preface holds the format's version. It is as long as HTTP/2's, so a server that
@@ -89,10 +88,9 @@ func putHeader(header []byte, kind byte, size int) {
 
 // A framedConn is either end of a connection. One goroutine may read while another writes.
 type framedConn struct {
-	conn   net.Conn  // perhaps through TLS
-	socket io.Writer // conn, for [tcp.WriteAll]
-	codec  encoding.CodecV2
-	in     *bufio.Reader
+	conn  net.Conn // perhaps through TLS
+	codec encoding.CodecV2
+	in    *bufio.Reader
 	// credit is the most memory that a header alone is given. It grows by what has been received.
 	credit int
 	// reserve is [Guards.Reserve], if there is one.
@@ -100,8 +98,7 @@ type framedConn struct {
 }
 
 func newFramedConn(conn net.Conn, codec encoding.CodecV2) framedConn {
-	socket := tcp.Quiet(conn)
-	return framedConn{conn: conn, socket: socket, codec: codec, in: bufio.NewReaderSize(socket, readBuffer), credit: firstCredit}
+	return framedConn{conn: conn, codec: codec, in: bufio.NewReaderSize(conn, readBuffer), credit: firstCredit}
 }
 
 // readPreface reports whether the other end began as a direct connection does.
@@ -188,10 +185,12 @@ func (l *framedConn) write(f frames) error {
 		for i, piece := range pieces {
 			buffers[i] = piece.ReadOnlyData()
 		}
-		return tcp.WriteAll(l.socket, buffers...)
+		_, err := buffers.WriteTo(l.conn)
+		return err
 	}
 	whole := Buffers.Get(pieces.Len())
 	defer Buffers.Put(whole)
 	pieces.CopyTo(*whole)
-	return tcp.WriteAll(l.socket, *whole)
+	_, err := l.conn.Write(*whole)
+	return err
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
-	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
 const (
@@ -75,7 +74,7 @@ func (l *link) writeDirectly(f rpc.Frame) bool {
 	l.direct.add(f)
 	l.unwritten = l.direct.scratch
 	_ = l.idle.Write(func(fd uintptr) bool { // The goroutine meets any error again.
-		if n, err := tcp.WriteNow(fd, l.unwritten); err == nil {
+		if n, err := syscall.Write(int(fd), l.unwritten); err == nil {
 			l.unwritten = l.unwritten[n:]
 		}
 		return true
@@ -169,16 +168,15 @@ func (l *link) connect() bool {
 		l.peer.forAppendLinks((*link).rouse)
 	}
 	var (
-		e      encoder
-		socket = tcp.Quiet(conn)
-		raw    syscall.RawConn
+		e   encoder
+		raw syscall.RawConn
 	)
 	if plain, ok := conn.(*net.TCPConn); ok {
 		raw, _ = plain.SyscallConn()
 	}
 	for ok := true; ok; ok = l.await(ctx) {
 		for l.take(&e, raw) {
-			if e.flush(socket) != nil {
+			if e.flush(conn) != nil {
 				return true
 			}
 		}

@@ -20,7 +20,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
-	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
 const helloTimeout = 5 * time.Second
@@ -178,7 +177,7 @@ func (m *Mesh) peer(name string) *peer {
 func (m *Mesh) receive(conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(m.ctx, func() { conn.Close() })()
-	r := bufio.NewReaderSize(tcp.Quiet(conn), 16<<10)
+	r := bufio.NewReaderSize(conn, 16<<10)
 	conn.SetDeadline(time.Now().Add(helloTimeout))
 	h, err := readHello(r)
 	if err == nil && (h.Cluster != m.config.Cluster || h.To != m.config.Name) {

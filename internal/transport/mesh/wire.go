@@ -10,7 +10,6 @@ import (
 	"net"
 
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
-	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
 // A connection carries frames one way. It opens with the magic, which holds the
@@ -125,7 +124,8 @@ func (e *encoder) add(f rpc.Frame) {
 
 func (e *encoder) flush(w io.Writer) error {
 	e.parts = append(e.parts, e.scratch[e.mark:])
-	err := tcp.WriteAll(w, e.parts...)
+	parts := e.parts
+	_, err := parts.WriteTo(w)
 	clear(e.parts)
 	e.parts, e.scratch, e.mark = e.parts[:0], e.scratch[:0], 0
 	return err
