@@ -90,10 +90,11 @@ func New(config Config) *Engine {
 	endpoint := config.Endpoint
 	e := &Engine{Endpoint: endpoint, Incarnation: endpoint.NewID(), config: config}
 	e.Peers = health.New(endpoint, e.report)
-	e.Headroom = headroom.New(endpoint.Loop)
+	e.Headroom = headroom.New(endpoint.Loop, e.Peers.Queued)
 	e.Store = metastore.New(endpoint, config.KV, config.Logger)
 	e.Store.Offload = config.Offload
 	e.Logs = virtuallog.New(endpoint.Loop, e.Store, config.Protocols(e), sequencer.Source{Endpoint: endpoint, Peers: e.Peers})
+	e.Logs.Headroom = e.Headroom
 	// Each of these hears of a change to a chain after those above it.
 	e.Sequencers = sequencer.NewHost(endpoint, e.Incarnation, e.Logs, e.Peers, config.Limits)
 	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers, e.Headroom)

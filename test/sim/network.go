@@ -38,6 +38,8 @@ type route struct {
 type link struct {
 	rate int
 	free time.Duration // when it has sent all that it was given
+	// oneQueue is set if messages without a payload wait their turn too, as in a switch. Otherwise they pass, as under fair queueing.
+	oneQueue bool
 }
 
 // carry returns how long it is until some more bytes have been sent.
@@ -69,7 +71,7 @@ func (n *network) send(m *message) {
 		}
 	}
 	delay := n.w.around(n.w.plan.Latency)
-	if from := n.w.machine(m.from); len(m.frame.Blobs) > 0 && from != nil && from.link != nil {
+	if from := n.w.machine(m.from); from != nil && from.link != nil && (from.link.oneQueue || len(m.frame.Blobs) > 0) {
 		delay += from.link.carry(n.w.now, m.frame.Size())
 	}
 	if n.overtakes(m) {

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -36,7 +38,7 @@ var nineBusyNodes = setting{nodes: 9, busy: true, relaying: true, large: true}
 func (s *scenario) busy(readers int) *busyLog {
 	b := &busyLog{scenario: s, first: s.tail}
 	for _, m := range s.machines {
-		m.node.engine.Gateway.StripeBytes, m.node.engine.Headroom.Share = 2*busyEntry, float64(busyRate/5)
+		m.node.engine.Gateway.StripeBytes, m.node.engine.Headroom.MinShare = 2*busyEntry, float64(busyRate/5)
 	}
 	for range readers {
 		b.add(s.followByStripes(s.n1, func(*machine) bool { return true }))
@@ -326,5 +328,44 @@ func TestReadersThatLagShareOneFetch(t *testing.T) {
 		}
 		fetched := float64(s.n4.node.engine.Received-before) / (mebibytes << 20)
 		s.expect(fetched < 1.1, "the node fetched the log %.2f times", fetched)
+	})
+}
+
+// The links carry the log only three times, far less than a share that would suit a fast one. Each swap makes replicas of nodes that were serving history.
+func TestTheLogMovesOntoSlowLinksThatReadersOfHistoryWouldFill(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 7, busy: true, relaying: true, large: true}, func(s *scenario) {
+		b := s.busy(0)
+		defer b.stop()
+		s.wait(10 * time.Second)
+		for _, m := range s.machines {
+			m.link = &link{rate: 3 * busyRate, oneQueue: true}
+			m.node.engine.Headroom.MinShare = headroom.DefaultMinShare
+			m.node.engine.Logs.LimitCache(4 * busyEntry)
+		}
+		for i := range 12 {
+			r := &follower{machine: s.machines[i%len(s.machines)], next: batch.Position(100 * i)}
+			r.task = s.task.Go(func(t *loop.Task) {
+				for ; ; t.Sleep(10 * time.Millisecond) {
+					_ = s.read(t, r.machine, gateway.Range{From: new(r.next)}, forever, &r.next)
+				}
+			})
+			b.add(r)
+		}
+		s.wait(2 * time.Second)
+		var places []batch.Position
+		for _, r := range b.readers {
+			places = append(places, r.next)
+		}
+		b.slowest = 0
+		for _, nodes := range [][]string{{"n1", "n4", "n5"}, {"n1", "n6", "n7"}, {"n1", "n2", "n3"}} {
+			s.swapTo("quorum", nodes...)
+			s.wait(time.Second)
+		}
+		s.expect(b.slowest < 100*time.Millisecond, "an append took %v", b.slowest)
+		s.expect(s.chain().Open().Number == 3, "the log was handed over needlessly")
+		for i, r := range b.readers {
+			s.expect(r.next > places[i], "reader %d has got nothing", i)
+		}
 	})
 }

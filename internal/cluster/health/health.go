@@ -51,6 +51,7 @@ type Peer struct {
 type Table struct {
 	endpoint  *rpc.Endpoint
 	report    func() Report
+	made      time.Time
 	self      *Peer
 	peers     []*Peer // by name
 	onChange  []func()
@@ -75,7 +76,7 @@ type Table struct {
 
 // New starts to answer pings with report.
 func New(e *rpc.Endpoint, report func() Report) *Table {
-	t := &Table{endpoint: e, report: report}
+	t := &Table{endpoint: e, report: report, made: e.Now()}
 	t.SetNodes(nil)
 	t.self = t.find(e.Name)
 	t.serve()

@@ -48,6 +48,9 @@ type heartbeat struct {
 	Received uint64 `cbor:"6,keyasint,omitempty"`
 	// Dependants names the nodes that reach only the sender, so that nobody else can hear them say so.
 	Dependants []string `cbor:"7,keyasint,omitempty"`
+	// Stamp is the sender's time. Echo is the last stamp that it has had from the receiver, plus the time since.
+	Stamp time.Duration `cbor:"8,keyasint,omitempty"`
+	Echo  time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
 var (
@@ -72,6 +75,7 @@ type link struct {
 	roundTrip time.Duration
 	// estimator learns how late the node may be. It outlives the node's incarnations.
 	estimator estimator
+	echo      echo
 }
 
 // Quicken says that a log is in use, so the loss of any node must be noticed quickly.
@@ -108,6 +112,7 @@ func (t *Table) receive(from string, said *heartbeat) {
 	}
 	before := p.said
 	p.said, p.delivered = *said, p.delivered+said.Received
+	p.echo.take(said, t.stamp())
 	if said.InUse {
 		t.beatUntil = t.endpoint.Now().Add(useLasts)
 	}
@@ -241,6 +246,8 @@ func (t *Table) heartbeatFor(p *Peer) *heartbeat {
 	}
 	said, received := *own, t.endpoint.ReceivedFrom(p.Name)
 	said.Received, p.reported = received-p.reported, received
+	said.Stamp = t.stamp()
+	said.Echo = p.echo.reply(said.Stamp)
 	if p.Down {
 		said.Next = 0
 	}

@@ -1,8 +1,11 @@
 // Package headroom limits what a node sends to readers to what the appends leave of its link.
 //
-// Nobody knows a link's capacity, and on virtual machines it drifts. But when it is exceeded, appends queue on
-// their way to the replicas, and the appender measures that. So the limit falls while they queue and rises while they
-// do not, as with LEDBAT (RFC 6817). A node that takes no appends has no limit.
+// Nobody knows a link's capacity, and on virtual machines it drifts. But when it is exceeded, frames queue. So the limit falls
+// while they queue and rises while they do not, as with LEDBAT (RFC 6817). The heartbeats show a queue on any node's link.
+// The appender measures its replicas' too, since a link that queues each connection apart lets heartbeats pass.
+//
+// Readers of history fill any link, so they are limited on every node while some log is in use: any node may be a writer's gateway,
+// and a replica after the next roll. Followers want no more than the log's rate, and are limited only on a node that takes appends.
 //
 // Reads must finish too, so there is a share that is sent whatever the limit is: one for the node's own clients, one for other
 // nodes' reads of history, and one for their followers. The last is a little more than the log's own rate, which is what all its stripe servers need together.
@@ -18,18 +21,24 @@ import (
 )
 
 const (
-	// DefaultShare is the usual [Limiter.Share].
-	DefaultShare = 32 << 20
-	// Appends that queue for longer than target lower the limit.
+	// A share is a fraction of the rate of the node's appends, which its link is known to carry.
+	shareOfAppends = 1.0 / 8
+	// DefaultMinShare is the usual [Limiter.MinShare].
+	DefaultMinShare = 2 << 20
+	// Frames that queue for longer than target lower the limit.
 	target = 10 * time.Millisecond
 	// The limit is set anew at every interval, to a fraction of what was sent or to a little more than it was.
 	interval           = 25 * time.Millisecond
 	decrease, increase = 0.8, 1.05
-	// A node that has had no append for memory has no limit. It takes up the last one again with its next append.
-	memory = 4 * interval
-	// Readers of history fill any link. So when a node that serves them becomes a replica, after
-	// restartAfter without appends, its limit starts from the bottom and not from wherever it was.
+	// Readers of history would use all of a limit that has never been tried. So while there are any it rises only to
+	// maxUnused times what is sent, and those that come after a pause of restartAfter start with initialRate more than that.
+	maxUnused    = 2
 	restartAfter = time.Second
+	initialRate  = 32 << 20
+	// A smaller read than minPortion costs more in calls than it saves in queueing.
+	minPortion = 64 << 10
+	// A node takes appends if it has had one within memory.
+	memory = 4 * interval
 	// The stripe servers may fetch each appended byte so many times. A batch that two stripes share is fetched twice.
 	fetchesPerAppend = 1.25
 )
@@ -42,13 +51,21 @@ func (b *bucket) fill(rate float64, elapsed time.Duration) {
 	*b = min(*b+bucket(rate*elapsed.Seconds()), bucket(rate*interval.Seconds()))
 }
 
-// A Limiter is one node's. A replica may have a nil one, which allows everything.
+// A meter has the bytes of the present interval, and a moving mean of the earlier ones in bytes a second.
+type meter struct{ bytes, rate float64 }
+
+func (m *meter) endInterval(elapsed time.Duration) {
+	m.bytes, m.rate = 0, (m.rate+m.bytes/elapsed.Seconds())/2
+}
+
+// A Limiter is one node's. A replica or a reader may have a nil one, which allows everything.
 type Limiter struct {
-	// Share is the least that each of the three gets, in bytes a second.
-	Share float64
+	// MinShare is the least that a share is, in bytes a second.
+	MinShare float64
 
 	loop *loop.Loop
-	// limit is in bytes a second. It is infinite until appends have first queued.
+	link func() (queued time.Duration, inUse bool)
+	// limit is in bytes a second. It is infinite until frames have first queued, or history has been read.
 	limit float64
 	// All reads are charged to spare, and those that their share covers are charged to that too.
 	spare                         bucket
@@ -56,43 +73,69 @@ type Limiter struct {
 	filled, appended, sentHistory time.Time
 	waiting                       list.List // of *loop.Signal
 
-	// These are of the interval that began at adjusted.
-	adjusted      time.Time
-	sent, fetched float64
-	queued        time.Duration
-	// sendRate and followRate are moving means, in bytes a second.
-	sendRate, followRate float64
+	// adjusted is when the present interval began.
+	adjusted time.Time
+	// queued is what the last append said.
+	queued time.Duration
+	// Of the appends that the node has taken, ended are those that it sent no further.
+	sent, taken, ended meter
 }
 
-// New returns a limiter that has seen no append.
-func New(l *loop.Loop) *Limiter { return &Limiter{Share: DefaultShare, loop: l, limit: math.Inf(1)} }
+// New returns a limiter that has seen no append. Link says whether any log is in use, and if so how long frames wait on the node's link.
+func New(l *loop.Loop, link func() (queued time.Duration, inUse bool)) *Limiter {
+	return &Limiter{MinShare: DefaultMinShare, loop: l, link: link, limit: math.Inf(1)}
+}
 
 // Appended takes note of an append, and of how long its segment's appends have lately queued on the
-// network. The bytes are zero if this node has to send them on, since it then has less room for stripe servers.
-func (l *Limiter) Appended(bytes int, queued time.Duration) {
+// network. Last is set unless this node has to send it on, and so has less room for stripe servers.
+func (l *Limiter) Appended(bytes int, last bool, queued time.Duration) {
 	if l == nil {
 		return
 	}
-	now := l.loop.Now()
-	if now.Sub(l.appended) > restartAfter && now.Sub(l.sentHistory) < memory {
-		l.limit, l.spare = l.Share, 0
+	l.appended, l.queued = l.loop.Now(), queued
+	l.taken.bytes += float64(bytes)
+	if last {
+		l.ended.bytes += float64(bytes)
 	}
-	if now.Sub(l.appended) > memory {
-		l.adjusted, l.sent, l.fetched, l.queued = now, 0, 0, 0
-	}
-	l.appended, l.fetched, l.queued = now, l.fetched+fetchesPerAppend*float64(bytes), max(l.queued, queued)
-	elapsed := now.Sub(l.adjusted)
+	l.adjust(l.appended)
+}
+
+func (l *Limiter) takesAppends() bool { return l.loop.Since(l.appended) <= memory }
+
+func (l *Limiter) sendsHistory() bool { return l.loop.Since(l.sentHistory) <= restartAfter }
+
+func (l *Limiter) share() float64 { return max(shareOfAppends*l.taken.rate, l.MinShare) }
+
+// adjust sets the limit anew if an interval is over.
+func (l *Limiter) adjust(now time.Time) {
+	elapsed := now.Sub(l.adjusted).Abs()
 	if elapsed < interval {
 		return
 	}
-	l.sendRate = (l.sendRate + l.sent/elapsed.Seconds()) / 2
-	l.followRate = (l.followRate + l.fetched/elapsed.Seconds()) / 2
-	if l.queued > target {
-		l.limit = max(decrease*min(l.limit, l.sendRate), l.Share)
-	} else {
+	l.sent.endInterval(elapsed)
+	l.taken.endInterval(elapsed)
+	l.ended.endInterval(elapsed)
+	var queued time.Duration
+	if l.takesAppends() || l.sendsHistory() {
+		queued, _ = l.link()
+	}
+	if l.takesAppends() {
+		queued = max(queued, l.queued)
+	}
+	if queued > target {
+		l.limit = max(decrease*min(l.limit, l.sent.rate), l.share())
+	} else if l.limit < maxUnused*l.sent.rate || !l.sendsHistory() {
 		l.limit *= increase
 	}
-	l.adjusted, l.sent, l.fetched, l.queued = now, 0, 0, 0
+	l.adjusted = now
+}
+
+// Portion returns how many bytes to read for a client at a time, up to some. They are sent in one burst, which appends queue behind.
+func (l *Limiter) Portion(most uint64) uint64 {
+	if l == nil || !l.takesAppends() && !l.sendsHistory() {
+		return most
+	}
+	return uint64(min(max(l.limit*target.Seconds()/2, minPortion), float64(most)))
 }
 
 // Allow reports whether about so many bytes may be sent to another node now, and charges them if so. It allows all but clients' reads.
@@ -101,19 +144,15 @@ func (l *Limiter) Allow(class loglet.Class, bytes int) bool {
 	switch {
 	case l == nil:
 	case class == loglet.Follow:
-		return l.take(&l.follow, bytes)
+		return l.take(&l.follow, class, bytes)
 	case class == loglet.History:
-		l.sentHistory = l.loop.Now()
-		return l.take(&l.history, bytes)
+		return l.take(&l.history, class, bytes)
 	}
 	return true
 }
 
-// Wait returns when so many bytes may be sent to a client. Clients take turns.
+// Wait returns when so many bytes may be sent to a client. Those that are limited take turns.
 func (l *Limiter) Wait(t *loop.Task, class loglet.Class, bytes int) {
-	if class == loglet.History {
-		l.sentHistory = t.Now()
-	}
 	turn := new(loop.Signal)
 	place := l.waiting.PushBack(turn)
 	defer func() {
@@ -122,35 +161,49 @@ func (l *Limiter) Wait(t *loop.Task, class loglet.Class, bytes int) {
 			next.Value.(*loop.Signal).Broadcast()
 		}
 	}()
-	for l.waiting.Front() != place {
+	for l.waiting.Front() != place && l.limits(class) {
 		turn.Wait(t)
 	}
-	for !l.take(&l.clients, bytes) {
+	for !l.take(&l.clients, class, bytes) {
 		t.Sleep(interval / 16)
 	}
 }
 
-func (l *Limiter) take(share *bucket, bytes int) bool {
-	now := l.loop.Now()
-	if now.Sub(l.appended) > memory {
+// limits reports whether a class of reads is subject to the limit now.
+func (l *Limiter) limits(class loglet.Class) bool {
+	if l.takesAppends() {
 		return true
-	}
-	elapsed := min(now.Sub(l.filled), time.Second)
-	l.filled = now
-	l.spare.fill(min(l.limit, math.MaxInt64), elapsed)
-	l.follow.fill(l.Share+l.followRate, elapsed)
-	l.history.fill(l.Share, elapsed)
-	l.clients.fill(l.Share, elapsed)
-
-	switch {
-	case *share > 0:
-		*share -= bucket(bytes)
-		l.spare = max(l.spare-bucket(bytes), min(l.spare, -bucket(bytes))) // The shares may exceed the limit, and must not pile up debt.
-	case l.spare > 0:
-		l.spare -= bucket(bytes)
-	default:
+	} else if class != loglet.History {
 		return false
 	}
-	l.sent += float64(bytes)
+	_, inUse := l.link()
+	return inUse
+}
+
+func (l *Limiter) take(share *bucket, class loglet.Class, bytes int) bool {
+	now, limited := l.loop.Now(), l.limits(class)
+	l.adjust(now)
+	if limited && class == loglet.History {
+		if !l.sendsHistory() {
+			l.limit = min(l.limit, maxUnused*l.sent.rate+initialRate)
+		}
+		l.sentHistory = now
+	}
+	elapsed := min(now.Sub(l.filled).Abs(), time.Second)
+	l.filled = now
+	l.spare.fill(min(l.limit, math.MaxInt64), elapsed)
+	l.follow.fill(l.share()+fetchesPerAppend*l.ended.rate, elapsed)
+	l.history.fill(l.share(), elapsed)
+	l.clients.fill(l.share(), elapsed)
+
+	switch {
+	case !limited:
+	case *share > 0:
+		*share -= bucket(bytes)
+	case l.spare <= 0:
+		return false
+	}
+	l.spare = max(l.spare-bucket(bytes), min(l.spare, -bucket(bytes))) // What is sent beyond the limit must not pile up debt.
+	l.sent.bytes += float64(bytes)
 	return true
 }

@@ -25,12 +25,14 @@ type load struct {
 	class    loglet.Class
 }
 
+func idle() (time.Duration, bool) { return 0, false }
+
 // run returns the megabytes a second that the readers got.
 func (w load) run(t *loop.Task, l *Limiter, d time.Duration) float64 {
 	sent := 0
 	for range d / time.Millisecond {
 		if w.appends {
-			l.Appended(w.appended, w.queued)
+			l.Appended(w.appended, true, w.queued)
 		}
 		for range 8 * demand {
 			if l.Allow(w.class, mb/8) {
@@ -44,25 +46,26 @@ func (w load) run(t *loop.Task, l *Limiter, d time.Duration) float64 {
 
 func TestReadersAreLimitedOnlyWhileAppendsQueue(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		l := New(task.Loop)
+		l := New(task.Loop, idle)
 		calm := load{appends: true, queued: target / 2, class: loglet.History}
 		queueing := load{appends: true, queued: 2 * target, class: loglet.History}
 		require.EqualValues(t, 1000*demand, load{appends: true}.run(task, l, time.Second))
+		calm.run(task, l, 3*time.Second)
 		require.EqualValues(t, 1000*demand, calm.run(task, l, time.Second))
 
 		queueing.run(task, l, time.Second)
-		require.InEpsilon(t, DefaultShare/mb, queueing.run(task, l, time.Second), 0.2, "reads must finish")
+		require.InEpsilon(t, DefaultMinShare/mb, queueing.run(task, l, time.Second), 0.2, "reads must finish")
 		queueing.class = loglet.Repair
 		require.EqualValues(t, 1000*demand, queueing.run(task, l, time.Second))
 
-		calm.run(task, l, 3*time.Second)
+		calm.run(task, l, 5*time.Second)
 		require.EqualValues(t, 1000*demand, calm.run(task, l, time.Second))
 	})
 }
 
-func TestANodeThatTakesNoMoreAppendsHasNoLimit(t *testing.T) {
+func TestThereIsNoLimitOnceNoLogIsInUse(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		l := New(task.Loop)
+		l := New(task.Loop, idle)
 		load{appends: true, queued: time.Second, class: loglet.History}.run(task, l, time.Second)
 		task.Sleep(memory)
 		require.EqualValues(t, 1000*demand, load{class: loglet.History}.run(task, l, time.Second))
@@ -71,22 +74,58 @@ func TestANodeThatTakesNoMoreAppendsHasNoLimit(t *testing.T) {
 
 func TestServersGetTheWholeLogHoweverLongAppendsQueue(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		l, peak := New(task.Loop), load{appends: true, appended: 150 * mb / 1000, queued: time.Second, class: loglet.Follow}
+		l, peak := New(task.Loop, idle), load{appends: true, appended: 150 * mb / 1000, queued: time.Second, class: loglet.Follow}
 		peak.run(task, l, time.Second)
-		require.InDelta(t, 225, peak.run(task, l, time.Second), 25)
+		require.InDelta(t, 206, peak.run(task, l, time.Second), 15)
 	})
 }
 
-func TestANodeThatServesHistoryYieldsAsSoonAsItBecomesAReplica(t *testing.T) {
+func TestTheShareGrowsWithTheAppends(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		firstMoments := func(class loglet.Class, sinceLastAppend time.Duration) float64 {
-			l := New(task.Loop)
-			l.Appended(0, 0)
-			load{class: class}.run(task, l, sinceLastAppend)
-			return load{appends: true, class: class}.run(task, l, 4*interval)
+		l, peak := New(task.Loop, idle), load{appends: true, appended: 160 * mb / 1000, queued: time.Second, class: loglet.History}
+		peak.run(task, l, time.Second)
+		require.InEpsilon(t, 20, peak.run(task, l, time.Second), 0.2)
+	})
+}
+
+func TestANodeWithoutAppendsLimitsOnlyHistory(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l := New(task.Loop, func() (time.Duration, bool) { return 2 * target, true })
+		require.EqualValues(t, 1000*demand, load{class: loglet.Follow}.run(task, l, time.Second))
+		require.EqualValues(t, mb, l.Portion(mb))
+		require.Greater(t, load{appends: true, class: loglet.Follow}.run(task, l, interval), 500.0*demand, "followers alone have lowered the limit")
+
+		load{class: loglet.History}.run(task, l, 2*time.Second)
+		require.InEpsilon(t, DefaultMinShare/mb, load{class: loglet.History}.run(task, l, time.Second), 0.2)
+		require.EqualValues(t, minPortion, l.Portion(mb))
+
+		for range 8 {
+			task.Go(func(t *loop.Task) { l.Wait(t, loglet.History, mb) })
 		}
-		require.Less(t, firstMoments(loglet.History, 2*restartAfter), 2.0*DefaultShare/mb)
-		require.EqualValues(t, 1000*demand, firstMoments(loglet.Follow, 2*restartAfter), "readers at the tail have no backlog")
-		require.EqualValues(t, 1000*demand, firstMoments(loglet.History, restartAfter/2), "a quiet log must not keep the limit low")
+		task.Sleep(time.Millisecond)
+		began := task.Now()
+		l.Wait(task, loglet.Follow, mb)
+		require.Zero(t, task.Since(began), "a follower has waited behind readers of history")
+	})
+}
+
+func TestReadersOfHistoryGetNoRateThatHasNotBeenTried(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l, history := New(task.Loop, func() (time.Duration, bool) { return 0, true }), load{class: loglet.History}
+		l.Allow(loglet.History, 1)
+		for range 10 * time.Second / interval {
+			task.Sleep(interval)
+			l.Allow(loglet.History, 1)
+		}
+		require.Less(t, history.run(task, l, 4*interval), 2.0*initialRate/mb, "after a trickle")
+
+		history.run(task, l, 3*time.Second)
+		task.Sleep(4 * interval)
+		require.Greater(t, history.run(task, l, 4*interval), 900.0*demand, "after a short pause")
+		for range 2 * restartAfter / interval {
+			task.Sleep(interval)
+			l.Allow(loglet.Follow, 1)
+		}
+		require.Less(t, history.run(task, l, 4*interval), 2.0*initialRate/mb, "after a long pause")
 	})
 }

@@ -239,8 +239,11 @@ func (s *scan) plan(at batch.Position) (*span, error) {
 			return nil, err
 		}
 		if end := s.end(segment); s.next.Offset < end.Offset {
-			usual := s.shape(segment)
-			n := min(uint64(end.Offset-s.next.Offset), spanBatches, spanBytes/usual.bytes+1, uint64(max(s.To, at+1)-at-1)/usual.entries+1)
+			usual, bytes := s.shape(segment), uint64(spanBytes)
+			if !s.critical {
+				bytes = s.logs.Headroom.Portion(bytes)
+			}
+			n := min(uint64(end.Offset-s.next.Offset), spanBatches, bytes/usual.bytes+1, uint64(max(s.To, at+1)-at-1)/usual.entries+1)
 			sp := &span{from: s.next, to: s.next.Offset + loglet.Offset(n), limit: int(2 * n * usual.bytes), entries: n * usual.entries, follows: s.Follow}
 			if !s.critical {
 				sp.class = s.class(segment, at, s.Reading)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -55,6 +56,8 @@ type Logs struct {
 	*loop.Loop
 	Store     *metastore.Store
 	Protocols Protocols
+	// Headroom, if set, sizes the clients' reads.
+	Headroom *headroom.Limiter
 
 	source Source
 	logs   map[string]*Log

@@ -117,11 +117,7 @@ func (r *Replica) prepare(_ string, req *memberRequest, reply func(*openReply, e
 // append takes a batch from the appender or from a relay, which makes no difference to the answer.
 func (r *Replica) append(from string, req *writeRequest, reply func(*openReply, error)) {
 	r.relay(req)
-	ends := 0 // the bytes that this node sends no further
-	if from != r.endpoint.Name && len(req.Onward) == 0 {
-		ends = rpc.Frame{Blobs: req.Blobs}.Size()
-	}
-	r.Headroom.Appended(ends, req.Queued)
+	r.Headroom.Appended(rpc.Frame{Blobs: req.Blobs}.Size(), from != r.endpoint.Name && len(req.Onward) == 0, req.Queued)
 	c, arrived := r.state(req.Member), r.endpoint.Now()
 	defer c.grown.Broadcast()
 	r.take(c, req, func(answer *openReply, err error) {

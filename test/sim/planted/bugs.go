@@ -277,7 +277,16 @@ var bugs = []bug{
 		{"internal/loglets/quorum/read.go", "2*quickest+slowBy:", "2*quickest+slowBy && false:"},
 	}},
 	{"readers-take-the-whole-link", "", []edit{
-		{"internal/flow/headroom/headroom.go", "if l.queued > target {", "if l.queued > target && false {"},
+		{"internal/flow/headroom/headroom.go", "queued = max(queued, l.queued)", "_ = l.queued"},
+	}},
+	{"history-fills-the-next-replicas-link", "", []edit{
+		{"internal/flow/headroom/headroom.go", "	return inUse\n", "	return inUse && false\n"},
+	}},
+	{"share-is-too-much-for-a-slow-link", "", []edit{
+		{"internal/flow/headroom/headroom.go", "DefaultMinShare = 2 << 20", "DefaultMinShare = 32 << 20"},
+	}},
+	{"slow-link-is-sent-large-bursts", "", []edit{
+		{"internal/log/virtuallog/read.go", "bytes = s.logs.Headroom.Portion(bytes)", "_ = bytes"},
 	}},
 	{"clients-take-the-whole-link", "", []edit{
 		{"internal/log/gateway/read.go", "if c.Bytes >= pacedBytes {", "if c.Bytes >= pacedBytes && false {"},

@@ -1,0 +1,47 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc/rpctest"
+	"github.com/switchyard-log/switchyard/loop"
+	"github.com/switchyard-log/switchyard/loop/looptest"
+)
+
+func TestAQueueIsBlamedOnTheNodeWhoseLinkHasIt(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		network, names, tables := rpctest.New(task.Loop), []string{"a", "b", "c"}, map[string]*Table{}
+		var out, in time.Duration // on a's link
+		network.Intercept = func(from, to string, _ rpc.Frame, deliver func()) {
+			task.After(15*time.Millisecond+map[string]time.Duration{"a": out}[from]+map[string]time.Duration{"a": in}[to], deliver)
+		}
+		for _, name := range names {
+			tables[name] = New(network.Join(name), func() Report { return Report{Incarnation: 1} })
+			tables[name].SetNodes(names)
+			task.Sleep(time.Second) // Their stamps need not agree.
+		}
+		_, known := tables["a"].Queued()
+		require.False(t, known, "no log is in use")
+
+		task.Every(tick, tables["b"].Quicken)
+		expect := func(after, want time.Duration) {
+			t.Helper()
+			task.Sleep(after)
+			for name, want := range map[string]time.Duration{"a": want, "b": 0, "c": 0} {
+				queued, known := tables[name].Queued()
+				require.True(t, known)
+				require.InDelta(t, want, queued, float64(time.Millisecond), name)
+			}
+		}
+		expect(time.Second, 0)
+		out = 20 * time.Millisecond
+		expect(time.Second, out)
+		in = 10 * time.Millisecond
+		expect(time.Second, out+in)
+		expect(2*baseMemory, 0) // The route has got longer.
+	})
+}
