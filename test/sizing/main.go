@@ -91,6 +91,7 @@ func (p *Plan) addFlags(f *pflag.FlagSet) {
 	f.StringVar(&p.Layout.Protocol, "protocol", "", "the log's replication protocol")
 	f.Uint32Var(&p.Layout.Stripes, "stripes", 0, "how many stripes the striped protocol deals batches over")
 	f.StringSliceVar(&p.Layout.Nodes, "nodes", nil, "the `names` of the nodes to prefer; the first is the sequencer")
+	f.Uint64Var(&p.Layout.SegmentBytes, "segment-bytes", 0, "the size at which a segment rolls")
 	p.Layout.Pin = f.Bool("pin", false, "keep the log on --nodes whenever they are well")
 	f.DurationVar(&p.SwapEvery, "swap-every", 0, "move the sequencer to the next server this often")
 	f.DurationVar(&p.DeployAt, "deploy-at", 0, "restart the nodes in turn, 5 s apart, from this long into the run")
