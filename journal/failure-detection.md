@@ -2,7 +2,7 @@
 
 - **Question.** When is a node lost or too slow, and who says so?
 - **Answer.** While any log is in use, all nodes send each other heartbeats that carry their votes. A sequencer is lost when a majority of its replicas has lost it, or when it says that it cannot reach its quorum. It is slow only when a load test finds a better node.
-- **Status.** It stands. It replaced the close watch, its trial period, the veto and the separate votes, which `969ebed` has. Of [the earlier designs](#the-earlier-designs), the penalty and the rule for dropouts remain.
+- **Status.** It stands. It replaced the close watch, its trial period, the veto and the separate votes, which `969ebed` has. Of [the earlier designs](#the-earlier-designs), the penalty and the rule for dropouts remain. Twenty calm minutes had no false failover, but at peak a failover [misses its target](#measured) of calm + 20 ms.
 - **Commits.** `4b21964` has the verdict, `369f2b1` the checks with cuts held in place, and `360cbc7` the comparison.
 
 ## The problem
@@ -43,21 +43,39 @@ So a timeout of 16 ms, which `4b21964` had, buys little over 10, and one that ou
 
 ### Measured
 
-One machine of 32 cores, five nodes, 12 readers, by turns with `969ebed`. Each figure is of **one run** of 21 events, in which the sequencer's node was killed, frozen and cut off in turn
-(`make bench ARGS='failovers quiet-failovers moved-failovers'`). It is the worst latency of an append in milliseconds, as the median and the worst of the events. The target was calm + 20, and calm + 35.
+One machine of 32 cores, five nodes, one writer and 12 readers. `e258443` and `969ebed` ran by turns, three times each, and the sequencer's node was killed, frozen and cut off in turn
+(`make bench ARGS='failovers quiet-failovers moved-failovers'`). A run of `e258443` had 21 events, and one of `969ebed` only 9, to save time. The detector logs nothing, so a temporary patch printed its votes and timeouts.
+Each figure is the worst latency of an append in milliseconds, as the median and the worst of a run's events. The target was calm + 20, and calm + 35.
 
-| | `969ebed` | Calm | Now | Calm | Above calm |
-|---|---|---|---|---|---|
-| At 500 a second | 112; 127 | 2.6; 3.3 | **17.3; 32.7** | 2.7; 3.4 | + 15; + 29 |
-| At 150,000 a second | 42.8; 142 | 8.6; 12.2 | **42.1; 96.2** | 10.7; 27.9 | + 31; + 68 |
-| The same, 0.25 s after it moved | 133; 161 | 10.6; 26.9 | **38.1; 79.1** | 8.8; 18 | + 29; + 61 |
+| | Run | `969ebed` | Calm | `e258443` | Calm | Above calm |
+|---|---|---|---|---|---|---|
+| At 500 a second | 1 | 119; 144 | 2.6; 2.9 | 17.1; 20.8 | 2.5; 5.3 | + 15; + 15 |
+| | 2 | 121; 129 | 2.6; 3.4 | 18.2; 23.6 | 2.7; 3.5 | + 15; + 20 |
+| | 3 | 111; 127 | 3.3; 4.1 | 19.0; 43.1 | 3.3; 4.5 | + 16; **+ 39** |
+| At 150,000 a second | 1 | 22.2; 130 | 8.5; 14.7 | 45.9; 98.6 | 9.9; 43.6 | **+ 36; + 55** |
+| | 2 | 22.9; 25.4 | 7.8; 13.5 | 29.1; 67.1 | 8.4; 12.8 | **+ 21; + 54** |
+| | 3 | 25.7; 131 | 9.4; 12.6 | 33.8; 47.4 | 10.0; 19.1 | **+ 24**; + 28 |
+| The same, 0.25 s after it moved | 1 | 134; 139 | 8.1; 9.9 | 34.2; 445 | 7.5; 20.7 | **+ 27; + 424** |
+| | 2 | 49.1; 146 | 8.4; 11.6 | 32.9; 82.5 | 9.1; 18.4 | **+ 24; + 64** |
+| | 3 | 44.6; 152 | 9.5; 12.6 | 29.8; 77.5 | 9.0; 12.4 | **+ 21; + 65** |
 
-No run had a handover that was not caused. **Both rows at peak miss the target.** The log's own pause there was 16 to 20 ms at best, 24 and 29.5 in the median, and 64 and 74 at worst.
-The clients' worst latency was about 10 ms more than the pause, which is the backlog. We take the long pauses for timeouts that the nodes had earned by being late, since the host
-was busy in those runs, but did not record them. In the recording runs above, the timeout at a freeze was 8 to 14 ms in 23 of 24 and 29 in one, and the three medians were 27, 29 and 40 ms.
-A smaller factor or a shorter memory in the estimator would cut those, at the price of more false failovers. Neither was measured.
+Bold figures miss the target. **Both rows at peak miss it in every run, and with a settled sequencer the median is worse than that of `969ebed`.** The quiet log misses it by one event of 63, whose pause was only 18 ms; we do not know what added the rest.
+No run had a handover that was not caused. The virtual processors waited for the host's for 16, 2 and 13 s in all in the three runs at peak, and for 1, 1 and 8 s in those of `969ebed`, which were half as long.
+An earlier single run of each case, in the table's order, gave 17.3; 32.7, 42.1; 96.2 and 38.1; 79.1, against 112; 127, 42.8; 142 and 133; 161 for `969ebed`.
 
-**Twenty calm minutes at peak were not measured.** The three recorded minutes had one false failover, with a timeout of 8 ms, and the stall that caused it would outlast 10 ms too.
+**Twenty calm minutes at peak had no false failover**, which meets the target. They were three runs of 400 s of `a3ac192` (`make bench ARGS='-scale 1.3334 calm'`), with 351 planned handovers, and five suspicions in all.
+The p99 was 5.4, 5.7 and 5.4 ms, and the worst latency 16, 51 and 25. The load had one writer, where the target names twelve.
+
+### Where the time goes
+
+The nodes log the steps of each handover. A typical failover at peak takes 12 to 17 ms to detect, 1 to 2 to end the segment, 1 to replay and 2 to begin. The clients' median is 10 to 15 ms above the median pause,
+which we take for the backlog; in `969ebed` it was 3 to 7. Those costs alone use up the 20 ms. The outliers have two causes.
+
+- **Timeouts that the sequencer had earned.** In 21 of the 63 events with a settled sequencer, the voters' median timeout was above the least, 10 ms. All ten pauses of more than 40 ms had one of 15 to 50, and detection took 37 to 77 ms of them.
+  The estimator remembers a delay for 20 s, and these faults come every 4 s, so the delays may be those of the faults before. A smaller factor and a shorter memory were not tried.
+- **Ending a segment that has just moved.** That took 11 to 15 ms in ten of the 63 events, and 50, 59 and 407 ms in three. With a settled sequencer it never took more than 4.
+  A seal ends by reading the last batch, and a read passes over a node that is down or is known to be a sequencer, but not one that is only lost. So the read probably goes to the dead node first, and waits at least 10 ms for its hedge.
+  We tried `a3ac192` with `byPreference` ranking a lost node last. In one run of 21 events no end took more than 5 ms, and the result was 31.3; 67.5 against a calm 9.7; 20.9, which still misses the target. That change has no test, and is not made.
 
 In the benchmark `overload` at a tenth of its size, on a busy machine, with up to 26,000 appends a second and latencies of 1.5 s, there was no handover but the rolls (one run of a minute).
 
