@@ -75,7 +75,7 @@ which we take for the backlog; in `969ebed` it was 3 to 7. Those costs alone use
   The estimator remembers a delay for 20 s, and these faults come every 4 s, so the delays may be those of the faults before. A smaller factor and a shorter memory were not tried.
 - **Ending a segment that has just moved.** That took 11 to 15 ms in ten of the 63 events, and 50, 59 and 407 ms in three. With a settled sequencer it never took more than 4.
   A seal ends by reading the last batch, and a read passes over a node that is down or is known to be a sequencer, but not one that is only lost. So the read probably goes to the dead node first, and waits at least 10 ms for its hedge.
-  We tried `a3ac192` with `byPreference` ranking a lost node last. In one run of 21 events no end took more than 5 ms, and the result was 31.3; 67.5 against a calm 9.7; 20.9, which still misses the target. That change has no test, and is not made.
+  We tried `a3ac192` with `byPreference` ranking a lost node last. In one run of 21 events no end took more than 5 ms, and the result was 31.3; 67.5 against a calm 9.7; 20.9, which still misses the target. That change has since been made.
 
 In the benchmark `overload` at a tenth of its size, on a busy machine, with up to 26,000 appends a second and latencies of 1.5 s, there was no handover but the rolls (one run of a minute).
 

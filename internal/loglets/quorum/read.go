@@ -159,7 +159,7 @@ func (q *Loglet) firstTry(id uint64, from loglet.Offset) bool {
 }
 
 // byPreference puts this node first, and last the sequencers, whose links are the
-// fullest, then the slow, and then those that seem down. Equals are shuffled, so that a reader with
+// fullest, then the slow, and then those that are lost or seem down. Equals are shuffled, so that a reader with
 // several reads out draws on several machines.
 //
 // Followers go by the reverse of the members' order instead. The appends are relayed in that order, so the
@@ -200,7 +200,7 @@ func (q *Loglet) byPreference(members []loglet.Member, order order, from loglet.
 	}
 	place := func(m loglet.Member) int {
 		switch peer := q.peers.Get(m.Node); {
-		case peer.Down:
+		case peer.Down || peer.Lost:
 			return 4
 		case peer.Degraded != "" || peer.Fsync > minHedge+hedgeFactor*fastest:
 			return 3

@@ -143,3 +143,21 @@ func TestASlowMemberIsAskedBeforeOneThatIsDown(t *testing.T) {
 		}
 	})
 }
+
+// A failover reads the last batch a few milliseconds after the verdict, long before the link is down.
+func TestAMemberThatIsLostIsAskedLast(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l := newLibrary(task, nil)
+		for _, node := range l.nodes {
+			node.peers.Quicken()
+		}
+		task.Sleep(200 * time.Millisecond)
+		l.network.Isolate("c")
+		task.Sleep(30 * time.Millisecond)
+		reader := l.nodes["d"]
+		require.True(t, reader.peers.Get("c").Lost && !reader.peers.Get("c").Down)
+		for range 20 {
+			require.Equal(t, "c", reader.byPreference(l.placement.Members, atRandom, 0)[2].Node)
+		}
+	})
+}
