@@ -136,3 +136,17 @@ func TestStatusSaysThatAHandoverWaitsForAStoreThatTakesNoWrites(t *testing.T) {
 		s.says("the metadata store takes no writes", s.n1)
 	})
 }
+
+// The log serves, but it has no successor, and so would not survive another failure.
+func TestStatusSaysThatAFailoverIsNotRecordedInAStoreThatTakesNoWrites(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		s.write(s.n2)
+		s.soon(time.Second, "the standby has recorded its successor", func() bool { return s.chain().Successor != nil })
+		s.mending(s.store.fill())
+		resume := s.pause(s.n1)
+		s.write(s.n2)
+		resume()
+		s.wait(3 * time.Second)
+		s.says("the metadata store takes no writes", s.n1)
+	})
+}

@@ -181,6 +181,9 @@ func (c *Controller) Problems() []string {
 		if problem := s.preflightProblem(); problem != "" {
 			problems = append(problems, problem)
 		}
+		if err := c.logs.Store.WriteFailure(); err != nil && !c.logs.Store.Recorded(s.log.Name()) && c.Since(s.log.Opened) > timeouts.Stall {
+			problems = append(problems, fmt.Sprintf("log %q serves, but cannot fail over again until its last handover is recorded, and %v; check the store's members and their disks", s.log.Name(), err))
+		}
 		stuck := s.stuck
 		if stuck == nil && s.handover.Running() && c.Since(s.neededSince) > timeouts.Stall {
 			stuck = c.logs.Store.WriteFailure()
