@@ -258,8 +258,6 @@ func TestBenchmarkFloods(t *testing.T) {
 		return figures["wait_ms"].(map[string]any)["p99"].(float64)
 	}
 	time.Sleep(3 * time.Second) // Nodes that have just started are still touching their heaps.
-	calm := slices.Sorted(slices.Values([]float64{p99(), p99(), p99()}))
-	fmt.Printf("calm: p99 %.1f ms\n", calm)
 	for i, f := range c.floods(t) {
 		for _, who := range []string{"admin", "stranger"} {
 			if !regexp.MustCompile(*floodNames).MatchString(who + " " + f.name) {
@@ -269,10 +267,11 @@ func TestBenchmarkFloods(t *testing.T) {
 			if who == "admin" {
 				token = c.issue(t, fmt.Sprint("intern", i), "admin:a")
 			}
+			calm := p99() // A machine drifts, so each flood has its own.
 			began, stop := time.Now(), f.start(t, c.Nodes(), token, 4, 50)
 			time.Sleep(200 * time.Millisecond)
 			flooded := p99()
-			fmt.Printf("%s %s: %.0f/s, p99 %.1f ms, x%.1f\n", who, strings.TrimPrefix(f.name, "switchyard.v1."), float64(stop())/time.Since(began).Seconds(), flooded, flooded/calm[1])
+			fmt.Printf("%s %s: %.0f/s, p99 %.1f ms, calm %.1f, x%.1f\n", who, strings.TrimPrefix(f.name, "switchyard.v1."), float64(stop())/time.Since(began).Seconds(), flooded, calm, flooded/calm)
 		}
 	}
 }
