@@ -2,8 +2,8 @@
 
 - **Question.** How does a node keep one caller's flood of calls from slowing every other log?
 - **Answer.** Every call takes a token from its principal's bucket for that class of call. A call beyond its share waits, and refusals are rationed too.
-- **Status.** It stands.
-- **Commits.** `8d30885`.
+- **Status.** It stands. The target that no flood triples another log's p99 is missed by floods of the data class, of cursor moves and of TLS handshakes.
+- **Commits.** `8d30885`, `9c38413`, `a754f12`.
 
 ## The problem
 
@@ -53,5 +53,26 @@ The target is that no flood triples the other log's p99. **It is missed: 66 of 7
 
 The worst p99 of all was 79 ms. The last row is probably noise: every figure in the second half of that run was raised, and `VouchNode` is refused exactly as other methods that measured 1.0.
 
-The data class's floods all stayed within their share. A share that stopped them would be a few thousand calls a second, with a burst to match, and honest clients need more. Swaps are costly even at 21 a second.
+The data class's floods all stayed within their share. A share that stopped them would be a few thousand calls a second, with a burst to match, and honest clients need more.
+
+## What those floods have in common
+
+The benchmark was run again with less room: the nodes and the load had four cores, and the attacker two, on a busy machine with the data in memory. One pass over 79 floods had **26 at three times the calm p99 or more**.
+But the calm p99 itself went from 8 ms to as much as 30 within a run, so each flood is now compared with a calm window just before it. Twelve floods were then measured three times in that way.
+
+| Flood | Multiple of calm | Cause |
+|---|---|---|
+| `VouchNode`, `Status`, `GetRedundancy`, `Identify`, `Trim`, `SetCursor` without a name | 0.5 to 2.6. The single pass had given 3.0 to 5.5 | Drift |
+| `Swap` by gRPC; by HTTP | 1.5 to 1.9; 1.1, 2.6 and **3.1**. Before the fix 11.4; 10.2 | Fixed, see below |
+| `SetPolicy` | 0.7 to 1.9. Before, 2.2 and 3.5 | Each one changes a chain. It now has the lowest rate |
+| `Tail`. The rest of the data class was measured only in the single pass | **4.5 to 4.9**. The rest **4.3 to 37** | Load within the share |
+| Moves of a cursor, 4,000 a second by HTTP | **7.3 to 12.9** | Load within the share: each is a transaction in the metadata store |
+| A stranger's direct connections, 2,200 a second | 2.8, 2.8 and **3.1**. In the single pass 10 and 15 | A TLS handshake comes before the gate |
+
+**Swaps were a thundering herd.** A chain has room for one request. All that waited for it asked the metadata store at every change to the chain, and then raced, so with 200 waiting each swap cost 51 requests.
+A node's requests for a log now take turns, and a swap costs 4. The flood by HTTP makes about 60 swaps a second, where it made 13.
+
+**The rest is not a leak in the gate.** A principal may make 250,000 data calls and 2,500 cursor moves a second across five nodes, because honest users need that, and such a load takes most of four cores.
+Fixed rates cannot both allow that and protect a neighbour on a small machine. It would take a share that shrinks while the node is busy, or one that an operator sets for each principal. Neither was built.
+
 Three things have no bound yet: handshakes, which come before the gate; the cost of one `GetChain` on a chain of many thousand segments; and the config database's own port.

@@ -3,7 +3,7 @@
 - **Question.** How does the `etcd` protocol become as safe as `quorum`, without a cost to clusters that never use it?
 - **Answer.** Its members run inside the nodes, under the code that guards the metadata store's, from its first use until its last segment has gone.
 - **Status.** It stands.
-- **Commits.** `8321550`, `ec85261`, `269b29e`.
+- **Commits.** `8321550`, `ec85261`, `269b29e`, `746a663`.
 
 ## The problem
 
