@@ -199,8 +199,8 @@ func TestANodeStaysUnderAGigabyteWhateverItsClientsDo(t *testing.T) {
 	}
 }
 
+// Under the race detector the flood takes most of a core in this process, which also times the appends. So it does not run beside others.
 func TestTheWritersOfAStuckLogStopNoOtherLog(t *testing.T) {
-	t.Parallel()
 	localtest.EachBinary(t, writersOfAStuckLog)
 }
 
@@ -212,8 +212,8 @@ func writersOfAStuckLog(t *testing.T, binary string) {
 	logs, large := api.NewLogClient(dialBare(t, n1)), &api.Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes)}}
 	must(logs.Tail(bounded(t), &api.TailRequest{Log: "stuck"}))(t)
 	freeze(t, c.Node("n4"), c.Node("n5"))
+	body := `{"entries": ["` + strings.Repeat("x", api.MaxBatchBytes) + `"]}`
 	post := func(ctx context.Context, log string) int {
-		body := `{"entries": ["` + strings.Repeat("x", api.MaxBatchBytes) + `"]}`
 		response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, "POST", n1.HTTP+"/v1/logs/"+log+"/entries", strings.NewReader(body)))(t))
 		if err != nil {
 			return 0
