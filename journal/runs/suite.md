@@ -33,3 +33,12 @@ On two cores the whole of `.ci/run` passed in 56 minutes, shortly before `6732ec
 | `TestAGreedyNeighbourStopsNobody` | Its 2,000 stalled reads began one at a time, each after a tail check of 60 ms, which used up the reader's two minutes | They begin a hundred at a time, and the reader must also finish while they do |
 | `TestNoMemberIsPromotedBehindTheBackOfAWitness` | With five clusters on one core, 2 of 15 runs stopped a node before a dead voter had been removed. The node gave up after 4 s and said nothing | It waits 20 s, and warns if that is not enough. That did not cure the test at this load: 2 of 15 runs failed again, one after that warning and one with no learner added in a minute |
 | `TestHTTP` | Not reproduced in 24 runs, with seven clusters on two cores. With six on one core the metadata store stopped answering for up to a minute | Not fixed. Reads that time out are asked of every member, which may keep a starved store starved |
+
+## Four more, under the race detector on two cores
+
+| Test | Runs | Cause | Now |
+|---|---|---|---|
+| `TestTheWritersOfAStuckLogStopNoOtherLog` | 6 of 6 failed, even alone: its 30 appends took 11 to 14 s | The detector checked every megabyte of the flood, in the process that timed the appends. Without it they took 0.7 s | The body of a request is built once, and the test runs alone. They took 1.4 to 3.9 s in 8 runs. Two copies at once still fail, and with nodes that have the detector too the test needs nearly all of its minute |
+| `TestHTTP`, of the documents | 1 of 31 failed, three at a time | The example waited for a retirement to be `done`, and then asked again. That answer includes a live check of the metadata store's voters, and one of them missed it | The example prints the answer that ended its wait |
+| `TestALogThatMayHaveBeenDeletedStaysDisabled` | 57 passed, three at a time | Not reproduced | |
+| `TestALogSwapsToStripesAndOutlivesItsNodes` | 98 passed, four at a time, ten of them on one core | Not reproduced | |
