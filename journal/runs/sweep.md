@@ -1,8 +1,8 @@
 # The sweep after the new handover
 
 - **Question.** What do 200,000 fresh seeds, ten runs of `verify`, the planted bugs and the models find, now that the known faults are fixed and the handover is one state machine?
-- **Answer.** Nothing in the handover's safety. Five faults of the product elsewhere, which are fixed, and six planted bugs that nothing caught. Some failures stand, and are listed.
-- **Status.** A record. The failures under "Not fixed" are open.
+- **Answer.** Nothing in the handover's safety. Faults of the product elsewhere, which are fixed, and six planted bugs that nothing caught. Every seed that failed is explained.
+- **Status.** A record. One gap in the restore is open, under "Found by reading".
 - **Commits.** The sweep was of `811789c`. The fixes are named below.
 
 Everything ran on separate virtual machines of eight cores, whose speeds differed by a factor of three.
@@ -24,19 +24,39 @@ A seed replays only at its commit, so each fix was also applied to `811789c`, an
 
 A run of about 6,000 other seeds beside it found one more of the product's (10600003832): an accepted loss gave up intact entries and saved none, because one round of the rebuild had dropped what another had found. `e421f8a` fixes it.
 
-At `fcb78eb`, which has most of these fixes, 35,875 fresh seeds from 10700000000 on had one failure. It is the last row below.
+At `fcb78eb`, which has most of these fixes, 35,875 fresh seeds from 10700000000 on had one failure. It is the first row below.
 
-### Not fixed
+### The last nine
 
-| Seeds | What happens | Why |
-|---|---|---|
-| 10500091369, 10500108785, with `-restores 1` | A restored log waits for `accept-loss` | Only one replica still has the last segment, after another was put back to an older disk that nobody refuted. The rebuild wants a majority of files once a segment has committed. To wait is safe, but the check expects the log to go on |
-| 10500057091 | The same | The rebuild also finds an older stretch missing, which the guarantees leave out and the check does not. Why it is missing was not traced |
-| 10500003216 with `-restores 1`, 10500186153 | A repair or a move takes over 90 s | Both have a repair rate of 1 MiB/s and segments of 2 MiB. The first was still copying at the limit, and the second had 26 MB left |
-| 10500130225 | A log is not read through in 20 s | One copy is corrupt, one is cut off, and the third is on a disk that takes 250 ms for each read. The read was still advancing |
-| 10500138554 | A probe does not finish in 10 s | Swaps without a pause on slow links. The same node answered 67 appends, 7 tail checks and 7 reads meanwhile. Which of the probe's calls kept timing out was not traced |
-| 10500146461 | A node that was to retire is not retiring, after two restores | **Not explained.** It was absent from the second. Asking again after that restore did not cure it |
-| 10700082082, at `fcb78eb` | An open segment keeps a replica that is cut off | That replica is also the standby, and its successor cannot be sealed, because nobody can vouch for a third node, of four, that had restarted. **Why not was not traced**, since that restart was six seconds before the cut |
+These were traced afterwards. Each passes at its own commit with its fix applied. Where only a check changed, the run is the same up to the moment at which that check decides.
+
+| Seeds | Cause | Whose fault | Fix |
+|---|---|---|---|
+| 10700082082, at `fcb78eb` | The standby had not yet heard that a replica had restarted, and its successor named the old process. Nothing replaced it. That seed vouches for no disk, so once the standby was cut off nobody could seal the successor. With vouching it would still have cost the failover without the store, as does a replica that the standby took for down | The product's | `f6e96ed`: the standby records another. The seed does so 50 ms later, and then takes another course, so the proof is the scenario |
+| 10500130225 | One copy was damaged, one cut off, and the third gave two or three batches in 250 ms. About half of the reads first waited for the node that was down, since that ranked with the slow one | Both. The read took 61 s, and takes 24 s with the order mended. The log had no intact majority, so 20 s was never promised | `56da6cc`, and `64eead2` allows such a segment one slow operation for each batch |
+| 10500146461 | The node had retired in the 9 ms between the end of one restore and the next loss of the store, so no manifest said so. The second restore took it for a dead node in service. The simulator's operator had switched it off, and did not ask again | The check's, and the guarantees did not list it | `6df5f77` asks again, and it retires |
+| 10500138554 | The probe had its tail check, its append and that entry within 2 s. But each retry of its read went to the tail of its own time, which grew about twice as fast as the overloaded disks were read | The check's | `be0174c` stops at the tail that the append had shown |
+| 10500057091 | Two older segments had been on n1, which was wiped, on n3, whose disk had failed every write to them, and on n2, which missed the restore. No machine that was present had them | The check's. The guarantees leave this out | `6df5f77` reads the disks for such a batch |
+| 10500091369, 10500108785, with `-restores 1` | One replica had never had the last segment, and another's `segments` was put back to before it. One file of three was left | The check's: it counted disks, and the guarantees ask for a majority. But see below | `6df5f77` counts files in that case alone |
+| 10500003216, with `-restores 1` | 192 MB had to be copied at 1 MiB/s a node, and one node had kept to that rate throughout. The deadline grows with what is owed, but left out the copies of a machine that is cut off | The check's | `87e9ac6` |
+| 10500186153 | The plan scrubs the archive every 2 s, which takes turns with the move at 1 MiB/s. It counted as copying, so the nodes seemed to have copied 393 MB where 156 were owed | The check's, and the metric of bytes copied was too high | `87e9ac6` counts the two apart |
+
+Seed 952463, of an earlier run, was the check's: it wanted a status to know of a bad disk in a machine that was away. It fails just before `811789c`, which mends that.
+
+### Found by reading
+
+**A node that could not save its manifest counted as one of the two that must record a log's deletion.** `bd88cfc` fixes it. A trim counts no nodes, and a failed save does not hold up the deletion of a copy. The guarantees now say what follows from that.
+
+**A restore does not notice files that were put back alone, and can then lose acknowledged entries. This is not fixed.** In the two seeds above nothing had marked the older `segments`: an inventory lists the files that a disk has,
+and not those that its record says are gone. No seed has turned that into a loss, but a scenario does. Of three nodes, n2 is down, and the log opens a segment on the others and acknowledges an entry. A second later n1's `segments` is put back,
+and the store is lost with n3. Unless a manifest was saved in that second, the log goes on from the segment before.
+
+To list the vanished copies as damaged would close it, by the rule for damaged copies that is there already. But a copy that was deleted just before a power cut has vanished too, so restores that lose nothing would
+wait for `accept-loss`. Each deletion would first have to save the node's record, and no extent could be settled while a log is recovering. The restore takes no more mechanisms, so [the guarantees](../../docs/guarantees.md#5-faults-cost-time-not-answers) list the case.
+
+### After these fixes
+
+SWEEP
 
 ## `verify`
 
@@ -46,12 +66,16 @@ Five nodes on one machine, with the disk rig. No run broke a promise about the o
 |---|--:|--:|---|
 | `811789c` | 10 of 5 min | 5 | Five logs could not keep up with the load that they were given: see below |
 | `ff8d27e` | 9 of 2 to 4 min | 7 | One could not keep up, at 8,000 a second of 1 KiB with TLS. **Seed 106004 left the `etcd` protocol down for a minute, with three of its four members up** |
-| `9099470` | 10 of 2 to 4 min | 8 | The same load could not be kept up with again (107006, stopped before its last checks). In 107001 one plain append to the log with a window of 2 s got `EXPIRED` in under 2 s, 5 s after a clock had been a month ahead. **The cause is not confirmed.** A client keeps a writer that has been idle for half a window, so it may expire after the other half, and `verify` allows that on its idle log but not on this one |
+| `9099470` | 10 of 2 to 4 min | 8 | The same load could not be kept up with again (107006, stopped before its last checks). In 107001 one plain append to the log with a window of 2 s got `EXPIRED` in under 2 s, 5 s after a clock had been a month ahead. See below |
 
 The clean runs of the last row include seed 106004, three with TLS, 30,000 a second of 1 KiB on `quorum` and `striped`, and 100,000 a second of 256 bytes on `quorum`.
 
 **Seed 106004 was the product's fault.** The peer port of an embedded member had no write timeout. A member was cut off under load, the leader's stream to it filled, and the leader then waited for that stream while it applied the member's removal.
 It sent nothing to the others until the cut ended. `1d7a24e` gives up after 5 s, as etcd itself does, and its test hangs without that. The metadata store runs the same code.
+
+**In seed 107001 the check asked for more than is promised.** The window runs from a writer's last use, which is before the append begins, so the promise is half a window, and `verify` wanted a whole one on that log. A test in virtual time
+shows such an expiry with no wrong clock. The run's history was not kept, so it is not known that its append had waited for the half. The same test found a way to break the real promise: a busy writer sent new appends
+under an identity that was about to be forgotten, and they expired at once with the older one. In both clients they now wait for the next identity (`9670776`).
 
 **The loads that were too high** were my choice. With no fault but a wrong clock, 20,000 and 30,000 a second of 1 KiB on `etcd` failed in the same way. So did the default load with TLS on one machine, whose disk took 9 ms for a sync where the others took 0.2 to 1.1.
 The runs at 50,000 and 100,000 a second of 1 KiB fell behind too, and filled their machines' disks. But two things there were the product's. Overloaded on `etcd` with TLS, three nodes reached 1,144 to 1,332 MiB, against a bound of 1 GiB.
