@@ -113,13 +113,24 @@ func (b *Recorder) Flush(t *loop.Task) {
 
 // FlushEverywhere is [Recorder.Flush] on each node that is up. One node deletes a segment of an archive or of the etcd
 // protocol for all. If only its own manifest said why, and it then retired or lost its disk, a rebuild would call the segment lost.
-func (b *Recorder) FlushEverywhere(t *loop.Task) {
-	b.Flush(t)
+// So it fails unless two nodes have saved theirs.
+func (b *Recorder) FlushEverywhere(t *loop.Task) error {
+	saved := 0
+	if b.Flush(t); b.err == nil {
+		saved++
+	}
 	others := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *health.Peer) bool { return !p.Up || p.Name == b.Name })
 	_ = loop.Each(t, others, func(t *loop.Task, _ int, p *health.Peer) error {
 		_, err := flushMethod.Call(t, b.Endpoint, p.Name, &rpc.Nothing{}, announceTimeout)
-		return err // A node that cannot save holds up nothing, as in Flush.
+		if err == nil {
+			saved++
+		}
+		return err
 	})
+	if saved < 2 && len(b.logs.Store.Nodes()) >= 3 {
+		return fmt.Errorf("two nodes must record why a segment is deleted, and %s found only %d that could", b.Name, saved)
+	}
+	return nil
 }
 
 // AnnounceDeletion has the nodes record that a log is about to be deleted. Its copies outlive

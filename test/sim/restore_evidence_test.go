@@ -89,6 +89,24 @@ func TestATrimOutlivesTheDiskOfTheNodeThatDeletedASharedSegment(t *testing.T) {
 	})
 }
 
+func TestASharedSegmentIsNotDeletedWhileOnlyOneNodeKnowsOfItsTrim(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		s.swapTo(centralName)
+		s.write(s.n1)
+		trimmed := s.chain().Open().Placement.ID
+		s.swapTo(centralName)
+		mend := s.drop(messages("rebuild.flush", "", ""))
+		s.trimAll(s.n1)
+		s.wait(15 * time.Second)
+		s.expect(s.central.segments[trimmed] != nil && len(s.central.segments[trimmed].batches) > 0, "the segment has been deleted")
+		mend()
+		s.soon(2*time.Minute, "the segment is deleted", func() bool {
+			held := s.central.segments[trimmed]
+			return held == nil || len(held.batches) == 0
+		})
+	})
+}
+
 // A new node begins its round while it is alone in the store. Before it has listed the archives, another has stored a chain.
 func TestANewNodeDoesNotEndARestoreThatBeganAroundIt(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {

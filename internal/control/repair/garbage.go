@@ -39,7 +39,9 @@ func (k *Repairer) collectGarbage() {
 func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 	garbage, failure := k.logs.Store.Garbage(t, bin)
 	if len(garbage) > 0 && bin == metastore.Shared {
-		k.BeforeSharedDelete(t)
+		if err := k.BeforeSharedDelete(t); err != nil {
+			return err
+		}
 	} else if len(garbage) > 0 {
 		k.BeforeDelete(t)
 	}

@@ -48,7 +48,8 @@ type Repairer struct {
 	Copied, Scrubbed uint64
 	// BeforeDelete is called before this node deletes garbage, once its mirror shows why that is garbage.
 	// BeforeSharedDelete takes its place for garbage that is on no node, such as an archive's.
-	BeforeDelete, BeforeSharedDelete func(*loop.Task)
+	BeforeDelete       func(*loop.Task)
+	BeforeSharedDelete func(*loop.Task) error
 	// SaveUnproven durably appends to the operator's file with a name, and returns its path. It is called away from the loop.
 	SaveUnproven func(name string, lines []byte) (path string, _ error)
 

@@ -529,7 +529,7 @@ var bugs = []bug{
 		{"internal/control/repair/garbage.go", "k.BeforeDelete(t)", ""},
 	}},
 	{"one-node-notes-why-a-shared-segment-goes", "", []edit{
-		{"internal/control/repair/garbage.go", "k.BeforeSharedDelete(t)", "k.BeforeDelete(t)"},
+		{"internal/control/repair/garbage.go", "err := k.BeforeSharedDelete(t);", "err := func() error { k.BeforeDelete(t); return nil }();"},
 	}},
 	{"rebuild-overlooks-a-lone-batch", "", []edit{
 		{"internal/recovery/assemble.go", "first <= c.Lone &&", "false &&"},
