@@ -1,9 +1,9 @@
 # Fan-out: stripes, and what the appends leave
 
 - **Question.** How do twelve readers each get 150 MB/s without slowing the appends, when a pair of machines often cannot carry the log once?
-- **Answer.** A heavy reader takes ranges of the log from several nodes at once. The open segment's nodes send to readers only what the appends leave of their links.
-- **Status.** It stands, and replaced [a tree](#before-the-readers-tree). The target for the readers' lag is **missed**, and that for the appends is not shown.
-- **Commits.** `3c2e90d` has the stripes and removes the tree, which `146d052` is the last to have. `3db3231` keeps a status behind its entries.
+- **Answer.** A heavy reader takes ranges of the log from several nodes at once. Nodes send to readers only what the appends leave of their links.
+- **Status.** It stands, and replaced [a tree](#before-the-readers-tree). The target for the readers' lag is **missed**. With readers minutes behind, all appends are carried with no handover, which is [shown only at 20,000 a second on capped links](#on-capped-links). The aim of a p99 within twice that without readers is **missed** in three runs of five.
+- **Commits.** `3c2e90d` has the stripes and removes the tree, which `146d052` is the last to have. `3db3231` keeps a status behind its entries. `bd67dbe` limits history on every node.
 
 ## The problem
 
@@ -43,11 +43,12 @@ The standby's route stays apart. It carries what the deduplication table needs, 
 
 A fixed cap does not work: on three nodes each replica must send the log six times, and nobody knows a link's capacity. So the appender measures how long batches spend on the network beyond the least, without the disk's time, and
 tells each replica. Above 10 ms the replica's limit falls by a fifth every 25 ms. Other nodes are refused, since they can ask another copy, and clients wait their turn.
+Since `bd67dbe` the heartbeats also show each node the queue on its own link, and every node limits readers of history by that. [The capped links](#on-capped-links) say why.
 
 - At first all three nodes were told the same delay. A weak last replica then throttled the other two, so each is now told its own.
 - Clients first polled for room, and in the simulator one got nothing for three seconds. They now queue, and have a share of their own.
-- **A roll makes a replica of a node whose sockets are full of history.** Four of twelve rolls cost the appends 120 to 190 ms. Stripes of history were halved to 1 MiB, and such a node now starts from its lowest limit.
-  Most rolls then cost 25 to 100 ms, in two runs at 100,000 a second. Halving the stripes again made no difference that we could see. Draining the node before the boundary would cure it, and was not built.
+- **A roll makes a replica of a node whose sockets are full of history.** Four of twelve rolls cost the appends 120 to 190 ms. Stripes of history were halved to 1 MiB, and such a node started from its lowest limit.
+  Most rolls then cost 25 to 100 ms, in two runs at 100,000 a second. Halving the stripes again made no difference that we could see. `bd67dbe` replaced that rule: the sockets no longer fill.
 - Letting the replicas serve stripes whenever readers lag showed no gain in two pairs of runs, on links so unsteady that they would have hidden a small one. It was dropped.
 
 ## On one machine
@@ -85,7 +86,7 @@ On better links still, in runs of 16 to 20 s, eleven readers had a p99 of 63 to 
 
 **The bottleneck is the stripe servers' links, and then our recovery.** The relay uses the same six servers throughout, and falls behind as one stream that costs no more. Ours are drawn anew at each roll, so a weak machine is sometimes a
 replica. Once the readers are seconds behind and apart, they share less and need more. In the fourth row the appends queued too, and the sequencer sent up to 235 MB/s more than it took in. Some of that may be the readers'
-guaranteed shares, which add up to 96 MB/s on a node, and some batches that were sent again. We did not separate the two. Lowering the shares as the queue grows is the next thing to try.
+guaranteed shares, which then added up to 96 MB/s on a node, and some batches that were sent again. We did not separate the two. None of this section has been run again since `bd67dbe`.
 
 **Readers that cannot be served in full.** Each starts a second later than the last, or three in the first row, and none catches up for long. Minutes apart would not have fitted on the disks.
 
@@ -99,8 +100,56 @@ guaranteed shares, which add up to 96 MB/s on a node, and some batches that were
 No append was refused. But the aim of no handover, and a p99 within twice that without readers, **is not shown**: it held in no row, and these machines also failed it with no readers at all.
 In the simulator, where links are steady and carry the log three times, twelve such readers cause no handover and every append stays under 200 ms. Without the limit that test fails.
 
+## On capped links
+
+To have steady links we capped them, and scaled the load. Seven servers of 3 cores had 350 Mbit/s each way, with one queue of 50 ms that drops what does not fit. Twelve writers on one machine sent 20,000 appends a second of 1 KiB,
+which is half of the sequencer's link, and segments of 64 MiB rolled every 3.3 s, as at peak. **This is a scaled experiment, and says nothing about processors or disks at 150,000 a second.**
+The log was filled first, and twelve readers, each on a machine of its own, then began 1, 2, ... 12 minutes behind. A small driver around package `bench`, which was not kept, ran each build with its own client.
+Afterwards the whole log was read back, and matched what had been acknowledged and what each reader had got. Times are in milliseconds.
+
+**Stripes as they were failed as badly as `969ebed`.** These runs are of 25 or 30 s, one for each figure. Without readers the p99 was 48, 44, 36 and 35.
+
+| Each row adds to the one before | The appends' p99 | Handovers that were no roll |
+|---|---|---|
+| `969ebed`, begun before the other build's run had drained | 17,269 | 9 |
+| `91628fe`, whose three shares of 32 MiB/s were each most of the link | 11,608 | 4 |
+| Shares of 2 MiB/s | 1,817 | 0 |
+| Shares of an eighth of the appends, and history limited on every node by the least queue that its heartbeats met in 25 ms | 539 | 0 |
+| History starts slowly, and is read in portions of 5 ms of the limit instead of 1 MiB | 97 | 0 |
+| The latest queue instead of the least | 69 | 0 |
+| A new replica keeps its limit, and history starts at 8 or at 32 MiB/s. The second was kept | 81, with one pause of a second that we did not explain; 65 | 0 |
+
+Not kept: pacing a node's fetches too (85, against 97), a target of 5 ms (65), portions of 2.5 ms (90, and 70 with a slower rise), and a slow rise without portions (110, and the readers got a third as much).
+
+**The result,** by turns. Runs are of a minute, but the last three of `969ebed` are of 30 s. The first two rows are of `bd67dbe`'s change on `91628fe`, and the others of it on `bbfb5ec`, on other machines.
+
+| No readers: p50; p99 | With readers: p50; p99; worst | Ratio of p99s | The readers got, a second: in all; the slowest | `969ebed`: appends a second; p99; handovers that were no roll |
+|---|---|---|---|---|
+| 11; 30 | 32; 82; 168 | **2.8** | 69,000; 2,347 | 9,923; 54,886; 22, and 175,838 were refused |
+| 11; 30 | 21; 72; 146 | **2.4** | 75,000 for eleven; 487 | 5,222; 85,000; 33, and 403,133 were refused. A server and a reader's machine were lost in this run |
+| 19; 49 | 27; 72; 157 | 1.5 | 73,000; 1,286 | 13,283; 21,037; 11 |
+| 20; 44 | 33; 93; 309 | **2.1** | 68,000; 519 | 8,936; 27,984; 11 |
+| 32; 119 | 28; 84; 189 | 0.7, but the run without readers was unusually bad | 77,000; 410 | 11,728; 23,478; 8 |
+
+In all five, **every append was carried, none was refused, and the only handovers were rolls.** The readers got about as much in all as under `969ebed`. The lost machine's reader could not be checked in the first two rows,
+and one more run without readers was abandoned when a second server was lost. The p99 is about twice that without readers, and not reliably within it. The likely reason is that a limit falls only once 10 ms have queued, and an append crosses up to three such links.
+
+**Readers at the tail,** for five minutes with trimming, ten swaps and one server killed, on links of 1,333 Mbit/s, which is to 20,000 a second as 10 Gbit/s is to 150,000. There is one run of each, half an hour apart on different machines, and none of the relay.
+Every reader found all 6,060,000 entries.
+
+| | The lag: p50; p99; worst | The appends: p50; p99; worst | Handovers that were no roll or swap |
+|---|---|---|---|
+| `bd67dbe`'s change on `bbfb5ec` | **57**; 123; 301 | 13; 46; 114 | 0 |
+| `969ebed` | 15; 615; 1,523 | 10; 38; 762 | 4, of nodes that had not been killed |
+
+On those links one reader far behind, beside eleven near the tail, caught up at 130,000 a second before the change, and the appends' p99 was 159. With three drafts of it those were 75,000 to 95,000, and 21 to 49.
+But a reader near the tail then once got nothing for 1.0 to 1.5 s, against 0.4.
+
 ## Limits
 
+- Readers that are behind get unequal parts: the slowest had 410 entries a second and the fastest 13,000, and one got nothing for 3.5 s. A refused fetch backs off and tries again, and has no place in a queue.
+- While any log is in use, a node's readers of history start at 32 MiB/s and gain a factor of seven each second. A node that is short of processor time looks like one whose link is full. Neither cost was measured on one machine.
+- A share is never below 2 MiB/s, which is too much for a link of some tens of Mbit/s.
 - Readers that are more than two seconds apart share no fetch, and each byte then crosses two links. Once an overload has spread the readers, the cluster has half its capacity to bring them back with. Sending such readers to a node that holds the segment would help them, and would hurt readers that lag together.
 - Only the Go client reads by stripes. Any other follower's node fetches the whole log from a replica, under the limit. It does not read by stripes itself, and the tree may have served many such followers better. That was not measured.
 - A machine that cannot carry the log is passed over by readers, but is still chosen as a replica.
