@@ -65,6 +65,7 @@ var cases = []benchmark{
 			faults("kill-sequencer", 1, freshSequencer, killed), faults("kill-other", 1, freshFollower, killed),
 			faults("freeze-sequencer", 1, freshSequencer, frozen), faults("freeze-other", 1, freshFollower, frozen),
 			blackout("blackout", 5*second),
+			calm("readers-catch-up", 10*second),
 			findBest("best"),
 		},
 	},
