@@ -176,6 +176,10 @@ func (r *router) suspect(c *conn, why error, among []string) {
 	}
 	now := time.Now()
 	r.suspicion.last = now
+	if r.state == searching && why == errSilent {
+		// The nodes that it had named may be out of this client's reach, and only the search can now come back to it.
+		r.suspicion.why, r.suspicion.among = why, nil
+	}
 	if r.state != settled {
 		return
 	}

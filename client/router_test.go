@@ -566,3 +566,28 @@ func TestAHeavyWriterDoesNotWaitLongForANodeThatItHasLeft(t *testing.T) {
 		l.wantAllLanded(f)
 	})
 }
+
+// The node has named others that this client cannot reach, and is then silent for a while.
+func TestASearchThatFindsNoOtherNodeComesBackToTheClientsOwn(t *testing.T) {
+	virtually(t, 2, func(t *testing.T, f *fakeCluster, log *Log) {
+		own := f.nodes[0]
+		f.nodes[1].frozen.shut()
+		f.cutOff(own)
+		first := log.NewWriter()
+		must(t, first.Send(t.Context(), Batch{}, nil))
+		time.Sleep(time.Second)
+		own.frozen.shut()
+		first.Close()
+		time.AfterFunc(30*time.Second, func() {
+			own.cutOff.Store(nil)
+			own.holding.open()
+			own.frozen.open()
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		second := log.NewWriter()
+		defer second.Close()
+		_, err := second.Append(ctx, Batch{})
+		must(t, err)
+	})
+}

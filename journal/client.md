@@ -59,7 +59,10 @@ The router of `e702cb7` was read by someone else, while porting it to Python. Ea
 | A search that came round to the active node left the spare there. The next loss of that node cost 2.5 s, where it should cost nothing | A router that settles drops such a spare |
 | A spare that said that it was not serving was dialled again at once | It counts as having failed |
 
-No case was found in which an append unresolved is reported as not appended.
+No case was found in which an unresolved append is reported as not appended.
+
+A later reading found a hang that `f99102d` had brought. A node told its client to leave for others that the client could not reach, and then fell silent. The search tried only those others, and
+attempts at the node itself waited for the search, so the client never came back. Silence now widens the search to every node.
 
 **Waiting is not free while a log is stuck on nodes that are alive.** These are one client's new connections in 10 s, in virtual time just before `400db73`, with the spread that 60,000 clients are given:
 

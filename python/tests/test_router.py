@@ -194,6 +194,21 @@ def test_a_writer_stays_with_a_node_that_says_it_is_cut_off_if_the_others_are_de
         assert cluster.nodes[0].streams == 1
 
 
+def test_a_search_that_finds_no_other_node_comes_back_to_the_clients_own() -> None:
+    @virtually(2)
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
+        own, other = cluster.nodes
+        other.freeze()
+        own.isolate()
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(read(log), 2)
+        own.freeze()
+        own.cut_off = False
+        own.answering.set()
+        after(30, own.awake.set)
+        assert await asyncio.wait_for(tail(log), 300) == 0
+
+
 def test_a_new_client_tries_the_next_node_soon() -> None:
     @virtually(3)
     async def scenario(cluster: Cluster, log: aio.Log) -> None:

@@ -168,6 +168,9 @@ class Router:
 
     def _suspect(self, why: str, among: Sequence[str]) -> None:
         self._suspicion.last = now()
+        if self._state is State.SEARCHING and why == _SILENT:
+            # The nodes that it had named may be out of this client's reach, and only the search can come back to it.
+            self._suspicion.why, self._suspicion.among = why, ()
         if self._state is not State.SETTLED:
             return
         self._suspicion = _Suspicion(why, among, now(), now())
