@@ -36,6 +36,8 @@ type appendStream struct {
 	w     *Writer
 	conn  *conn
 	retry *retrier
+	// renewed is set if the writer took its identity for this stream.
+	renewed bool
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -132,8 +134,8 @@ func (s *appendStream) send() {
 			w.mu.Unlock()
 			return
 		}
-		// The first request goes in any case, or a round trip of half the window would stop the writer for good.
-		if s.greeting == nil && w.stale() {
+		// An identity's first request goes in any case, or a round trip of half the window would stop the writer for good.
+		if (s.greeting == nil || !s.renewed) && w.stale() {
 			s.cancel(errRestart)
 			w.mu.Unlock()
 			return

@@ -347,6 +347,7 @@ func (w *Writer) run() {
 	var retry retrier
 	for w.awaitWork() {
 		var to *conn
+		earlier := w.identity
 		err := w.ensureEpoch()
 		if err == nil {
 			to, err = cmp.Or(w.router, w.log.client.router).acquire(w.ctx)
@@ -357,7 +358,7 @@ func (w *Writer) run() {
 			}
 			continue
 		}
-		s := &appendStream{w: w, conn: to, retry: &retry}
+		s := &appendStream{w: w, conn: to, retry: &retry, renewed: w.identity != earlier}
 		retry.await(w.ctx, &w.log.appendRetries, w.afterStream(s, s.run()))
 	}
 }

@@ -487,3 +487,41 @@ func TestAWriterGoesOnAfterARequestThatSeemedToFailWasAnswered(t *testing.T) {
 		appendTo()
 	})
 }
+
+// The writer's epoch is fresh when it begins to wait for a connection, and the log has forgotten it by the time it has one.
+func TestAWriterRenewsItsEpochAfterALongWaitForAConnection(t *testing.T) {
+	const window = 2 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		f := startInMemory(t, 2, 0)
+		f.locked(func() { f.window = window })
+		c := f.dial(t)
+		l := newNumberedWriter(t, c)
+		l.send(1)
+		l.wantAllLanded(f)
+		for _, n := range f.nodes {
+			n.frozen.shut()
+		}
+		c.router.current().fail(errLost)
+		l.w.mu.Lock()
+		l.w.stream.cancel(errLost)
+		l.w.mu.Unlock()
+		time.Sleep(ms)
+		l.send(1)
+		time.Sleep(window)
+		l.send(1)
+		f.forgetWriters()
+
+		// The first attempt is lost, so the second could not tell whether it had landed.
+		var lost atomic.Bool
+		for _, n := range f.nodes {
+			n.onRequest = func(*api.AppendStreamRequest) error {
+				if !lost.Swap(true) {
+					return api.Errorf(api.Error_UNKNOWN, "no progress")
+				}
+				return nil
+			}
+			n.frozen.open()
+		}
+		l.wantAllLanded(f)
+	})
+}

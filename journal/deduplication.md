@@ -57,7 +57,7 @@ Someone who had not written the code then attacked it. Each row has a test that 
 | Once the log had forgotten any writer, one append with the highest sequence number wrapped the writer's count to zero. No sequencer could restore the next checkpoint | A stranger may go on with its numbering only from the lower half of the range |
 | A writer that was refused for a whole window was then `EXPIRED`, though nothing had landed | A refusal from the table takes the attempt back, so the writer can renew its epoch |
 | A full table takes one batch at a time, and the client sent its whole queue for each: 45,150 batches to land 300 | After a refusal one batch is in flight, and each answer allows one more |
-| If a tail check took half of the window, the writer renewed its epoch for ever and sent nothing | A stream's first request goes in any case |
+| If a tail check took half of the window, the writer renewed its epoch for ever and sent nothing | An identity's first request goes in any case. At first every stream's did, so a Go writer that had waited long for a connection sent under an epoch that was about to expire |
 | `Log.Append` sent a batch that had landed in a deleted log on to the next log of the name | The node says whether the batch can have reached the old log, and the client fails those that can with `UNKNOWN` |
 | A replica's proposals could go on to a later log of the name, which is another database | `client.OnlyLog` |
 | After an accepted loss, an epoch may be beyond the log's age. `Log.Append` kept it, and failed with `INVALID` for good | Any failure that uses no token makes an unnamed writer take a new identity |
