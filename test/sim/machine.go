@@ -37,6 +37,8 @@ type machine struct {
 	clockError time.Duration
 	// leaving is set once an operator means to retire it.
 	leaving bool
+	// retiredForGood is set if every manifest said that it had retired when the store was lost, so that no restore may forget it.
+	retiredForGood bool
 	// absent is set while nobody starts it, after the metadata store was lost.
 	absent bool
 	// manifestFails is set while its manifest cannot be saved.

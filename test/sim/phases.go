@@ -119,8 +119,8 @@ func (w *world) settle(t *loop.Task) {
 	}
 	for _, m := range w.machines {
 		if m.leaving {
-			if n, _ := w.audit.truth.Node(m.name); m.absent && n.State == metastore.Serving {
-				w.retire(t, m) // It had retired just before the store was lost, and no manifest said so yet.
+			if n, _ := w.audit.truth.Node(m.name); m.absent && n.State == metastore.Serving && !m.retiredForGood {
+				w.retire(t, m) // It had retired just before the store was lost, and not every manifest said so yet.
 			}
 			await("retire "+m.name, func(t *loop.Task, e *engine.Engine) (repair.Progress, error) { return e.Repairer.Retirement(t, m.name) })
 			m.cutPower()

@@ -158,6 +158,13 @@ func (w *world) replaceStore(restored *store) {
 			m.absent = true
 		}
 	}
+	for _, m := range w.machines {
+		unaware := func(other *machine) bool {
+			manifest, _ := recovery.ReadManifest(other.manifest)
+			return !slices.Contains(manifest.Retired, m.name)
+		}
+		m.retiredForGood = m.retiredForGood || m.leaving && !slices.ContainsFunc(w.staying(), unaware)
+	}
 	w.audit.loseStore()
 	w.audit.older = nil
 	w.store = restored
@@ -279,11 +286,11 @@ func (w *world) canRestoreWithout(missing *machine) bool {
 			d.segment.ID != c.Open().ID && d.batches[0] != nil && w.mayHaveShownMore(d) ||
 			w.lacksOlderEntries(c, d.segment.Number) ||
 			slices.ContainsFunc(stripes(d.placement), func(p loglet.Placement) bool {
-				sound := p.Filter(func(m loglet.Member) bool {
-					// A machine whose files were put back answers like one that never had them. Then only a majority of files shows that none is lost.
-					return m.Node != missing.name && w.machine(m.Node).disk == m.Disk && (!putBack || w.machine(m.Node).hasFile(m.Copy))
-				})
-				return len(sound.Members) <= len(p.Members)/2
+				present := p.Filter(func(m loglet.Member) bool { return w.machine(m.Node).disk == m.Disk })
+				sound := present.Filter(func(m loglet.Member) bool { return m.Node != missing.name })
+				// A machine whose files were put back answers like one that never had them. Then only a majority of files shows that none is lost.
+				files := present.Filter(func(m loglet.Member) bool { return w.machine(m.Node).hasFile(m.Copy) })
+				return len(sound.Members) <= len(p.Members)/2 || putBack && len(files.Members) <= len(p.Members)/2
 			})
 	})
 }

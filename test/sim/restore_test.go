@@ -245,6 +245,21 @@ func TestADeletedLogStaysDisabledWhenTheNodesThatRememberedItAreGone(t *testing.
 	})
 }
 
+func TestARestoreDoesNotForgetARetirementThatTheManifestsHave(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		s.replace(s.n3)
+		s.plan.Nodes++
+		s.soon(time.Minute, "n3 has retired", func() bool {
+			n, _ := s.audit.truth.Node("n3")
+			return n.State == metastore.Retired
+		})
+		s.wait(time.Second)
+		s.restore(nil, s.n3)
+		s.expect(s.awaitRebuild(s.task) && s.n3.retiredForGood, "the log does not go on, or some manifest lacks the retirement")
+		s.settle(s.task) // It requires n3 to have retired, and does not ask again.
+	})
+}
+
 func TestARestoreDoesNotGoOnFromAnOlderDiskThatOnlyALateNodeRefutes(t *testing.T) {
 	tell(t, setting{replicas: 1}, func(s *scenario) {
 		earlier := s.n1.backUp()

@@ -501,6 +501,9 @@ var bugs = []bug{
 	{"restore-does-not-wait-for-the-last-node", "", []edit{
 		{"internal/recovery/missing.go", "r.Since(r.lastAnswer) < lateNodeTimeout", "false"},
 	}},
+	{"restore-forgets-a-retirement", "", []edit{
+		{"internal/recovery/rebuild.go", "n.Swept == 0 && record.State == metastore.Retired", "false"},
+	}},
 	{"node-takes-copies-unnoted", "", []edit{
 		{"internal/engine/engine.go", "			n.Joining = true\n", ""},
 	}},
