@@ -22,7 +22,9 @@ type busyLog struct {
 	bytes        int
 	// slowest is the longest that an append has taken since it was last cleared.
 	slowest time.Duration
-	tasks   []*loop.Task
+	// unanswered has the time at which each append that is under way began.
+	unanswered []time.Duration
+	tasks      []*loop.Task
 }
 
 const (
@@ -49,8 +51,10 @@ func (s *scenario) busy(readers int) *busyLog {
 			w.add(checker.Batch{Entries: 1}, busyEntry)
 			t.Go(func(t *loop.Task) {
 				began := s.now
+				b.unanswered = append(b.unanswered, began)
 				for !w.flush(t, s.sequencer(), time.Second) {
 				}
+				b.unanswered = slices.DeleteFunc(b.unanswered, func(at time.Duration) bool { return at == began })
 				b.slowest = max(b.slowest, s.now-began)
 				for b.bytes += busyEntry; b.first+batch.Position(len(b.acknowledged)) < s.tail; {
 					b.acknowledged = append(b.acknowledged, s.now)
@@ -75,8 +79,18 @@ func (b *busyLog) stop() {
 	b.wait(100 * time.Millisecond)
 }
 
+// slowestAppend counts those that are still unanswered too.
+func (b *busyLog) slowestAppend() time.Duration {
+	if len(b.unanswered) == 0 {
+		return b.slowest
+	}
+	return max(b.slowest, b.now-b.unanswered[0])
+}
+
 // worstLag watches for a while how long an acknowledged entry takes to reach the slowest reader.
+// No reader would lag behind a log that stood still, so the appends must go on.
 func (b *busyLog) worstLag(d time.Duration) (worst time.Duration) {
+	before := len(b.acknowledged)
 	for began := b.now; b.now-began < d; b.wait(time.Millisecond) {
 		for _, r := range b.readers {
 			if i := int(r.next - b.first); i < len(b.acknowledged) {
@@ -84,6 +98,8 @@ func (b *busyLog) worstLag(d time.Duration) (worst time.Duration) {
 			}
 		}
 	}
+	landed := len(b.acknowledged) - before
+	b.expect(landed >= int(d/busyGap)/2, "only %d appends were acknowledged in %v", landed, d)
 	return worst
 }
 
@@ -296,7 +312,7 @@ func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave(t *testing.T) {
 				}
 				b.slowest = 0
 				s.wait(3 * time.Second)
-				s.expect(b.slowest < 200*time.Millisecond, "an append took %v", b.slowest)
+				s.expect(b.slowestAppend() < 200*time.Millisecond, "an append took %v", b.slowestAppend())
 				s.expect(s.chain().Open().Number == segment, "the log was handed over")
 				for i, r := range b.readers {
 					s.expect(r.next > places[i], "reader %d has got nothing", i)
@@ -362,7 +378,7 @@ func TestTheLogMovesOntoSlowLinksThatReadersOfHistoryWouldFill(t *testing.T) {
 			s.swapTo("quorum", nodes...)
 			s.wait(time.Second)
 		}
-		s.expect(b.slowest < 100*time.Millisecond, "an append took %v", b.slowest)
+		s.expect(b.slowestAppend() < 100*time.Millisecond, "an append took %v", b.slowestAppend())
 		s.expect(s.chain().Open().Number == 3, "the log was handed over needlessly")
 		for i, r := range b.readers {
 			s.expect(r.next > places[i], "reader %d has got nothing", i)
