@@ -79,12 +79,46 @@ Someone who had written none of them read the tests and allowances that changed 
 | `TestAFrozenClusterWakesToNoStormOfConnections` | New | It bounds the mean of connections. The test of the fleet in `client` bounds each client's |
 | The tests of hedges, of the readers' tree and of the cursors' table | Deleted | They went with their mechanisms |
 
-That reader then changed checks too, and **those have had no second reader**: `d492dbe`, `811789c`, `fcb78eb`, `9099470`, `9bf1a6a` and `0568109`, and the excuse that came with `7932124`. [The sweep](sweep.md) says why for most.
+That reader then changed checks too. [The sweep](sweep.md) says why for most, and the next section judges them.
 
-The two weaker points of the restore were found by reading, and neither was reproduced. A node that cannot save its manifest still counts as having recorded a deletion, because a full disk is freed only by deleting. And while a cluster has
+The two weaker points of the restore were found by reading, and neither was reproduced. A node that could not save its manifest counted as having recorded a deletion, until `bd88cfc`. And while a cluster has
 fewer than three admitted nodes, newcomers can be each other's majority, so a restore in the cluster's first moments might not wait for them.
 
 Each reproduction of a known fault is now a regression test with the same or a tighter bound. That of bbolt became a rule of `replicatest`, with snapshots that are asked for; the original, with snapshots by size, passes too.
+
+## The second reading of the changes after the sweep
+
+Someone else again, who had written none of them, read these. A verdict rests on reading unless it names a bug or a count.
+
+| Check | What changed | Verdict |
+|---|---|---|
+| A retirement that a restore forgot (`6df5f77`) | The simulator asks for it again | **Too wide.** The guarantees allow that only for one that had just ended. A restore that forgot every retirement passed the new scenario with this excuse. It no longer applies once every manifest has the retirement, and `restore-forgets-a-retirement` is planted |
+| A last segment without a majority of files (`6df5f77`) | The log may wait | **Too wide.** It left out the file of the machine that was put back, which the product and the guarantees count. It now counts it, and both of the seeds still pass at that commit |
+| An older batch that no machine has (`6df5f77`) | The log may wait | Right. It looks at the files, and the guarantees leave that case out. It was true in 1 of 750 restores that missed one machine |
+| The probe of a combination (`be0174c`) | It reads up to its own append, and not to a tail that moves | Right. That is what promise 6 asks, within the same 10 s |
+| The last read, beside a limping disk (`64eead2`) | It has that disk's time for each batch | Right. That is only for a segment whose majority is on failed machines, which promise 6 leaves out. It added time to 1 of 1,166 reads in 1,000 seeds |
+| The deadline for upkeep (`87e9ac6`) | A scrub's turns, and the copies of a harmed machine, count as work | Right. No promise gives repair a time. Scrubs earn time only beside copying, and to copy more than is owed still forfeits it |
+| `EXPIRED` on `verify`'s churn log (`9670776`) | It is allowed after half a window, and not a whole one | Right, since those are the promise's words. **The Go client did not keep even that**, after [a long wait for a connection](../deduplication.md), and now does |
+| A healthy status beside a bad disk (`811789c`, `fcb78eb`) | It is excused if the disk's machine is away, or fewer than two disks are faster | Right. The second is the product's own rule. Each machine that is away must still be warned of, and be in no segment |
+| A segment that is reopened after a restore had ended it (`fcb78eb`) | It is no violation | Right. It must then end no lower, which nothing checked before |
+| A log that waits after two restores (`7932124`) | It is excused if the first may have shown more | Right, and the guarantees have the case. It counts batches that were sent, where they say "on a disk", so it is slightly wide. It can excuse only a wait |
+| Retired machines have power while a loss is accepted (`9099470`) | | **A milder stage, after a failure.** The limit was the check's mistake: it gives one call 10 s for all segments, and the command gives 30 s to each. So no seed accepts a loss beside a silent machine. By hand, beside a frozen node, the command took 9 and 11 s to show the loss of one segment, and 20 and 26 s with `--yes` |
+| The replica's tests of a loss (`d492dbe`), and two hidden begins (`21b7155`) | They are staged anew | Right. The assertions are the same, and `TestChaos` now also requires that something was lost |
+| `9bf1a6a`, `0568109` | Scenarios that had stopped catching their bugs | Stricter |
+| The client's tests in virtual time (`89fbc39`) | They run on one thread | Tolerable. The race detector goes by the order of synchronisation, and the tests on real sockets keep every thread |
+| The flood of `GetChain` (`91628fe`) | Its nodes run without the race detector | Right, but its margin is small. With the gate's limits lifted it failed at 1.25 s against 1 s, in one run on two cores. More cores may hide that bug |
+| A restore's first entries (`91628fe`) | An empty prefix may be nil | Right. It is the same comparison |
+| The writers of a stuck log (`ae28b9f`) | The test runs alone, and builds its body once | Right. With one budget for all logs put back, it fails at a refusal |
+| `TestStreamsAreRefusedWhileTheNodeIsFull…` | It sleeps for 20 ms where it waited for a heartbeat, which is gone | Right. The sleep only paces the flood, and no assertion is about order |
+| `stripes_test.go` | New | **Too wide.** An append counted towards the slowest only once it was answered, and no reader lags behind a log that stands still. Both are now checked |
+| The tests of compaction (`746a663`) | A defragmentation has 5 minutes, and not 1 | Tolerable. It follows the rule that a member rests nine times as long as it compacted, and nothing promises a time |
+| The tests of headroom (`bd67dbe`) | The shares are smaller, and the limit has 5 s to recover, and not 3 | They follow the new rule. It is the product that gives readers of history less, and the documents say so |
+| The example of a retirement (`63c84f2`) | It prints the answer that it waited for | Right |
+
+The guarantees gained two of the three cases of `6df5f77`, in `a3ac192`, only after seeds had failed on them. So there the promise was narrowed, and not only the check.
+With the two excuses tightened, none of 3,000 seeds from 20000 on, with `-restores 1`, broke a check.
+
+The same reader went through the product's changes, and found two faults of the clients: the one above, and [a search that never ended](../client.md#a-second-reading-of-the-router).
 
 ## Tests that failed now and then
 
