@@ -28,7 +28,7 @@ type evidence struct {
 	uncompared []string
 	// remembers is set if some node that has answered knows which nodes the old cluster had.
 	remembers bool
-	// blind names the nodes that have a damaged copy of some segment that nothing describes.
+	// blind names the nodes that have a damaged copy of some segment that nothing describes, or any copy that has vanished.
 	blind []string
 	// epoch is set if the logs may go on without the one machine that is missing, and unvouched
 	// names the nodes whose disks prevent that. See missing.go.
@@ -313,6 +313,7 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 func (l *logEvidence) confirmed() bool { return l.known != nil && l.known.Recovery.Confirmed }
 
 // findBlindSpots looks for damaged copies that may be all that is left of some log's last segment.
+// A node that has lost one whole file may have lost others, which were too new for its record.
 func (e *evidence) findBlindSpots() {
 	named := map[uint64]bool{} // IDs of segments and of copies
 	record := func(s *chain.Segment) {
@@ -331,7 +332,7 @@ func (e *evidence) findBlindSpots() {
 	}
 	for id, s := range e.segments {
 		for _, c := range s.copies {
-			if c.Damaged && !named[id] && !named[c.ID] {
+			if c.Vanished || c.Damaged && !named[id] && !named[c.ID] {
 				e.blind = append(e.blind, c.node)
 			}
 		}

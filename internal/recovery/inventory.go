@@ -64,6 +64,8 @@ type copyReport struct {
 	Description []byte
 	// Failed is set if a read failed for another reason than damage, so that it is worth asking again.
 	Failed bool
+	// Vanished is set if the node's record has the copy, and its file was gone. Such a copy is damaged too.
+	Vanished bool
 }
 
 // An inventory is all that one incarnation of a node has said.
@@ -99,12 +101,14 @@ func (r *Rebuilder) serveCopies(t *loop.Task, _ string, req *pageRequest) (*page
 	if req.Incarnation != r.peers.Get(r.Name).Incarnation {
 		return nil, errors.New("the node has restarted")
 	}
-	ids := r.copies.Copies()
+	vanished := r.copies.Vanished()
+	ids := slices.Compact(slices.Sorted(slices.Values(append(r.copies.Copies(), vanished...))))
 	next, _ := slices.BinarySearch(ids, req.After+1)
 	ids = ids[next:]
 	p := &page{Copies: make([]copyReport, min(len(ids), pageCopies)), More: len(ids) > pageCopies}
 	return p, loop.Each(t, ids[:len(p.Copies)], func(t *loop.Task, i int, id uint64) error {
 		p.Copies[i] = r.examine(t, id)
+		_, p.Copies[i].Vanished = slices.BinarySearch(vanished, id)
 		return nil
 	})
 }

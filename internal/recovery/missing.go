@@ -16,8 +16,9 @@ import (
 //
 // The first batch of such a segment was on two machines, because a log that has had three replicas never has fewer. Both are
 // in the roster, because a node takes no copy until a majority's manifests name it (admit.go). One of the two is not M, and has answered
-// from a disk that is vouched for. It has not deleted that batch, because a segment goes only after a later one has committed,
-// or with its log, whose deletion two nodes have recorded. So it would have shown the batch, and there is no such segment.
+// from a disk that is vouched for, and that has every file which its record names. It has not deleted that batch,
+// because a segment goes only after a later one has committed, or with its log, whose deletion two nodes have recorded.
+// So it would have shown the batch, and there is no such segment.
 //
 // The log is then as the lost store had it, with L open, and an ordinary seal and handover end L. Unlike a rebuild that
 // has heard from everyone, this one decides no end for L itself, and shows nothing beyond L's commit point.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -133,6 +134,26 @@ func (m *machine) restoreCopy(earlier dataDir) {
 		}
 	}
 	m.restore(dataDir{fs, m.disk, m.counter, m.etcd, m.manifest})
+}
+
+// loseRecordedCopies removes the files of the copies whose extents are in the machine's record, and reports whether
+// it had any. That is what an older directory of segments lacks, less the last moments, whose loss may go unnoticed.
+func (m *machine) loseRecordedCopies() bool {
+	record, err := vouch.Parse(m.counter)
+	must(err)
+	fs, lost := m.fs.Clone(), false
+	files, _ := fs.List()
+	for _, f := range files {
+		prefix, _, _ := strings.Cut(f.Name, "-")
+		if id, _ := strconv.ParseUint(prefix, 16, 64); record.Parts[vouch.SegmentsPart][id] > 0 {
+			must(fs.Remove(f.Name))
+			lost = true
+		}
+	}
+	if must(fs.SyncDir()); lost {
+		m.restoreSegments(dataDir{fs: fs})
+	}
+	return lost
 }
 
 func must(err error) {

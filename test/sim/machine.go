@@ -211,6 +211,7 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	}
 	n.witness = witness
 	witness.Track(vouch.SegmentsPart, store.Extents)
+	store.BeforeRemove(func(t *loop.Task) { _ = witness.Flush(t) })
 	meet := func() {
 		var names []string
 		for _, other := range m.w.machines {

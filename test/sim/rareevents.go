@@ -82,6 +82,7 @@ var (
 	ReadOnly          = rareEvent("a restored log was left in recovery short of what had been acknowledged")
 	Disabled          = rareEvent("a restored log was disabled")
 	OlderDiskRestored = rareEvent("a restore began with a disk that a witness could refute")
+	VanishedRestored  = rareEvent("a restore began with a disk whose copies had vanished")
 	RebuiltWithoutOne = rareEvent("a restored log went on by itself although one machine was missing")
 	UnprovenSaved     = rareEvent("an intact entry was given up, and saved for the operator")
 	LossAccepted      = rareEvent("a restored log went on after its loss was accepted")

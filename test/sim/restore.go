@@ -130,10 +130,17 @@ func (w *world) restoreMetadata(restored *store) (late []*machine) {
 		m := w.machines[w.IntN(w.plan.minority())]
 		m.restore(m.backup)
 	}
+	var partner *machine
+	if w.plan.Vouching && slices.Contains(w.plan.Faults, "older-part") && w.chance(0.5) {
+		// The operator has put back one machine's segments alone, and a machine that shared its latest copy comes late.
+		m := w.machines[w.IntN(w.plan.minority())]
+		partner = w.audit.partner(m)
+		w.reachIf(VanishedRestored, m.loseRecordedCopies())
+	}
 	w.audit.findOlderDisks()
 	share, victim := pick(w.dice, 0, 0, 0.3, 0.6), w.IntN(2*len(w.machines))
 	for i, m := range w.machines {
-		if !m.absent && (w.chance(share) || i == victim) {
+		if !m.absent && (w.chance(share) || i == victim && partner == nil || m == partner) {
 			m.absent, late = true, append(late, m)
 		}
 		w.after(w.between(time.Millisecond, 300*time.Millisecond), m.start)

@@ -60,8 +60,8 @@ func (w *Witness) keep(from string, request *keepRequest, reply func(*receipt, e
 	w.settle()
 }
 
-// Publish returns once each of some nodes would refute any copy of this node's disk from before the call.
-func (w *Witness) Publish(t *loop.Task, nodes []string) error {
+// Flush returns once this node's disk has a count, and with it the parts' extents, from after the call.
+func (w *Witness) Flush(t *loop.Task) error {
 	for next := w.state.NextCount(); w.state.own.current().Count < next; {
 		w.state.news = true
 		w.save()
@@ -69,6 +69,14 @@ func (w *Witness) Publish(t *loop.Task, nodes []string) error {
 		if w.err != nil {
 			return w.err
 		}
+	}
+	return nil
+}
+
+// Publish returns once each of some nodes would refute any copy of this node's disk from before the call.
+func (w *Witness) Publish(t *loop.Task, nodes []string) error {
+	if err := w.Flush(t); err != nil {
+		return err
 	}
 	request := &keepRequest{w.state.own.current(), true}
 	others := slices.DeleteFunc(slices.Clone(nodes), func(name string) bool { return name == w.Name })

@@ -110,7 +110,8 @@ func (k *Repairer) takeStock(t *loop.Task) {
 
 // settleExtents keeps the disk's extents to the copies of open segments. A copy is recorded
 // before it is written, so one that was written before the chains were read, and is not
-// open in them, never will be.
+// open in them, never will be. That is not so while a restore holds any log: its last
+// segment may be in no chain, and an extent may be all that is left to show it.
 func (k *Repairer) settleExtents(t *loop.Task) {
 	closed := func(copies []uint64) []uint64 {
 		open := map[uint64]bool{}
@@ -128,7 +129,7 @@ func (k *Repairer) settleExtents(t *loop.Task) {
 	}
 	for {
 		t.Sleep(t.UntilBeat(settleEvery))
-		if copies := closed(k.disk.Unsettled()); len(copies) > 0 && k.logs.Store.Sync(t) == nil {
+		if copies := closed(k.disk.Unsettled()); len(copies) > 0 && k.logs.Store.Sync(t) == nil && !k.logs.Store.Holding() {
 			for _, id := range closed(copies) {
 				k.disk.Settled(id)
 			}

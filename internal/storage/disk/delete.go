@@ -41,6 +41,9 @@ func (c *copyFile) remove(t *loop.Task) error {
 	for c.users > 0 { // or a late write could land in the file's next life
 		c.changed.Wait(t)
 	}
+	if s.Settled(c.id); c.size > 0 && s.record != nil {
+		s.record(t)
+	}
 	s.deletes.wait(t)
 	defer s.deletes.leave()
 	file, written, large := c.detach(), c.size > 0, c.size > s.opts.FreeStep
@@ -79,7 +82,6 @@ func (c *copyFile) remove(t *loop.Task) error {
 	c.resize(0)
 	s.measure(t)
 	delete(s.copies, c.id)
-	s.Settled(c.id)
 	return nil
 }
 

@@ -3,6 +3,8 @@ package disk
 import (
 	"maps"
 	"slices"
+
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A copy that is put back from a backup, sidecar and all, is consistent in itself, and one
@@ -25,6 +27,13 @@ func (s *Store) Expect(extents map[uint64]uint64) {
 		}
 	}
 }
+
+// Vanished lists, in order, the copies that had an extent and no file when this incarnation began, and are not settled.
+func (s *Store) Vanished() []uint64 { return slices.Sorted(maps.Keys(s.vanished)) }
+
+// BeforeRemove has each deletion settle its copy and call record before it removes a file. That
+// is to record [Store.Extents], or else a crash would leave a deleted copy looking like one that vanished.
+func (s *Store) BeforeRemove(record func(*loop.Task)) { s.record = record }
 
 // Unsettled lists the copies that have an extent, in order.
 func (s *Store) Unsettled() []uint64 { return slices.Sorted(maps.Keys(s.extents)) }

@@ -104,6 +104,7 @@ type Store struct {
 	// extents is [Store.Extents], and vanished has the copies that had one and whose files are gone.
 	extents  map[uint64]uint64
 	vanished map[uint64]bool
+	record   func(*loop.Task) // see [Store.BeforeRemove]
 
 	cache   cache
 	pieces  pieces

@@ -531,6 +531,15 @@ var bugs = []bug{
 	{"copies-go-before-the-manifest-says-why", "", []edit{
 		{"internal/control/repair/garbage.go", "k.BeforeDelete(t)", ""},
 	}},
+	{"rebuild-overlooks-vanished-copies", "", []edit{
+		{"internal/recovery/inventory.go", "vanished := r.copies.Vanished()", "var vanished []uint64"},
+	}},
+	{"copy-goes-before-its-extent", "", []edit{
+		{"internal/storage/disk/delete.go", "s.record(t)", ""},
+	}},
+	{"extents-settled-during-a-restore", "", []edit{
+		{"internal/control/repair/scrub.go", " && !k.logs.Store.Holding()", ""},
+	}},
 	{"one-node-notes-why-a-shared-segment-goes", "", []edit{
 		{"internal/control/repair/garbage.go", "err := k.BeforeSharedDelete(t);", "err := func() error { k.BeforeDelete(t); return nil }();"},
 	}},
