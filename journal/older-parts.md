@@ -25,6 +25,13 @@ My first guess for the Raft index was etcd's applied index. Its source shows tha
 so a power cut would have made an intact member look older, and on two members at once that loses the store. An index now counts only once a later
 linearizable read has come through the same member, which proves that the write is over.
 
+## Deletions
+
+The record used to drop a copy's extent with the first count after its files had gone. A power cut in between left a deleted copy looking like one that had vanished. That
+did no harm while a chain said which copies matter, but a restore has no chain, and [counts such a node as missing](one-missing-machine.md#copies-that-have-vanished).
+A deletion now drops the extent and waits for one save of the record before it removes a file. Deletions that wait together share the save, and appends take no part in it.
+If the save fails the deletion goes on, because it may be what frees the disk. The worst that follows is a restore that waits.
+
 ## Restarts and identities
 
 Taking a mark that is too old to check for a refutation would be simple, but a node that was away during a crash loop would then refute every intact disk.

@@ -17,6 +17,7 @@ up acknowledged entries. The simulator did not object, because it let the restor
 | A later segment has a majority of two or more | A log could be swapped to one replica | That swap is refused. A log can still be made with one, as on a one-node cluster, and waits for every machine |
 | Both machines are known | A node could take a copy before any other had written its name down | Its record says that it is joining until a majority of the admitted nodes have saved their notes |
 | The other machine shows its copy | Its disk may be an older copy that only the missing one could refute | Each remaining disk must be vouched for, by the group or by its witnesses. `node vouch` ends the wait |
+| The other machine still has its file | Its `segments` may have been put back alone, beside a record that is vouched for | [It counts as a missing machine](#copies-that-have-vanished) |
 | A wiped disk counts as the missing machine | Its notes called it whole again while only a successor named its old disk | Successors count |
 | Some node remembers a deletion | One note was enough while all had to answer | A deletion needs two |
 
@@ -43,6 +44,22 @@ A second reader then refuted it once, on paper first. Two handovers each leave a
 If the store is lost again before any manifest is saved or the begin is copied, a restore without the second machine sees only the first begin, and dropped the entry. The guard against this looked for a rival begin, and so missed one that was itself hidden.
 `TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry` failed so. The log now waits if the segment has batches beyond an unproven begin from before an earlier restore's epoch, and manifests say which restore an epoch belongs to.
 The seeds cannot find it, since they never lose the store again within milliseconds.
+
+## Copies that have vanished
+
+The rule was refuted once more, by reading. The witnesses vouch for a node's record, and [the record for its files](older-parts.md), but an inventory listed only the files. Of three nodes, n2 is down, and a new segment on
+the others acknowledges an entry. Then n1's `segments` is put back, and the store is lost with n3. Unless a manifest had been saved since, the log went on from the segment before, and lost the entry without a word.
+
+An inventory now lists each copy that the record names and the disk lacks as damaged, and a node with any such copy counts as a missing machine. That took two more changes:
+
+- A node forgets the extents of copies that are in no open segment. During a restore that included the vanished copy, within 5 s, since no chain had it. Nothing is now forgotten while a restore holds any log.
+- A copy that was deleted just before a power cut looked as if it had vanished, so [a deletion saves the record first](older-parts.md#deletions).
+
+I first also had a node save its manifest before it forgot an extent. That is not needed: a chain ends a segment only once the next one's begin is on a majority, so the latest segment always has its extents.
+A copy whose first write is too recent for the record can still vanish unnoticed. That is the guarantees' disk that loses its last moments.
+
+The scenarios are in `test/sim/restore_vanished_test.go`, and each of the three changes has a planted bug that they catch. The seeds had put back parts only while the store was alive. They now also
+remove one machine's recorded copies as the store is lost, and hold back a machine that shared the latest of them.
 
 ## What is given up in the other cases
 

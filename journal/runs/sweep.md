@@ -1,8 +1,8 @@
 # The sweep after the new handover
 
 - **Question.** What do 200,000 fresh seeds, ten runs of `verify`, the planted bugs and the models find, now that the known faults are fixed and the handover is one state machine?
-- **Answer.** Nothing in the handover's safety. Faults of the product elsewhere, all but two of them fixed, and six planted bugs that nothing caught. Every seed that failed is explained.
-- **Status.** A record. Two gaps in the restore are open: files that are put back alone, and seed 10800017025.
+- **Answer.** Nothing in the handover's safety. Faults of the product elsewhere, all fixed since, and six planted bugs that nothing caught. Every seed that failed is explained.
+- **Status.** A record.
 - **Commits.** The sweep was of `811789c`. The fixes are named below.
 
 Everything ran on separate virtual machines of eight cores, whose speeds differed by a factor of three.
@@ -47,12 +47,10 @@ Seed 952463, of an earlier run, was the check's: it wanted a status to know of a
 
 **A node that could not save its manifest counted as one of the two that must record a log's deletion.** `bd88cfc` fixes it. A failed save still does not hold up the deletion of a node's own trimmed copy, since that is what frees a full disk. The guarantees now say what follows from that.
 
-**A restore does not notice files that were put back alone, and can then lose acknowledged entries. This is not fixed.** In the two seeds above nothing had marked the older `segments`: an inventory lists the files that a disk has,
-and not those that its record says are gone. No seed has turned that into a loss, but a scenario does. Of three nodes, n2 is down, and the log opens a segment on the others and acknowledges an entry. A second later n1's `segments` is put back,
-and the store is lost with n3. Unless a manifest was saved in that second, the log goes on from the segment before.
-
-To list the vanished copies as damaged would close it, by the rule for damaged copies that is there already. But a copy that was deleted just before a power cut has vanished too, so restores that lose nothing would
-wait for `accept-loss`. Each deletion would first have to save the node's record, and no extent could be settled while a log is recovering. The restore takes no more mechanisms, so [the guarantees](../../docs/guarantees.md#5-faults-cost-time-not-answers) list the case.
+**A restore did not notice files that were put back alone, and could then lose acknowledged entries.** In the two seeds above nothing had marked the older `segments`: an inventory listed the files that a disk has,
+and not those that its record says are gone. No seed had turned that into a loss, but a scenario did. Of three nodes, n2 is down, and the log opens a segment on the others and acknowledges an entry. A second later n1's `segments` is put back,
+and the store is lost with n3. Unless a manifest was saved in that second, the log went on from the segment before.
+[Such a node now counts as a missing machine](../one-missing-machine.md#copies-that-have-vanished).
 
 ### After these fixes
 
@@ -61,7 +59,7 @@ wait for `accept-loss`. Each deletion would first have to save the node's record
 | Seed | Cause | Whose fault | Fix |
 |---|---|---|---|
 | 10800021884 | A node that was cut off from the others deleted a trimmed segment of a loglet without members, so only its own manifest had the trim. Its disk was lost with the store, and the log waited for the trimmed entries | The product's | Two nodes must now have saved their manifests first, as for a log's deletion. The seed then takes another course, so the proof is the scenario |
-| 10800017025, with `-restores 1` | A successor whose begin never committed was dropped. An intact node has no file of it, yet its record still has the copy, as a deletion just before its power cut would leave it. The restore, with another node's disk lost, made that segment the last, and to its seal both nodes had lost data | The product's | **Not fixed.** The log waits, and nothing is lost. It needs the same save before each deletion as the gap above |
+| 10800017025, with `-restores 1` | A successor whose begin never committed was dropped. An intact node has no file of it, yet its record still has the copy, as a deletion just before its power cut would leave it. The restore, with another node's disk lost, made that segment the last, and to its seal both nodes had lost data | The product's | The log waited, and nothing was lost. [Each deletion now saves the record first](../older-parts.md#deletions). The seed passes with that at its commit, but takes another course before the store is lost, so the proof is the scenario |
 
 ## `verify`
 
