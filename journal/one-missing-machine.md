@@ -59,7 +59,8 @@ I first also had a node save its manifest before it forgot an extent. That is no
 A copy whose first write is too recent for the record can still vanish unnoticed. That is the guarantees' disk that loses its last moments.
 
 The scenarios are in `test/sim/restore_vanished_test.go`, and each of the three changes has a planted bug that they catch. The seeds had put back parts only while the store was alive. They now also
-remove one machine's recorded copies as the store is lost, and hold back a machine that shared the latest of them.
+keep one of three machines down for some seconds, remove another's recorded copies as the store is lost, and hold back the third. With vanished copies left out of the inventory again, 14 of 400 seeds
+with `-restores 1` reached that, and 2 failed. Without the machine that is down, 41 of 600 had reached it and none showed the loss.
 
 ## What is given up in the other cases
 

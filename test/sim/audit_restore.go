@@ -46,17 +46,6 @@ func (a *auditor) findOlderDisks() {
 	}
 }
 
-// partner returns another machine with a file of the latest segment that has committed something and of which m has one, or nil.
-func (a *auditor) partner(m *machine) *machine {
-	for _, d := range slices.Backward(a.proposals) {
-		holders := d.placement.Filter(func(member loglet.Member) bool { return a.w.machine(member.Node).hasFile(member.Copy) }).Nodes()
-		if i := slices.Index(holders, m.name); d.acknowledged() && i >= 0 && len(holders) > 1 {
-			return a.w.machine(pick(a.w.dice, slices.Delete(holders, i, i+1)...))
-		}
-	}
-	return nil
-}
-
 // chains are the store's or, until a restore has found a log, the lost store's.
 func (a *auditor) chains() []*chain.Chain {
 	if chains := a.truth.Chains(); len(chains) > 0 {

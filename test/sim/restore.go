@@ -60,11 +60,12 @@ func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemes
 			t.Sleep(w.between(10*time.Millisecond, w.plan.Length))
 		}
 		restored := w.fillStore(t, backup)
+		pair := w.leaveToAPair(t)
 		if w.chance(0.5) && w.audit.handingOver.WaitFor(t, 300*time.Millisecond) {
 			t.Sleep(w.around(4 * (w.plan.Latency + w.plan.DiskLatency)))
 		}
 		lost = min(lost, w.now) // A restore that was cut short ends with the next.
-		late := w.restoreMetadata(restored)
+		late := w.restoreMetadata(restored, pair)
 		t.Sleep(w.between(50*time.Millisecond, 3*time.Second))
 		for _, l := range loads {
 			l.readRecovering(t)
@@ -108,6 +109,22 @@ func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemes
 	return n
 }
 
+// leaveToAPair sometimes keeps one of three machines down for a while, so that only
+// the other two have the logs' latest segments. The first of those may lose data.
+func (w *world) leaveToAPair(t *loop.Task) (pair []*machine) {
+	if len(w.machines) != 3 || !w.plan.Vouching || !w.chance(0.5) {
+		return nil
+	}
+	i := 1 + w.IntN(2)
+	third := w.machines[3-i]
+	wasAbsent := third.absent
+	third.absent = true
+	third.kill()
+	t.Sleep(w.between(time.Second, 4*time.Second))
+	third.absent = wasAbsent
+	return []*machine{w.machines[0], w.machines[i]}
+}
+
 // backUpMetadata returns a backup that has been through its file, or nil if the node that was asked fails.
 func (w *world) backUpMetadata(t *loop.Task) *metastore.Backup {
 	backup, err := ask(t, pick(w.dice, w.machines...), 3*time.Second, func(t *loop.Task, n *node) (*metastore.Backup, error) { return n.engine.Backup(t, false) })
@@ -123,24 +140,20 @@ func (w *world) backUpMetadata(t *loop.Task) *metastore.Backup {
 }
 
 // restoreMetadata stops every node, replaces the store, and starts the nodes again. It returns those that it leaves off for now.
-func (w *world) restoreMetadata(restored *store) (late []*machine) {
+func (w *world) restoreMetadata(restored *store, pair []*machine) (late []*machine) {
 	w.replaceStore(restored)
 	if w.plan.Vouching && slices.Contains(w.plan.Faults, "older-disk") && w.chance(0.4) {
 		// The operator has brought one machine back from a snapshot too.
 		m := w.machines[w.IntN(w.plan.minority())]
 		m.restore(m.backup)
 	}
-	var partner *machine
-	if w.plan.Vouching && slices.Contains(w.plan.Faults, "older-part") && w.chance(0.5) {
-		// The operator has put back one machine's segments alone, and a machine that shared its latest copy comes late.
-		m := w.machines[w.IntN(w.plan.minority())]
-		partner = w.audit.partner(m)
-		w.reachIf(VanishedRestored, m.loseRecordedCopies())
+	if pair != nil { // The operator has put back the segments of one alone, and the other comes late.
+		w.reachIf(VanishedRestored, pair[0].loseRecordedCopies())
 	}
 	w.audit.findOlderDisks()
 	share, victim := pick(w.dice, 0, 0, 0.3, 0.6), w.IntN(2*len(w.machines))
 	for i, m := range w.machines {
-		if !m.absent && (w.chance(share) || i == victim && partner == nil || m == partner) {
+		if !m.absent && (pair == nil && (w.chance(share) || i == victim) || pair != nil && m == pair[1]) {
 			m.absent, late = true, append(late, m)
 		}
 		w.after(w.between(time.Millisecond, 300*time.Millisecond), m.start)
