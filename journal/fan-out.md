@@ -3,7 +3,7 @@
 - **Question.** How do twelve readers each get 150 MB/s without slowing the appends, when a pair of machines often cannot carry the log once?
 - **Answer.** A heavy reader takes ranges of the log from several nodes at once. Nodes send to readers only what the appends leave of their links.
 - **Status.** It stands, and replaced [a tree](#before-the-readers-tree). The target for the readers' lag is **missed**. With readers minutes behind, all appends are carried with no handover, which is [shown only at 20,000 a second on capped links](#on-capped-links). The aim of a p99 within twice that without readers is **missed** in three runs of five.
-- **Commits.** `3c2e90d` has the stripes and removes the tree, which `146d052` is the last to have. `3db3231` keeps a status behind its entries. `bd67dbe` limits history on every node.
+- **Commits.** `3c2e90d` has the stripes and removes the tree, which `146d052` is the last to have. `3db3231` keeps a status behind its entries. `bd67dbe` limits history on every node, and [starved followers](#on-machines-that-are-short-of-processor-time) until they had their own shares again.
 
 ## The problem
 
@@ -145,11 +145,31 @@ Every reader found all 6,060,000 entries.
 On those links one reader far behind, beside eleven near the tail, caught up at 130,000 a second before the change, and the appends' p99 was 159. With three drafts of it those were 75,000 to 95,000, and 21 to 49.
 But a reader near the tail then once got nothing for 1.0 to 1.5 s, against 0.4.
 
+## On machines that are short of processor time
+
+[The last check of the promises](runs/promises-on-separate-machines.md) found that `bd67dbe` starved followers. Five virtual servers of 2 cores took 8,000 appends a second of 1 KiB, with 2,000 light clients, three more logs and swaps.
+Four readers followed the log, and one of them slept at times and is left out below. Frames queue on such machines whatever is sent, so the limit stayed at its least, and a follower that got 2 MiB/s fell behind for good.
+Followers therefore have their shares of 32 MiB/s again, and wait in a line of their own. Readers of history keep the small ones. Each row is one run, and times are in milliseconds.
+
+| Build | Seconds | The followers' lag: p50; p99; worst | The heavy writers' appends: p50; p99; worst |
+|---|---|---|---|
+| `2219e7d`, before `bd67dbe` | 30 | 24; 141; 405 | 29; 99; 166 |
+| `9e59075` | 20 | 66; 4,921; 5,815 | 27; 71; 130 |
+| `9e59075` | 30 | 292; 14,103; 14,216 | 46; 116; 168 |
+| `9e59075`, with no light clients and no swaps, and servers that were 14 to 41% idle | 30 | 52; 5,017; 5,259 | 28; 60; 95 |
+| `9e59075`, through faults | 235 | 87,763; 183,351; 185,760 | |
+| `9e59075` with every share at 32 MiB/s | 30 | 39; 262; 489 | 44; 135; 222 |
+| `318e597` with only the followers' at 32 MiB/s, which was kept | 40 | 34; 223; 418 | 49; 172; 243 |
+
+The appends pay for it. At 18,000 a second with 3,000 light clients the servers were saturated: `2219e7d` gave the appends a p99 of 3,448 and the followers one of 2,516, and `9e59075` gave 887 and 33,284.
+The runs on capped links have not been repeated since. Their readers of history are limited as they were, but followers may again take 32 MiB/s of a replica's link.
+
 ## Limits
 
+- On a machine that is short of processor time a reader of history may get only its small share, and so may a follower that is more than 64 MiB behind. It then cannot catch up with a faster log until the load falls.
 - Readers that are behind get unequal parts: the slowest had 410 entries a second and the fastest 13,000, and one got nothing for 3.5 s. A refused fetch backs off and tries again, and has no place in a queue.
 - While any log is in use, a node's readers of history start at 32 MiB/s and gain a factor of seven each second. A node that is short of processor time looks like one whose link is full. Neither cost was measured on one machine.
-- A share is never below 2 MiB/s, which is too much for a link of some tens of Mbit/s.
+- A share is never below 2 MiB/s, which is too much for a link of some tens of Mbit/s. The followers' 32 MiB/s are too much for one of some hundreds.
 - Readers that are more than two seconds apart share no fetch, and each byte then crosses two links. Once an overload has spread the readers, the cluster has half its capacity to bring them back with. Sending such readers to a node that holds the segment would help them, and would hurt readers that lag together.
 - Only the Go client reads by stripes. Any other follower's node fetches the whole log from a replica, under the limit. It does not read by stripes itself, and the tree may have served many such followers better. That was not measured.
 - A machine that cannot carry the log is passed over by readers, but is still chosen as a replica.

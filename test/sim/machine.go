@@ -151,7 +151,7 @@ func (m *machine) start() {
 		n.engine.Logs.LimitCache(4 << 10)
 	}
 	if w.plan.Stripes {
-		n.engine.Gateway.StripeBytes, n.engine.Headroom.MinShare = 512, 256<<10
+		n.engine.Gateway.StripeBytes, n.engine.Headroom.MinShare, n.engine.Headroom.FollowShare = 512, 256<<10, 256<<10
 	}
 	w.audit.watchMirror(n)
 	n.loop.Go(func(t *loop.Task) {

@@ -40,7 +40,8 @@ var nineBusyNodes = setting{nodes: 9, busy: true, relaying: true, large: true}
 func (s *scenario) busy(readers int) *busyLog {
 	b := &busyLog{scenario: s, first: s.tail}
 	for _, m := range s.machines {
-		m.node.engine.Gateway.StripeBytes, m.node.engine.Headroom.MinShare = 2*busyEntry, float64(busyRate/5)
+		m.node.engine.Gateway.StripeBytes = 2 * busyEntry
+		m.node.engine.Headroom.MinShare, m.node.engine.Headroom.FollowShare = float64(busyRate/5), float64(busyRate/5)
 	}
 	for range readers {
 		b.add(s.followByStripes(s.n1, func(*machine) bool { return true }))
@@ -356,7 +357,7 @@ func TestTheLogMovesOntoSlowLinksThatReadersOfHistoryWouldFill(t *testing.T) {
 		s.wait(10 * time.Second)
 		for _, m := range s.machines {
 			m.link = &link{rate: 3 * busyRate, oneQueue: true}
-			m.node.engine.Headroom.MinShare = headroom.DefaultMinShare
+			m.node.engine.Headroom.MinShare, m.node.engine.Headroom.FollowShare = headroom.DefaultMinShare, headroom.DefaultFollowShare
 			m.node.engine.Logs.LimitCache(4 * busyEntry)
 		}
 		for i := range 12 {

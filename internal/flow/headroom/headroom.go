@@ -7,8 +7,10 @@
 // Readers of history fill any link, so they are limited on every node while some log is in use: any node may be a writer's gateway,
 // and a replica after the next roll. Followers want no more than the log's rate, and are limited only on a node that takes appends.
 //
-// Reads must finish too, so there is a share that is sent whatever the limit is: one for the node's own clients, one for other
-// nodes' reads of history, and one for their followers. The last is a little more than the log's own rate, which is what all its stripe servers need together.
+// Reads must finish too, so there are shares that are sent whatever the limit is: for history and for followers, to the node's own clients
+// and to other nodes. The last has a little more than the log's own rate besides, which is what all its stripe servers need together.
+// Followers have the larger shares. On a machine that is short of processor time frames queue whatever it sends, so the limit stays at its
+// least, and a follower that gets less than the log's rate falls behind for good.
 package headroom
 
 import (
@@ -25,6 +27,8 @@ const (
 	shareOfAppends = 1.0 / 8
 	// DefaultMinShare is the usual [Limiter.MinShare].
 	DefaultMinShare = 2 << 20
+	// DefaultFollowShare is the usual [Limiter.FollowShare].
+	DefaultFollowShare = 32 << 20
 	// Frames that queue for longer than target lower the limit.
 	target = 10 * time.Millisecond
 	// The limit is set anew at every interval, to a fraction of what was sent or to a little more than it was.
@@ -58,20 +62,26 @@ func (m *meter) endInterval(elapsed time.Duration) {
 	m.bytes, m.rate = 0, (m.rate+m.bytes/elapsed.Seconds())/2
 }
 
+// A line is the clients of one class, who take turns at a share.
+type line struct {
+	share   bucket
+	waiting list.List // of *loop.Signal
+}
+
 // A Limiter is one node's. A replica or a reader may have a nil one, which allows everything.
 type Limiter struct {
-	// MinShare is the least that a share is, in bytes a second.
-	MinShare float64
+	// MinShare is the least that a share is, and FollowShare the least for followers, in bytes a second.
+	MinShare, FollowShare float64
 
 	loop *loop.Loop
 	link func() (queued time.Duration, inUse bool)
 	// limit is in bytes a second. It is infinite until frames have first queued, or history has been read.
 	limit float64
 	// All reads are charged to spare, and those that their share covers are charged to that too.
-	spare                         bucket
-	follow, history, clients      bucket
-	filled, appended, sentHistory time.Time
-	waiting                       list.List // of *loop.Signal
+	spare                            bucket
+	follow, history                  bucket
+	followingClients, historyClients line
+	filled, appended, sentHistory    time.Time
 
 	// adjusted is when the present interval began.
 	adjusted time.Time
@@ -83,7 +93,7 @@ type Limiter struct {
 
 // New returns a limiter that has seen no append. Link says whether any log is in use, and if so how long frames wait on the node's link.
 func New(l *loop.Loop, link func() (queued time.Duration, inUse bool)) *Limiter {
-	return &Limiter{MinShare: DefaultMinShare, loop: l, link: link, limit: math.Inf(1)}
+	return &Limiter{MinShare: DefaultMinShare, FollowShare: DefaultFollowShare, loop: l, link: link, limit: math.Inf(1)}
 }
 
 // Appended takes note of an append, and of how long its segment's appends have lately queued on the
@@ -151,20 +161,23 @@ func (l *Limiter) Allow(class loglet.Class, bytes int) bool {
 	return true
 }
 
-// Wait returns when so many bytes may be sent to a client. Those that are limited take turns.
+// Wait returns when so many bytes may be sent to a client. Those of a class take turns.
 func (l *Limiter) Wait(t *loop.Task, class loglet.Class, bytes int) {
-	turn := new(loop.Signal)
-	place := l.waiting.PushBack(turn)
+	clients, turn := &l.historyClients, new(loop.Signal)
+	if class == loglet.Follow {
+		clients = &l.followingClients
+	}
+	place := clients.waiting.PushBack(turn)
 	defer func() {
-		l.waiting.Remove(place)
-		if next := l.waiting.Front(); next != nil {
+		clients.waiting.Remove(place)
+		if next := clients.waiting.Front(); next != nil {
 			next.Value.(*loop.Signal).Broadcast()
 		}
 	}()
-	for l.waiting.Front() != place && l.limits(class) {
+	for clients.waiting.Front() != place {
 		turn.Wait(t)
 	}
-	for !l.take(&l.clients, class, bytes) {
+	for !l.take(&clients.share, class, bytes) {
 		t.Sleep(interval / 16)
 	}
 }
@@ -192,9 +205,11 @@ func (l *Limiter) take(share *bucket, class loglet.Class, bytes int) bool {
 	elapsed := min(now.Sub(l.filled).Abs(), time.Second)
 	l.filled = now
 	l.spare.fill(min(l.limit, math.MaxInt64), elapsed)
-	l.follow.fill(l.share()+fetchesPerAppend*l.ended.rate, elapsed)
+	followShare := max(l.share(), l.FollowShare)
+	l.follow.fill(followShare+fetchesPerAppend*l.ended.rate, elapsed)
 	l.history.fill(l.share(), elapsed)
-	l.clients.fill(l.share(), elapsed)
+	l.followingClients.share.fill(followShare, elapsed)
+	l.historyClients.share.fill(l.share(), elapsed)
 
 	switch {
 	case !limited:

@@ -76,7 +76,7 @@ func TestServersGetTheWholeLogHoweverLongAppendsQueue(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		l, peak := New(task.Loop, idle), load{appends: true, appended: 150 * mb / 1000, queued: time.Second, class: loglet.Follow}
 		peak.run(task, l, time.Second)
-		require.InDelta(t, 206, peak.run(task, l, time.Second), 15)
+		require.InDelta(t, 220, peak.run(task, l, time.Second), 15)
 	})
 }
 
@@ -127,5 +127,28 @@ func TestReadersOfHistoryGetNoRateThatHasNotBeenTried(t *testing.T) {
 			l.Allow(loglet.Follow, 1)
 		}
 		require.Less(t, history.run(task, l, 4*interval), 2.0*initialRate/mb, "after a long pause")
+	})
+}
+
+// The queue is not the readers' doing, and the node takes few appends itself: it serves stripes of another log.
+func TestFollowersKeepUpOnAMachineThatIsShortOfProcessorTime(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l := New(task.Loop, func() (time.Duration, bool) { return 2 * target, true })
+		sent := map[loglet.Class]int{}
+		for _, class := range []loglet.Class{loglet.Follow, loglet.History} {
+			client := task.Go(func(t *loop.Task) {
+				for ; ; t.Sleep(time.Millisecond) {
+					l.Wait(t, class, minPortion)
+					sent[class] += minPortion
+				}
+			})
+			defer client.Cancel()
+		}
+		otherNodes := load{appends: true, appended: 100, class: loglet.Follow}
+		otherNodes.run(task, l, 2*time.Second)
+		clear(sent)
+		require.InEpsilon(t, 32, otherNodes.run(task, l, time.Second), 0.2)
+		require.InEpsilon(t, 32*mb, sent[loglet.Follow], 0.2)
+		require.InEpsilon(t, DefaultMinShare, sent[loglet.History], 0.2)
 	})
 }
