@@ -113,6 +113,8 @@ Someone else again, who had written none of them, read these. A verdict rests on
 | `stripes_test.go` | New | **Too wide.** An append counted towards the slowest only once it was answered, and no reader lags behind a log that stands still. Both are now checked |
 | The tests of compaction (`746a663`) | A defragmentation has 5 minutes, and not 1 | Tolerable. It follows the rule that a member rests nine times as long as it compacted, and nothing promises a time |
 | The tests of headroom (`bd67dbe`) | The shares are smaller, and the limit has 5 s to recover, and not 3 | They follow the new rule. It is the product that gives readers of history less, and the documents say so |
+| The same tests (`72b9d26`) | Followers get 220 MB/s at the peak, and not 206 | Right. That is their larger share, with the same tolerance |
+| A last segment that is left to two machines (`14bce60`) | Half of the restores of three vouching nodes have that stage, and not a random choice of late machines | Right. It adds a fault that no seed had, and no excuse |
 | The example of a retirement (`63c84f2`) | It prints the answer that it waited for | Right |
 
 The guarantees gained two of the three cases of `6df5f77`, in `a3ac192`, only after seeds had failed on them. So there the promise was narrowed, and not only the check.
