@@ -18,7 +18,7 @@ const (
 	nodeBudget   = 144 << 20
 	streamBudget = 12 << 20
 	// A stream that has waited for its turn may send streamQuantum more without waiting again.
-	streamQuantum = api.CoalesceBytes
+	streamQuantum = 64 << 10
 	// Beyond that, appends wait their turn: up to maxWaiting of them, shared in the same way, for up to maxWait.
 	maxWaiting = 96 << 20
 	maxWait    = time.Second
@@ -40,9 +40,9 @@ type budget struct {
 
 	mu             sync.Mutex
 	inUse, waiting quota.Quota
-	// overtaking is the part of inUse that did not queue. It and the pace are only for appends.
-	overtaking quota.Quota
-	pace       *pace
+	// small is the part of inUse that small requests took without queueing. It and the pace are only for appends.
+	small quota.Quota
+	pace  *pace
 	// queues has one for each log with appends that wait, in the order in which they get a turn.
 	queues []*budgetQueue
 }
@@ -100,17 +100,18 @@ func (b *budget) queue(log logKey) *budgetQueue {
 
 // take is for a request that has no other ahead of it.
 func (b *budget) take(log logKey, bytes int) bool {
-	overtaking := b.overtaking.Of(log)
-	return b.pace.allows(b.inUse.Of(log)-overtaking, overtaking) && b.inUse.Take(log, bytes)
+	small := b.small.Of(log)
+	return b.pace.allows(b.inUse.Of(log)-small, small) && b.inUse.Take(log, bytes)
 }
 
-// overtake takes room whoever is waiting, and whatever the pace. The room goes back by [budget.releaseOvertaken].
-func (b *budget) overtake(log logKey, bytes int) bool {
+// overtake takes room whoever is waiting, and whatever the pace. A small request's goes back by [budget.releaseSmall].
+// Any other is the rest of a turn, and holds the queue up as the turn did.
+func (b *budget) overtake(log logKey, bytes int, small bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	ok := b.inUse.Take(log, bytes)
-	if ok {
-		b.overtaking.Add(log, bytes)
+	if ok && small {
+		b.small.Add(log, bytes)
 	}
 	return ok
 }
@@ -200,10 +201,10 @@ func (b *budget) release(log logKey, bytes int) {
 	b.answered(log, bytes)
 }
 
-func (b *budget) releaseOvertaken(log logKey, bytes int) {
+func (b *budget) releaseSmall(log logKey, bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.overtaking.Add(log, -bytes)
+	b.small.Add(log, -bytes)
 	b.answered(log, bytes)
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	targetDelay = 200 * time.Millisecond
 	// The least is what a node starts from. The most leaves room for requests that overtake.
-	leastAdmitted, mostAdmitted = 8 << 20, nodeBudget / 3
+	leastAdmitted, mostAdmitted = 6 << 20, nodeBudget / 3
 )
 
 // A pace follows how fast appends are being answered. A nil one allows anything.
@@ -22,14 +22,15 @@ type pace struct {
 	lastAnswer time.Time
 }
 
-// allows reports whether the next in a log's queue may be admitted, given how many of the log's unanswered
-// bytes came through the queue and how many overtook it. The queue always has half, so it is never starved.
-func (p *pace) allows(queued, overtaking int) bool {
+// allows reports whether the next in a log's queue may be admitted, given how many of the log's unanswered bytes
+// came by turns and how many are small requests that overtook. The queue always has a quarter, so it is never starved.
+// With more, the small requests would slow down until their writers had backlogs too.
+func (p *pace) allows(queued, small int) bool {
 	if p == nil {
 		return true
 	}
 	limit := min(max(int(p.recent), leastAdmitted), mostAdmitted)
-	return queued+min(overtaking, limit/2) < limit
+	return queued < max(limit-small, limit/4)
 }
 
 func (p *pace) note(answered int) {

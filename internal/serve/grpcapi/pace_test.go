@@ -22,25 +22,32 @@ func fill(b *budget) (admitted int) {
 }
 
 func TestANodeAdmitsAboutWhatItAnswersWithinTheTargetDelay(t *testing.T) {
-	for megabytesPerSecond, want := range map[int]int{10: 8, 100: 20, 1000: 48} {
+	for megabytesPerSecond, want := range map[int]int{10: 6, 100: 20, 1000: 48} {
 		synctest.Test(t, func(t *testing.T) {
 			b := New(Config{}).budget
-			require.Equal(t, 8, fill(b))
+			require.Equal(t, 6, fill(b))
 			for range 2 * megabytesPerSecond {
 				time.Sleep(time.Second / time.Duration(megabytesPerSecond))
 				b.release(1, megabyte)
 				fill(b)
 			}
 			require.InDelta(t, want, b.inUse.Of(1)/megabyte, 1)
-			require.True(t, b.overtake(1, megabyte))
+			require.True(t, b.overtake(1, megabyte, true))
 		})
 	}
 }
 
 func TestRequestsThatOvertakeSlowTheQueueAndCannotStarveIt(t *testing.T) {
 	b := New(Config{}).budget
-	require.True(t, b.overtake(1, 30*megabyte))
-	require.Equal(t, 4, fill(b))
+	require.True(t, b.overtake(1, 30*megabyte, true))
+	require.Equal(t, 2, fill(b))
+}
+
+// Each of hundreds of small turns can lead to a whole quantum.
+func TestTheRestOfATurnHoldsTheQueueUp(t *testing.T) {
+	b := New(Config{}).budget
+	require.True(t, b.overtake(1, leastAdmitted, false))
+	require.Zero(t, fill(b))
 }
 
 func TestAStreamIsNotRefusedWhileThoseThatOvertakeItAreAnswered(t *testing.T) {
@@ -49,9 +56,9 @@ func TestAStreamIsNotRefusedWhileThoseThatOvertakeItAreAnswered(t *testing.T) {
 		fill(b)
 		go func() {
 			for range 10 {
-				b.overtake(1, 100)
+				b.overtake(1, 100, true)
 				time.Sleep(maxWait / 2)
-				b.releaseOvertaken(1, 100)
+				b.releaseSmall(1, 100)
 			}
 			b.release(1, megabyte)
 		}()
@@ -68,7 +75,7 @@ func TestAStreamThatHasWaitedForItsTurnCatchesUpWithoutWaitingAgain(t *testing.T
 		return &appendRequest{records: []batch.Record{{Entries: make([]byte, kilobytes<<10-requestOverhead)}}}
 	}
 	takeTurn := func() {
-		a.budget.releaseUnused(1, a.budget.inUse.Of(1)-a.budget.overtaking.Of(1))
+		a.budget.releaseUnused(1, a.budget.inUse.Of(1)-a.budget.small.Of(1))
 		turn, err := a.budget.awaitTurn(t.Context(), 1, 20<<10)
 		require.NoError(t, err)
 		require.NotNil(t, a.trySubmit(request(20), turn))

@@ -182,7 +182,8 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 	if err != nil {
 		return err
 	}
-	overtook := a.overtake(req, pending)
+	small := isSmall(req, pending)
+	overtook := a.overtake(req, small)
 	if !overtook {
 		w := &waiter{bytes: req.cost(), stream: true}
 		if err := a.budget.await(ctx, a.logKey, "", w); err != nil {
@@ -192,7 +193,7 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 			a.quantum = streamQuantum
 		}
 	}
-	a.Loop.Post(a.accept(req, pending, overtook))
+	a.Loop.Post(a.accept(req, pending, overtook && small))
 	return req.invalid
 }
 
@@ -204,7 +205,8 @@ func (a *appendStream) trySubmit(req *appendRequest, t *turn) (work func()) {
 		t.use(0)
 		return nil
 	}
-	overtook := a.overtake(req, pending)
+	small := isSmall(req, pending)
+	overtook := a.overtake(req, small)
 	if overtook {
 		t.use(0)
 	} else if !t.use(req.cost()) && !a.budget.tryAcquire(a.logKey, req.cost()) {
@@ -213,7 +215,7 @@ func (a *appendStream) trySubmit(req *appendRequest, t *turn) (work func()) {
 	if t != nil {
 		a.quantum = streamQuantum
 	}
-	return a.accept(req, pending, overtook)
+	return a.accept(req, pending, overtook && small)
 }
 
 // overtake takes room for a request that need not queue, and reports whether it could.
@@ -222,16 +224,21 @@ func (a *appendStream) trySubmit(req *appendRequest, t *turn) (work func()) {
 // append would wait seconds behind them all, so it goes first. And one that has waited three seconds for
 // its turn has by then three seconds' more to send. If that queued too, it would never catch up. So a turn
 // is good for a quantum of further requests, as in deficit round robin.
-func (a *appendStream) overtake(req *appendRequest, pending int) bool {
+func (a *appendStream) overtake(req *appendRequest, small bool) bool {
 	cost := req.cost()
-	if pending == 0 && cost <= api.SmallRequestBytes {
+	if small {
 		a.quantum = 0 // It has caught up.
 	} else if cost <= a.quantum {
 		a.quantum -= cost
 	} else {
 		return false
 	}
-	return a.budget.overtake(a.logKey, cost)
+	return a.budget.overtake(a.logKey, cost, small)
+}
+
+// isSmall reports whether a request is small and its stream's only one.
+func isSmall(req *appendRequest, pending int) bool {
+	return pending == 0 && req.cost() <= api.SmallRequestBytes
 }
 
 // cost is what the request counts against the budget.
@@ -243,7 +250,7 @@ func (req *appendRequest) cost() (bytes int) {
 }
 
 // accept takes a request that has its share of the budget, behind so many unanswered batches. It returns the work for the loop.
-func (a *appendStream) accept(req *appendRequest, pending int, overtook bool) (work func()) {
+func (a *appendStream) accept(req *appendRequest, pending int, small bool) (work func()) {
 	records, cost := req.records, req.cost()
 	w, terms := a.writer, terms{req.Settled, req.PipelineStart, req.Independent, a.mayRaiseFence}
 	if w.own {
@@ -259,8 +266,8 @@ func (a *appendStream) accept(req *appendRequest, pending int, overtook bool) (w
 	return func() {
 		deleted := a.log.Deleted
 		a.Engine.Gateway.Append(a.log, records, func(answers []dedup.Answer, err error) {
-			if overtook {
-				a.budget.releaseOvertaken(a.logKey, cost)
+			if small {
+				a.budget.releaseSmall(a.logKey, cost)
 			} else {
 				a.budget.release(a.logKey, cost)
 			}
