@@ -147,7 +147,7 @@ But a reader near the tail then once got nothing for 1.0 to 1.5 s, against 0.4.
 
 ## On machines that are short of processor time
 
-[The last check of the promises](runs/promises-on-separate-machines.md) found that `bd67dbe` starved followers. Five virtual servers of 2 cores took 8,000 appends a second of 1 KiB, with 2,000 light clients, three more logs and swaps.
+[The last check of the promises](runs/promises-on-separate-machines.md#the-third-round) found that `bd67dbe` starved followers. Five virtual servers of 2 cores took 8,000 appends a second of 1 KiB, with 2,000 light clients, three more logs and swaps.
 Four readers followed the log, and one of them slept at times and is left out below. Frames queue on such machines whatever is sent, so the limit stayed at its least, and a follower that got 2 MiB/s fell behind for good.
 Followers therefore have their shares of 32 MiB/s again, and wait in a line of their own. Readers of history keep the small ones. Each row is one run, and times are in milliseconds.
 

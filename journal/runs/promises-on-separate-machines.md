@@ -1,9 +1,9 @@
 # The promises, on separate machines
 
-- **Question.** With the prepared successor, do the six promises hold while real links are cut and machines lose power under load?
-- **Answer.** In these runs, yes: no answer was wrong, and appends resumed wherever the majorities lived. A client of a node that is cut off from its peers waits 2 to 8 s, and some rolls take two attempts.
-- **Status.** It is of those builds. Clients now [leave a node](../spare-connection.md) in another way.
-- **Commits.** Runs A to D are of `1eba3cc`, and E and F of `52781c5`. [The second round](#the-second-round) found failures that these runs could not.
+- **Question.** Do the six promises hold, to someone who did not write the code, while real links are cut and machines lose power under load?
+- **Answer.** In three rounds no client got a wrong answer. In the last, every log served within seconds wherever its majorities lived. But on machines that are short of processor time, a reader that is far behind may not catch up.
+- **Status.** [The third round](#the-third-round) is the check of release 0.1.0. The others are of their own builds, and clients now [leave a node](../spare-connection.md) in another way.
+- **Commits.** Runs A to D are of `1eba3cc`, and E and F of `52781c5`. [The second round](#the-second-round) found failures that these runs could not. The third ran from `46e374d` to `c26daf9`, and led to `72b9d26`.
 
 ## What was checked
 
@@ -153,3 +153,71 @@ A core simulates about 60 handovers a second. The sweep does not count how many 
 | 4 | A restore forgets a log, or a rebuild moves an end or a trim point | 11410390, 13412798, 15413776 | Not traced |
 | 1 | A panic | 14312013 | In the simulator's own auditor |
 | 15 | Others | 11601833, 12516411, 14102901 (`-restores 1`), 15301041 | In 15301041, followers that had waited for one another's failed read each tried the copy that had moved. A reader now looks the segment up after that wait. The rest are not explained |
+
+## The third round
+
+This round came after the spare connection, stripes and the pacing of admission. Someone who had written none of the code wrote a new recorder on the public Go client, and then made the one fix below.
+**No client got a wrong answer, and no log stopped while its majorities lived. Followers could fall minutes behind on busy machines, which is only partly fixed.**
+
+### What was checked
+
+One process loaded four logs at once, and timed every call by one clock. Each log swapped among `quorum`, `striped` and `etcd`, usually about once a second and mostly to other nodes, and rolled at 64 MiB.
+
+- Four heavy pipelined writers sent entries of 1 KiB to the main log, open loop. A *burst* offered 128,000 a second more for 5 s, and had the light clients send twelve times as often.
+- Thousands of light clients, each with its own connections and one in seven by gRPC, sent to three logs about every 2 s. A third of them had deadlines of 20 ms to 5 s, checked the tail, read their own writes and sometimes reconnected. One log's deduplication window was 5 s, so that writers expired.
+- Named writers sent each token again through other nodes. On the fourth log three would-be leaders raced with fences and pipelined expected tails.
+- Each log had followers by both transports, one that slept for up to 20 s at a time, tail checks at every node, and reads of ranges, of the last entries and since a time. The main log's rate was enough for stripes in the runs at 17,000 a second or more.
+
+| Promise | Check |
+|---|---|
+| 1 | Every entry is read again at the end or, on the main log, 12 to 60 s or more later and before it is trimmed. It must be at its acknowledged position, byte for byte |
+| 2 | All that any reader got matches that reading, with its time, fence and batch bounds. Nothing is there twice, or that nobody sent. Time never falls. A token that is sent again gets the same position |
+| 3 | No tail, `WRONG_TAIL`, end of a read of the last entries or new position is below what any client knew when the call began. No tail is inside a batch, or covers one that had not been sent. Reads finish |
+| 4 | Every append is answered once, whole and in its writer's order. What was refused, stopped or failed a condition is not in the log, and a pipeline has no holes. Expected tails and fences hold, and none fails without cause |
+| 5 | All of the above, through the faults. No node ends by itself |
+| 6 | The worst wait after each fault, for each kind of caller. Where a log waited out a long fault of two nodes, its chain was read by hand |
+
+A record was falsified in sixteen ways, and each failed the check that it was aimed at.
+
+### The runs
+
+There were always five nodes. On one machine they shared eight cores with the clients, and often with other work, and each had a network namespace behind a router that dropped packets.
+The faults were SIGKILL, SIGSTOP and SIGTERM; cuts that were whole, one-way, partial or only from the clients; pairs of these; and killing, freezing or separating all five, or freezing the clients. Most were aimed at the main log's sequencer or the metadata leader.
+The separate machines were virtual, with 2 cores each and tunnelled links, and without TLS. They also lost power, singly and all together, and had packets lost, delayed and reordered.
+The worst latency is that of any pipelined writer, and includes the time for which all the nodes were away.
+
+| Commit | Where | Heavy appends/s; light clients | Seconds | Faults | Swaps | Entries | Worst latency, s |
+|---|---|---|---|---|---|---|---|
+| `46e374d` | One machine | 8,000; 2,000 | 190 | 17 | 630 | 1,872,197 | 8.2 |
+| `46e374d` | One, five replicas | 6,000; 2,000 | 200 | 10 of two nodes or more | 1,384 | 1,597,832 | 2.3 |
+| `46e374d` | One, TLS and tokens, bursts | 6,000; 3,000 | 170 | 15 | 461 | 3,080,941 | 24.5 |
+| `ad41efc` | One, TLS and tokens | 6,000; 3,000 | 130 | 6 of all nodes | 347 | 1,109,195 | 10.3 |
+| `63c84f2` | One, five replicas | 3,000; 2,000 | 240 | 7 of 24 s or more | 977 | 1,220,079 | 2.5 |
+| `63c84f2` | One | 6,000; 3,000 | 200 | 93, about 2 s apart | 2,224 | 1,741,656 | 4.2 |
+| `9e59075` | One, bursts | 20,000; 5,000 | 200 | 8 of 12 s | 692 | 7,674,938 | 12.6 |
+| `9e59075` | One | 8,000; 3,000 | 100 | 12 restarts by SIGTERM | 233 | 1,085,877 | 0.09 |
+| `9e59075` | Separate | 8,000; 2,000 | 235 | 15 | 659 | 2,297,589 | 6.9 |
+| `72b9d26`'s change on `318e597` | Separate | 8,000; 2,000 | 200 | 28 | 612 | 1,949,301 | 4.3 |
+| `72b9d26` | Separate, five replicas, bursts | 4,000; 3,000 | 200 | 7 | 443 | 1,820,546 | 9.6 |
+| `72b9d26` | One, TLS and tokens, bursts | 17,000; 4,000 | 200 | 16 | 573 | 5,639,544 | 13.0 |
+| `72b9d26` | One, five replicas | 8,000; 4,000 | 220 | 26 | 1,106 | 2,479,018 | 7.5 |
+| `c26daf9` | One, bursts | 17,000; 5,000 | 160 | 11 | 496 | 5,302,124 | 8.4 |
+| `c26daf9` | Separate, one burst | 6,000; 3,000 | 120 | 7 | 327 | 1,238,858 | 6.7 |
+
+On the separate machines the loss of one machine's power cost the heavy writers 0.2 to 1.3 s, and the light clients up to 1.9. Losing all five for a second or less cost 3.0 to 4.5 s at the worst, without a burst.
+A node that only the clients could not reach cost them 2.1 to 3.4 s, and once 5.0. The 24.5 s spans a kill of all five, a freeze of all five and a cut of two, with bursts, on cores that were heavily oversubscribed.
+Four times a log of three replicas waited out a fault of two nodes that lasted 6 s, and each time those were two of its open segment's three.
+
+### What was found
+
+- **Followers starved on machines that were short of processor time**, since `bd67dbe`. They fell 14 s behind in a calm half minute, and 186 s behind in a run with faults. With `72b9d26` the worst was 0.4 s when calm and 4.5 s with faults. [The fan-out page](../fan-out.md#on-machines-that-are-short-of-processor-time) has the cause and the runs.
+- **Not fixed: a follower that is more than 64 MiB behind on such machines** is a reader of history, and may get less than the log's rate. After bursts had put them behind, followers got 700 to 5,000 entries a second, and one lagged by 131 s. At `c26daf9` one burst left a lag of 25 s. All caught up once the load had stopped.
+- **One check failed, once.** A pipelined writer got `UNKNOWN` without being closed. Its log had been out of reach for longer than the window of 5 s, the batch before was `EXPIRED`, and this one had been sent too.
+  That is the truthful answer, and neither had landed. But the documents promised `STOPPED`, and [the API's page](../../docs/api.md#pipelines) now has the exception.
+
+The recorder had one fault of its own: in a calm run without light clients, it called the followers of an empty log stuck.
+
+### What it does not show
+
+Old, empty and damaged disks, wrong clocks, the archive, restores, the Python and HTTP clients, and loads near the target were not tried. An entry of the main log had to survive only until it was trimmed.
+A planned successor's nodes were not cut off on purpose, and `status` was checked only for being healthy at the end.
