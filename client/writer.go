@@ -36,6 +36,7 @@ type Batch struct {
 // writers' between them. A writer is a pipeline, which stops at its first failure:
 // the batches behind that one fail with [ErrStopped], and so does every later Send,
 // until the caller has waited for the failure in [Writer.Append] or [Writer.Flush].
+// (After [ErrExpired], those that had been sent already fail with [ErrUnknown] instead.)
 // So batches that each expect the tail which the last one leaves make a write-ahead
 // log without holes. See [Independent] for the alternative. Sends with the same fence and
 // no expected tail may have been joined under one token, and then fail with the same error.

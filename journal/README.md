@@ -16,6 +16,15 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 9. [What crosses the sequencer's link?](relaying.md)
 10. [How do twelve readers each get the whole log?](fan-out.md)
 
+## What is left open
+
+- **After a blackout with 60,000 clients, the backlog stayed in one run of three** on the slower of our machines. [The likely cause](many-connections.md#what-limits-it) is its one disk, once readers have fallen behind and nothing is trimmed.
+- With 60,000 clients [the targets for latency and CPU are missed](many-connections.md#the-headline-benchmark), and a stream's request [may wait unread for seconds](queued-streams.md#a-backlog-that-did-not-drain).
+- At peak a failover [misses its target](failure-detection.md#measured), and the calm path [costs more CPU than it did](data-path.md#winning-back-the-calm-path).
+- Twelve readers on separate machines [do not keep up at peak](fan-out.md). On a machine that is short of processor time, one that is far behind [may not catch up](fan-out.md#limits) until the load falls.
+- [The large log](runs/large-log.md) has not been read back from end to end, since its host took eight machines away.
+- A flood within a principal's share, or of TLS handshakes, [can triple another log's p99](admission.md).
+
 ## By subject
 
 | The handover | |
@@ -61,7 +70,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 |---|---|
 | [Many connections](many-connections.md) | What is harmless for twelve clients and ruins 60,000 |
 | [The direct transport](direct-transport.md) | The busiest calls skip HTTP/2, and a few epoll loops serve thousands of writers |
-| [Streams that wait their turn](queued-streams.md) | Under an overload requests stay in their sockets, and nothing is sent twice |
+| [Streams that wait their turn](queued-streams.md) | Under an overload requests stay in their sockets, and a node admits what it answers in 200 ms |
 | [Overload](overload.md) | A node's memory is bounded whatever its clients do, and retries have a budget |
 | [The admission gate](admission.md) | Every call takes a token from its principal's share |
 | [Fresh memory](memory.md) | A page that was never touched can cost more than a sync |

@@ -23,7 +23,7 @@ A line implements gRPC's own stream interfaces, on gRPC's port and after its han
 shared, and a line is under 800 lines of framing. The API is still gRPC: every other language uses that, and so does the Go client beyond eight calls at once to one node, when a
 shared connection batches better. The design had clients speak only gRPC, and this departs from it.
 
-**With few clients the gain is small**, and within the spread of three runs. [The table](../docs/performance.md#beside-the-baseline-and-other-systems) has both: at peak the nodes used 2.1 to 2.2 cores
+**With few clients the gain is small**, and within the spread of three runs. Both were measured: at peak the nodes used 2.1 to 2.2 cores
 against 2.3, and at 1,000/s the median was 0.76 to 1.08 ms against 0.90 to 1.19. Lines were kept for many connections. With gRPC, 60,000 connections at 150,000/s had collapsed in every run.
 With lines, and the other changes in [many connections](many-connections.md), that rate is carried. On one build, `ab15cdc`, a run by line had a p99 of 57 ms, another
 26 ms but an incomplete check, and the run by gRPC left at least three of its five load processes with some 200,000 appends unanswered.
@@ -103,7 +103,7 @@ So a client that has been quiet sends records of 2 KiB, several to a system call
 
 ### What is left
 
-[The runs](../docs/performance.md#many-connections) miss the targets for latency. Five nodes and the load take 20 to 23 cores of 32, on a host that took away up to ten more.
+[The runs](many-connections.md#the-headline-benchmark) miss the targets for latency. Five nodes and the load take 20 to 23 cores of 32, on a host that took away up to ten more.
 
 - **The kernel.** To send one answer takes about 25 µs on loopback, and sockets are about half of the CPU at both ends. The load generator takes nearly as many cores as the nodes. It was itself late by 1.2 ms at p99 in the best run, whose p99 was 32.
 - **Collections.** A sequencer allocates about 400 MB a second, and marks for 20 ms about every 0.7 s. That alone is more than 1% of the time. Each parked line lets the heap grow by 32 KiB, as its stack used to. The buffers of the mesh and of batches are not pooled.

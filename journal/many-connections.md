@@ -2,7 +2,7 @@
 
 - **Question.** What is harmless for twelve clients, and ruins 60,000?
 - **Answer.** Anything that does more work when the cluster is slow: timeouts that reconnect, heartbeats for each waiting request, and backlogs that are sent as many requests. After those, the CPU of an append that travels alone.
-- **Status.** [A spare connection](spare-connection.md) and [a paced queue](queued-streams.md) have ended the collapses. The targets for latency and CPU are **missed**, as [the last section](#the-headline-benchmark) says.
+- **Status.** [A spare connection](spare-connection.md) has ended the storms of connections, and an overload is now survived. But **a blackout's backlog does not always drain**, and the targets for latency and CPU are **missed**, as [the last section](#the-headline-benchmark) says.
 - **Commits.** The first sections are of `7638d2d` and before. The benchmark is `d9bf3b2`, and the fewer pollers `a2f60de`.
 
 **The problem.** The first run with 60,000 connections never reached 60,000. A pause of a few hundred milliseconds at the start
@@ -51,4 +51,57 @@ A p99 of 15 ms would need both gone: pooled buffers, so that collections are rar
 
 ## The headline benchmark
 
-[Performance](../docs/performance.md) has its figures.
+`make headline` has 60,000 uneven clients, 150,000 appends a second of 1 KB and twelve readers. Nine nodes and the load shared an otherwise idle virtual machine of 32 cores and its one disk.
+`43e0bf2` ran by turns with `969ebed`, and `c26daf9` an hour later on another such machine. Every run is listed, and times are in milliseconds unless they say otherwise.
+
+| | Target | `969ebed` | `43e0bf2` | `c26daf9` |
+|---|---|---|---|---|
+| Calm p99 | 15 | 7,406 (a collapse), 70, 61 | 60, 97, 75, 33, 36 | 67, 120, 77 |
+| Calm p50 | | 2,834, 13, 14 | 12, 12, 12, 12, 11 | 12, 13, 11 |
+| The readers' lag p99 | | 7,537, 95, 79 | 80, 135, 631, 52, 53 | 1,753, 328, 324 |
+| The median swap's worst; a calm window's | Calm + 10 | 6,969; 8,210, 64; 54, 87; 51 | 52; 46, 58; 59, 72; 41 | 87; 36, 73; 46, 47; 47 |
+| The sequencer killed | Calm + 60 | 6,179, 4,489, 445 | 385, 406, 227 | 599, 375, 323 |
+| Another node killed | Calm + 60 | 8,233, 380, 305 | 202, 292, 191 | 230, 264, 246 |
+| The sequencer frozen | Calm + 60 | 10,749, 2,046, 1,068 | 320, 415, 271 | 799, 357, 366 |
+| Another node frozen | Calm + 60 | 17,795, 2,049, 390 | 413, 420, 413 | 417, 455, 472 |
+| A blackout of 5 s: connections for each client | 3 | 36, 53, 87 | 0.9, 0.8, 0.8 | 1.0, 0.9, 0.8 |
+| Every client answered after, s | 3 | 31, 42, 43 | 2.0, 2.4, 2.3 | **3.1**, 2.1, 1.8 |
+| The backlog gone after, s | | Never | **Not in 60**, 11, 20 | 14, **not in 60**, 8 |
+| Its rate; the best rate, in thousands | 80% | 102, 138, 97 | 236, 335; 238, 262; 230 | 301; 243, 212, 388; 267 |
+| Handovers that nobody asked for | | 54, 28, 17 | 0, 0, 0 | 3, 1, 0 |
+| The nodes' CPU for an append, µs | 3 × 25 | 109, 106, 106 | 94, 94, 95, 94, 94 | 94, 93, 94 |
+| With TLS and tokens, one run: carried; p99; µs | 3 × 27 | 79,000; 10,355; 251 | All; 143; 109 | |
+
+The runs of `969ebed` were stopped after 200 s. Its first, and the first two of `c26daf9`, lost processor time to the host. Every run of the later builds read everything back, with no violation.
+In the two whose backlog stayed, the load dropped 106,000 and 348,000 appends that its writers had no room for. The echo server's figures are of the same sandbox as `43e0bf2`'s.
+[On separate machines](runs/separate-machines.md), an earlier build did not carry the peak with TLS.
+
+| Twice the best rate for a minute, on six cores | Target | `969ebed` | `ad41efc`, by turns with it | `c26daf9` |
+|---|---|---|---|---|
+| The best rate, in thousands a second | | 45, 59, 47 | 115, 121, 116 | 119, 118, 122 |
+| The rate under the overload, as a share of that | 80% | 134, 110, 123% | 108, 117, 113% | 119, 118, 122% |
+| Handovers that nobody asked for, the search for the best rate included | None | 2, 0, 2 | 0, 0, 0 | 0, 0, 0 |
+| New connections | | 5,789, 56,009, 84,638 | 5,979, 1,278, 6,347 | 57, 0, 0 |
+| The median latency; the worst, s | | 5.4 to 6.4; 30 to 39 | 3.2 to 3.4; 14 to 26 | 0.9; 57 to 58 |
+| Calm again after the backlog, s | 2 | 0 | 0 | 0 |
+
+Part of the higher rate is that readers now yield: they were over 70 s behind at the end. And `c26daf9` favours the many small requests, so the busiest writers wait for most of the overload.
+
+### What limits it
+
+**The machine is short of cores.** At peak the nodes take 14 of the 32, and the load 10. The profile is flat: system calls are 43% of the nodes' time, sending answers 15%, the pollers' reads 15 to 18%, the readers about 20% and the collector 8%.
+So a message waits for a thread at every hop, and any extra work is felt at once. On a faster machine of the same size, which [performance](../docs/performance.md) plots, the same build has a fraction of the latency.
+
+**A lost node** costs about 100 ms of detection, since heartbeats on that machine are often tens of milliseconds late and the timeout follows them. The rest is 7,000 clients opening a stream and sending again at once, with no cores to spare.
+
+| Tried | Result |
+|---|---|
+| Fewer pollers for thousands of light writers | 101 to 91 µs an append. Kept |
+| Four threads for each node that shares a machine | A gain. Kept for `switchyard dev` |
+| Batches 1.5 ms apart | About 15% less CPU, for latency at every other load. A floor of 0.6 ms was kept |
+| Sending from the caller's goroutine; wider spacing under queueing; collecting less often | Nothing |
+| [Asking the spare, in place of being told](spare-connection.md) | Two to four times slower |
+
+**The backlog that stays is not fixed.** While it lasts, callers raise the load to 270,000 a second. [Pacing the queue](queued-streams.md#a-backlog-that-did-not-drain) ended two of the loops that kept it there, and the third is probably the disk.
+Readers yield to the appends, so they fall up to a minute behind, and the log is not trimmed meanwhile. Segments are then written to new blocks and not to recycled files, and in both bad runs the rate ended at 100,000 to 150,000 a second,
+which is less than is offered. That machine's disk is known to be five times slower on new blocks, and it holds all three copies. This is an inference: no run has had its data in memory, or on separate disks, to prove it.

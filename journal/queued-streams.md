@@ -1,9 +1,9 @@
 # Streams that wait their turn
 
 - **Question.** What should a node do when its thousands of writers offer twice what the log can take, or all come back with a backlog?
-- **Answer.** Admit about what is answered in 200 ms, and leave the rest in the sockets. A small lone request overtakes the queue, and a stream's turn is good for 256 KiB. A stream is refused only when its log is stuck.
-- **Status.** It stands.
-- **Commits.** Waiting unread is `4a062cc`. The pace and the turn are `c300071`, and the gateway's window `a67d4ac`. Refusing after a second is `751d4d4`, which `56c5fcd` removed.
+- **Answer.** Admit about what is answered in 200 ms, and leave the rest in the sockets. A small lone request overtakes the queue, and a stream's turn is good for 64 KiB. A stream is refused only when its log is stuck.
+- **Status.** It stands, but on one machine [a blackout's backlog still stayed in one run of three](many-connections.md#the-headline-benchmark).
+- **Commits.** Waiting unread is `4a062cc`. The pace and the turn are `c300071` and `c26daf9`, and the gateway's window `a67d4ac`. Refusing after a second is `751d4d4`, which `56c5fcd` removed.
 
 ## The problem
 
@@ -71,3 +71,9 @@ With twice the load on three cores, the change at first made thousands of new co
 - A node's pollers were a second behind, so keepalives were late, and up to a seventh of the clients left nodes that were only busy. A silent node now has longer, the more clients it has.
 - **Nine gateways' windows made the sequencer's queue four seconds long.** A gateway that heard nothing for 1.5 s sent everything again, to the back of that queue, and one gave up on 3,000 clients. The fault was older than this change.
   A gateway's window now closes when its answers take a second. I first chose half a second, and two scenarios failed: the sequencer's batches no longer queued for long enough to show that its link was slow.
+
+### The rest of a turn
+
+On a slower machine one blackout of three still did not drain. I blamed the turns: hundreds of small requests were admitted at once, and each let 256 KiB more through that nothing paced. So `c26daf9` counts those bytes against the pace,
+cuts a turn to 64 KiB, and leaves the queue a quarter of the pace where it had half. Under a lasting overload that took the median latency from 3.3 s to 0.9 and the new connections from thousands to almost none, but the worst latency
+from about 20 s to 57. **It did not cure the blackout**, which again stayed in one run of three. So the guess was at best half of the cause.

@@ -131,3 +131,6 @@ The same reader went through the product's changes, and found two faults of the 
 | `verify`, seeds 7300018 and 31014: a healed disk stayed bad | The disk rig's log went into the same pipe as its answers. After one line there, a fault that had been injected seemed to have failed, and nobody healed it. The eighth run of 150 s showed it again: a disk went dead with no fault on record | The log has a pipe of its own, and a fault is undone whatever the answer was. `TestWhatTheDiskRigLogsIsNoAnswer` failed first |
 | `TestNoMemberIsPromotedBehindTheBackOfAWitness` | It passed 200 runs in 50 minutes on two busy cores, and failed 4 of 9 with five clusters on one core. The proxy that cuts links searched `/proc/net/tcp` for each new connection, which took up to 22 s. The nodes had hung up by then, so a link that was not cut never came up. I first suspected a change of the store's leader | The proxy asks the kernel for each socket by its addresses. With six clusters on one core, 30 of 30 then passed |
 | `TestHTTP`, of the documents | It failed 1 of 300 runs on two busy cores: the starved metadata store did not answer, and `curl` does not retry. The config database's test of that name passed 300 of 300 | None here |
+
+The second reader's own tightenings (`bab3673`, `c139ffa`), the seeds' new fault (`14bce60`) and the followers' share in a unit test (`72b9d26`) were then read by someone else, who ran nothing but the suite.
+The first two only narrow what is excused, the third replaces a fault that the seeds seldom reached, and the last follows the share that the product now has.
