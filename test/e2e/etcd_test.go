@@ -19,6 +19,7 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
 
@@ -230,7 +231,7 @@ func TestSegmentsOnTheEtcdProtocolOutliveARestoreOfTheMetadata(t *testing.T) {
 
 // Each member keeps its last transactions in memory, and in an overload all of them are as large as they may be.
 func TestAnOverloadedEtcdLogPushesBackAndThenDrains(t *testing.T) {
-	c := start(t, localcluster.Config{Nodes: 3})
+	c := start(t, localcluster.Config{Nodes: 3, Binary: localtest.PlainBinary(t)})
 	log := c.createLog(t, "orders", onEtcd, "x")
 	var writers []*client.Writer
 	for range 4 {
