@@ -15,7 +15,6 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
-	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
 var stormCursors = flag.Int("storm-cursors", 936, "how many cursors TestACursorStormHoldsUpNoHandover moves each second; with 64 greedy ones they are all that a principal may have")
@@ -24,7 +23,7 @@ var stormCursors = flag.Int("storm-cursors", 936, "how many cursors TestACursorS
 // as fast as they can. Cursors were once in the key that a handover must write, and a swap then never happened.
 func TestACursorStormHoldsUpNoHandover(t *testing.T) {
 	t.Parallel()
-	c := startSecure(t, localcluster.Config{Nodes: 5, Binary: localtest.PlainBinary(t)})
+	c := startSecure(t, localcluster.Config{Nodes: 5})
 	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n1"}}, "first")
 	token := c.issue(t, "reader", "read:orders")
 	var clients []*client.Log
