@@ -49,6 +49,36 @@ func TestOfATrimAndACursorThatRaceOnlyOneWins(t *testing.T) {
 	})
 }
 
+// On a slow store many callers give up and call again, and that must not send their commits all at once.
+func TestANewCursorThatIsGivenUpLetsNoOtherGoEarly(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		commits, isCommit := 0, messages("store.commit", "n1", "")
+		s.wait(300 * time.Millisecond) // The node's own upkeep commits on the second.
+		s.hold(func(m *message) bool {
+			if isCommit(m) {
+				commits++
+			}
+			return isCommit(m)
+		})
+		var calls []*loop.Task
+		for i := range 10 {
+			change, n := cursorChange{Name: fmt.Sprint("reader.", i)}, s.n1.node
+			change.Log.Name = s.name
+			calls = append(calls, n.loop.Go(func(t *loop.Task) { _ = change.make(t, n.engine) }))
+			s.wait(10 * time.Millisecond)
+		}
+		before := commits
+		for i := 1; i < len(calls); i += 2 {
+			calls[i].Cancel()
+		}
+		s.wait(100 * time.Millisecond)
+		s.expect(before > 0 && commits == before, "%d commits were under way, and then %d", before, commits)
+		for _, call := range calls {
+			call.Cancel()
+		}
+	})
+}
+
 func TestASwapDoesNotCompeteWithCursors(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		version, moves := s.chain().Version, 0

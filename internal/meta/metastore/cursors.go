@@ -96,11 +96,11 @@ func (s *Store) updateCursors(t *loop.Task, id uint64, plan func(log *logCursors
 		}
 		if !hasTurn && slices.ContainsFunc(txn.If, func(p Pair) bool { return p.Key == floorKey(id) }) {
 			// Of a thousand readers that all made their cursors at once, one would win each round.
-			before, own := s.lastFloorTurns[id], new(floorTurn)
-			s.lastFloorTurns[id] = own
+			own := new(loop.Signal)
+			s.floorTurns[id] = append(s.floorTurns[id], own)
 			defer s.endFloorTurn(id, own)
-			for before != nil && !before.over {
-				before.ended.Wait(t)
+			for s.floorTurns[id][0] != own {
+				own.Wait(t)
 			}
 			hasTurn = true
 			continue
@@ -118,19 +118,16 @@ func (s *Store) updateCursors(t *loop.Task, id uint64, plan func(log *logCursors
 	return err
 }
 
-// A floorTurn is one call's place among this node's that write a log's floor. If a call is
-// cancelled while it waits, the next goes too early, which only wastes a compare-and-swap.
-type floorTurn struct {
-	over  bool
-	ended loop.Signal
-}
-
-func (s *Store) endFloorTurn(id uint64, turn *floorTurn) {
-	turn.over = true
-	turn.ended.Broadcast()
-	if s.lastFloorTurns[id] == turn {
-		delete(s.lastFloorTurns, id)
+// endFloorTurn takes a call out of the queue of this node's calls that write a log's floor.
+// One that gives up while it waits lets no other go early, or a slow store would get them all at once.
+func (s *Store) endFloorTurn(id uint64, turn *loop.Signal) {
+	queue := slices.DeleteFunc(s.floorTurns[id], func(other *loop.Signal) bool { return other == turn })
+	if len(queue) == 0 {
+		delete(s.floorTurns, id)
+		return
 	}
+	s.floorTurns[id] = queue
+	queue[0].Broadcast()
 }
 
 // DeleteOrphanedCursors removes the cursors and the floors of the logs that have been deleted.
