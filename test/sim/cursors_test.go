@@ -53,7 +53,6 @@ func TestOfATrimAndACursorThatRaceOnlyOneWins(t *testing.T) {
 func TestANewCursorThatIsGivenUpLetsNoOtherGoEarly(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		commits, isCommit := 0, messages("store.commit", "n1", "")
-		s.wait(300 * time.Millisecond) // The node's own upkeep commits on the second.
 		s.hold(func(m *message) bool {
 			if isCommit(m) {
 				commits++
@@ -71,7 +70,7 @@ func TestANewCursorThatIsGivenUpLetsNoOtherGoEarly(t *testing.T) {
 		for i := 1; i < len(calls); i += 2 {
 			calls[i].Cancel()
 		}
-		s.wait(100 * time.Millisecond)
+		s.wait(10 * time.Millisecond) // The first commit has not timed out yet.
 		s.expect(before > 0 && commits == before, "%d commits were under way, and then %d", before, commits)
 		for _, call := range calls {
 			call.Cancel()
