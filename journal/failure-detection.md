@@ -66,6 +66,17 @@ An earlier single run of each case, in the table's order, gave 17.3; 32.7, 42.1;
 **Twenty calm minutes at peak had no false failover**, which meets the target. They were three runs of 400 s of `a3ac192` (`make bench ARGS='-scale 1.3334 calm'`), with 351 planned handovers, and five suspicions in all.
 The p99 was 5.4, 5.7 and 5.4 ms, and the worst latency 16, 51 and 25. The load had one writer, where the target names twelve.
 
+**With twelve writers**, `c26daf9` and `969ebed` then ran by turns, three times each, with nine events in a run (`-load-flags '--clients 12'`). No run had a handover that was not caused.
+
+| Median; worst | `969ebed` | `c26daf9` | Its calm | Above calm |
+|---|---|---|---|---|
+| At 500 a second | 110; 122, 118; 129, 116; 123 | 21; 50, 18; 71, 17; 32 | 3; 5, 3; 4, 3; 3 | + 17; **+ 45**, + 15; **+ 67**, + 14; + 28 |
+| At 150,000 a second | 29; 176, 30; 186, 32; 180 | 56; 82, 43; 78, 37; 40 | 12; 14, 10; 16, 9; 13 | **+ 44; + 67**, **+ 33; + 62**, **+ 27**; + 27 |
+| The same, just after it moved | 96; 175, 100; 183, 161; 188 | 39; 54, 46; 66, 42; 51 | 9; 13, 12; 14, 11; 14 | **+ 30; + 41**, **+ 34; + 51**, **+ 31; + 36** |
+
+So the worst failover at peak is less than half of what it was, and one just after a move costs no more than any other. But **the median at peak is worse than it was**, by 4 to 27 ms. The pauses' medians are 19 to 36 ms in both builds
+when the sequencer is settled, so the difference is in what follows: the writers' move to their spares, and their backlog. That was not traced further.
+
 ### Where the time goes
 
 The nodes log the steps of each handover. A typical failover at peak takes 12 to 17 ms to detect, 1 to 2 to end the segment, 1 to replay and 2 to begin. The clients' median is 10 to 15 ms above the median pause,

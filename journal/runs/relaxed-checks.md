@@ -134,3 +134,10 @@ The same reader went through the product's changes, and found two faults of the 
 
 The second reader's own tightenings (`bab3673`, `c139ffa`), the seeds' new fault (`14bce60`) and the followers' share in a unit test (`72b9d26`) were then read by someone else, who ran nothing but the suite.
 The first two only narrow what is excused, the third replaces a fault that the seeds seldom reached, and the last follows the share that the product now has.
+
+Two end-to-end tests then failed in a full run, and were changed to start their nodes without the race detector. Another second reader judged that.
+
+| Test | Failure | Verdict |
+|---|---|---|
+| `TestAnOverloadedEtcdLogPushesBackAndThenDrains` | The backlog took 28 s, against 15. It took 19 to 23 s on the idle machine too, with or without this round's last changes: with the detector etcd commits 9 MB/s | Right: it bounded speed under the detector. The bound on time is in effect looser, the one on memory is not, and no test now runs an overload of `etcd` with the detector |
+| `TestACursorStormHoldsUpNoHandover` | One of a thousand cursors had not moved in a minute, in one run of three on a busy machine | **Rejected, and put back.** New cursors take one commit each, and a caller that gives up joins the queue again at its end. One that gave up also let the next go early, which `e012c9c` fixes. That this was the cause is not shown |
