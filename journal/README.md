@@ -20,7 +20,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 
 - **After a blackout with 60,000 clients, the backlog stayed in one run of three** on the slower of our machines. [The likely cause](many-connections.md#what-limits-it) is its one disk, once readers have fallen behind and nothing is trimmed.
 - With 60,000 clients [the targets for latency and CPU are missed](many-connections.md#the-headline-benchmark), and a stream's request [may wait unread for seconds](queued-streams.md#a-backlog-that-did-not-drain).
-- At peak a failover [misses its target](failure-detection.md#measured), and the calm path [costs more CPU than it did](data-path.md#winning-back-the-calm-path).
+- At peak a failover [misses its target](failure-detection.md#measured), and the calm path [costs more CPU, and has a quarter less maximum throughput](data-path.md#on-32-cores), than `7b2e298`.
 - Twelve readers on separate machines [do not keep up at peak](fan-out.md). On a machine that is short of processor time, one that is far behind [may not catch up](fan-out.md#limits) until the load falls.
 - [The large log](runs/large-log.md) has not been read back from end to end, since its host took eight machines away.
 - A thousand cursors that are made at once on a slow metadata store may take over a minute, which [once failed a test](runs/relaxed-checks.md).

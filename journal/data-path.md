@@ -117,3 +117,16 @@ Some of the early runs were at 30,000 or 40,000 a second, and one of each of fiv
 - The spacing was first raised for all streams, also those that are queueing. `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave` then had an append of 206 ms, against its limit of 200. So it is only a floor, and
   that scenario's twelve seeds give exactly what they gave before. **Four of those twelve fail with or without it**: one of the readers gets nothing for three seconds. The test's own seed passes. That has not been looked into.
 - The totals above include the raw system calls, which were then taken out. So about half of that gain is left.
+
+### On 32 cores
+
+`c26daf9` and `7b2e298` ran by turns on a quiet machine, three times each.
+
+| | `7b2e298` | `c26daf9` |
+|---|---|---|
+| Twelve writers and twelve readers at 150,000 a second: p99, ms | 6.5, 6.6, 5.9 | 6.7, 6.3, 6.2 |
+| The readers' lag p99, ms | 7.4, 7.5, 6.7 | 13, 8.7, 8.6 |
+| The nodes' CPU for an append, µs | 43, 45, 45 | 50, 50, 48 |
+| Maximum throughput, in thousands a second | 751, 796, 715 | **558, 619, 471** |
+
+The p99 is level, and the CPU is 12% higher. **Maximum throughput has fallen by a quarter**, and only lately: `9c31a5d` had 658, 703 and 426 against 697, 702 and 460.

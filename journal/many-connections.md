@@ -90,7 +90,7 @@ Part of the higher rate is that readers now yield: they were over 70 s behind at
 ### What limits it
 
 **The machine is short of cores.** At peak the nodes take 14 of the 32, and the load 10. The profile is flat: system calls are 43% of the nodes' time, sending answers 15%, the pollers' reads 15 to 18%, the readers about 20% and the collector 8%.
-So a message waits for a thread at every hop, and any extra work is felt at once. On a faster machine of the same size, which [performance](../docs/performance.md) plots, the same build has a fraction of the latency.
+So a message waits for a thread at every hop, and any extra work is felt at once.
 
 **A lost node** costs about 100 ms of detection, since heartbeats on that machine are often tens of milliseconds late and the timeout follows them. The rest is 7,000 clients opening a stream and sending again at once, with no cores to spare.
 
