@@ -147,7 +147,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 | Records of runs | |
 |---|---|
 | [The baseline](runs/baseline.md) | The first whole version, and its figures |
-| [The README's figures](runs/release.md) | Swaps and failures at peak, beside Dragonboat, Aeron and Kafka |
+| [An earlier build beside other systems](runs/release.md) | Swaps and failures at peak, beside Dragonboat, Aeron and Kafka |
 | [A large log](runs/large-log.md) | 265 GB in 3,700 segments, through the loss of one machine, and then of eight |
 | [Separate machines](runs/separate-machines.md) | What changes when links cost something, and power really goes |
 | [The promises, on separate machines](runs/promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |

@@ -129,4 +129,5 @@ Some of the early runs were at 30,000 or 40,000 a second, and one of each of fiv
 | The nodes' CPU for an append, µs | 43, 45, 45 | 50, 50, 48 |
 | Maximum throughput, in thousands a second | 751, 796, 715 | **558, 619, 471** |
 
-The p99 is level, and the CPU is 12% higher. **Maximum throughput has fallen by a quarter**, and only lately: `9c31a5d` had 658, 703 and 426 against 697, 702 and 460.
+The p99 is level, and the CPU is 12% higher. **Maximum throughput is a quarter lower, and the cause has not been found.** A build from the middle of this work had 658, 703 and 426 against 697, 702 and 460.
+But on another machine, `91628fe` had 520 and 458, `2219e7d` 430 and 456, and `b4ed3ab` 469, 424 and 473. So neither the pace nor the readers' new limit clearly explains it.

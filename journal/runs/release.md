@@ -1,4 +1,4 @@
-# The README's figures, and three other systems beside them
+# An earlier build, and three other systems beside it
 
 - **Question.** What do a swap and a failure cost at 150,000 appends a second, and what do Dragonboat, Aeron and Kafka do on the same machine?
 - **Answer.** A swap cost about 10 ms and a failure about 26, with outliers of 238 and 74. Aeron has half the median latency, for over four times the cores. All three took at least four times as long over a killed leader.
@@ -10,7 +10,7 @@ One client offered 150,000 a second, open loop. Times are in milliseconds, and e
 
 ## With twelve readers
 
-This is `make bench ARGS=handovers`. Each run read back over four million entries, and none was wrong or refused. The README's plot is the second run, with its points rounded by up to 2%.
+This is `make bench ARGS=handovers`. Each run read back over four million entries, and none was wrong or refused.
 
 | | First | Second | Third |
 |---|---|---|---|
