@@ -68,7 +68,7 @@ The run of 1.3 s itself cannot be examined again, so this is its likely cause an
 
 A second look bore that out. It had one writer of 16 KiB entries and no readers, the data in memory, and a swap about every second. A longer fsync stood in for a rig with less room.
 
-| Added to each fsync | Flat out, calm and with swaps, MB/s | Offered | A tenth of a second's worst latency, median |
+| Added to each fsync | Maximum throughput, calm and with swaps, MB/s | Offered | A tenth of a second's worst latency, median |
 |---|---|---|---|
 | 10 ms | 281 and 255; 319 and 297 | 150 | 39 to 42 ms calm, and 41 to 53 with swaps |
 | 35 ms | 113 and 94; 120 and 94 | 105 | 83 to 157 ms calm. With swaps it grew steadily, to 719 in 12 s |
