@@ -36,7 +36,7 @@ func (s *Store) DeleteCursor(t *loop.Task, c *chain.Chain, name string) error {
 }
 
 func (s *Store) changeCursor(t *loop.Task, c *chain.Chain, name string, to *batch.Position) error {
-	return s.updateCursors(t, c.ID, func(log *logCursors, began Revision) (*Txn, error) {
+	return s.updateCursors(t, c.ID, func(all *Cursors, log *logCursors, began Revision) (*cursorWrite, error) {
 		old, exists := log.named[name]
 		switch {
 		case old.revision > began:
@@ -46,88 +46,88 @@ func (s *Store) changeCursor(t *loop.Task, c *chain.Chain, name string, to *batc
 		case to != nil && *to < log.floor.position:
 			return nil, api.Errorf(api.Error_TRIMMED, "position %d of log %q is being trimmed, to %d", *to, c.Name, log.floor.position).With(uint64(log.floor.position))
 		case to != nil && !exists:
-			if err := s.Cursors.checkRoom(log, name); err != nil {
+			if err := all.checkRoom(log, name); err != nil {
 				return nil, err
 			}
 		}
-		key := cursorKey(c.ID, name)
-		txn := &Txn{If: []Pair{{Key: key, Revision: old.revision}}, Then: []Pair{{Key: key}}}
+		write := &cursorWrite{key: cursorKey(c.ID, name), replaces: old.revision}
 		if to != nil {
-			txn.Then[0].Value = encode(*to)
+			write.value, write.forwards = encode(*to), exists && *to >= old.position
 		}
-		if forwards := exists && to != nil && *to >= old.position; !forwards {
-			log.swapFloor(txn, c.ID, log.floor.position)
-		}
-		return txn, nil
+		return write, nil
 	})
 }
 
 // RaiseFloor raises a log's floor as far towards the chain's trim target as the cursors allow, and returns how far the log may now be trimmed.
 func (s *Store) RaiseFloor(t *loop.Task, c *chain.Chain) (floor batch.Position, _ error) {
-	err := s.updateCursors(t, c.ID, func(log *logCursors, _ Revision) (*Txn, error) {
+	err := s.updateCursors(t, c.ID, func(_ *Cursors, log *logCursors, _ Revision) (*cursorWrite, error) {
 		floor = log.reach(c)
 		if floor == log.floor.position {
 			return nil, nil
 		}
-		txn := new(Txn)
-		log.swapFloor(txn, c.ID, floor)
-		return txn, nil
+		return log.floorWrite(c.ID, floor), nil
 	})
 	return min(floor, c.TrimTarget), err
 }
 
-func (log *logCursors) swapFloor(txn *Txn, id uint64, floor batch.Position) {
-	txn.If = append(txn.If, Pair{Key: floorKey(id), Revision: log.floor.revision})
-	txn.Then = append(txn.Then, Pair{Key: floorKey(id), Value: encode(floor)})
+// A cursorWrite is a compare-and-swap on the key of a cursor or of a floor.
+type cursorWrite struct {
+	key      string
+	value    []byte // nil deletes
+	replaces Revision
+	forwards bool // It moves a cursor forwards.
 }
 
-// updateCursors commits the transaction that plan makes, if it makes one, and plans again whenever the mirror turns out
-// to have been behind. Plan is given the revision at which the call began, and is called with the mirror locked.
-func (s *Store) updateCursors(t *loop.Task, id uint64, plan func(log *logCursors, began Revision) (*Txn, error)) error {
+func (log *logCursors) floorWrite(id uint64, floor batch.Position) *cursorWrite {
+	return &cursorWrite{key: floorKey(id), value: encode(floor), replaces: log.floor.revision}
+}
+
+// A cursorPlan says what a call must write, if anything, given the cursors and the revision at which the call began.
+// It is called with the cursors locked, and again whenever they turn out to have been behind.
+type cursorPlan func(all *Cursors, log *logCursors, began Revision) (*cursorWrite, error)
+
+func (plan cursorPlan) on(all *Cursors, id uint64, began Revision) (write *cursorWrite, err error) {
+	all.view(id, func(log *logCursors) { write, err = plan(all, log, began) })
+	return write, err
+}
+
+// updateCursors makes the write that plan asks for.
+func (s *Store) updateCursors(t *loop.Task, id uint64, plan cursorPlan) error {
 	began, err := s.cursorMirror.latest(t)
-	for known, hasTurn := began, false; err == nil; {
-		if err := s.cursorMirror.await(t, known); err != nil {
-			return err
-		}
-		var txn *Txn
-		s.Cursors.view(id, func(log *logCursors) { txn, err = plan(log, began) })
-		if txn == nil {
-			return err
-		}
-		if !hasTurn && slices.ContainsFunc(txn.If, func(p Pair) bool { return p.Key == floorKey(id) }) {
-			// Of a thousand readers that all made their cursors at once, one would win each round.
-			own := new(loop.Signal)
-			s.floorTurns[id] = append(s.floorTurns[id], own)
-			defer s.endFloorTurn(id, own)
-			for s.floorTurns[id][0] != own {
-				own.Wait(t)
-			}
-			hasTurn = true
-			continue
-		}
-		txn.Then = append(txn.Then, versionPair(cursorPrefix))
-		revision, failure := s.kv.Commit(t, *txn)
-		if failure != nil {
-			return unreachable(failure)
-		} else if revision != 0 {
-			_ = s.cursorMirror.await(t, revision) // The next in the queue would lose a round without it.
-			return nil
-		}
-		known, err = s.cursorMirror.latest(t)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := s.cursorMirror.await(t, began); err != nil {
+		return err
+	}
+	write, err := plan.on(s.Cursors, id, began)
+	if write == nil {
+		return err
+	}
+	if write.forwards {
+		if won, err := s.commitCursors(t, write); won || err != nil {
+			return err
+		}
+	}
+	return s.commitInGroup(t, id, &floorCall{plan: plan, began: began})
 }
 
-// endFloorTurn takes a call out of the queue of this node's calls that write a log's floor.
-// One that gives up while it waits lets no other go early, or a slow store would get them all at once.
-func (s *Store) endFloorTurn(id uint64, turn *loop.Signal) {
-	queue := slices.DeleteFunc(s.floorTurns[id], func(other *loop.Signal) bool { return other == turn })
-	if len(queue) == 0 {
-		delete(s.floorTurns, id)
-		return
+// commitCursors makes all of the writes or none, and says which. Either way it lets the mirror catch up, or the next plan would lose too.
+func (s *Store) commitCursors(t *loop.Task, writes ...*cursorWrite) (won bool, _ error) {
+	var txn Txn
+	for _, w := range writes {
+		txn.If = append(txn.If, Pair{Key: w.key, Revision: w.replaces})
+		txn.Then = append(txn.Then, Pair{Key: w.key, Value: w.value})
 	}
-	s.floorTurns[id] = queue
-	queue[0].Broadcast()
+	txn.Then = append(txn.Then, versionPair(cursorPrefix))
+	revision, err := s.kv.Commit(t, txn)
+	if err != nil {
+		return false, unreachable(err)
+	} else if revision == 0 {
+		return false, s.SyncCursors(t)
+	}
+	_ = s.cursorMirror.await(t, revision)
+	return true, nil
 }
 
 // DeleteOrphanedCursors removes the cursors and the floors of the logs that have been deleted.

@@ -123,12 +123,25 @@ func (m *Cursors) view(id uint64, f func(*logCursors)) {
 	f(cmp.Or(m.logs[id], new(logCursors)))
 }
 
+// draft returns a copy in which to try out changes to one log. Of the other logs it has only the number of their cursors.
+func (m *Cursors) draft(id uint64) *Cursors {
+	own := &logCursors{named: map[string]storedPosition{}}
+	draft := &Cursors{logs: map[uint64]*logCursors{id: own}}
+	m.view(id, func(log *logCursors) {
+		draft.total, own.floor = m.total, log.floor
+		maps.Copy(own.named, log.named)
+	})
+	return draft
+}
+
 // checkRoom fails if a log may not have one more cursor. The lock is held.
 func (m *Cursors) checkRoom(log *logCursors, name string) error {
 	owner, owned := CursorOwner(name), 0
-	for other := range log.named {
-		if CursorOwner(other) == owner {
-			owned++
+	if len(log.named) >= maxCursorsOfOwner { // A group commit asks a hundred times in one step of the loop.
+		for other := range log.named {
+			if CursorOwner(other) == owner {
+				owned++
+			}
 		}
 	}
 	if owned >= maxCursorsOfOwner || len(log.named) >= maxCursorsOfLog || m.total >= manyCursors && len(log.named) >= fewCursors {

@@ -87,7 +87,7 @@ type Store struct {
 	segments int // of all the chains
 
 	cursorMirror, tokenMirror *prefixMirror
-	floorTurns                map[uint64][]*loop.Signal // by log, oldest first
+	floorQueues               map[uint64]*floorQueue // by log
 
 	etcdCluster   EtcdCluster
 	onEtcdCluster []func()
@@ -102,7 +102,7 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments,
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
 		Cursors: new(Cursors), AccessTokens: new(AccessTokens), deletions: map[string][]uint64{}, staged: map[string][]Pair{},
-		unrecorded: map[string]unrecorded{}, floorTurns: map[uint64][]*loop.Signal{},
+		unrecorded: map[string]unrecorded{}, floorQueues: map[uint64]*floorQueue{},
 	}
 	hintMethod.Handle(e, s.takeHint)
 	syncMethod.Serve(e, s.serveSync)

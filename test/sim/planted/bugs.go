@@ -400,7 +400,7 @@ var bugs = []bug{
 		{"internal/meta/metastore/cursors.go", "if floor == log.floor.position {", "if true {"},
 	}},
 	{"cursors-written-blindly", "", []edit{
-		{"internal/meta/metastore/cursors.go", "s.kv.Commit(t, *txn)", "s.kv.Commit(t, Txn{Then: txn.Then})"},
+		{"internal/meta/metastore/cursors.go", "s.kv.Commit(t, txn)", "s.kv.Commit(t, Txn{Then: txn.Then})"},
 	}},
 	{"late-cursor-change-lands", "", []edit{
 		{"internal/meta/metastore/cursors.go", "case old.revision > began:", "case false:"},
