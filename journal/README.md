@@ -23,7 +23,6 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 - At peak a failover [misses its target](failure-detection.md#measured), and the calm path [costs more CPU, and has a quarter less maximum throughput](data-path.md#on-32-cores), than `7b2e298`.
 - Twelve readers on separate machines [do not keep up at peak](fan-out.md). On a machine that is short of processor time, one that is far behind [may not catch up](fan-out.md#limits) until the load falls.
 - [The large log](runs/large-log.md) has not been read back from end to end, since its host took eight machines away.
-- A thousand cursors that are made at once on a slow metadata store may take over a minute, which [once failed a test](runs/relaxed-checks.md).
 - A flood within a principal's share, or of TLS handshakes, [can triple another log's p99](admission.md).
 
 ## By subject

@@ -1,7 +1,7 @@
 # Cursors and access tokens
 
 - **Question.** Where do cursors and 60,000 access tokens live, so that appends and handovers do not notice them?
-- **Answer.** In the metadata store, under a key each, outside the chain. A log may have about a thousand cursors.
+- **Answer.** In the metadata store, under a key each, outside the chain. A log may have about a thousand cursors, and those that a node makes at once share a transaction.
 - **Status.** It stands.
 - **Commits.** `8b4aa60`, `8ca5592`, `08cf468` and `ad27bb9`.
 
@@ -21,9 +21,31 @@ A cursor is now a key, and the [admission gate](admission.md) limits how often t
 |---|---|
 | Every change compares and writes the floor's key | Simplest, but all of a log's moves then go one at a time, across five nodes |
 | Changes only compare it, and write a second key that a trim compares | Nothing competes, but the limit on their number is no longer exact |
-| **A move forwards compares only its own key. Everything else writes the floor's, and takes turns within a node** | Chosen. The turns are for a thousand readers that start at once, of whom one would otherwise win each round |
+| **A move forwards compares only its own key. Everything else writes the floor's, in [one group commit at a time](#a-group-commit-for-new-cursors) from each node** | Chosen. Of a thousand readers that start at once, one would otherwise win each round |
 
 One guarantee was given up. A deleted cursor leaves no tombstone, so a node that froze while it was creating a cursor can create it after its reader has deleted it. That holds a trim back, and loses nothing.
+
+## A group commit for new cursors
+
+At first a node's calls took turns at the floor, so a thousand new cursors were a thousand commits, one after another. A caller that timed out joined the queue again at its end.
+`TestACursorStormHoldsUpNoHandover` waits a minute for each cursor, and failed in about one full run of the checks in three.
+
+Creations that do not compete at all are the second row above, and would give up the exact limit. So [the calls that wait at a node](../internal/meta/metastore/floorqueue.go) now share its next
+transaction, 120 at most, since etcd allows 128 operations. Each is planned on a copy of the log's cursors that has the writes before it, so the floor and the limits are checked by the
+same code as before. A refusal waits for the commit too, because it may rest on one of those writes. The price is that a group fails together, and is planned again if any of its keys has changed.
+
+In virtual time, 1,000 cursors took 1,000 transactions, and now take fewer than 20. These are all the runs of the storm, unchanged but for a count of the cursors, with five nodes under the race detector:
+
+| | Cores | Until all 1,000 had been made | The test |
+|---|--:|---|---|
+| Turns | 4, the first time shared with builds | Never, in runs of 153 s and 112 s | Failed twice |
+| Turns | 4 | 248 after 11 s, 674 after 32 s, 762 after 65 s | Failed |
+| **Group commit** | 4 | **3.5 s and 4.4 s** | Passed in 38 s and 44 s |
+| Group commit | 3 | 5.4 s | Passed in 81 s |
+| Group commit | 2 | 614 after 11 s, 996 after 60 s, all after 133 s | Passed in 163 s |
+
+`make test` allows four cores for each test that it runs at once. On two the nodes made only 67 moves a second of any kind, where four made 326 and 400, so the test could still fail on a machine that starved.
+The likely cause is that a move from the Go client costs three reads of the store as well as its commit. That was not measured.
 
 ## Cursors as records, which were replaced
 
