@@ -47,6 +47,10 @@ type Peer struct {
 	votes int
 }
 
+// Absent reports whether nothing should be routed by way of the node. After a failover it has been lost for
+// a tenth of a second before its link is down, and those are the moments in which the backlog is sent.
+func (p *Peer) Absent() bool { return p.Lost || p.Down }
+
 // A Table is what a node knows of every node, itself included.
 type Table struct {
 	endpoint  *rpc.Endpoint

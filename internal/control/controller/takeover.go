@@ -54,7 +54,7 @@ func (s *logState) turn(quorum health.Quorum) (wait time.Duration) {
 		p := s.peers.Get(name)
 		// A sequencer that answers may have restarted, and can then succeed itself.
 		passed := name == open.Sequencer && (!p.Up || p.Incarnation == open.Incarnation)
-		if slices.Index(line, name) == i && !passed && !p.Down && !p.Lost && s.peers.CanServe(p, quorum) {
+		if slices.Index(line, name) == i && !passed && !p.Absent() && s.peers.CanServe(p, quorum) {
 			wait += timeouts.Turn
 		}
 	}

@@ -68,7 +68,7 @@ func (g *Gateway) stripeServers(log *virtuallog.Log) []string {
 	holders := open.Placement.Nodes()
 	working, spare, spares := make([]string, len(nodes)), make([]string, len(nodes)), 0
 	for i, node := range nodes {
-		if peer := g.peers.Get(node.Name); node.State != metastore.Serving || peer.Down || peer.Draining || node.Name == open.Sequencer {
+		if peer := g.peers.Get(node.Name); node.State != metastore.Serving || peer.Absent() || peer.Draining || node.Name == open.Sequencer {
 			continue
 		}
 		working[i] = node.Address

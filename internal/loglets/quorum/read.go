@@ -194,13 +194,13 @@ func (q *Loglet) byPreference(members []loglet.Member, order order, from loglet.
 	}
 	now, quickest := q.endpoint.Now(), maxHedge
 	for _, m := range members {
-		if peer := q.peers.Get(m.Node); !peer.Down && (m != busiest || peer.Load == 0) {
+		if peer := q.peers.Get(m.Node); !peer.Absent() && (m != busiest || peer.Load == 0) {
 			quickest = min(quickest, q.delay(m.Node).expected(now))
 		}
 	}
 	place := func(m loglet.Member) int {
 		switch peer := q.peers.Get(m.Node); {
-		case peer.Down || peer.Lost:
+		case peer.Absent():
 			return 4
 		case peer.Degraded != "" || peer.Fsync > minHedge+hedgeFactor*fastest:
 			return 3

@@ -63,7 +63,7 @@ func (a *appender) route(b *outgoing) {
 		case s.err != nil || s.sent != b.offset:
 		case b.relayed && s.member.Node != a.endpoint.Name && !b.appended.Before(s.directUntil):
 			path = append(path, s)
-			if a.peers.Get(s.member.Node).Down {
+			if a.peers.Get(s.member.Node).Absent() {
 				s.demoted = a.endpoint.Now()
 			}
 		case s.hasRoom():

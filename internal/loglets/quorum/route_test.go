@@ -144,6 +144,28 @@ func TestASilentRelayIsBypassedWithinMilliseconds(t *testing.T) {
 	}
 }
 
+// A standby's segment has the lost sequencer among its members, and begins with the backlog of the failover.
+func TestANewSegmentRelaysNothingThroughANodeThatIsLost(t *testing.T) {
+	relayScenario(t, 3, func(s *relayStage) {
+		s.lose(func(from, to string) bool { return from == "b" || to == "b" })
+		b := s.caller.peers.Get("b")
+		for !b.Lost {
+			s.Sleep(time.Millisecond)
+		}
+		assert.False(t, b.Down)
+		s.appender.Close()
+		for i := range s.placement.Members {
+			s.placement.Members[i].Copy++
+		}
+		s.Go(func(t *loop.Task) { _ = s.caller.Prepare(t, s.placement) }) // One member never answers.
+		s.Sleep(time.Millisecond)
+		s.appender = s.caller.Open(s.placement).(*appender)
+		s.load(10, 4*heavyBatch)
+		assert.Equal(t, 10, s.committed)
+		assert.Less(t, s.worst, minSlack)
+	})
+}
+
 func TestARelayThatWasLateGetsItsPlaceBack(t *testing.T) {
 	relayScenario(t, 3, func(s *relayStage) {
 		thaw := s.Now().Add(20 * time.Millisecond)
