@@ -188,8 +188,11 @@ func (t *Table) awaitsBeat(p *Peer) bool { return p != t.self && !p.Down && p.sa
 func (p *Peer) overdueAfter() time.Duration { return p.said.Next + p.estimator.timeout(minOverdue) }
 
 // overdue reports whether a node's heartbeat was overdue at the last tick, and nothing has come from it since.
-func (t *Table) overdue(p *Peer) bool {
-	return t.awaitsBeat(p) && p.silent >= p.overdueAfter() && t.endpoint.LastHeard(p.Name).Equal(p.lastFrame)
+func (t *Table) overdue(p *Peer) bool { return t.missed(p, p.estimator.timeout(minOverdue)) }
+
+// missed is [Table.overdue] for a given timeout.
+func (t *Table) missed(p *Peer, timeout time.Duration) bool {
+	return t.awaitsBeat(p) && p.silent >= p.said.Next+timeout && t.endpoint.LastHeard(p.Name).Equal(p.lastFrame)
 }
 
 func (t *Table) tick(length time.Duration) {

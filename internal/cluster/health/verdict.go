@@ -54,7 +54,15 @@ func (t *Table) review() {
 	}
 }
 
-func (t *Table) suspects(p *Peer) bool { return (p.Down || t.overdue(p)) && (p.Lost || !t.abstains()) }
+func (t *Table) suspects(p *Peer) bool {
+	return (p.Down || t.overdue(p) || t.concurs(p)) && (p.Lost || !t.abstains())
+}
+
+// concurs reports whether a majority has voted against a node without this one, which has missed a heartbeat of it too.
+// A takeover needs the votes of the standby and of two replicas, and would otherwise wait for the most patient of them.
+func (t *Table) concurs(p *Peer) bool {
+	return t.missed(p, minOverdue) && 2*t.count(func(voter *Peer) bool { return voter != t.self && t.votesAgainst(voter, p) }) > len(t.peers)
+}
 
 // votesAgainst counts only the vote of a node that is heard now.
 func (t *Table) votesAgainst(voter, p *Peer) bool {

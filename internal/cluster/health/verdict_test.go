@@ -96,6 +96,17 @@ func TestEveryNodeLearnsPromptlyOfTheLossOfAnyOther(t *testing.T) {
 	}
 }
 
+func TestATakeoverDoesNotWaitForTheMostPatientReplica(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.nodes["b"].Get("a").estimator.observe(30*time.Millisecond, c.Now())
+		c.Isolate("a")
+		c.Sleep(promptly + beatEvery)
+		if got := c.verdictAt("d"); got != Replace {
+			t.Errorf("the standby's verdict is %v", got)
+		}
+	})
+}
+
 func TestWhoMayReplaceASequencerWithSomeLinksCut(t *testing.T) {
 	for name, test := range map[string]struct {
 		cut []string
