@@ -9,6 +9,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/switchyard-log/switchyard/internal/process/files"
 	"github.com/switchyard-log/switchyard/internal/process/heap"
 )
 
@@ -49,6 +50,7 @@ func limitProcs(n int) {
 // It is the command's business: a program that embeds a node has its own ideas.
 func tuneRuntime(ctx context.Context, memory uint64, cores int) {
 	limitProcs(cores)
+	files.Reserve()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(memory - min(max(unmanagedBytes, memory/10), memory/2)))
 	}

@@ -5,12 +5,14 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/switchyard-log/switchyard/internal/process/files"
 	"github.com/switchyard-log/switchyard/internal/process/heap"
 )
 
 // TuneRuntime suits Go's runtime to a process that does nothing but run one load, wherever the
 // environment has not. The process's collections and page faults would count among the latencies.
 func TuneRuntime(ctx context.Context, config Config) {
+	files.Reserve()
 	// One collection among 12,000 clients takes a fifth of a second, which a service
 	// with one client never sees, so there is room for a minute's garbage.
 	floor := 160<<20 + uint64(config.Clients)*(256<<10)

@@ -2,7 +2,8 @@ package overload
 
 import (
 	"context"
-	"syscall"
+
+	"github.com/switchyard-log/switchyard/internal/process/files"
 )
 
 // Suppose that a node may open 20,000 files, and has 7,000 clients and as many spare connections. Each node that
@@ -12,13 +13,9 @@ import (
 
 // fileLimits returns how many connections a node takes, and how many it may have and still take a spare one.
 func fileLimits() (most, mostWithSpares int) {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil { // Go has raised it as far as it may be.
-		limit.Cur = 1024
-	}
-	files := int(min(limit.Cur, 1<<30))
-	own := max(files/20, min(files/4, 512))
-	return files - own, files - 2*own
+	limit := files.Limit()
+	own := max(limit/20, min(limit/4, 512))
+	return limit - own, limit - 2*own
 }
 
 // makeRoom reports whether there is room for one more connection. The lock is held, and the caller must close the spare, if there is one.
