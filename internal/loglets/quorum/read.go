@@ -83,48 +83,60 @@ func (q *Loglet) Find(t *loop.Task, p loglet.Placement, query loglet.Query) (log
 
 // askInTurn asks one member after another for about so many bytes, until one answers. It
 // goes on to the next when one fails, refuses, or takes far longer than is usual.
+//
+// Just after a node is lost, the others have a backlog and are likely to refuse. They will have
+// room again long before a call to the lost node times out, so a refusal does not wait for that.
 func (q *Loglet) askInTurn(t *loop.Task, members []loglet.Member, bytes int, usual *time.Duration,
 	ask func(loglet.Member, func(*readReply, error)),
 ) (*readReply, error) {
 	if len(members) == 0 {
 		return nil, errors.New("the segment has no members")
 	}
-	asked, stopHedge := 0, func() {}
+	over, stopHedge := false, func() {}
 	defer func() {
-		asked = len(members) // A reader that has left causes no more work.
+		over = true // A reader that has left causes no more work.
 		stopHedge()
 	}()
 	return loop.Await(t, func(done func(*readReply, error)) {
 		var (
-			failures []error
-			askNext  func()
+			unasked, unfailed = members, slices.Clone(members)
+			failures          error
+			askNext           func()
 		)
+		present := func(m loglet.Member) bool { return !q.peers.Get(m.Node).Absent() }
 		askNext = func() {
-			if asked == len(members) {
+			if stopHedge(); over {
 				return
 			}
-			m, began := members[asked], t.Now()
-			asked++
-			stopHedge()
+			if len(unfailed) == 0 || errors.Is(failures, loglet.ErrOverloaded) && !slices.ContainsFunc(unfailed, present) {
+				over = true
+				done(nil, failures)
+				return
+			}
 			stopHedge = t.After(min(minHedge+time.Duration(bytes)*hedgePerByte+hedgeFactor**usual, maxHedge), askNext)
+			if len(unasked) == 0 {
+				return
+			}
+			m, began := unasked[0], t.Now()
+			unasked = unasked[1:]
 			end := q.delay(m.Node).begin(began)
 			ask(m, func(reply *readReply, err error) {
 				end(t.Now())
 				if err == nil && reply.Overloaded {
 					err = fmt.Errorf("%s: %w", m.Node, loglet.ErrOverloaded)
 				}
-				if err == nil {
-					// An answer from this node's own memory says nothing about links or queues.
-					if took := t.Since(began); m.Node != q.endpoint.Name || took > *usual {
-						*usual += (min(took, maxHedge) - *usual) / 8
-					}
-					asked = len(members)
-					done(reply, nil)
-				} else if failures = append(failures, err); len(failures) == len(members) {
-					done(nil, errors.Join(failures...))
-				} else {
+				if err != nil {
+					i := slices.Index(unfailed, m)
+					failures, unfailed = errors.Join(failures, err), slices.Delete(unfailed, i, i+1)
 					askNext()
+					return
 				}
+				// An answer from this node's own memory says nothing about links or queues.
+				if took := t.Since(began); m.Node != q.endpoint.Name || took > *usual {
+					*usual += (min(took, maxHedge) - *usual) / 8
+				}
+				over = true
+				done(reply, nil)
 			})
 		}
 		askNext()

@@ -161,3 +161,24 @@ func TestAMemberThatIsLostIsAskedLast(t *testing.T) {
 		}
 	})
 }
+
+func TestARefusedReadDoesNotWaitForAMemberThatIsLost(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l := newLibrary(task, nil)
+		l.nodes["d"].peers.Quicken()
+		l.Sleep(20 * time.Millisecond)
+		l.refusing["a"], l.refusing["b"] = true, true
+		l.network.Intercept = func(from, to string, _ rpc.Frame, deliver func()) {
+			if from != "c" && to != "c" {
+				deliver()
+			}
+		}
+		// The first read asks it before it is lost, and the second begins afterwards.
+		for _, limit := range []time.Duration{3 * minHedge, minHedge} {
+			began := l.Now()
+			_, err := l.ask("d", loglet.Follow, 0)
+			require.ErrorIs(t, err, loglet.ErrOverloaded)
+			require.Less(t, l.Since(began), limit)
+		}
+	})
+}
