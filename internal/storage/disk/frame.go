@@ -69,16 +69,20 @@ func (i identity) encodeFrame(frame []byte, f plannedFrame) {
 	le.PutUint32(frame[56:], uint32(len(batches)))
 	le.PutUint32(frame[60:], uint32(h.size))
 	le.PutUint32(frame, crc32.Checksum(frame[4:headerSize], castagnoli))
-	rest := frame[headerSize:]
+	directory, rest := frame[headerSize:headerSize], frame[headerSize:]
 	if f.sectionBytes > 0 {
 		size := directorySize(batches[0], f.sectionBytes)
-		i.encodeDirectory(rest[:size], h.From, batches[0], f.sectionBytes)
-		rest = rest[size:]
+		directory, rest = rest[:size], rest[size:]
 	}
 	for n, batch := range batches {
+		// The copy comes first, since it reads cold memory fastest. The checksums and the directory then find the batch in the cache.
+		copy(rest[batchOverhead:], batch)
 		le.PutUint32(rest, uint32(len(batch)))
 		le.PutUint32(rest[4:], i.batchCRC(h.From+loglet.Offset(n), batch))
-		rest = rest[batchOverhead+copy(rest[batchOverhead:], batch):]
+		if f.sectionBytes > 0 {
+			i.encodeDirectory(directory, h.From, batch, f.sectionBytes)
+		}
+		rest = rest[batchOverhead+len(batch):]
 	}
 	clear(rest)
 	spread(frame, h.position)
