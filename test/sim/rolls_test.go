@@ -37,6 +37,20 @@ func TestAFullSegmentTakesTheLogToANodeWithTwiceTheRoom(t *testing.T) {
 	}
 }
 
+// A new standby has no deduplication table at first, and would have to replay the segment in a failover.
+func TestRollsKeepTheStandby(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{SegmentBytes: 128 << 10}, Nodes: []string{"n1"}}, forever))
+		w, first := s.newWriter(true), s.chain().Open()
+		for roll := range uint64(8) {
+			w.add(checker.Batch{Entries: 1}, 200<<10)
+			s.expect(w.flush(s.task, s.n2, forever), "the append got no answer")
+			s.awaitSegment(first.Number + 1 + roll)
+			s.expect(s.chain().Open().Standby == first.Standby, "the standby went from %s to %s", first.Standby, s.chain().Open().Standby)
+		}
+	})
+}
+
 // backlog has each machine's gateway take 2 MiB of appends, which is what its own window lets out at first.
 func (s *scenario) backlog() {
 	for _, m := range s.machines {

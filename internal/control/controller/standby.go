@@ -137,6 +137,9 @@ func (s *logState) planNext(cause *cause, request *chain.SwapRequest) (*chain.Su
 	if len(candidates) == 0 || candidates[0].Node != s.Name {
 		return nil, errors.New("this node is not in the cluster")
 	}
+	if standby := s.log.Chain.Open().Standby; !slices.Contains(preferred, standby) {
+		placement.SpareStandby(candidates, layout.Replicas, standby)
+	}
 	segment, _, err := s.placer.Plan(layout, candidates, chain.Origin{Kind: cause.Kind})
 	segment.Placement.Busy = cause.Busy || s.busy()
 	return &chain.Successor{Segment: segment, Layout: layout}, err

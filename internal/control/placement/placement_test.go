@@ -65,3 +65,22 @@ func TestSpaceAndALightLoadAreFavouredButDoNotTakeAll(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbyIsGivenACopyOnlyIfItsZoneOrItsDiskIsNeeded(t *testing.T) {
+	for name, test := range map[string]struct {
+		other func(*Candidate)
+		want  string
+	}{
+		"an equal":              {func(*Candidate) {}, "other"},
+		"a slightly fuller":     {func(c *Candidate) { c.Free -= c.Free / 10 }, "other"},
+		"a much fuller":         {func(c *Candidate) { c.Free /= 2 }, "standby"},
+		"one of another zone":   {func(c *Candidate) { c.Zone = "x" }, "standby"},
+		"one that was too slow": {func(c *Candidate) { c.Health = Distrusted }, "standby"},
+	} {
+		nodes := []Candidate{candidate("a", "x", Healthy), candidate("standby", "y", Healthy), candidate("c", "z", Healthy), candidate("other", "y", Healthy)}
+		test.other(&nodes[3])
+		if SpareStandby(nodes, 3, "standby"); nodes[1].Node != test.want {
+			t.Errorf("beside %s, the second replica is %s", name, nodes[1].Node)
+		}
+	}
+}

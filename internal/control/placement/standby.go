@@ -32,3 +32,22 @@ func (pl *Placer) ChooseStandby(s *chain.Segment, warm ...string) string {
 	}
 	return slices.MinFunc(candidates, func(a, b Candidate) int { return rank(a) - rank(b) }).Node
 }
+
+// SpareStandby reorders candidates so that a log's standby is not among the replicas, if another would do as well.
+//
+// A standby that is given a copy is replaced, and its replacement has to fetch the deduplication table. A failover
+// meanwhile replays up to a whole segment, which takes seconds. At peak a log rolls every few seconds, so its standby
+// is passed over until it has a quarter more free space than the next node, and its disk is wanted.
+func SpareStandby(candidates []Candidate, replicas int, standby string) {
+	i := slices.IndexFunc(candidates, func(c Candidate) bool { return c.Node == standby })
+	if i < 0 || i >= replicas {
+		return
+	}
+	own := candidates[i]
+	for j := replicas; j < len(candidates); j++ {
+		if c := candidates[j]; c.Zone == own.Zone && c.Health <= own.Health && c.Pinned >= own.Pinned && c.Free >= own.Free/5*4 {
+			candidates[i], candidates[j] = c, own
+			return
+		}
+	}
+}
