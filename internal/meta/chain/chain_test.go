@@ -125,3 +125,28 @@ func extend(c *Chain, open uint64, end batch.Boundary, layout Layout, next Segme
 	h.From = open
 	return c.Extend(h)
 }
+
+func TestWritersAreToldWhereAPlannedHandoverGoesBeforeItBegins(t *testing.T) {
+	first := segment(1)
+	first.Sequencer, first.Standby = "a", "b"
+	c := apply(t, nil, Create(SwapRequest{}, first))
+	successorOn := func(node string) *Chain {
+		next := Successor{Segment: segment(2)}
+		next.Sequencer = node
+		return apply(t, c, c.Propose(1, nil, false, next))
+	}
+	for name, test := range map[string]struct {
+		chain *Chain
+		want  string
+	}{
+		"nothing is planned":      {c, "b"},
+		"a swap to another node":  {apply(t, c, c.RequestSwap(SwapRequest{ID: 7, Nodes: []string{"c", "a"}})), "c"},
+		"a swap on the same node": {apply(t, c, c.RequestSwap(SwapRequest{ID: 7, Nodes: []string{"a", "c"}})), "b"},
+		"a roll":                  {successorOn("a"), "b"},
+		"a move":                  {successorOn("d"), "d"},
+	} {
+		if got := test.chain.NextSequencer(); got != test.want {
+			t.Errorf("with %s, the next sequencer is %q", name, got)
+		}
+	}
+}

@@ -43,6 +43,17 @@ func (s *Successor) Identity() uint64 {
 // SuccessorID is the identity of the chain's successor.
 func (c *Chain) SuccessorID() uint64 { return c.Successor.Identity() }
 
+// NextSequencer names the node to which the log is likeliest to move, so that heavy writers can connect there beforehand.
+func (c *Chain) NextSequencer() string {
+	open := c.Open()
+	if c.Swap != nil && len(c.Swap.Nodes) > 0 && c.Swap.Nodes[0] != open.Sequencer {
+		return c.Swap.Nodes[0]
+	} else if c.Successor != nil && c.Successor.Sequencer != open.Sequencer {
+		return c.Successor.Sequencer
+	}
+	return open.Standby
+}
+
 // Propose makes next the successor of the open segment, in place of the one that the caller has ended and
 // found empty, if there was one. If either has changed, it does nothing. A successor that was given up is one that
 // could not be ended, and may have gone on from the open segment, which is therefore contested from now on.

@@ -347,8 +347,8 @@ func (a *appendStream) answer(w *writer, cost int, answers []dedup.Answer, err e
 			}
 			a.response.Outcomes = append(a.response.Outcomes, &outcomes[i])
 		}
-		if open := a.log.Chain.Open(); open.Sequencer != a.sequencer || open.Standby != a.standby {
-			a.sequencer, a.standby = open.Sequencer, open.Standby
+		if now, next := a.log.Chain.Open().Sequencer, a.log.Chain.NextSequencer(); now != a.sequencer || next != a.standby {
+			a.sequencer, a.standby = now, next
 			sequencer, _ := a.Engine.Store.Node(a.sequencer)
 			standby, _ := a.Engine.Store.Node(a.standby)
 			a.response.SequencerEndpoint, a.response.StandbyEndpoint = sequencer.Address, standby.Address
