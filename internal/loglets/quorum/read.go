@@ -92,6 +92,7 @@ func (q *Loglet) askInTurn(t *loop.Task, members []loglet.Member, bytes int, usu
 	if len(members) == 0 {
 		return nil, errors.New("the segment has no members")
 	}
+	transfer := time.Duration(min(max(bytes, 0), int(maxHedge/hedgePerByte))) * hedgePerByte // A limit may be any number.
 	over, stopHedge := false, func() {}
 	defer func() {
 		over = true // A reader that has left causes no more work.
@@ -113,7 +114,7 @@ func (q *Loglet) askInTurn(t *loop.Task, members []loglet.Member, bytes int, usu
 				done(nil, failures)
 				return
 			}
-			stopHedge = t.After(min(minHedge+time.Duration(bytes)*hedgePerByte+hedgeFactor**usual, maxHedge), askNext)
+			stopHedge = t.After(min(minHedge+transfer+hedgeFactor**usual, maxHedge), askNext)
 			if len(unasked) == 0 {
 				return
 			}
