@@ -411,8 +411,31 @@ func (c *chaos) cutOff(s *slot) {
 
 // loseEntries loses the log's end or a part of its middle, with one replica left
 // behind among the lost entries, and another before them.
+// reseat gives the safe nodes the majority of the metadata store's five members again. One that was
+// wiped may have lost its membership to the third doomed node, and to kill those would then stop the store.
+func (c *chaos) reseat() {
+	var members []string
+	allSafe := func() bool {
+		status, _ := c.cluster.Status(c.ctx)
+		members = nil
+		for _, n := range status.GetNodes() {
+			if n.MetadataMember {
+				members = append(members, n.Name)
+			}
+		}
+		return !slices.ContainsFunc(c.safe, func(name string) bool { return !slices.Contains(members, name) })
+	}
+	if c.awaitHealthy(); !allSafe() {
+		c.Log("the members are", members)
+		c.nodes.Kill(c.doomed[0])
+		c.expect("service resumes", "a safe node in place of a member that stays away", allSafe)
+		c.nodes.Restart(c.doomed[0])
+		c.awaitHealthy()
+	}
+}
+
 func (c *chaos) loseEntries(s *slot, atTail bool) {
-	c.awaitHealthy()
+	c.reseat()
 	others := c.others(s)
 	resumeEarly := c.stop(others[0])
 	c.expose()
