@@ -94,8 +94,14 @@ func TestArchivedHistoryOutlivesItsDisksAndGoesWhenTrimmed(t *testing.T) {
 		want = append(want, "last")
 		requireAppend(t, log, "last", 12)
 		c.command(t).finishes("archive", "orders", "--to", location, "--yes")
+		await(t, "a successor is prepared", func() bool { return must(log.Chain(bounded(t)))(t).Successor != nil })
 		c.awaitTidy(t, log)
-		require.Len(t, copies(t, c.Node("n1")), 2, "the open segment and its prepared successor")
+		// On a busy machine a takeover may add a segment at any moment, so the copies cannot be counted.
+		for _, s := range chain(t, log) {
+			archived := s.Start < uint64(len(want))
+			require.Equal(t, archived, s.Protocol == "archive", "segment %d", s.Number)
+			require.Equal(t, archived, len(s.Nodes) == 0, "the nodes of segment %d", s.Number)
+		}
 		c.Kill()
 		c.restart(t, c.Processes()...)
 		c.requireAgreement(t, "orders", want)
