@@ -129,5 +129,10 @@ Some of the early runs were at 30,000 or 40,000 a second, and one of each of fiv
 | The nodes' CPU for an append, µs | 43, 45, 45 | 50, 50, 48 |
 | Maximum throughput, in thousands a second | 751, 796, 715 | **558, 619, 471** |
 
-The p99 is level, and the CPU is 12% higher. **Maximum throughput is a quarter lower, and the cause has not been found.** A build from the middle of this work had 658, 703 and 426 against 697, 702 and 460.
+The p99 is level, and the CPU is 12% higher. **Maximum throughput was a quarter lower.** A build from the middle of this work had 658, 703 and 426 against 697, 702 and 460.
 But on another machine, `91628fe` had 520 and 458, `2219e7d` 430 and 456, and `b4ed3ab` 469, 424 and 473. So neither the pace nor the readers' new limit clearly explains it.
+
+**The cause was older than any of those builds.** A copy encodes a group and then writes it, one at a time, so the time to encode comes straight off the throughput. Profiles of 9 s at about 500,000 a second had 8.1 s of encoding
+in `7b2e298`, and 12.3 s now. The difference was [the directory for lookups](lookups.md): it finds each entry from the one before, in memory that was not in the cache, and so waited for memory once for each entry.
+`d21c9d5` copies the batch into its frame first, which reads it in one sweep, and encoding then took 7.5 s. In two rounds by turns, `7b2e298` had 600 and 535 thousand a second, the build before 524 and 580, and that one 557 and 663.
+To encode the next group during a write would gain more, and was not built: a frame says how far the file was synced before it.

@@ -75,7 +75,7 @@ The p99 was 5.4, 5.7 and 5.4 ms, and the worst latency 16, 51 and 25. The load h
 | The same, just after it moved | 96; 175, 100; 183, 161; 188 | 39; 54, 46; 66, 42; 51 | 9; 13, 12; 14, 11; 14 | **+ 30; + 41**, **+ 34; + 51**, **+ 31; + 36** |
 
 So the worst failover at peak is less than half of what it was, and one just after a move costs no more than any other. But **the median at peak is worse than it was**, by 4 to 27 ms. The pauses' medians are 19 to 36 ms in both builds
-when the sequencer is settled, so the difference is in what follows: the writers' move to their spares, and their backlog. That was not traced further.
+when the sequencer is settled, so the difference is in what follows: the writers' move to their spares, and their backlog. [A trace](#what-followed-the-pause) later showed that guess to be wrong.
 
 ### Where the time goes
 
@@ -89,6 +89,24 @@ which we take for the backlog; in `969ebed` it was 3 to 7. Those costs alone use
   We tried `a3ac192` with `byPreference` ranking a lost node last. In one run of 21 events no end took more than 5 ms, and the result was 31.3; 67.5 against a calm 9.7; 20.9, which still misses the target. That change has since been made.
 
 In the benchmark `overload` at a tenth of its size, on a busy machine, with up to 26,000 appends a second and latencies of 1.5 s, there was no handover but the rolls (one run of a minute).
+
+### What followed the pause
+
+I had blamed the writers' move and their backlog. A temporary patch then logged each step of the clients, the sequencer and the disks in microseconds, for about sixty failovers with twelve writers at peak and twenty with 60,000 clients.
+Twelve writers are on their spares 1 ms after the verdict. The time went elsewhere, and four of the five causes were waits for something that was not needed.
+
+| What the trace showed | Cause | Change |
+|---|---|---|
+| Two batches committed, and then none for 6 to 10 ms, every time | The successor has the lost node among its members, and the third batch is the first to be relayed. The path avoided nodes whose links were down, which takes 100 ms, but not lost ones. The same mistake had been mended once before, for reads | One predicate, `Peer.Absent`, for all routing (`39a4dd9`) |
+| In three failovers of five, the takeover began 6 to 12 ms after the cluster's verdict | It needs the votes of the standby and two replicas, so it took the longest of three timeouts | A node that has missed a heartbeat joins a majority that has voted without it (`e2759e1`) |
+| In about one of ten, most writers' requests had arrived, and waited 25 to 50 ms before the log was looked up | The standby's table of file descriptors had reached a power of two. Linux waits for an RCU grace period to double it: 11 to 36 ms in a loop that only calls `dup`. I first suspected delayed acknowledgements, and then the metadata store | A node grows the table when it starts (`8e69276`) |
+| After a freeze, all twelve readers got nothing for half a second, and ended up 1 to 4 s behind | The other replicas refused the stripe servers' fetches, having a backlog, and the fetch then waited five seconds for the frozen one | A refusal does not wait for a lost member (`37f912b`). The worst lag with 60,000 clients fell to 0.2 to 0.4 s. My first version made the loop spin on an absurd limit, which the loglets' conformance suite found (`63c7c9d`) |
+| One failover with 60,000 clients took 2.1 s, half a second after a roll | Probably the roll had replaced the standby, and the new one replayed a segment. That run's logs were not kept | [A roll keeps the standby](successor.md#choices) (`3f87f6e`) |
+
+**Not kept: telling clients one after another.** With 60,000 clients the handover takes 30 to 55 ms from the verdict, and not 6, because the standby is telling a thousand clients to move meanwhile.
+One goroutine that told them in turn gave 27 to 49 ms in four failovers, against 17 to 54, and the last client heard 10 to 25 ms later. That was no gain, and it was not committed.
+
+**Not explained:** once, a replica got no relayed batch for 235 ms after a failover. The new sequencer had been cut off eight seconds before, so one of its connections may still have been backing off.
 
 ### What the cuts found
 

@@ -102,6 +102,17 @@ So a message waits for a thread at every hop, and any extra work is felt at once
 | Sending from the caller's goroutine; wider spacing under queueing; collecting less often | Nothing |
 | [Asking the spare, in place of being told](spare-connection.md) | Two to four times slower |
 
-**The backlog that stays is not fixed.** While it lasts, callers raise the load to 270,000 a second. [Pacing the queue](queued-streams.md#a-backlog-that-did-not-drain) ended two of the loops that kept it there, and the third is probably the disk.
-Readers yield to the appends, so they fall up to a minute behind, and the log is not trimmed meanwhile. Segments are then written to new blocks and not to recycled files, and in both bad runs the rate ended at 100,000 to 150,000 a second,
-which is less than is offered. That machine's disk is known to be five times slower on new blocks, and it holds all three copies. This is an inference: no run has had its data in memory, or on separate disks, to prove it.
+**A blackout's backlog drains at the rate of the storage.** While it lasts, callers raise the load to 270,000 a second, which is 810 MB/s for three copies on one disk. [Pacing the queue](queued-streams.md#a-backlog-that-did-not-drain)
+ended two of the loops that kept it there. For the rest I blamed the disk, and these runs of `453e361` tested that. Each had only a calm period and the blackout, and the machine's counters were read every few seconds.
+
+| Machine and storage | Written in the drain, MB/s | Processor time that the host took | All answered after, s | The backlog gone after, s | At a rate of |
+|---|---|---|---|---|---|
+| A new virtual machine, on its first run | 300 to 1,300 | Up to 30% | 1.5 | 52 | 196,000 |
+| The same, on its second | 770 to 1,470 | Up to 2% | 1.2 | 8.9 | 363,000 |
+| The same, with the data in memory that it had never touched | | Up to 10% | 1.5 | 49, and the load dropped 111,332 | 235,000 |
+| A machine that had been in use for hours | About 1,200, of the 1,300 to 1,700 that `dd` gets | None | 1.1; 1.0 | 9.1; 8.8 | 354,000; 360,000 |
+| The same, on 20 of its cores | | | 1.7 | 15 | 290,000 |
+
+So the slow drains are those in which the host has to find new blocks or [new memory](memory.md) for the machine. Readers that lag keep the log from being trimmed, so its files cannot be recycled. In the fast drains no node used more than 2.2 of its 4 cores.
+I had expected data in memory to prove the point by being fast, and it was slow for the same reason. **Nothing was changed for this.** Storage that cannot take the callers' repeats as well as the load drains slowly, at its own rate,
+since a writer sends even what its caller has given up on.

@@ -26,6 +26,13 @@ only two changes, propose and promote, and no failed attempt leaves an empty seg
 and would wait for an operator where it used to move on. A successor of five replicas would fix that, but doubles the sequencer's traffic after a failover. So the successor is on the open segment's nodes and its writer is not: it can be
 ended whenever the open segment can be sealed, or the standby answers.
 
+**A roll keeps the standby.** Replicas are drawn anew at each roll, so a quarter of the rolls on nine nodes, and half on five, gave the standby a copy and replaced it. The new one had no table for a moment, every few seconds at peak,
+and each heavy writer made a new spare connection. The standby is now passed over for an equal node of its zone, until it has a quarter more free space. The price is that its disk fills later than the others.
+To prefer a standby with a table to one without a copy would have been less code, but gives up the property above.
+
+**Heavy writers hear of a swap's sequencer beforehand.** Their spare is at the standby, and a swap that names another node now moves it there when the request is stored. The handover does not wait for them.
+No append waited for that connection before either, so this shortens only the time for which they take an extra hop.
+
 **A log on `etcd` has no prepared successor.** That protocol's members are chosen apart from the log, and may come to include its standby. When the standby was lost with their majority, nobody could end
 its successor, and a live sequencer could not leave: two of three runs of the test for that failed. Such a log fails over by way of the store. Moving the standby off the members would keep the
 faster failover, but leaves a window at each change of members, and has no node to use in a cluster of five. It was not built.
