@@ -558,8 +558,8 @@ type AppendStreamResponse struct {
 	// Where the log's sequencer is, sent when that changes. A heavy writer saves a
 	// hop by going there.
 	SequencerEndpoint string `protobuf:"bytes,2,opt,name=sequencer_endpoint,json=sequencerEndpoint,proto3" json:"sequencer_endpoint,omitempty"`
-	// Where it is likely to be next if that node is lost; sent with it, and when
-	// this alone changes. A heavy writer calls WatchNode there.
+	// Where it is likely to be next: at the standby, or at the node that a pending swap
+	// names. Sent with it, and when this alone changes. A heavy writer calls WatchNode there.
 	StandbyEndpoint string `protobuf:"bytes,3,opt,name=standby_endpoint,json=standbyEndpoint,proto3" json:"standby_endpoint,omitempty"`
 	// Sent in the first response, and when it changes.
 	Routing       *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`

@@ -40,7 +40,7 @@ type router struct {
 	outage     outage
 	sparePause time.Duration // it doubles while no spare is to be had
 	suspicion  suspicion
-	// A heavy writer's router prefers the sequencer's endpoint, and keeps its spare at the standby's.
+	// A heavy writer's router prefers the sequencer's endpoint, and keeps its spare at the standby's, which a pending swap's sequencer stands in for.
 	sequencer, standby string
 
 	// While there is no active connection, so many calls wait for one.

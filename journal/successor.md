@@ -27,7 +27,7 @@ and would wait for an operator where it used to move on. A successor of five rep
 ended whenever the open segment can be sealed, or the standby answers.
 
 **A roll keeps the standby.** Replicas are drawn anew at each roll, so a quarter of the rolls on nine nodes, and half on five, gave the standby a copy and replaced it. The new one had no table for a moment, every few seconds at peak,
-and each heavy writer made a new spare connection. The standby is now passed over for an equal node of its zone, until it has a quarter more free space. The price is that its disk fills later than the others.
+and each heavy writer made a new spare connection. The standby is now passed over for an equal node that spreads the copies over as many zones, until it has a quarter more free space. The price is that its disk fills later than the others.
 To prefer a standby with a table to one without a copy would have been less code, but gives up the property above.
 
 **Heavy writers hear of a swap's sequencer beforehand.** Their spare is at the standby, and a swap that names another node now moves it there when the request is stored. The handover does not wait for them.

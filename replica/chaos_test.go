@@ -409,8 +409,6 @@ func (c *chaos) cutOff(s *slot) {
 	c.awaitTrimmed()
 }
 
-// loseEntries loses the log's end or a part of its middle, with one replica left
-// behind among the lost entries, and another before them.
 // reseat gives the safe nodes the majority of the metadata store's five members again. One that was
 // wiped may have lost its membership to the third doomed node, and to kill those would then stop the store.
 func (c *chaos) reseat() {
@@ -434,6 +432,8 @@ func (c *chaos) reseat() {
 	}
 }
 
+// loseEntries loses the log's end or a part of its middle, with one replica left
+// behind among the lost entries, and another before them.
 func (c *chaos) loseEntries(s *slot, atTail bool) {
 	c.reseat()
 	others := c.others(s)

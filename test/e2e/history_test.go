@@ -97,8 +97,12 @@ func TestArchivedHistoryOutlivesItsDisksAndGoesWhenTrimmed(t *testing.T) {
 		await(t, "a successor is prepared", func() bool { return must(log.Chain(bounded(t)))(t).Successor != nil })
 		c.awaitTidy(t, log)
 		// On a busy machine a takeover may add a segment at any moment, so the copies cannot be counted.
-		for _, s := range chain(t, log) {
+		segments := chain(t, log)
+		for i, s := range segments {
 			archived := s.Start < uint64(len(want))
+			if !archived && segments[i-1].Start == s.Start {
+				require.Regexp(t, "sequencer .* was lost", s.Reason, "the log was rolled twice")
+			}
 			require.Equal(t, archived, s.Protocol == "archive", "segment %d", s.Number)
 			require.Equal(t, archived, len(s.Nodes) == 0, "the nodes of segment %d", s.Number)
 		}

@@ -60,6 +60,7 @@ func (t *Table) suspects(p *Peer) bool {
 
 // concurs reports whether a majority has voted against a node without this one, which has missed a heartbeat of it too.
 // A takeover needs the votes of the standby and of two replicas, and would otherwise wait for the most patient of them.
+// With fewer than five nodes there is no such majority.
 func (t *Table) concurs(p *Peer) bool {
 	return t.missed(p, minOverdue) && 2*t.count(func(voter *Peer) bool { return voter != t.self && t.votesAgainst(voter, p) }) > len(t.peers)
 }

@@ -71,11 +71,12 @@ func TestAStandbyIsGivenACopyOnlyIfItsZoneOrItsDiskIsNeeded(t *testing.T) {
 		other func(*Candidate)
 		want  string
 	}{
-		"an equal":              {func(*Candidate) {}, "other"},
-		"a slightly fuller":     {func(c *Candidate) { c.Free -= c.Free / 10 }, "other"},
-		"a much fuller":         {func(c *Candidate) { c.Free /= 2 }, "standby"},
-		"one of another zone":   {func(c *Candidate) { c.Zone = "x" }, "standby"},
-		"one that was too slow": {func(c *Candidate) { c.Health = Distrusted }, "standby"},
+		"an equal":                {func(*Candidate) {}, "other"},
+		"a slightly fuller":       {func(c *Candidate) { c.Free -= c.Free / 10 }, "other"},
+		"a much fuller":           {func(c *Candidate) { c.Free /= 2 }, "standby"},
+		"one of a fourth zone":    {func(c *Candidate) { c.Zone = "w" }, "other"},
+		"one of a replica's zone": {func(c *Candidate) { c.Zone = "x" }, "standby"},
+		"one that was too slow":   {func(c *Candidate) { c.Health = Distrusted }, "standby"},
 	} {
 		nodes := []Candidate{candidate("a", "x", Healthy), candidate("standby", "y", Healthy), candidate("c", "z", Healthy), candidate("other", "y", Healthy)}
 		test.other(&nodes[3])

@@ -37,7 +37,7 @@ func (pl *Placer) ChooseStandby(s *chain.Segment, warm ...string) string {
 //
 // A standby that is given a copy is replaced, and its replacement has to fetch the deduplication table. A failover
 // meanwhile replays up to a whole segment, which takes seconds. At peak a log rolls every few seconds, so its standby
-// is passed over until it has a quarter more free space than the next node, and its disk is wanted.
+// is passed over until it has a quarter more free space than any node that could take its place.
 func SpareStandby(candidates []Candidate, replicas int, standby string) {
 	i := slices.IndexFunc(candidates, func(c Candidate) bool { return c.Node == standby })
 	if i < 0 || i >= replicas {
@@ -45,7 +45,9 @@ func SpareStandby(candidates []Candidate, replicas int, standby string) {
 	}
 	own := candidates[i]
 	for j := replicas; j < len(candidates); j++ {
-		if c := candidates[j]; c.Zone == own.Zone && c.Health <= own.Health && c.Pinned >= own.Pinned && c.Free >= own.Free/5*4 {
+		c := candidates[j]
+		spreads := c.Zone == own.Zone || c.Zone != "" && !slices.ContainsFunc(candidates[:replicas], func(r Candidate) bool { return r.Zone == c.Zone })
+		if spreads && c.Health <= own.Health && c.Pinned >= own.Pinned && c.Free >= own.Free/5*4 {
 			candidates[i], candidates[j] = c, own
 			return
 		}

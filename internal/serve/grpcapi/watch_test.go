@@ -2,11 +2,13 @@ package grpcapi_test
 
 import (
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
 )
 
 // watch returns a call that watches a node, with its first request sent.
@@ -64,4 +66,35 @@ func TestANodeThatIsCutOffTellsNobodyToLeave(t *testing.T) {
 			require.NoError(t, stream.Send(&api.WatchNodeRequest{Node: "n3"}))
 		}
 	})
+}
+
+func TestAWriterIsToldOfASwapsSequencerBeforeThatTakesOver(t *testing.T) {
+	d := start(t)
+	stream, log := d.send("", &api.Batch{}), d.cluster.Client().Log("log")
+	var sequencer, next string
+	receive := func() {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		if response.SequencerEndpoint != "" {
+			sequencer, next = response.SequencerEndpoint, response.StandbyEndpoint
+		}
+		require.NoError(t, stream.Send(&api.AppendStreamRequest{Batches: []*api.Batch{{}}}))
+	}
+	receive()
+	// On a busy machine a swap may come and go between two answers.
+	for told, endpoints := false, d.cluster.Endpoints(); !told; {
+		before, to := sequencer, slices.IndexFunc(endpoints, func(e string) bool { return e != sequencer && e != next })
+		swapped := make(chan error, 1)
+		go func() {
+			_, err := log.Swap(d.ctx, &api.Layout{Nodes: d.cluster.Names()[to : to+1]}, client.Confirmed)
+			swapped <- err
+		}()
+		for ; len(swapped) == 0; receive() {
+			told = told || next == endpoints[to] && sequencer == before
+		}
+		require.NoError(t, <-swapped)
+		receive()
+		receive()
+		told = told && sequencer == endpoints[to] // A node that has just started may decline.
+	}
 }

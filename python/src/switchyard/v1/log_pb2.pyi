@@ -250,8 +250,8 @@ class AppendStreamResponse(_message.Message):
     hop by going there.
     """
     standby_endpoint: _builtins.str
-    """Where it is likely to be next if that node is lost; sent with it, and when
-    this alone changes. A heavy writer calls WatchNode there.
+    """Where it is likely to be next: at the standby, or at the node that a pending swap
+    names. Sent with it, and when this alone changes. A heavy writer calls WatchNode there.
     """
     @_builtins.property
     def outcomes(self) -> _containers.RepeatedCompositeFieldContainer[Global___Outcome]:
