@@ -33,6 +33,8 @@ type machine struct {
 	link *link
 	// lossy is set once its disk has lost something that it had synced.
 	lossy bool
+	// deletedUnrecorded is the incarnation that deleted a copy although its record could not be saved, unless that saved one later.
+	deletedUnrecorded *node
 	// clockError is how wrong the wall clock of its next node will be.
 	clockError time.Duration
 	// leaving is set once an operator means to retire it.
@@ -184,7 +186,9 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 			if n.diskDead {
 				return syscall.EIO
 			}
-			m.counter = counter
+			if m.counter = counter; m.deletedUnrecorded == n {
+				m.deletedUnrecorded = nil
+			}
 			return nil
 		},
 		Refuted: func(why string) {
@@ -211,7 +215,11 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	}
 	n.witness = witness
 	witness.Track(vouch.SegmentsPart, store.Extents)
-	store.BeforeRemove(func(t *loop.Task) { _ = witness.Flush(t) })
+	store.BeforeRemove(func(t *loop.Task) {
+		if witness.Flush(t) != nil && m.deletedUnrecorded == nil {
+			m.deletedUnrecorded = n
+		}
+	})
 	meet := func() {
 		var names []string
 		for _, other := range m.w.machines {

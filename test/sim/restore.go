@@ -369,11 +369,11 @@ func (w *world) mayHaveShownMore(d *dossier) bool {
 		})
 }
 
-// mayBeMissing reports whether a machine is absent from a restore, or may lack what it had.
+// mayBeMissing reports whether a machine is absent from a restore, or may lack what it had, or what its record says that it has.
 func (w *world) mayBeMissing(m *machine) bool {
 	manifest, _ := recovery.ReadManifest(m.manifest)
 	if !m.absent {
-		return m.lossy || manifest.Disk != m.disk && (m.node == nil || w.listed(m.name))
+		return m.lossy || m.deletedUnrecorded != nil || manifest.Disk != m.disk && (m.node == nil || w.listed(m.name))
 	}
 	return !slices.ContainsFunc(w.machines, func(other *machine) bool {
 		manifest, _ := recovery.ReadManifest(other.manifest)
