@@ -33,8 +33,8 @@ type machine struct {
 	link *link
 	// lossy is set once its disk has lost something that it had synced.
 	lossy bool
-	// deletedUnrecorded is the incarnation that deleted a copy although its record could not be saved, unless that saved one later.
-	deletedUnrecorded *node
+	// unrecorded has the copies that its record still named when it failed to save that before a deletion, and should have named no more.
+	unrecorded []uint64
 	// clockError is how wrong the wall clock of its next node will be.
 	clockError time.Duration
 	// leaving is set once an operator means to retire it.
@@ -186,9 +186,7 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 			if n.diskDead {
 				return syscall.EIO
 			}
-			if m.counter = counter; m.deletedUnrecorded == n {
-				m.deletedUnrecorded = nil
-			}
+			m.counter = counter
 			return nil
 		},
 		Refuted: func(why string) {
@@ -216,8 +214,13 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	n.witness = witness
 	witness.Track(vouch.SegmentsPart, store.Extents)
 	store.BeforeRemove(func(t *loop.Task) {
-		if witness.Flush(t) != nil && m.deletedUnrecorded == nil {
-			m.deletedUnrecorded = n
+		if witness.Flush(t) == nil {
+			return
+		}
+		for id := range m.recordedCopies() {
+			if !slices.Contains(store.Unsettled(), id) {
+				m.unrecorded = append(m.unrecorded, id)
+			}
 		}
 	})
 	meet := func() {
@@ -296,4 +299,14 @@ func (m *machine) stop(remains func(*memfs.FS) *memfs.FS) {
 		left = remains(m.fs)
 	}
 	m.fs = left
+}
+
+func (m *machine) recordedCopies() vouch.Extents {
+	record, _ := vouch.Parse(m.counter)
+	return record.Parts[vouch.SegmentsPart]
+}
+
+// deletedUnrecorded reports whether the machine has deleted a copy that its record names, because it could not save the record first.
+func (m *machine) deletedUnrecorded() bool {
+	return slices.ContainsFunc(m.unrecorded, func(id uint64) bool { return m.recordedCopies()[id] > 0 && !m.hasFile(id) })
 }

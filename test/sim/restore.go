@@ -225,7 +225,7 @@ func (w *world) awaitRebuild(t *loop.Task) (wentOn bool) {
 		}
 		m.start()
 	}
-	truth, missing := w.audit.truth, slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !w.mayBeMissing(m) })
+	truth, missing := w.audit.truth, slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !w.mayBeMissing(m) && !m.deletedUnrecorded() })
 	for began := w.now; !w.rebuilt(); t.Sleep(20 * time.Millisecond) {
 		for _, c := range truth.Chains() {
 			if c.Recovery != nil && c.Recovery.Disabled != "" && w.audit.mayBeDeleted(c) {
@@ -369,11 +369,11 @@ func (w *world) mayHaveShownMore(d *dossier) bool {
 		})
 }
 
-// mayBeMissing reports whether a machine is absent from a restore, or may lack what it had, or what its record says that it has.
+// mayBeMissing reports whether a machine is absent from a restore, or may lack what it had.
 func (w *world) mayBeMissing(m *machine) bool {
 	manifest, _ := recovery.ReadManifest(m.manifest)
 	if !m.absent {
-		return m.lossy || m.deletedUnrecorded != nil || manifest.Disk != m.disk && (m.node == nil || w.listed(m.name))
+		return m.lossy || manifest.Disk != m.disk && (m.node == nil || w.listed(m.name))
 	}
 	return !slices.ContainsFunc(w.machines, func(other *machine) bool {
 		manifest, _ := recovery.ReadManifest(other.manifest)
