@@ -182,6 +182,8 @@ func (e *Engine) diagnoseLog(s *ClusterStatus, c *chain.Chain, fault string, com
 	l.Stopped = true
 	if c.Recovering() {
 		s.found.say(Fault, "%v", c.Refusal())
+	} else if others := e.Peers.HeardBy(open.Sequencer); e.Peers.Get(open.Sequencer).Down && len(others) > 0 {
+		s.found.say(Symptom, "log %q takes no appends at %s, which cannot reach its sequencer on %s, though %s can: mend that link", c.Name, e.Name, open.Sequencer, others[0])
 	} else if e.Peers.Lost(open.Sequencer, open.Incarnation, log.Opened) {
 		s.found.say(Symptom, "log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet; if that lasts, bring back the nodes that are down", c.Name, open.Sequencer)
 	} else if err := e.Gateway.NoRoom(log); err != nil {

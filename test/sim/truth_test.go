@@ -37,6 +37,18 @@ func TestStatusNamesTwoNodesThatCannotConnect(t *testing.T) {
 	})
 }
 
+func TestANodeThatHasLostOnlyItsOwnLinksToALogAdvisesNoLoss(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.swapTo("quorum", "n1", "n2", "n3")
+		s.cutFrom("n5", "n1", "n2")
+		s.wait(3 * time.Second)
+		n5 := s.machines[4]
+		s.says("takes no appends at n5, which cannot reach its sequencer on n1", n5)
+		problems := strings.Join(s.clusterStatus(n5).Problems, "\n")
+		s.expect(!strings.Contains(problems, "accept-loss"), "n5 says %s", problems)
+	})
+}
+
 func TestStatusNamesANodeThatCannotReachTheStore(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("", "n3", storeName))

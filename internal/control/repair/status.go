@@ -143,6 +143,11 @@ func (k *Repairer) describeMissing(c *chain.Chain, first, last *chain.Segment) s
 		return fmt.Sprintf("log %q is missing positions %d to %d, because its restore found no copy of them: restore again with the node or archive that has one, %s",
 			c.Name, first.Start, last.End.Position, remedy(c, first, last))
 	}
+	for _, node := range k.Nodes(first) {
+		if others := k.peers.HeardBy(node); k.peers.Get(node).Down && len(others) > 0 { // Nothing is lost, so nothing should be given up.
+			return fmt.Sprintf("%s cannot reach positions from %d on of log %q, though %s reaches their copy on %s: mend that link", k.Name, first.Start, c.Name, others[0], node)
+		}
+	}
 	if last.End == nil {
 		return fmt.Sprintf("log %q may be missing positions from %d on, because too few of their copies answer (%s): bring those nodes back, %s",
 			c.Name, first.Start, nodes, remedy(c, first, last))
