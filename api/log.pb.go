@@ -632,7 +632,8 @@ type Routing struct {
 	Endpoints []string `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// This node cannot reach the log, and the endpoints are those that might. It still
 	// holds what it was sent, since it may be they that are dead. So leave only for a
-	// node that is serving, as WatchNode or a health check of switchyard.v1.Log says.
+	// node that is serving, as WatchNode or a health check of switchyard.v1.Log says,
+	// or for one of these endpoints that WatchNode says is in touch.
 	// It is repeated in each empty response for as long as it holds.
 	Leave         bool `protobuf:"varint,2,opt,name=leave,proto3" json:"leave,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -732,7 +733,7 @@ type WatchNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of this node.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Whether this node is worth moving to: it is ready, and in touch with the others.
+	// Whether this node is worth moving to: it is in touch, and knows of no log that another could serve and it cannot.
 	Serving bool `protobuf:"varint,2,opt,name=serving,proto3" json:"serving,omitempty"`
 	// The watched node is lost or stopping. Send whatever is unanswered here instead.
 	Leave bool `protobuf:"varint,3,opt,name=leave,proto3" json:"leave,omitempty"`
@@ -741,7 +742,10 @@ type WatchNodeResponse struct {
 	SameZone  []string `protobuf:"bytes,5,rep,name=same_zone,json=sameZone,proto3" json:"same_zone,omitempty"`
 	// Before a connection that is not urgent, or a retry after repeated refusals, wait
 	// for a random part of this many milliseconds. It grows with the number of clients.
-	SpreadMs      uint32 `protobuf:"varint,6,opt,name=spread_ms,json=spreadMs,proto3" json:"spread_ms,omitempty"`
+	SpreadMs uint32 `protobuf:"varint,6,opt,name=spread_ms,json=spreadMs,proto3" json:"spread_ms,omitempty"`
+	// Whether this node is ready, and reaches a majority of the nodes. With some links
+	// cut, every node may be in touch and none serving, since each lacks another log.
+	InTouch       bool `protobuf:"varint,7,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +820,13 @@ func (x *WatchNodeResponse) GetSpreadMs() uint32 {
 		return x.SpreadMs
 	}
 	return 0
+}
+
+func (x *WatchNodeResponse) GetInTouch() bool {
+	if x != nil {
+		return x.InTouch
+	}
+	return false
 }
 
 // An Outcome is the answer to one batch.
@@ -2037,14 +2048,15 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12\x14\n" +
 	"\x05leave\x18\x02 \x01(\bR\x05leave\"&\n" +
 	"\x10WatchNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\xaf\x01\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\xca\x01\n" +
 	"\x11WatchNodeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x14\n" +
 	"\x05leave\x18\x03 \x01(\bR\x05leave\x12\x1c\n" +
 	"\tendpoints\x18\x04 \x03(\tR\tendpoints\x12\x1b\n" +
 	"\tsame_zone\x18\x05 \x03(\tR\bsameZone\x12\x1b\n" +
-	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\"Q\n" +
+	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x19\n" +
+	"\bin_touch\x18\a \x01(\bR\ainTouch\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x9d\x02\n" +

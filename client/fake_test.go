@@ -88,6 +88,8 @@ type fakeNode struct {
 	behind  atomic.Bool // readers get only empty responses
 	// cutOff is what the node says in empty responses, while it takes itself to be cut off.
 	cutOff atomic.Pointer[api.Routing]
+	// lacksALog is set if it cannot reach the sequencer of some other log.
+	lacksALog atomic.Bool
 
 	// Scripts. An error from one ends the call.
 	onRequest func(*api.AppendStreamRequest) error
@@ -337,7 +339,8 @@ func (n *fakeNode) WatchNode(stream api.Log_WatchNodeServer) error {
 		if node != watched.Load() {
 			return
 		}
-		response := &api.WatchNodeResponse{Node: n.endpoint, Serving: n.cutOff.Load() == nil, SameZone: n.sameZone}
+		response := &api.WatchNodeResponse{Node: n.endpoint, InTouch: n.cutOff.Load() == nil, SameZone: n.sameZone}
+		response.Serving = response.InTouch && !n.lacksALog.Load()
 		f.locked(func() {
 			response.Leave, response.Endpoints, response.SpreadMs = slices.Contains(f.lost, node), f.up, uint32(f.spread.Milliseconds())
 		})

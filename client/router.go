@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -391,7 +392,7 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 		return
 	}
 	// Any node may be the active one, since a call may be what mends the cluster. A spare has to be worth moving to.
-	if err == nil && r.state != connecting && !r.doesBetter(first) {
+	if err == nil && r.state != connecting && !r.doesBetter(c, first) {
 		err = errCutOff
 	}
 	if err != nil {
@@ -417,8 +418,18 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 
 // doesBetter reports whether a node that has given this response is worth moving to. If a majority is lost,
 // no node is serving. One that answers is then still better than one that is silent, and may take the call that mends the cluster.
-func (r *router) doesBetter(response *api.WatchNodeResponse) bool {
-	return response.GetServing() || response != nil && r.state == searching && r.suspicion.why == errSilent
+//
+// Nor may any be serving when a few links are cut, if each has lost the sequencer of some log. The active node then names those that reach this one's.
+func (r *router) doesBetter(c *conn, response *api.WatchNodeResponse) bool {
+	switch {
+	case response.GetServing():
+		return true
+	case response == nil || r.state == settled:
+		return false
+	case r.suspicion.why == errSilent:
+		return r.state == searching
+	}
+	return response.InTouch && slices.Contains(r.suspicion.among, c.node.endpoint)
 }
 
 func (r *router) attemptFailed(why error) {
@@ -451,10 +462,10 @@ func (r *router) told(c *conn, response *api.WatchNodeResponse) {
 	case r.state == settled && c.node.endpoint == r.sequencer:
 		r.move(errMoving)
 	case r.state == settled, r.state == leaving:
-	case !response.Serving && r.state == asking:
+	case !r.doesBetter(c, response) && r.state == asking:
 		r.nodes.blame(c.node, errCutOff)
 		r.search()
-	case !r.doesBetter(response):
+	case !r.doesBetter(c, response):
 	case r.suspicion.why == errCutOff:
 		r.move(errCutOff)
 	default:

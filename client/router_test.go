@@ -460,6 +460,25 @@ func TestClientsLeaveNodesThatSayTheyAreCutOff(t *testing.T) {
 	}
 }
 
+func TestAClientGoesToANodeThatReachesItsLogThoughNoneReachesEveryLog(t *testing.T) {
+	for _, name := range []string{"a writer", "a follower"} {
+		t.Run(name, func(t *testing.T) {
+			virtually(t, 5, func(t *testing.T, f *fakeCluster, log *Log) {
+				call := calls[name](t, f, log)
+				for _, n := range f.nodes {
+					n.lacksALog.Store(true)
+				}
+				f.cutOff(f.nodes[0])
+				f.nodes[0].cutOff.Store(&api.Routing{Leave: true, Endpoints: []string{f.nodes[3].endpoint}})
+				takes(t, 0, silence, call)
+				if streams := f.nodes[1].streams.Load() + f.nodes[2].streams.Load(); streams > 0 {
+					t.Error("the client went to a node that was not named")
+				}
+			})
+		})
+	}
+}
+
 func TestAdviceThatCannotBeFollowedAtFirstIsFollowedLater(t *testing.T) {
 	virtually(t, 2, func(t *testing.T, f *fakeCluster, log *Log) {
 		f.nodes[1].frozen.shut()

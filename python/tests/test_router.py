@@ -172,6 +172,17 @@ def test_calls_leave_two_nodes_that_say_they_are_cut_off(call: Call) -> None:
             assert await call(log) == 2
 
 
+def test_a_writer_goes_to_a_node_that_reaches_its_log_though_none_reaches_every_log() -> None:
+    @virtually(3)
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
+        for node in cluster.nodes:
+            node.lacks_a_log = True
+        for node in cluster.nodes[:2]:
+            node.isolate()
+        with takes(0, SILENCE):
+            assert await append(log) == 2
+
+
 def test_a_silent_node_is_left_even_if_no_other_is_serving() -> None:
     @virtually(3)
     async def scenario(cluster: Cluster, log: aio.Log) -> None:

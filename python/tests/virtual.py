@@ -72,7 +72,7 @@ class Node:
         self.awake, self.answering = asyncio.Event(), asyncio.Event()  # A node that is only awake sends keepalives.
         self.awake.set()
         self.answering.set()
-        self.dead = self.cut_off = self.tails_stick = False
+        self.dead = self.cut_off = self.lacks_a_log = self.tails_stick = False
         self.same_zone: list[str] = []
         self.outcome = log_pb2.Outcome(position=number)
         self.accepted = self.questions = self.streams = self.swaps = 0
@@ -133,7 +133,8 @@ class Node:
         cluster = self.cluster
         response = log_pb2.WatchNodeResponse(
             node=self.endpoint,
-            serving=not self.cut_off,
+            serving=not self.cut_off and not self.lacks_a_log,
+            in_touch=not self.cut_off,
             leave=self.watches[pipe] in cluster.lost,
             endpoints=cluster.up,
             same_zone=self.same_zone,

@@ -73,8 +73,13 @@ func (s *Server) inAnotherZone(name string) bool {
 
 // serving reports whether this node is worth moving to.
 func (s *Server) serving() bool {
+	return s.inTouch() && s.routing.Load().serving
+}
+
+// inTouch reports whether this node can serve the logs whose sequencers it reaches.
+func (s *Server) inTouch() bool {
 	r := s.routing.Load()
-	return r != nil && r.serving && !slices.Contains(r.lost, s.Engine.Name) && (s.Ready == nil || s.Ready())
+	return r != nil && r.otherwise == nil && !slices.Contains(r.lost, s.Engine.Name) && (s.Ready == nil || s.Ready())
 }
 
 func (s *Server) leaveFor(nodes []string) *api.Routing {

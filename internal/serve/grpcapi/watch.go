@@ -123,7 +123,8 @@ func (s *Server) respond(w *watcher) error {
 		spread = spreadPerTLSClient
 	}
 	response := &api.WatchNodeResponse{
-		Node: s.Engine.Name, Serving: s.serving(), SpreadMs: uint32(s.watchers.count.Load() * int64(spread) / int64(time.Millisecond)),
+		Node: s.Engine.Name, Serving: s.serving(), InTouch: s.inTouch(),
+		SpreadMs: uint32(s.watchers.count.Load() * int64(spread) / int64(time.Millisecond)),
 	}
 	if r := s.routing.Load(); r != nil {
 		response.Leave = response.Serving && slices.Contains(r.lost, w.node)

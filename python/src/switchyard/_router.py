@@ -250,7 +250,7 @@ class Router:
             while response is not None and not connection.left.done():
                 response = await connection.listen()
                 if response is not None and connection is self._spare:
-                    self._told(response)
+                    self._told(connection, response)
         except TimeoutError:
             self._watch_failed(connection, errors.Unknown(_SILENT))
         except errors.Error as error:
@@ -265,16 +265,21 @@ class Router:
                 self._learn(first)
             self._wake()
             self._settle()
-        elif first is None or not self._does_better(first):
+        elif first is None or not self._does_better(connection, first):
             self._attempt_failed(CUT_OFF)
         else:
             self._drop_spare()
             self._spare, self._candidate = connection, None
-            self._told(first)
+            self._told(connection, first)
 
-    def _does_better(self, response: log_pb2.WatchNodeResponse) -> bool:
-        """A spare has to be serving. But if no node is, one that answers is still better than one that is silent."""
-        return response.serving or (self._state is State.SEARCHING and self._suspicion.why == _SILENT)
+    def _does_better(self, connection: Connection, response: log_pb2.WatchNodeResponse) -> bool:
+        """A spare has to be serving. But if no node is, one that answers is still better than one that is silent,
+        and one that the active node has named may reach this log though it lacks another."""
+        if response.serving or self._state is State.SETTLED:
+            return response.serving
+        if self._suspicion.why == _SILENT:
+            return self._state is State.SEARCHING
+        return response.in_touch and connection.endpoint in self._suspicion.among
 
     def _attempt_failed(self, why: object) -> None:
         assert self._candidate is not None
@@ -289,7 +294,7 @@ class Router:
         else:
             self._enter(State.IDLE)
 
-    def _told(self, response: log_pb2.WatchNodeResponse) -> None:
+    def _told(self, spare: Connection, response: log_pb2.WatchNodeResponse) -> None:
         """Acts on a response to the spare's watch."""
         self._learn(response)
         if response.leave:
@@ -298,10 +303,9 @@ class Router:
             self._settle()
         elif self._state is State.LEAVING:
             pass
-        elif not self._does_better(response):
+        elif not self._does_better(spare, response):
             if self._state is State.ASKING:
-                assert self._spare is not None
-                self.nodes.blame(self._spare.endpoint, CUT_OFF)
+                self.nodes.blame(spare.endpoint, CUT_OFF)
                 self._search()
         elif self._suspicion.why == CUT_OFF:
             self._move(CUT_OFF)

@@ -290,7 +290,8 @@ class Routing(_message.Message):
     leave: _builtins.bool
     """This node cannot reach the log, and the endpoints are those that might. It still
     holds what it was sent, since it may be they that are dead. So leave only for a
-    node that is serving, as WatchNode or a health check of switchyard.v1.Log says.
+    node that is serving, as WatchNode or a health check of switchyard.v1.Log says,
+    or for one of these endpoints that WatchNode says is in touch.
     It is repeated in each empty response for as long as it holds.
     """
     @_builtins.property
@@ -341,15 +342,20 @@ class WatchNodeResponse(_message.Message):
     ENDPOINTS_FIELD_NUMBER: _builtins.int
     SAME_ZONE_FIELD_NUMBER: _builtins.int
     SPREAD_MS_FIELD_NUMBER: _builtins.int
+    IN_TOUCH_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     """The name of this node."""
     serving: _builtins.bool
-    """Whether this node is worth moving to: it is ready, and in touch with the others."""
+    """Whether this node is worth moving to: it is in touch, and knows of no log that another could serve and it cannot."""
     leave: _builtins.bool
     """The watched node is lost or stopping. Send whatever is unanswered here instead."""
     spread_ms: _builtins.int
     """Before a connection that is not urgent, or a retry after repeated refusals, wait
     for a random part of this many milliseconds. It grows with the number of clients.
+    """
+    in_touch: _builtins.bool
+    """Whether this node is ready, and reaches a majority of the nodes. With some links
+    cut, every node may be in touch and none serving, since each lacks another log.
     """
     @_builtins.property
     def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -366,10 +372,11 @@ class WatchNodeResponse(_message.Message):
         endpoints: _abc.Iterable[_builtins.str] | None = ...,
         same_zone: _abc.Iterable[_builtins.str] | None = ...,
         spread_ms: _builtins.int = ...,
+        in_touch: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoints", b"endpoints", "leave", b"leave", "node", b"node", "same_zone", b"same_zone", "serving", b"serving", "spread_ms", b"spread_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoints", b"endpoints", "in_touch", b"in_touch", "leave", b"leave", "node", b"node", "same_zone", b"same_zone", "serving", b"serving", "spread_ms", b"spread_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
