@@ -2,7 +2,7 @@
 
 - **Question.** How do twelve readers each get 150 MB/s without slowing the appends, when a pair of machines often cannot carry the log once?
 - **Answer.** A heavy reader takes ranges of the log from several nodes at once. Nodes send to readers only what the appends leave of their links.
-- **Status.** It stands, and replaced [a tree](#before-the-readers-tree). The target for the readers' lag is **missed**. With readers minutes behind, all appends are carried with no handover, which is [shown only at 20,000 a second on capped links](#on-capped-links). The aim of a p99 within twice that without readers is **missed** in three runs of five.
+- **Status.** It stands, and replaced [a tree](#before-the-readers-tree). The target for the readers' lag is **missed**. With readers minutes behind, all appends are carried with no handover, which is [shown only at 20,000 a second on capped links](#on-capped-links). The aim of a p99 within twice that without readers is **missed** in three runs of five, and in every run of [a repeat on one machine](#capped-links-again-on-one-machine). There, on steady links with room to spare, readers at the tail **lagged eight times as much as under `969ebed`**.
 - **Commits.** `3c2e90d` has the stripes and removes the tree, which `146d052` is the last to have. `3db3231` keeps a status behind its entries. `bd67dbe` limits history on every node, and [starved followers](#on-machines-that-are-short-of-processor-time) until they had their own shares again.
 
 ## The problem
@@ -162,7 +162,45 @@ Followers therefore have their shares of 32 MiB/s again, and wait in a line of t
 | `318e597` with only the followers' at 32 MiB/s, which was kept | 40 | 34; 223; 418 | 49; 172; 243 |
 
 The appends pay for it. At 18,000 a second with 3,000 light clients the servers were saturated: `2219e7d` gave the appends a p99 of 3,448 and the followers one of 2,516, and `9e59075` gave 887 and 33,284.
-The runs on capped links have not been repeated since. Their readers of history are limited as they were, but followers may again take 32 MiB/s of a replica's link.
+Readers of history are limited as they were, but followers may again take 32 MiB/s of a replica's link.
+
+## Capped links again, on one machine
+
+This repeats [the runs on capped links](#on-capped-links) with `e60dc87`, by turns with `969ebed`. **It is scaled to 20,000 appends a second, and is not on separate machines.** Seven servers, the writers and twelve readers shared 8 or 10 cores
+of a machine that ran other tests, and the data was in memory. Each server had a network namespace, behind a router that capped it each way with `tc`'s `tbf` and a queue of 50 ms. The clients' links had no cap. Times are in milliseconds.
+
+**Readers 1, 2, ... 12 minutes behind,** on links of 350 Mbit/s. Each cluster ran for 30 s without readers, and then for 40 s with them.
+
+| Build | No readers: p50; p99 | With readers: p50; p99; worst | Ratio of p99s | Appends a second; refused | Handovers that were no roll | The readers got, a second: in all; the slowest |
+|---|---|---|---|---|---|---|
+| `e60dc87` | 1.3; 6.6 | 8.6; 51; 168 | **7.8** | All; 0 | 0 | 68,000; 1,664 |
+| `969ebed` | 1.3; 6.7 | 5,829; 30,114; 32,702 | | 13,487; 5,959 | 12 | 65,000; 2,763 |
+| `e60dc87` | 1.4; 6.7 | 8.5; 62; 154 | **9.3** | All; 0 | 0 | 63,000; 2,472 |
+| `969ebed` | 1.3; 6.9 | 5,194; 31,425; 32,399 | | 12,632; 16,999 | 13 | 59,000; 2,842 |
+| `e60dc87` | 1.8; 9.9 | 8.6; 43; 115 | **4.3** | All; 0 | 0 | 72,000; 3,045 |
+| `969ebed` | 1.2; 6.9 | 4,264; 24,560; 25,925 | | 12,775; 310 | 13 | 66,000; 3,057 |
+| `e60dc87`, a trial with readers 15 s apart | 1.4; 6.5 | 8.1; 47; 92 | **7.2** | All; 0 | 0 | 70,000; 382 |
+
+Every log was read back whole, and matched what had been acknowledged and what each reader had got. Readers add 33 to 55 ms to the appends' p99, about as before. The ratio is worse because these links are quicker without readers.
+In each run of `e60dc87` some reader got nothing for a second or two.
+
+**Readers at the tail,** with trimming, ten swaps, and the sequencer's node killed. The lag is the worst reader's. In every run all appends were carried, and all twelve readers found every entry as acknowledged. The bare relay was not run.
+
+| Links, and length | `e60dc87`: the lag's p50; p99; worst | The appends' | `969ebed`: the lag's | The appends' |
+|---|---|---|---|---|
+| 1,333 Mbit/s, 5 minutes | 16; 58; 265 | 1.8; 6.5; 70 | 2.9; 7.3; 70 | 2.2; 5.2; 44 |
+| 1,333 Mbit/s, 5 minutes | 16; 61; 269 | 2.0; 7.3; 78 | 2.7; 8.0; 86 | 2.0; 5.6; 54 |
+| 1,333 Mbit/s, 5 minutes | 17; 62; 352 | 2.1; 7.4; 95 | 3.1; 7.4; 62 | 2.3; 5.3; 43 |
+| 10 Gbit/s, 1 minute | 4.6; 13; 58 | 2.6; 7.6; 49 | 2.8; 8.6; 34 | 2.1; 6.5; 24 |
+| 10 Gbit/s, 1 minute | 5.3; 13; 36 | 3.0; 8.1; 29 | Not run | |
+| 10 Gbit/s, 1 minute | 6.3; 16; 57 | 3.5; 9.5; 48 | Not run | |
+| 10 Gbit/s, 1 minute | 6.0; 16; 52 | 3.3; 9.8; 44 | Not run | |
+
+**On these steady links stripes lag more than `969ebed` does.** The likely cause is the burst: one stripe of 512 KiB for twelve readers takes 38 ms at 1,333 Mbit/s, since the stripe was not scaled with the links, and most of the gap closes at 10 Gbit/s.
+The appends' p99 and their worst were higher too, and we did not look into that.
+
+**There was one needless handover,** in the first run at 10 Gbit/s. The standby took over from a live sequencer just as the first segment was full, and appends paused for 28 ms. The cores were 78% busy. We did not find the cause.
+In the other runs of both builds the only handovers were rolls, swaps and two for the killed node.
 
 ## Limits
 
