@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/partition"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
@@ -63,4 +66,28 @@ func TestNodesThatAreCutOffTellTheirClientsToLeave(t *testing.T) {
 
 	heal()
 	awaitHealth(stranded[0], health.HealthCheckResponse_SERVING)
+}
+
+// The fifth node loses only its link to the sequencer. It is still in touch, and sends a single call elsewhere too.
+func TestATailCheckIsNotKeptAtANodeThatHasLostOnlyTheSequencer(t *testing.T) {
+	t.Parallel()
+	c := startCuttable(t, 5)
+	ctx, stranded := bounded(t), c.Nodes()[4:]
+	require.NoError(t, at(t, c.Node("n1")).CreateLog(ctx, "log", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}))
+	defer c.network.Cut(slices.Concat(partition.Links(stranded, c.Nodes()[:1]), partition.Links(c.Nodes()[:1], stranded)))(true)
+
+	log := api.NewLogClient(dialBare(t, stranded[0]))
+	await(t, "a tail check says why it has failed", func() bool {
+		_, err := log.Tail(ctx, &api.TailRequest{Log: "log"})
+		if err == nil { // On a busy machine another node may have taken over.
+			_, err := at(t, c.Node("n1")).Log("log").Swap(ctx, &api.Layout{Nodes: []string{"n1", "n2", "n3"}})
+			require.NoError(t, err)
+			return false
+		}
+		return strings.Contains(err.Error(), "and another can")
+	})
+	watch, err := log.WatchNode(ctx)
+	require.NoError(t, err)
+	require.NoError(t, watch.Send(new(api.WatchNodeRequest)))
+	require.True(t, must(watch.Recv())(t).InTouch)
 }

@@ -163,7 +163,7 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 			if err != nil {
 				return nil, err
 			}
-			tail, err := s.Engine.Gateway.Tail(t, log)
+			tail, err := s.tailUnlessCutFrom(t, log)
 			if err != nil && log.Deleted {
 				continue // Another log may have had the name all along.
 			} else if err != nil {

@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -125,6 +127,25 @@ func (s *Server) route(log string, keepalive bool, told **api.Routing) *api.Rout
 	}
 	*told = now
 	return now
+}
+
+// tailUnlessCutFrom makes a tail check. A single call has no keepalive that could say to leave, so it fails when one
+// would, if this node has lost only the log's sequencer and knows of others that hear it. A writer's first append waits for such a call.
+func (s *Server) tailUnlessCutFrom(t *loop.Task, log *virtuallog.Log) (*sequencer.Tail, error) {
+	stop := func() {}
+	defer func() { stop() }()
+	return loop.Await(t, func(done func(*sequencer.Tail, error)) {
+		var review func()
+		review = func() {
+			if r := s.routing.Load(); r != nil && r.otherwise == nil && r.leave[log.Name()] != nil {
+				done(nil, api.Errorf(api.Error_UNKNOWN, "this node cannot reach the sequencer of log %q, and another can", log.Name()))
+				return
+			}
+			stop = t.After(api.Keepalive, review)
+		}
+		stop = t.After(api.Keepalive, review)
+		s.Engine.Gateway.CheckTail(log, done)
+	})
 }
 
 // A healthServer says of the Log service whether this node is worth moving to, and of the node as a whole that it is alive.
