@@ -1,9 +1,9 @@
 # The promises, on separate machines
 
 - **Question.** Do the six promises hold, to someone who did not write the code, while real links are cut and machines lose power under load?
-- **Answer.** In three rounds no client got a wrong answer. In the last, every log served within seconds wherever its majorities lived. But on machines that are short of processor time, a reader that is far behind may not catch up.
-- **Status.** [The third round](#the-third-round) is the check of release 0.1.0. The others are of their own builds, and clients now [leave a node](../spare-connection.md) in another way.
-- **Commits.** Runs A to D are of `1eba3cc`, and E and F of `52781c5`. [The second round](#the-second-round) found failures that these runs could not. The third ran from `46e374d` to `c26daf9`, and led to `72b9d26`.
+- **Answer.** In six rounds no client got a wrong answer. The fourth and fifth found clients that waited for up to half a minute under partial cuts. In the last, after the fixes, no append waited for more than 3.9 s under such cuts. But on machines that are short of processor time, a reader that is far behind may not catch up.
+- **Status.** [The sixth round](#the-sixth-round) is the latest check, and [the third](#the-third-round) is that of release 0.1.0. Each is of its own builds, and since the first two, clients [leave a node](../spare-connection.md) in another way.
+- **Commits.** Runs A to D are of `1eba3cc`, and E and F of `52781c5`. [The second round](#the-second-round) found failures that these runs could not. The third ran from `46e374d` to `c26daf9`, and led to `72b9d26`. The fourth is of `e60dc87` and `e2cd76a`, the fifth of `785199e`, and the sixth of `8bca06a`.
 
 ## What was checked
 
@@ -221,3 +221,69 @@ The recorder had one fault of its own: in a calm run without light clients, it c
 
 Old, empty and damaged disks, wrong clocks, the archive, restores, the Python and HTTP clients, and loads near the target were not tried. An entry of the main log had to survive only until it was trimmed.
 A planned successor's nodes were not cut off on purpose, and `status` was checked only for being healthy at the end.
+
+## The fourth round
+
+This round and the next two used the third round's recorder, and each was run by someone who had written none of the code. **No client got a wrong answer, but promise 6 did not hold under some partial cuts.**
+
+The recorder now also checks cursors: no trim passes an acknowledged one, the limits of 1,000 and 1,024 hold, and refusals and listings are truthful. It sends batches of up to 1 MB, looks up single entries, and makes more kinds of partial cut.
+In a *ring*, each of the five nodes reaches only two others. All 26 falsifications of a record were caught. One check was loosened, to allow `UNKNOWN` behind `EXPIRED` as [the API's page](../../docs/api.md#pipelines) does.
+In the tables below, the worst append includes any time for which a log had no majority.
+
+| Commit | Where | Run | Seconds | Faults | Swaps | Entries | Worst append, s |
+|---|---|---|---|---|---|---|---|
+| `e60dc87` | Separate | Mixed | 235 | 18 | 652 | 2,881,048 | 7.0 |
+| `e60dc87` | Separate | Partial cuts of 14 s, with rolls | 215 | 12 | 0 | 2,639,692 | 2.5 |
+| `e60dc87` | Separate | Losses of power, capped disks, bursts | 190 | 11 | 291 | 4,167,799 | 4.8 |
+| `e60dc87` | Separate | With five replicas | 170 | 32 | 747 | 1,774,340 | 3.4 |
+| `e2cd76a` | Separate | Mixed | 130 | 9 | 355 | 1,567,651 | 3.4 |
+| `e60dc87` | One machine | Partial cuts | 225 | 12 | 0 | 3,337,387 | 2.3 |
+| `e60dc87` | One | Mixed | 200 | 38 | 722 | 3,002,449 | 4.1 |
+| `e60dc87` | One | Bursts | 170 | 14 | 599 | 5,724,249 | 3.7 |
+| `e2cd76a` | One | Rings | 205 | 8 | 646 | 2,560,622 | 20.8 |
+
+- No check failed in 623,854 calls on cursors and 248,365 lookups. Handovers did not go round in circles under partial cuts.
+- **With three links cut and four logs, no node called itself serving, and a few clients waited out the whole cut of 30 s.** That happened at `c26daf9` too. It is fixed in `785199e`.
+- `status` at such a node pointed to `accept-loss`. That is fixed in `cd3b561`.
+- **Not fixed:** followers still lagged by up to 129 s after bursts on separate machines.
+
+## The fifth round
+
+This is of `785199e`. No client got a wrong answer. With the same three links cut, the worst wait in four runs was 1.0 s.
+
+| Where | Run | Seconds | Faults | Swaps | Entries | Worst append, s |
+|---|---|---|---|---|---|---|
+| One machine | Rings | 85 | 3 | 200 | 1,176,439 | 6.8 |
+| One, TLS | Mixed | 170 | 21 | 546 | 2,153,067 | 13.7, which spans a split of all five and the next fault |
+| Separate | Mixed, with losses of power | 175 | 13 | 469 | 2,267,305 | 3.9 |
+| Separate | Partial cuts and rings | 175 | 6 | 0 | 2,238,746 | 5.3 |
+| One | Rings | 115 | 3 | 0 | 1,442,765 | 12.1 |
+| One | Rings, seed 105 | 145 | 3 | 0 | 1,341,506 | 10.1 |
+| One | Rings, seed 106 | 145 | 3 | 0 | 1,385,497 | 17.8 |
+
+- **In a ring, quiet writers that renewed their epoch by a tail check waited for up to 17.8 s**, while their log served others. That is fixed in `8bca06a`.
+- **Not fixed:** a client that uses four logs goes back and forth when no node reaches them all. 2% of its appends took 0.9 to 2.7 s. The number of connections did not keep growing.
+- **Not fixed:** when appends wait at a node that is cut from the sequencer, `status` says that the log "does not serve" and "cannot keep up", although it serves elsewhere.
+
+## The sixth round
+
+This is of `8bca06a`. **No client got a wrong answer, and in twelve rings no append waited for more than 3.9 s, nor any tail check of a client that could move for more than 3.1.** Quiet writers still waited about 3 s in nearly every ring.
+The heavy writers sent 3,000 or 4,000 entries a second, beside 2,000 light clients. All the machines were virtual: one of 8 cores, or five of 2 cores and one of 4 for the clients.
+
+| Where | Run | Seconds | Faults | Swaps | Entries | Worst append, s |
+|---|---|---|---|---|---|---|
+| One machine | Rings of 40 s, seed 106 | 145 | 3 | 0 | 1,365,092 | 3.8 |
+| One | Rings of 40 s, seed 105 | 145 | 3 | 0 | 1,394,493 | 3.1 |
+| One | Rings of 40 s, seed 104 | 145 | 3 | 280 | 1,497,087 | 3.4 |
+| One | Mixed | 170 | 18 | 516 | 1,848,828 | 8.1, from a split of all five for 5 s |
+| Separate | Three rings of 25 s, and other partial cuts | 175 | 6 | 0 | 1,855,326 | 3.2 |
+| Separate | Mixed, with losses of power; one node was not started again | 175 | 13 | 459 | 1,893,747 | 6.8, when all five lost power and four returned |
+| Separate | The same faults, with every node started again | 175 | 13 | 481 | 1,943,652 | 3.7 |
+
+**One check failed, through a fault of the test.** After the last loss of power, the script that starts a node returned without starting one, probably because it still saw the killed process. So three followers that were tied to that node never finished.
+Started by hand, the node rejoined and gave the same entries as another node for all that they had missed. The script was changed to wait for the old process and to fail if it starts none, and the run was repeated with the same checks.
+
+Once the main log waited out a cut of two nodes for 5 s. By the nodes' logs, its tail could not be decided without those two.
+
+A seed fixes the order of the faults, but they are aimed at whichever nodes lead. So these rings are not link for link those of the fifth round, which also ran on another machine.
+TLS, bursts and five replicas were not tried again, nor were the three findings above that are not fixed. What [the third round](#the-third-round) left untried was not tried here either.
