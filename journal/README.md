@@ -18,11 +18,11 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 
 ## What is left open
 
-- **After a blackout with 60,000 clients, the backlog stayed in one run of three** on the slower of our machines. [The likely cause](many-connections.md#what-limits-it) is its one disk, once readers have fallen behind and nothing is trimmed.
-- With 60,000 clients [the targets for latency and CPU are missed](many-connections.md#the-headline-benchmark), and a stream's request [may wait unread for seconds](queued-streams.md#a-backlog-that-did-not-drain).
-- At peak a failover [misses its target](failure-detection.md#measured), and the calm path [costs more CPU, and has a quarter less maximum throughput](data-path.md#on-32-cores), than `7b2e298`.
-- Twelve readers on separate machines [do not keep up at peak](fan-out.md). On a machine that is short of processor time, one that is far behind [may not catch up](fan-out.md#limits) until the load falls.
-- [The large log](runs/large-log.md) has not been read back from end to end, since its host took eight machines away.
+- **[The large log](runs/large-log.md) has been read back from end to end only at 18 GB, on one machine.** The run at full size lost eight machines to its host, and should be repeated.
+- Twelve readers on separate machines [do not keep up at peak](fan-out.md), and on steady links of a gigabit they [lag eight times as much](fan-out.md#capped-links-again-on-one-machine) as with the tree. On a machine that is short of processor time, one that is far behind [may not catch up](fan-out.md#limits) until the load falls.
+- With 60,000 clients [the targets for latency and CPU are missed](many-connections.md#the-headline-benchmark), a blackout's backlog [drains slowly on slow storage](many-connections.md#what-limits-it), and a stream's request [may wait unread for seconds](queued-streams.md#a-backlog-that-did-not-drain).
+- At peak a failover [misses its target](failure-detection.md#the-release) by a few milliseconds, and a reader now and then falls a second or two behind in one. Twenty calm minutes have not been run since the votes last changed.
+- With some links cut, a client of several logs [may go back and forth](runs/promises-on-separate-machines.md#the-fifth-round), and `status` may say that a log does not serve when only one node cannot reach it.
 - A flood within a principal's share, or of TLS handshakes, [can triple another log's p99](admission.md).
 
 ## By subject
@@ -147,7 +147,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 |---|---|
 | [The baseline](runs/baseline.md) | The first whole version, and its figures |
 | [An earlier build beside other systems](runs/release.md) | Swaps and failures at peak, beside Dragonboat, Aeron and Kafka |
-| [A large log](runs/large-log.md) | 265 GB in 3,700 segments, through the loss of one machine, and then of eight |
+| [A large log](runs/large-log.md) | 265 GB in 3,700 segments, through the loss of one machine and then of eight, and a scaled repeat that was read back whole |
 | [Separate machines](runs/separate-machines.md) | What changes when links cost something, and power really goes |
 | [The promises, on separate machines](runs/promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |

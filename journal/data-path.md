@@ -2,7 +2,7 @@
 
 - **Question.** Why did an append take 4.4 ms, on a disk that syncs in a third of a millisecond?
 - **Answer.** Mostly because of system calls and waking threads, and not copying. So the work was to wake fewer.
-- **Status.** The changes to entries, timers and frames stand. [One flow window](flow-window.md) has replaced the count of batches in flight, and the Go client now has [a transport of its own](direct-transport.md). A later attempt [to win back CPU](#winning-back-the-calm-path) took 2 to 3% off the nodes, and **did not** close the gap.
+- **Status.** The changes to entries, timers and frames stand. [One flow window](flow-window.md) has replaced the count of batches in flight, and the Go client now has [a transport of its own](direct-transport.md). A later attempt [to win back CPU](#winning-back-the-calm-path) took 2 to 3% off the nodes. [The release](#on-32-cores) is level with `7b2e298` at peak, within the noise.
 - **Commits.** Before is `a836454`. The changes are `94d6eac`, `56b660e`, `3092050` and `1224977`, and later `6582afd` and `54c7d61`. Raw system calls are `f11f683`, and were not kept.
 
 **The problem.** The first whole version already held 150,000 appends a second, at a median of 4.4 ms on a busy machine, against a
@@ -136,3 +136,14 @@ But on another machine, `91628fe` had 520 and 458, `2219e7d` 430 and 456, and `b
 in `7b2e298`, and 12.3 s now. The difference was [the directory for lookups](lookups.md): it finds each entry from the one before, in memory that was not in the cache, and so waited for memory once for each entry.
 `d21c9d5` copies the batch into its frame first, which reads it in one sweep, and encoding then took 7.5 s. In two rounds by turns, `7b2e298` had 600 and 535 thousand a second, the build before 524 and 580, and that one 557 and 663.
 To encode the next group during a write would gain more, and was not built: a frame says how far the file was synced before it.
+
+`8bca06a` then ran by turns with `7b2e298` on that machine, which is not the one of the table above.
+
+| | `7b2e298` | `8bca06a` |
+|---|---|---|
+| At 150,000 a second: p99; p99.9, ms | 4.9, 5.7, 7.5; 24, 18, 25 | 5.1, 6.0, 5.7; 7.3, 11, 11 |
+| The nodes' CPU for an append; the load's, µs | 54, 56, 53; 38, 40, 39 | 53, 54, 53; **44, 45, 44** |
+| Maximum throughput, in thousands a second | 536, 496, 597 | 536, 525, **470** |
+| The nodes' CPU for an append at that rate, µs | 7.9, 7.5, 6.8 | **12, 13, 13** |
+
+This disk takes 1.3 to 1.7 GB/s, which limits both builds, so a faster one may show a gap again. And the CPU at peak may be level only on this kind of processor, since nothing that changed should have saved 12%.

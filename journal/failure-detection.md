@@ -2,7 +2,7 @@
 
 - **Question.** When is a node lost or too slow, and who says so?
 - **Answer.** While any log is in use, all nodes send each other heartbeats that carry their votes. A sequencer is lost when a majority of its replicas has lost it, or when it says that it cannot reach its quorum. It is slow only when a load test finds a better node.
-- **Status.** It stands. It replaced the close watch, its trial period, the veto and the separate votes, which `969ebed` has. Of [the earlier designs](#the-earlier-designs), the penalty and the rule for dropouts remain. Twenty calm minutes had no false failover, but at peak a failover [misses its target](#measured) of calm + 20 ms.
+- **Status.** It stands. It replaced the close watch, its trial period, the veto and the separate votes, which `969ebed` has. Of [the earlier designs](#the-earlier-designs), the penalty and the rule for dropouts remain. Twenty calm minutes of an earlier build had no false failover. At peak a failover [just misses its target](#the-release) of calm + 20 ms.
 - **Commits.** `4b21964` has the verdict, `369f2b1` the checks with cuts held in place, and `360cbc7` the comparison.
 
 ## The problem
@@ -107,6 +107,22 @@ Twelve writers are on their spares 1 ms after the verdict. The time went elsewhe
 One goroutine that told them in turn gave 27 to 49 ms in four failovers, against 17 to 54, and the last client heard 10 to 25 ms later. That was no gain, and it was not committed.
 
 **Not explained:** once, a replica got no relayed batch for 235 ms after a failover. The new sequencer had been cut off eight seconds before, so one of its connections may still have been backing off.
+
+### The release
+
+`8bca06a` and `969ebed` ran by turns on one machine, with twelve writers, three times each. A run of ours had nine events, and one of `969ebed` only three, so its worst says little.
+
+| Median; worst | `969ebed` | `8bca06a` | Its calm | Above calm |
+|---|---|---|---|---|
+| At 500 a second | 108; 116, 116; 120, 112; 116 | 16; 17, 16; 18, 15; 17 | 2; 4, 2; 3, 2; 2 | + 13; + 13, + 14; + 16, + 13; + 15 |
+| At 150,000 a second | 24; 26, 26; 160, 24; 30 | 30; 69, 33; 49, 31; 51 | 10; 20, 9; 10, 9; 12 | **+ 20.2; + 49**, **+ 24; + 39**, **+ 22; + 39** |
+| The same, just after it moved | 155; 181, 161; 163, 151; 159 | 30; 46, 32; 44, 34; 42 | 8; 16, 9; 20, 10; 16 | **+ 22**; + 29, **+ 22**; + 24, **+ 24**; + 26 |
+
+The median at peak is 10 ms of detection and more, 5 of handover and 10 of backlog. **With a settled sequencer it is still 6 ms worse than that of `969ebed`**, whose pause is no shorter. The worst events have the longer timeouts that a node had earned.
+In three of the six runs at peak, one event left a reader 1.1 to 1.9 s behind. That was not traced.
+
+None of these runs, nor two calm minutes with twelve writers, had a false failover. But **the twenty calm minutes were not repeated**, and false failovers do happen: three in the shorter runs that led here, while a load was
+starting or other work shared the machine, and [one on capped links](fan-out.md#capped-links-again-on-one-machine). With 60,000 clients a node is now and then taken for lost, and its clients move.
 
 ### What the cuts found
 

@@ -2,7 +2,7 @@
 
 - **Question.** What is harmless for twelve clients, and ruins 60,000?
 - **Answer.** Anything that does more work when the cluster is slow: timeouts that reconnect, heartbeats for each waiting request, and backlogs that are sent as many requests. After those, the CPU of an append that travels alone.
-- **Status.** [A spare connection](spare-connection.md) has ended the storms of connections, and an overload is now survived. But **a blackout's backlog does not always drain**, and the targets for latency and CPU are **missed**, as [the last section](#the-headline-benchmark) says.
+- **Status.** [A spare connection](spare-connection.md) has ended the storms of connections, and an overload is now survived. A blackout's backlog drains at the rate of the storage, **which on a new virtual machine has taken a minute**. The targets for latency and CPU are **missed**, as [the last section](#the-headline-benchmark) says.
 - **Commits.** The first sections are of `7638d2d` and before. The benchmark is `d9bf3b2`, and the fewer pollers `a2f60de`.
 
 **The problem.** The first run with 60,000 connections never reached 60,000. A pause of a few hundred milliseconds at the start
@@ -86,6 +86,26 @@ In the two whose backlog stayed, the load dropped 106,000 and 348,000 appends th
 | Calm again after the backlog, s | 2 | 0 | 0 | 0 |
 
 Part of the higher rate is that readers now yield: they were over 70 s behind at the end. And `c26daf9` favours the many small requests, so the busiest writers wait for most of the overload.
+
+### The release
+
+`8bca06a` ran by turns with `969ebed` on a machine that had been in use for hours. The runs of `969ebed` had a calm period of 10 s where ours had 20, no `etcd` and no swaps, and were stopped after 115 s.
+
+| | `969ebed` | `8bca06a` |
+|---|---|---|
+| Calm: p50; p99 | 12, 12, 6.1; 31, 32, 15 | 7.9, 7.8, 12; **77, 61, 77** |
+| The sequencer killed; frozen | 247, 317, 227; 4,970, 1,054, 1,051 | **305, 275, 308; 362, 359, 195** |
+| Another node killed; frozen | | **236, 328, 272; 218, 1,489, 153** |
+| A blackout: connections for each client; every client answered after, s | 43, 54, 59; 36, 33, 38 | 0.85, 0.84, 0.83; 2.5, 2.1, 2.1 |
+| The backlog gone after, s | Never | 11, 15, 12 |
+| Its rate; the best rate, in thousands | 166, 152, 134 | 317; 195, 280; 210, 291; 204 |
+| Handovers that nobody asked for | 25, 33, 23 | 0, 1, 0 |
+| The nodes' CPU for an append, µs | 105, 105, 104 | 89, 89, 93 |
+| Twice the best rate on six cores: the share of it that is served | | 106, 114, 152%, with no handover, and calm as soon as the backlog was gone |
+
+**Our calm p99 is worse than that of `969ebed` here, and a killed sequencer costs no less.** In a typical calm second the p99 was 15 to 30, and two seconds of the twenty had 80 to 130. We did not find their cause: it is not the rolls,
+and the nodes collect garbage more often than that. Calm periods of 6 to 8 s of earlier builds had 25 to 49. A further calm period, with Go's collector tracing, had a p50 of 156 and a p99 of 602, which is not explained either.
+The 1,489 ms was the fourth failure in a row, when the nodes were near their limit of 20,000 files and may have refused spares. The host took processor time from the first two overloads. TLS was not measured again.
 
 ### What limits it
 

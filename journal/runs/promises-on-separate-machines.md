@@ -2,7 +2,7 @@
 
 - **Question.** Do the six promises hold, to someone who did not write the code, while real links are cut and machines lose power under load?
 - **Answer.** In six rounds no client got a wrong answer. The fourth and fifth found clients that waited for up to half a minute under partial cuts. In the last, after the fixes, no append waited for more than 3.9 s under such cuts. But on machines that are short of processor time, a reader that is far behind may not catch up.
-- **Status.** [The sixth round](#the-sixth-round) is the latest check, and [the third](#the-third-round) is that of release 0.1.0. Each is of its own builds, and since the first two, clients [leave a node](../spare-connection.md) in another way.
+- **Status.** [The sixth round](#the-sixth-round) is the latest check, and that of release 0.1.0. Each is of its own builds, and since the first two, clients [leave a node](../spare-connection.md) in another way.
 - **Commits.** Runs A to D are of `1eba3cc`, and E and F of `52781c5`. [The second round](#the-second-round) found failures that these runs could not. The third ran from `46e374d` to `c26daf9`, and led to `72b9d26`. The fourth is of `e60dc87` and `e2cd76a`, the fifth of `785199e`, and the sixth of `8bca06a`.
 
 ## What was checked

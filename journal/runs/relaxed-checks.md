@@ -141,3 +141,11 @@ Two end-to-end tests then failed in a full run, and were changed to start their 
 |---|---|---|
 | `TestAnOverloadedEtcdLogPushesBackAndThenDrains` | The backlog took 28 s, against 15. It took 19 to 23 s on the idle machine too, with or without this round's last changes: with the detector etcd commits 9 MB/s | Right: it bounded speed under the detector. The bound on time is in effect looser, the one on memory is not, and no test now runs an overload of `etcd` with the detector |
 | `TestACursorStormHoldsUpNoHandover` | One of a thousand cursors had not moved in a minute, in one run of three on a busy machine | **Rejected, and put back.** New cursors took one commit each, and a caller that gave up joined the queue again at its end. They now [share commits](../cursors.md#a-group-commit-for-new-cursors) |
+
+## Before the release
+
+| Check | Failure | Verdict |
+|---|---|---|
+| `TestArchivedHistoryOutlivesItsDisks…` | It counted one node's copies, and a false failover on a busy machine added one | The first replacement allowed any extra segment, and was **rejected**. It now allows only a takeover's, and checks every node. An earlier line of that test still assumes that there is none |
+| The replica library's `TestChaos` | It hung. A wiped node had lost its membership of the metadata store to a doomed one, so the test then killed three members of five | Right. The test moves the membership back first. I had thought that this takes an absence of 15 s, but any wipe can do it |
+| The simulator's wait for a rebuild | Seed 10700002006 of [the sweep](sweep.md#before-the-release) | The first excuse was wider than the guarantees' exception and reached a check of safety, and was **rejected**. The narrower one was accepted |

@@ -102,3 +102,14 @@ All 198, with `-quick`, and without their twins in the models, which `make spec`
 ## The models
 
 `make spec` passes: 22 configurations hold, and the other 90 break as they should.
+
+## Before the release
+
+11,500 seeds from 10700000000 on ran at `e2cd76a`, after [the last changes to failovers](../failure-detection.md#what-followed-the-pause). Those numbers had been used before, but a seed is another run on other code. Two failed, neither in safety.
+
+| Seed | Cause | Whose fault | Change |
+|---|---|---|---|
+| 10700002006 | A node deleted two copies while its record could not be saved, and then lost power. So a restore had two missing machines, and waited | The check's. The guarantees list the case | `b006cee` excuses just that |
+| 10700007133 | The plan scrubs the archive every 2 s, and a move takes turns with that. The deadline allows a turn for each MiB, and the chunks were smaller. With more time the move finished | The check's | None, so the seed still fails there |
+
+Six planted bugs of the handover and the stripes were tried again at `785199e`, and each was caught. The rest were last run at `811789c`.
