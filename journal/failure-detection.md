@@ -118,11 +118,11 @@ One goroutine that told them in turn gave 27 to 49 ms in four failovers, against
 | At 150,000 a second | 24; 26, 26; 160, 24; 30 | 30; 69, 33; 49, 31; 51 | 10; 20, 9; 10, 9; 12 | **+ 20.2; + 49**, **+ 24; + 39**, **+ 22; + 39** |
 | The same, just after it moved | 155; 181, 161; 163, 151; 159 | 30; 46, 32; 44, 34; 42 | 8; 16, 9; 20, 10; 16 | **+ 22**; + 29, **+ 22**; + 24, **+ 24**; + 26 |
 
-The median at peak is 10 ms of detection and more, 5 of handover and 10 of backlog. **With a settled sequencer it is still 6 ms worse than that of `969ebed`**, whose pause is no shorter. The worst events have the longer timeouts that a node had earned.
+The median at peak is about 13 ms of detection, 5 of handover and 12 of backlog. **With a settled sequencer it is still 6 ms worse than that of `969ebed`**, whose pause is no shorter. The worst events have the longer timeouts that a node had earned.
 In three of the six runs at peak, one event left a reader 1.1 to 1.9 s behind. That was not traced.
 
-None of these runs, nor two calm minutes with twelve writers, had a false failover. But **the twenty calm minutes were not repeated**, and false failovers do happen: three in the shorter runs that led here, while a load was
-starting or other work shared the machine, and [one on capped links](fan-out.md#capped-links-again-on-one-machine). With 60,000 clients a node is now and then taken for lost, and its clients move.
+None of these runs, nor 90 calm seconds with twelve writers, had a false failover. But **the twenty calm minutes were not repeated**, and false failovers do happen: two in the shorter runs that led here, one in the test
+suite on a busy machine, and [one on capped links](fan-out.md#capped-links-again-on-one-machine). With 60,000 clients a node is now and then taken for lost, and its clients move.
 
 ### What the cuts found
 

@@ -97,7 +97,7 @@ Part of the higher rate is that readers now yield: they were over 70 s behind at
 | The sequencer killed; frozen | 247, 317, 227; 4,970, 1,054, 1,051 | **305, 275, 308; 362, 359, 195** |
 | Another node killed; frozen | | **236, 328, 272; 218, 1,489, 153** |
 | A blackout: connections for each client; every client answered after, s | 43, 54, 59; 36, 33, 38 | 0.85, 0.84, 0.83; 2.5, 2.1, 2.1 |
-| The backlog gone after, s | Never | 11, 15, 12 |
+| The backlog gone after, s | Not in 60 | 11, 15, 12 |
 | Its rate; the best rate, in thousands | 166, 152, 134 | 317; 195, 280; 210, 291; 204 |
 | Handovers that nobody asked for | 25, 33, 23 | 0, 1, 0 |
 | The nodes' CPU for an append, µs | 105, 105, 104 | 89, 89, 93 |
