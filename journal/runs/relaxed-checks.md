@@ -149,3 +149,13 @@ Two end-to-end tests then failed in a full run, and were changed to start their 
 | `TestArchivedHistoryOutlivesItsDisks…` | It counted one node's copies, and a false failover on a busy machine added one | The first replacement allowed any extra segment, and was **rejected**. It now allows only a takeover's, and checks every node. An earlier line of that test still assumes that there is none |
 | The replica library's `TestChaos` | It hung. A wiped node had lost its membership of the metadata store to a doomed one, so the test then killed three members of five | Right. The test moves the membership back first. I had thought that this takes an absence of 15 s, but any wipe can do it |
 | The simulator's wait for a rebuild | Seed 10700002006 of [the sweep](sweep.md#before-the-release) | The first excuse was wider than the guarantees' exception and reached a check of safety, and was **rejected**. The narrower one was accepted |
+
+Five tests then failed in one full run of `8bca06a`'s code, on a machine that had other work at first and may have been slow. The next run, with the machine to itself, passed. That explains nothing, and **none of them was changed or mended**.
+
+| Test | Failure | Likely cause, by reading only |
+|---|---|---|
+| `TestTheLockAndElectionServices` | A lock was never granted | An earlier call, which the test gives up after 200 ms, made its key after that. Its lease lasts for ten minutes |
+| `TestConformance`, always relayed, with the largest batches | Batch 2 came, and batch 0 did not in time | The batches take different connections, and the first was starved |
+| `TestMetricsCountWhatHappened` | It waited for exactly two under-replicated segments | A false failover, which its log shows, had added one |
+| `TestAReaderOfOneLogCannotStopAnother…` | An append took 2.4 s, against 1 | It bounds a latency in real time |
+| `TestAnAccessTokenForEachService` | 7.5 s of processor time, against 6 | Not known |
