@@ -23,6 +23,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 - With 60,000 clients [the targets for latency and CPU are missed](many-connections.md#the-headline-benchmark), a blackout's backlog [drains slowly on slow storage](many-connections.md#what-limits-it), and a stream's request [may wait unread for seconds](queued-streams.md#a-backlog-that-did-not-drain).
 - At peak a failover [misses its target](failure-detection.md#the-release) by a few milliseconds, and a reader now and then falls a second or two behind in one. Twenty calm minutes have not been run since the votes last changed.
 - With some links cut, a client of several logs [may go back and forth](runs/promises-on-separate-machines.md#the-fifth-round), and `status` may say that a log does not serve when only one node cannot reach it.
+- Two ways of leaving a node under partial cuts are new, and were tried with a few thousand clients and not 60,000: moving to a node that is only in touch, and a tail check that fails after a second. A swap that stays pending keeps heavy writers' spares away from the standby.
 - Several tests [fail on a machine that is busy with other work](runs/relaxed-checks.md#before-the-release), some because they allow for no false failover.
 - A flood within a principal's share, or of TLS handshakes, [can triple another log's p99](admission.md).
 
