@@ -398,7 +398,7 @@ func (x *RevokeAccessTokenRequest) GetId() string {
 type RevokeAccessTokenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that did not confirm it. Each accepts the token until it next hears
-	// from the metadata store, or restarts.
+	// from the metadata store or another node, and for about ten seconds if it does not.
 	Unconfirmed   []string `protobuf:"bytes,1,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

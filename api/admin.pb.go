@@ -125,7 +125,8 @@ type CreateLogRequest struct {
 	// Any random number. A retry that repeats it is not told that the log exists.
 	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A log with one replica needs this. See Error.UNCONFIRMED.
-	Confirmed     bool `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed     bool     `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +189,13 @@ func (x *CreateLogRequest) GetConfirmed() bool {
 	return false
 }
 
+func (x *CreateLogRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
 type CreateLogResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -231,7 +239,8 @@ type DeleteLogRequest struct {
 	// been made under the name since the first attempt deleted the old one.
 	RequestId uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Without this the call only says what would be lost. See Error.UNCONFIRMED.
-	Confirmed     bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed     bool     `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +294,13 @@ func (x *DeleteLogRequest) GetConfirmed() bool {
 		return x.Confirmed
 	}
 	return false
+}
+
+func (x *DeleteLogRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
 }
 
 type DeleteLogResponse struct {
@@ -621,7 +637,8 @@ type SwapRequest struct {
 	// Any random number. A retry that repeats it waits for the same swap.
 	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A protocol that cannot carry the load needs this. See Error.UNCONFIRMED.
-	Confirmed     bool `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed     bool     `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +701,13 @@ func (x *SwapRequest) GetConfirmed() bool {
 	return false
 }
 
+func (x *SwapRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
 type SwapResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The segment that the swap opened.
@@ -733,7 +757,10 @@ type GetChainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// Only cursors whose names begin with this are listed.
-	CursorPrefix  string `protobuf:"bytes,2,opt,name=cursor_prefix,json=cursorPrefix,proto3" json:"cursor_prefix,omitempty"`
+	CursorPrefix string `protobuf:"bytes,2,opt,name=cursor_prefix,json=cursorPrefix,proto3" json:"cursor_prefix,omitempty"`
+	// If this is present, the answer has only a page of the segments, since a long chain does not fit in one
+	// message. It is empty for the first page, and otherwise the last answer's next_page_token.
+	PageToken     *string `protobuf:"bytes,40,opt,name=page_token,json=pageToken,proto3,oneof" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +809,13 @@ func (x *GetChainRequest) GetCursorPrefix() string {
 	return ""
 }
 
+func (x *GetChainRequest) GetPageToken() string {
+	if x != nil && x.PageToken != nil {
+		return *x.PageToken
+	}
+	return ""
+}
+
 type GetChainResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -797,7 +831,10 @@ type GetChainResponse struct {
 	// The nodes that the log is pinned to, if any.
 	Pinned []string `protobuf:"bytes,21,rep,name=pinned,proto3" json:"pinned,omitempty"`
 	// What kind of segment the log opens. It names no nodes.
-	Layout        *Layout `protobuf:"bytes,30,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout *Layout `protobuf:"bytes,30,opt,name=layout,proto3" json:"layout,omitempty"`
+	// Present if more segments follow. If a page does not begin with the segment after the last page's, then
+	// the log has been trimmed, restored or made anew meanwhile, and the earlier pages are to be dropped.
+	NextPageToken *string `protobuf:"bytes,40,opt,name=next_page_token,json=nextPageToken,proto3,oneof" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +939,13 @@ func (x *GetChainResponse) GetLayout() *Layout {
 	return nil
 }
 
+func (x *GetChainResponse) GetNextPageToken() string {
+	if x != nil && x.NextPageToken != nil {
+		return *x.NextPageToken
+	}
+	return ""
+}
+
 type Segment struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -929,7 +973,10 @@ type Segment struct {
 	Mirror string `protobuf:"bytes,20,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// Set on the open segment if the successor's node did not answer. The successor
 	// may then have taken over, without the metadata store having heard.
-	Unconfirmed   bool `protobuf:"varint,21,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,21,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Set if a restore has not found this segment, or the one after it. Its start and end are then not its own:
+	// they only keep the list free of gaps, so that AcceptLoss can name what is missing.
+	Provisional   bool `protobuf:"varint,22,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,6 +1119,13 @@ func (x *Segment) GetMirror() string {
 func (x *Segment) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Segment) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
 	}
 	return false
 }
@@ -1347,8 +1401,11 @@ func (x *NodeStatus) GetFsync() *durationpb.Duration {
 }
 
 type VouchNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The run of the node that is meant, so that a request which arrives late does not vouch for the disk of
+	// a later one: it is STALE instead. Zero changes nothing, and only asks. Without it, any run is meant.
+	Run           *uint64 `protobuf:"varint,20,opt,name=run,proto3,oneof" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1390,8 +1447,17 @@ func (x *VouchNodeRequest) GetNode() string {
 	return ""
 }
 
+func (x *VouchNodeRequest) GetRun() uint64 {
+	if x != nil && x.Run != nil {
+		return *x.Run
+	}
+	return 0
+}
+
 type VouchNodeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the request only asked, the node's present run.
+	Run           uint64 `protobuf:"varint,20,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1424,6 +1490,13 @@ func (x *VouchNodeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use VouchNodeResponse.ProtoReflect.Descriptor instead.
 func (*VouchNodeResponse) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *VouchNodeResponse) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 type BackupMetadataRequest struct {
@@ -1519,7 +1592,8 @@ type RetireNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Puts a node that is still retiring back into service instead.
-	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel        bool     `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,6 +1640,13 @@ func (x *RetireNodeRequest) GetCancel() bool {
 		return x.Cancel
 	}
 	return false
+}
+
+func (x *RetireNodeRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
 }
 
 type RetireNodeResponse struct {
@@ -1617,7 +1698,8 @@ type MoveSegmentsRequest struct {
 	// Only segments that lie wholly before this position move. By default, the tail.
 	Before *uint64 `protobuf:"varint,4,opt,name=before,proto3,oneof" json:"before,omitempty"`
 	// Migrating a log that has one replica needs this, and so does archiving that drops a mirror. See Error.UNCONFIRMED.
-	Confirmed     bool `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed     bool     `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1694,10 +1776,19 @@ func (x *MoveSegmentsRequest) GetConfirmed() bool {
 	return false
 }
 
+func (x *MoveSegmentsRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
 type MoveSegmentsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where the first segment that stays starts.
-	Before        uint64 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	Before uint64 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	// What to give GetProgress. Absent if the request was to cancel.
+	Move          *Move `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1739,20 +1830,117 @@ func (x *MoveSegmentsResponse) GetBefore() uint64 {
 	return 0
 }
 
+func (x *MoveSegmentsResponse) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// A Move is what a MoveSegments has set out to do.
+type Move struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LogId    uint64                 `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Protocol string                 `protobuf:"bytes,2,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Location string                 `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
+	Mirror   string                 `protobuf:"bytes,4,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	// The number of the first segment that stays.
+	Below uint64 `protobuf:"varint,5,opt,name=below,proto3" json:"below,omitempty"`
+	// The log has swapped to the protocol too.
+	Swapped       bool `protobuf:"varint,6,opt,name=swapped,proto3" json:"swapped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Move) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *Move) GetProtocol() string {
+	if x != nil {
+		return x.Protocol
+	}
+	return ""
+}
+
+func (x *Move) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *Move) GetMirror() string {
+	if x != nil {
+		return x.Mirror
+	}
+	return ""
+}
+
+func (x *Move) GetBelow() uint64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
+func (x *Move) GetSwapped() bool {
+	if x != nil {
+		return x.Swapped
+	}
+	return false
+}
+
 type GetProgressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Of:
 	//
 	//	*GetProgressRequest_Node
 	//	*GetProgressRequest_Log
-	Of            isGetProgressRequest_Of `protobuf_oneof:"of"`
+	Of isGetProgressRequest_Of `protobuf_oneof:"of"`
+	// The log's move to report on. It is SUPERSEDED once something else keeps it from finishing.
+	// Without this the answer is about the log's last move, which may be another caller's.
+	Move          *Move `protobuf:"bytes,3,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1952,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1965,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetProgressRequest) GetOf() isGetProgressRequest_Of {
@@ -1803,6 +1991,13 @@ func (x *GetProgressRequest) GetLog() string {
 		}
 	}
 	return ""
+}
+
+func (x *GetProgressRequest) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
 }
 
 type isGetProgressRequest_Of interface {
@@ -1836,7 +2031,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2043,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2056,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Progress) GetDone() bool {
@@ -1907,7 +2102,7 @@ type GetRedundancyRequest struct {
 
 func (x *GetRedundancyRequest) Reset() {
 	*x = GetRedundancyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2114,7 @@ func (x *GetRedundancyRequest) String() string {
 func (*GetRedundancyRequest) ProtoMessage() {}
 
 func (x *GetRedundancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2127,7 @@ func (x *GetRedundancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRedundancyRequest.ProtoReflect.Descriptor instead.
 func (*GetRedundancyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 // A Policy says what becomes of a log's history. It acts on whole segments, so a
@@ -1942,7 +2137,7 @@ type Policy struct {
 	// Entries are trimmed once what follows them takes this many bytes on a disk, or once they are this old.
 	RetainBytes uint64               `protobuf:"varint,1,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
 	RetainAge   *durationpb.Duration `protobuf:"bytes,2,opt,name=retain_age,json=retainAge,proto3" json:"retain_age,omitempty"`
-	// Cursors do not hold back the trimming of entries beyond these limits.
+	// Cursors do not hold back the trimming of entries beyond these limits, except for a database's: "snapshots" and "snapshots.anything".
 	CursorBytes uint64               `protobuf:"varint,3,opt,name=cursor_bytes,json=cursorBytes,proto3" json:"cursor_bytes,omitempty"`
 	CursorAge   *durationpb.Duration `protobuf:"bytes,4,opt,name=cursor_age,json=cursorAge,proto3" json:"cursor_age,omitempty"`
 	// Segments move to this URL, if it is set, once they have been sealed this long.
@@ -1961,7 +2156,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2168,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2181,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Policy) GetRetainBytes() uint64 {
@@ -2059,14 +2254,15 @@ type SetPolicyRequest struct {
 	// See Log.Identify.
 	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// A policy whose limits the log is already beyond needs this, and so does one that drops its archive's mirror. See Error.UNCONFIRMED.
-	Confirmed     bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed     bool     `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2274,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2287,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetPolicyRequest) GetLog() string {
@@ -2122,6 +2318,13 @@ func (x *SetPolicyRequest) GetConfirmed() bool {
 	return false
 }
 
+func (x *SetPolicyRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
 type SetPolicyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2130,7 +2333,7 @@ type SetPolicyResponse struct {
 
 func (x *SetPolicyResponse) Reset() {
 	*x = SetPolicyResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2345,7 @@ func (x *SetPolicyResponse) String() string {
 func (*SetPolicyResponse) ProtoMessage() {}
 
 func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2358,7 @@ func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type ConfirmLogRequest struct {
@@ -2169,7 +2372,7 @@ type ConfirmLogRequest struct {
 
 func (x *ConfirmLogRequest) Reset() {
 	*x = ConfirmLogRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2384,7 @@ func (x *ConfirmLogRequest) String() string {
 func (*ConfirmLogRequest) ProtoMessage() {}
 
 func (x *ConfirmLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2397,7 @@ func (x *ConfirmLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLogRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLogRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConfirmLogRequest) GetLog() string {
@@ -2219,7 +2422,7 @@ type ConfirmLogResponse struct {
 
 func (x *ConfirmLogResponse) Reset() {
 	*x = ConfirmLogResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2434,7 @@ func (x *ConfirmLogResponse) String() string {
 func (*ConfirmLogResponse) ProtoMessage() {}
 
 func (x *ConfirmLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2447,7 @@ func (x *ConfirmLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLogResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLogResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type TakeArchivesRequest struct {
@@ -2252,14 +2455,15 @@ type TakeArchivesRequest struct {
 	// The ID of the cluster to take them from. It may be left out if there is only one.
 	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// It gives the caller's word that the other cluster is gone for good. See Error.UNCONFIRMED.
-	Confirmed     bool `protobuf:"varint,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed     bool     `protobuf:"varint,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TakeArchivesRequest) Reset() {
 	*x = TakeArchivesRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2475,7 @@ func (x *TakeArchivesRequest) String() string {
 func (*TakeArchivesRequest) ProtoMessage() {}
 
 func (x *TakeArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2488,7 @@ func (x *TakeArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeArchivesRequest.ProtoReflect.Descriptor instead.
 func (*TakeArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TakeArchivesRequest) GetFrom() string {
@@ -2301,6 +2505,13 @@ func (x *TakeArchivesRequest) GetConfirmed() bool {
 	return false
 }
 
+func (x *TakeArchivesRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
 type TakeArchivesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2309,7 +2520,7 @@ type TakeArchivesResponse struct {
 
 func (x *TakeArchivesResponse) Reset() {
 	*x = TakeArchivesResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2532,7 @@ func (x *TakeArchivesResponse) String() string {
 func (*TakeArchivesResponse) ProtoMessage() {}
 
 func (x *TakeArchivesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2545,7 @@ func (x *TakeArchivesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeArchivesResponse.ProtoReflect.Descriptor instead.
 func (*TakeArchivesResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type AcceptLossRequest struct {
@@ -2346,14 +2557,15 @@ type AcceptLossRequest struct {
 	// the call fails, and changes nothing, if any earlier position would be.
 	GiveUpFrom *uint64 `protobuf:"varint,4,opt,name=give_up_from,json=giveUpFrom,proto3,oneof" json:"give_up_from,omitempty"`
 	// See Log.Identify.
-	LogId         uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId         uint64   `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2577,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2590,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -2409,7 +2621,14 @@ func (x *AcceptLossRequest) GetLogId() uint64 {
 	return 0
 }
 
-// The positions that are lost; none if the two are equal.
+func (x *AcceptLossRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+// From the first position that is lost to the last; none if the two are equal.
 type AcceptLossResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -2417,17 +2636,19 @@ type AcceptLossResponse struct {
 	// How many batches of a sealed segment are lost. Some batches hold no entries, so this may be above
 	// zero although no position is lost. The log waits for those too, until they have been given up.
 	Batches uint64 `protobuf:"varint,3,opt,name=batches,proto3" json:"batches,omitempty"`
-	// So many entries were intact but could not be proven final. Before they were given up they were
-	// written to a file, which is named as NODE:PATH. Both are set only by the call that gives them up.
-	SavedEntries  uint64 `protobuf:"varint,4,opt,name=saved_entries,json=savedEntries,proto3" json:"saved_entries,omitempty"`
-	SavedTo       string `protobuf:"bytes,5,opt,name=saved_to,json=savedTo,proto3" json:"saved_to,omitempty"`
+	// So many entries are intact, but cannot be proven final. Before they are given up they are
+	// written to a file, which is named as NODE:PATH. That is set only by the call that gives them up.
+	SavedEntries uint64 `protobuf:"varint,4,opt,name=saved_entries,json=savedEntries,proto3" json:"saved_entries,omitempty"`
+	SavedTo      string `protobuf:"bytes,5,opt,name=saved_to,json=savedTo,proto3" json:"saved_to,omitempty"`
+	// So many entries behind the first lost position are intact, and stay in the log at their positions.
+	KeptEntries   uint64 `protobuf:"varint,6,opt,name=kept_entries,json=keptEntries,proto3" json:"kept_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2660,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2673,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -2490,11 +2711,18 @@ func (x *AcceptLossResponse) GetSavedTo() string {
 	return ""
 }
 
+func (x *AcceptLossResponse) GetKeptEntries() uint64 {
+	if x != nil {
+		return x.KeptEntries
+	}
+	return 0
+}
+
 var File_switchyard_v1_admin_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x19switchyard/v1/admin.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\x01\n" +
+	"\x19switchyard/v1/admin.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17switchyard/v1/log.proto\"\xb4\x01\n" +
 	"\x06Layout\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x18\n" +
@@ -2502,20 +2730,22 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x12#\n" +
 	"\rsegment_bytes\x18\x05 \x01(\x04R\fsegmentBytes\x12\x15\n" +
 	"\x03pin\x18\x06 \x01(\bH\x00R\x03pin\x88\x01\x01B\x06\n" +
-	"\x04_pin\"\x90\x01\n" +
+	"\x04_pin\"\xc2\x01\n" +
 	"\x10CreateLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06layout\x18\x02 \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x1c\n" +
 	"\tconfirmed\x18\n" +
-	" \x01(\bR\tconfirmed\"\x13\n" +
-	"\x11CreateLogResponse\"a\n" +
+	" \x01(\bR\tconfirmed\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x13\n" +
+	"\x11CreateLogResponse\"\x93\x01\n" +
 	"\x10DeleteLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\"\x13\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x13\n" +
 	"\x11DeleteLogResponse\"\x11\n" +
 	"\x0fListLogsRequest\"A\n" +
 	"\x10ListLogsResponse\x12-\n" +
@@ -2544,19 +2774,23 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06copies\x18\x06 \x01(\rH\x01R\x06copies\x88\x01\x01\x12\x18\n" +
 	"\aserving\x18\a \x01(\bR\aservingB\a\n" +
 	"\x05_tailB\t\n" +
-	"\a_copies\"\x8b\x01\n" +
+	"\a_copies\"\xbd\x01\n" +
 	"\vSwapRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06layout\x18\x02 \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x1c\n" +
 	"\tconfirmed\x18\n" +
-	" \x01(\bR\tconfirmed\"@\n" +
+	" \x01(\bR\tconfirmed\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"@\n" +
 	"\fSwapResponse\x120\n" +
-	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"H\n" +
+	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"{\n" +
 	"\x0fGetChainRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12#\n" +
-	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\xf3\x03\n" +
+	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\x12\"\n" +
+	"\n" +
+	"page_token\x18( \x01(\tH\x00R\tpageToken\x88\x01\x01B\r\n" +
+	"\v_page_token\"\xb4\x04\n" +
 	"\x10GetChainResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2569,10 +2803,12 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\tsuccessor\x18\v \x01(\v2\x16.switchyard.v1.SegmentR\tsuccessor\x12!\n" +
 	"\fpending_trim\x18\x14 \x01(\x04R\vpendingTrim\x12\x16\n" +
 	"\x06pinned\x18\x15 \x03(\tR\x06pinned\x12-\n" +
-	"\x06layout\x18\x1e \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x1a:\n" +
+	"\x06layout\x18\x1e \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12+\n" +
+	"\x0fnext_page_token\x18( \x01(\tH\x00R\rnextPageToken\x88\x01\x01\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe2\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x12\n" +
+	"\x10_next_page_token\"\x84\x04\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x15\n" +
@@ -2590,7 +2826,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\blocation\x18\r \x01(\tR\blocation\x12\x16\n" +
 	"\x06moving\x18\x0e \x01(\bR\x06moving\x12\x16\n" +
 	"\x06mirror\x18\x14 \x01(\tR\x06mirror\x12 \n" +
-	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmedB\x06\n" +
+	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12 \n" +
+	"\vprovisional\x18\x16 \x01(\bR\vprovisionalB\x06\n" +
 	"\x04_end\"\x0f\n" +
 	"\rStatusRequest\"\x81\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
@@ -2617,19 +2854,23 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\tR\aversion\x12\x1f\n" +
 	"\vetcd_member\x18\x10 \x01(\bR\n" +
 	"etcdMember\x12/\n" +
-	"\x05fsync\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05fsync\"&\n" +
+	"\x05fsync\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05fsync\"E\n" +
 	"\x10VouchNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\x13\n" +
-	"\x11VouchNodeResponse\"6\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x15\n" +
+	"\x03run\x18\x14 \x01(\x04H\x00R\x03run\x88\x01\x01B\x06\n" +
+	"\x04_run\"%\n" +
+	"\x11VouchNodeResponse\x12\x10\n" +
+	"\x03run\x18\x14 \x01(\x04R\x03run\"6\n" +
 	"\x15BackupMetadataRequest\x12\x1d\n" +
 	"\n" +
 	"store_lost\x18\x01 \x01(\bR\tstoreLost\",\n" +
 	"\x16BackupMetadataResponse\x12\x12\n" +
-	"\x04part\x18\x01 \x01(\fR\x04part\"?\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\"q\n" +
 	"\x11RetireNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x14\n" +
-	"\x12RetireNodeResponse\"\xbd\x01\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x14\n" +
+	"\x12RetireNodeResponse\"\xef\x01\n" +
 	"\x13MoveSegmentsRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1a\n" +
 	"\bprotocol\x18\x02 \x01(\tR\bprotocol\x12\x1a\n" +
@@ -2637,13 +2878,23 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06mirror\x18\x05 \x01(\tR\x06mirror\x12\x1b\n" +
 	"\x06before\x18\x04 \x01(\x04H\x00R\x06before\x88\x01\x01\x12\x1c\n" +
 	"\tconfirmed\x18\n" +
-	" \x01(\bR\tconfirmedB\t\n" +
-	"\a_before\".\n" +
+	" \x01(\bR\tconfirmed\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattemptB\t\n" +
+	"\a_before\"W\n" +
 	"\x14MoveSegmentsResponse\x12\x16\n" +
-	"\x06before\x18\x01 \x01(\x04R\x06before\"D\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\x12'\n" +
+	"\x04move\x18\x02 \x01(\v2\x13.switchyard.v1.MoveR\x04move\"\x9d\x01\n" +
+	"\x04Move\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x1a\n" +
+	"\bprotocol\x18\x02 \x01(\tR\bprotocol\x12\x1a\n" +
+	"\blocation\x18\x03 \x01(\tR\blocation\x12\x16\n" +
+	"\x06mirror\x18\x04 \x01(\tR\x06mirror\x12\x14\n" +
+	"\x05below\x18\x05 \x01(\x04R\x05below\x12\x18\n" +
+	"\aswapped\x18\x06 \x01(\bR\aswapped\"m\n" +
 	"\x12GetProgressRequest\x12\x14\n" +
 	"\x04node\x18\x01 \x01(\tH\x00R\x04node\x12\x12\n" +
-	"\x03log\x18\x02 \x01(\tH\x00R\x03logB\x04\n" +
+	"\x03log\x18\x02 \x01(\tH\x00R\x03log\x12'\n" +
+	"\x04move\x18\x03 \x01(\v2\x13.switchyard.v1.MoveR\x04moveB\x04\n" +
 	"\x02of\"\x98\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12#\n" +
@@ -2668,34 +2919,38 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x0earchive_mirror\x18\a \x01(\tR\rarchiveMirror\x12<\n" +
 	"\fdedup_window\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\vdedupWindow\x12\x1f\n" +
 	"\vdedup_bytes\x18\x10 \x01(\x04R\n" +
-	"dedupBytes\"\x88\x01\n" +
+	"dedupBytes\"\xba\x01\n" +
 	"\x10SetPolicyRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06policy\x18\x02 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x1c\n" +
-	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\"\x13\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x13\n" +
 	"\x11SetPolicyResponse\"<\n" +
 	"\x11ConfirmLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"\x14\n" +
-	"\x12ConfirmLogResponse\"G\n" +
+	"\x12ConfirmLogResponse\"y\n" +
 	"\x13TakeArchivesRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1c\n" +
-	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\"\x16\n" +
-	"\x14TakeArchivesResponse\"\x94\x01\n" +
+	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x16\n" +
+	"\x14TakeArchivesResponse\"\xc6\x01\n" +
 	"\x11AcceptLossRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12%\n" +
 	"\fgive_up_from\x18\x04 \x01(\x04H\x00R\n" +
 	"giveUpFrom\x88\x01\x01\x12\x15\n" +
-	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\x0f\n" +
-	"\r_give_up_fromJ\x04\b\x03\x10\x04\"\x92\x01\n" +
+	"\x06log_id\x18\x05 \x01(\x04R\x05logId\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattemptB\x0f\n" +
+	"\r_give_up_fromJ\x04\b\x03\x10\x04\"\xb5\x01\n" +
 	"\x12AcceptLossResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x18\n" +
 	"\abatches\x18\x03 \x01(\x04R\abatches\x12#\n" +
 	"\rsaved_entries\x18\x04 \x01(\x04R\fsavedEntries\x12\x19\n" +
-	"\bsaved_to\x18\x05 \x01(\tR\asavedTo2\x8f\n" +
+	"\bsaved_to\x18\x05 \x01(\tR\asavedTo\x12!\n" +
+	"\fkept_entries\x18\x06 \x01(\x04R\vkeptEntries2\x8f\n" +
 	"\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
@@ -2732,7 +2987,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -2759,82 +3014,94 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*RetireNodeResponse)(nil),     // 22: switchyard.v1.RetireNodeResponse
 	(*MoveSegmentsRequest)(nil),    // 23: switchyard.v1.MoveSegmentsRequest
 	(*MoveSegmentsResponse)(nil),   // 24: switchyard.v1.MoveSegmentsResponse
-	(*GetProgressRequest)(nil),     // 25: switchyard.v1.GetProgressRequest
-	(*Progress)(nil),               // 26: switchyard.v1.Progress
-	(*GetRedundancyRequest)(nil),   // 27: switchyard.v1.GetRedundancyRequest
-	(*Policy)(nil),                 // 28: switchyard.v1.Policy
-	(*SetPolicyRequest)(nil),       // 29: switchyard.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),      // 30: switchyard.v1.SetPolicyResponse
-	(*ConfirmLogRequest)(nil),      // 31: switchyard.v1.ConfirmLogRequest
-	(*ConfirmLogResponse)(nil),     // 32: switchyard.v1.ConfirmLogResponse
-	(*TakeArchivesRequest)(nil),    // 33: switchyard.v1.TakeArchivesRequest
-	(*TakeArchivesResponse)(nil),   // 34: switchyard.v1.TakeArchivesResponse
-	(*AcceptLossRequest)(nil),      // 35: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 36: switchyard.v1.AcceptLossResponse
-	nil,                            // 37: switchyard.v1.GetChainResponse.CursorsEntry
-	(*durationpb.Duration)(nil),    // 38: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 39: google.protobuf.Timestamp
+	(*Move)(nil),                   // 25: switchyard.v1.Move
+	(*GetProgressRequest)(nil),     // 26: switchyard.v1.GetProgressRequest
+	(*Progress)(nil),               // 27: switchyard.v1.Progress
+	(*GetRedundancyRequest)(nil),   // 28: switchyard.v1.GetRedundancyRequest
+	(*Policy)(nil),                 // 29: switchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 30: switchyard.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),      // 31: switchyard.v1.SetPolicyResponse
+	(*ConfirmLogRequest)(nil),      // 32: switchyard.v1.ConfirmLogRequest
+	(*ConfirmLogResponse)(nil),     // 33: switchyard.v1.ConfirmLogResponse
+	(*TakeArchivesRequest)(nil),    // 34: switchyard.v1.TakeArchivesRequest
+	(*TakeArchivesResponse)(nil),   // 35: switchyard.v1.TakeArchivesResponse
+	(*AcceptLossRequest)(nil),      // 36: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 37: switchyard.v1.AcceptLossResponse
+	nil,                            // 38: switchyard.v1.GetChainResponse.CursorsEntry
+	(*Attempt)(nil),                // 39: switchyard.v1.Attempt
+	(*durationpb.Duration)(nil),    // 40: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 41: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
-	7,  // 1: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
-	8,  // 2: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	38, // 3: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	38, // 4: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
-	0,  // 5: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
-	13, // 6: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
-	13, // 7: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	37, // 8: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	28, // 9: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
-	13, // 10: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
-	0,  // 11: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
-	39, // 12: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	38, // 13: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
-	16, // 14: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
-	7,  // 15: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	38, // 16: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	38, // 17: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	38, // 18: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	38, // 19: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	38, // 20: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	28, // 21: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	1,  // 22: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 23: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 24: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 25: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 26: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	14, // 27: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	17, // 28: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	19, // 29: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	21, // 30: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	23, // 31: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	25, // 32: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	27, // 33: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	29, // 34: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	35, // 35: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	31, // 36: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	33, // 37: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	2,  // 38: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 39: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 40: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 41: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 42: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 43: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 44: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	20, // 45: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	22, // 46: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	24, // 47: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	26, // 48: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	26, // 49: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	30, // 50: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	36, // 51: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	32, // 52: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	34, // 53: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	38, // [38:54] is the sub-list for method output_type
-	22, // [22:38] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	39, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	39, // 2: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	7,  // 3: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
+	8,  // 4: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
+	40, // 5: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	40, // 6: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	0,  // 7: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
+	39, // 8: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
+	13, // 9: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
+	13, // 10: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
+	38, // 11: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	29, // 12: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
+	13, // 13: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
+	0,  // 14: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
+	41, // 15: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	40, // 16: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	16, // 17: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
+	7,  // 18: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
+	40, // 19: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	39, // 20: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	39, // 21: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
+	25, // 22: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
+	25, // 23: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
+	40, // 24: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	40, // 25: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	40, // 26: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	40, // 27: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	29, // 28: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	39, // 29: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
+	39, // 30: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	39, // 31: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	1,  // 32: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 33: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 34: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 35: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 36: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	14, // 37: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	17, // 38: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	19, // 39: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	21, // 40: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	23, // 41: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	26, // 42: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	28, // 43: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	30, // 44: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	36, // 45: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	32, // 46: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	34, // 47: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	2,  // 48: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 49: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 50: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 51: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 52: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 53: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 54: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	20, // 55: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	22, // 56: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	24, // 57: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	27, // 58: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	27, // 59: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	31, // 60: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	37, // 61: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	33, // 62: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	35, // 63: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	48, // [48:64] is the sub-list for method output_type
+	32, // [32:48] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }
@@ -2842,22 +3109,26 @@ func file_switchyard_v1_admin_proto_init() {
 	if File_switchyard_v1_admin_proto != nil {
 		return
 	}
+	file_switchyard_v1_log_proto_init()
 	file_switchyard_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[23].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[25].OneofWrappers = []any{
+	file_switchyard_v1_admin_proto_msgTypes[26].OneofWrappers = []any{
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
 	}
-	file_switchyard_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -32,9 +33,18 @@ const (
 	MaxDedupBytes = 64 << 20
 )
 
-// Errorf returns an error with the given code.
+// maxErrorBytes bounds an error's message, which may quote a request and is kept until the caller reads it.
+const maxErrorBytes = 4 << 10
+
+// Errorf returns an error with the given code. A very long message loses its middle, since the end says what to do.
 func Errorf(code Error_Code, format string, args ...any) *Error {
-	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+	message := fmt.Sprintf(format, args...)
+	if len(message) > maxErrorBytes {
+		const gap = " ... "
+		const half = (maxErrorBytes - len(gap)) / 2
+		message = strings.ToValidUTF8(message[:half]+gap+message[len(message)-half:], "")
+	}
+	return &Error{Code: code, Message: message}
 }
 
 // With sets the number that the error's code describes.
@@ -116,5 +126,6 @@ var grpcCodes = map[Error_Code]codes.Code{
 	Error_SUPERSEDED:       codes.Aborted,
 	Error_UNCONFIRMED:      codes.FailedPrecondition,
 	Error_STOPPED:          codes.Aborted,
+	Error_STALE:            codes.Aborted,
 	Error_LOST:             codes.DataLoss,
 }

@@ -51,8 +51,8 @@ const (
 	// The token was used so long ago that its answer is forgotten. A batch
 	// without conditions landed then.
 	Error_ALREADY_LANDED Error_Code = 13
-	// The log has forgotten the writer, and takes nothing more from it. Value is
-	// 1 if this attempt is certain not to have landed.
+	// The log has forgotten the writer, or cannot tell it from one that it has, and
+	// takes nothing more from it with that epoch or with none. Value is 1 if this attempt is certain not to have landed.
 	Error_EXPIRED Error_Code = 14
 	// The node is overloaded, or the log has no room to remember the answer. This
 	// attempt did not land. Try again. At the end of an AppendStream, value is 1
@@ -64,7 +64,7 @@ const (
 	Error_UNAUTHENTICATED Error_Code = 17
 	// The credentials do not grant this.
 	Error_FORBIDDEN Error_Code = 18
-	// The swap was not made, because a later one took its place.
+	// The swap or move was not made, because a later one took its place.
 	Error_SUPERSEDED Error_Code = 20
 	// An operator has accepted the loss of the position. The log goes on at value.
 	Error_LOST Error_Code = 19
@@ -73,6 +73,10 @@ const (
 	Error_UNCONFIRMED Error_Code = 30
 	// The batch was not appended, because an earlier one in its pipeline failed.
 	Error_STOPPED Error_Code = 21
+	// What the request would change has been changed since the revision in its Attempt, perhaps
+	// by an earlier attempt. A new revision would make the change twice, if an earlier attempt
+	// had no answer or the value is 1. Otherwise send it with one.
+	Error_STALE Error_Code = 22
 )
 
 // Enum value maps for Error_Code.
@@ -101,6 +105,7 @@ var (
 		19: "LOST",
 		30: "UNCONFIRMED",
 		21: "STOPPED",
+		22: "STALE",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED": 0,
@@ -126,6 +131,7 @@ var (
 		"LOST":             19,
 		"UNCONFIRMED":      30,
 		"STOPPED":          21,
+		"STALE":            22,
 	}
 )
 
@@ -153,7 +159,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{26, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // A Writer is a source of appends whose retries land at most once. A token is a
@@ -163,9 +169,10 @@ type Writer struct {
 	// Up to 256 bytes, and never shared by two writers of one log.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The epoch from a tail check that ended before the writer first sent any batch
-	// that it may still send again. With it, a writer that the log has forgotten is
-	// told EXPIRED, and nothing lands twice. Without it, tokens hold for the log's
-	// deduplication window after the writer's last append.
+	// that it may still send again, in this process or any other. A writer that the
+	// log has forgotten is told EXPIRED with or without it, and nothing lands twice.
+	// But without it so is a new name, once the log has forgotten a million of the
+	// principal's names or has had a loss accepted.
 	Epoch *uint64 `protobuf:"varint,2,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
 	// The log_id from that tail check. With it, an append fails with NO_SUCH_LOG
 	// rather than reach a later log of the same name.
@@ -342,8 +349,11 @@ type AppendRequest struct {
 	// As in AppendStreamRequest, for a batch of a pipeline that is sent again here.
 	// Without it, no earlier failure stops the batch.
 	PipelineStart *uint64 `protobuf:"varint,5,opt,name=pipeline_start,json=pipelineStart,proto3,oneof" json:"pipeline_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A batch with the highest sequence number asks for the writer's next one. With this, that
+	// comes as the position and not with OUT_OF_SEQUENCE, since an error ends a direct connection.
+	NextAsPosition bool `protobuf:"varint,6,opt,name=next_as_position,json=nextAsPosition,proto3" json:"next_as_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -409,6 +419,13 @@ func (x *AppendRequest) GetPipelineStart() uint64 {
 		return *x.PipelineStart
 	}
 	return 0
+}
+
+func (x *AppendRequest) GetNextAsPosition() bool {
+	if x != nil {
+		return x.NextAsPosition
+	}
+	return false
 }
 
 type AppendResponse struct {
@@ -1323,7 +1340,11 @@ type TailResponse struct {
 	// this takes a new epoch before it sends more, so that it is never told EXPIRED.
 	DedupWindowMs uint64 `protobuf:"varint,7,opt,name=dedup_window_ms,json=dedupWindowMs,proto3" json:"dedup_window_ms,omitempty"`
 	// A log keeps its ID when the metadata is restored, but its cluster gets a new one.
-	ClusterId     string `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The clusters that this one was restored from, directly or not. An empty ID stands for any that are not known.
+	AncestorIds []string `protobuf:"bytes,20,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	// The end of the last gap that an accepted loss has left, as far as this node has heard.
+	LostTo        uint64 `protobuf:"varint,21,opt,name=lost_to,json=lostTo,proto3" json:"lost_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,6 +1433,20 @@ func (x *TailResponse) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *TailResponse) GetAncestorIds() []string {
+	if x != nil {
+		return x.AncestorIds
+	}
+	return nil
+}
+
+func (x *TailResponse) GetLostTo() uint64 {
+	if x != nil {
+		return x.LostTo
+	}
+	return 0
 }
 
 type ResetFenceRequest struct {
@@ -1578,7 +1613,9 @@ type IdentifyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A request that carries this gets NO_SUCH_LOG once the log is deleted. One
 	// that carries zero goes to whichever log has the name.
-	LogId         uint64 `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// For an Attempt.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1657,152 @@ func (x *IdentifyResponse) GetLogId() uint64 {
 	return 0
 }
 
+func (x *IdentifyResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type GetRevisionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRevisionRequest) Reset() {
+	*x = GetRevisionRequest{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRevisionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRevisionRequest) ProtoMessage() {}
+
+func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
+func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
+}
+
+type GetRevisionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The metadata store's revision. Give it to a change, and to each retry of that, so that an attempt which arrives late does nothing.
+	Revision      uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRevisionResponse) Reset() {
+	*x = GetRevisionResponse{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRevisionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRevisionResponse) ProtoMessage() {}
+
+func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
+func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetRevisionResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// An Attempt keeps a change from being made late, as by a node that was paused with the request
+// in its socket while the client retried at another and went on. A request without one is
+// carried out whenever it arrives, like an append without a token.
+type Attempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What GetRevision or Identify gave, before the change was first sent or since it was last STALE. The change is
+	// STALE if the same thing has been changed after that, or another attempt at this change has had its answer.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// No other attempt has been sent with this revision. That spares the node a write.
+	First         bool `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attempt) Reset() {
+	*x = Attempt{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attempt) ProtoMessage() {}
+
+func (x *Attempt) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
+func (*Attempt) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Attempt) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Attempt) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
 type TrimRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Log    string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -1627,14 +1810,15 @@ type TrimRequest struct {
 	// See Identify.
 	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// Withdraws what cursors still hold back of all earlier trims. Before must be zero.
-	Cancel        bool `protobuf:"varint,4,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel        bool     `protobuf:"varint,4,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1830,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1843,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TrimRequest) GetLog() string {
@@ -1690,6 +1874,13 @@ func (x *TrimRequest) GetCancel() bool {
 	return false
 }
 
+func (x *TrimRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
 type TrimResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Below what was asked for if a cursor holds it back. The rest of the trim
@@ -1701,7 +1892,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1904,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1917,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TrimResponse) GetTrimPoint() uint64 {
@@ -1743,14 +1934,15 @@ type SetCursorRequest struct {
 	// The first position that the cursor's owner still needs.
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// See Identify.
-	LogId         uint64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId         uint64   `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1954,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1967,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -1806,6 +1998,13 @@ func (x *SetCursorRequest) GetLogId() uint64 {
 	return 0
 }
 
+func (x *SetCursorRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
 type SetCursorResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1814,7 +2013,7 @@ type SetCursorResponse struct {
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +2025,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +2038,7 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{26}
 }
 
 type DeleteCursorRequest struct {
@@ -1847,14 +2046,15 @@ type DeleteCursorRequest struct {
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// See Identify.
-	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId         uint64   `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2066,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2079,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -1903,6 +2103,13 @@ func (x *DeleteCursorRequest) GetLogId() uint64 {
 	return 0
 }
 
+func (x *DeleteCursorRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
 type DeleteCursorResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1911,7 +2118,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	mi := &file_switchyard_v1_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2130,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	mi := &file_switchyard_v1_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2143,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{28}
 }
 
 // An Error says what went wrong, in a form that a program can act on.
@@ -1951,7 +2158,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[26]
+	mi := &file_switchyard_v1_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2170,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[26]
+	mi := &file_switchyard_v1_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2183,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{26}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -2022,13 +2229,14 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"generation\x88\x01\x01\x12!\n" +
 	"\fentries_each\x18\x06 \x01(\rR\ventriesEachB\x0e\n" +
 	"\f_expect_tailB\r\n" +
-	"\v_generation\"\xd5\x01\n" +
+	"\v_generation\"\xff\x01\n" +
 	"\rAppendRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06writer\x18\x02 \x01(\v2\x15.switchyard.v1.WriterR\x06writer\x12*\n" +
 	"\x05batch\x18\x03 \x01(\v2\x14.switchyard.v1.BatchR\x05batch\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
-	"\x0epipeline_start\x18\x05 \x01(\x04H\x00R\rpipelineStart\x88\x01\x01B\x11\n" +
+	"\x0epipeline_start\x18\x05 \x01(\x04H\x00R\rpipelineStart\x88\x01\x01\x12(\n" +
+	"\x10next_as_position\x18\x06 \x01(\bR\x0enextAsPositionB\x11\n" +
 	"\x0f_pipeline_start\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"\xe9\x01\n" +
@@ -2099,7 +2307,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"batch_size\x18\x06 \x01(\rR\tbatchSize\"\x1f\n" +
 	"\vTailRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"\xeb\x01\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\"\xa7\x02\n" +
 	"\fTailResponse\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x1d\n" +
 	"\n" +
@@ -2112,7 +2320,9 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x06log_id\x18\x06 \x01(\x04R\x05logId\x12&\n" +
 	"\x0fdedup_window_ms\x18\a \x01(\x04R\rdedupWindowMs\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\b \x01(\tR\tclusterId\"r\n" +
+	"cluster_id\x18\b \x01(\tR\tclusterId\x12!\n" +
+	"\fancestor_ids\x18\x14 \x03(\tR\vancestorIds\x12\x17\n" +
+	"\alost_to\x18\x15 \x01(\x04R\x06lostTo\"r\n" +
 	"\x11ResetFenceRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1e\n" +
 	"\n" +
@@ -2125,32 +2335,42 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\"#\n" +
 	"\x0fIdentifyRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\")\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\"E\n" +
 	"\x10IdentifyResponse\x12\x15\n" +
-	"\x06log_id\x18\x01 \x01(\x04R\x05logId\"f\n" +
+	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x14\n" +
+	"\x12GetRevisionRequest\"1\n" +
+	"\x13GetRevisionResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\";\n" +
+	"\aAttempt\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\bR\x05first\"\x98\x01\n" +
 	"\vTrimRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x16\n" +
-	"\x06cancel\x18\x04 \x01(\bR\x06cancel\"-\n" +
+	"\x06cancel\x18\x04 \x01(\bR\x06cancel\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"-\n" +
 	"\fTrimResponse\x12\x1d\n" +
 	"\n" +
-	"trim_point\x18\x01 \x01(\x04R\ttrimPoint\"k\n" +
+	"trim_point\x18\x01 \x01(\x04R\ttrimPoint\"\x9d\x01\n" +
 	"\x10SetCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x15\n" +
-	"\x06log_id\x18\x04 \x01(\x04R\x05logId\"\x13\n" +
-	"\x11SetCursorResponse\"R\n" +
+	"\x06log_id\x18\x04 \x01(\x04R\x05logId\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x13\n" +
+	"\x11SetCursorResponse\"\x84\x01\n" +
 	"\x13DeleteCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x16\n" +
-	"\x14DeleteCursorResponse\"\xe0\x03\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x16\n" +
+	"\x14DeleteCursorResponse\"\xeb\x03\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.switchyard.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\x04R\x05value\"\xf7\x02\n" +
+	"\x05value\x18\x03 \x01(\x04R\x05value\"\x82\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\r\n" +
@@ -2179,14 +2399,16 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"SUPERSEDED\x10\x14\x12\b\n" +
 	"\x04LOST\x10\x13\x12\x0f\n" +
 	"\vUNCONFIRMED\x10\x1e\x12\v\n" +
-	"\aSTOPPED\x10\x152\x8b\x06\n" +
+	"\aSTOPPED\x10\x15\x12\t\n" +
+	"\x05STALE\x10\x162\xe1\x06\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n" +
 	"\fAppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x010\x01\x12R\n" +
 	"\tWatchNode\x12\x1f.switchyard.v1.WatchNodeRequest\x1a .switchyard.v1.WatchNodeResponse(\x010\x01\x12A\n" +
 	"\x04Read\x12\x1a.switchyard.v1.ReadRequest\x1a\x1b.switchyard.v1.ReadResponse0\x01\x12?\n" +
 	"\x04Tail\x12\x1a.switchyard.v1.TailRequest\x1a\x1b.switchyard.v1.TailResponse\x12K\n" +
-	"\bIdentify\x12\x1e.switchyard.v1.IdentifyRequest\x1a\x1f.switchyard.v1.IdentifyResponse\x12Q\n" +
+	"\bIdentify\x12\x1e.switchyard.v1.IdentifyRequest\x1a\x1f.switchyard.v1.IdentifyResponse\x12T\n" +
+	"\vGetRevision\x12!.switchyard.v1.GetRevisionRequest\x1a\".switchyard.v1.GetRevisionResponse\x12Q\n" +
 	"\n" +
 	"ResetFence\x12 .switchyard.v1.ResetFenceRequest\x1a!.switchyard.v1.ResetFenceResponse\x12?\n" +
 	"\x04Trim\x12\x1a.switchyard.v1.TrimRequest\x1a\x1b.switchyard.v1.TrimResponse\x12N\n" +
@@ -2207,7 +2429,7 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_switchyard_v1_log_proto_goTypes = []any{
 	(Error_Code)(0),               // 0: switchyard.v1.Error.Code
 	(*Writer)(nil),                // 1: switchyard.v1.Writer
@@ -2230,14 +2452,17 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*ResetFenceResponse)(nil),    // 18: switchyard.v1.ResetFenceResponse
 	(*IdentifyRequest)(nil),       // 19: switchyard.v1.IdentifyRequest
 	(*IdentifyResponse)(nil),      // 20: switchyard.v1.IdentifyResponse
-	(*TrimRequest)(nil),           // 21: switchyard.v1.TrimRequest
-	(*TrimResponse)(nil),          // 22: switchyard.v1.TrimResponse
-	(*SetCursorRequest)(nil),      // 23: switchyard.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),     // 24: switchyard.v1.SetCursorResponse
-	(*DeleteCursorRequest)(nil),   // 25: switchyard.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil),  // 26: switchyard.v1.DeleteCursorResponse
-	(*Error)(nil),                 // 27: switchyard.v1.Error
-	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*GetRevisionRequest)(nil),    // 21: switchyard.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),   // 22: switchyard.v1.GetRevisionResponse
+	(*Attempt)(nil),               // 23: switchyard.v1.Attempt
+	(*TrimRequest)(nil),           // 24: switchyard.v1.TrimRequest
+	(*TrimResponse)(nil),          // 25: switchyard.v1.TrimResponse
+	(*SetCursorRequest)(nil),      // 26: switchyard.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),     // 27: switchyard.v1.SetCursorResponse
+	(*DeleteCursorRequest)(nil),   // 28: switchyard.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil),  // 29: switchyard.v1.DeleteCursorResponse
+	(*Error)(nil),                 // 30: switchyard.v1.Error
+	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
@@ -2246,38 +2471,43 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	2,  // 3: switchyard.v1.AppendStreamRequest.batches:type_name -> switchyard.v1.Batch
 	10, // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
 	7,  // 5: switchyard.v1.AppendStreamResponse.routing:type_name -> switchyard.v1.Routing
-	27, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
-	28, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	30, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
+	31, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
 	14, // 8: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
 	13, // 9: switchyard.v1.ReadResponse.stripes:type_name -> switchyard.v1.Stripes
 	7,  // 10: switchyard.v1.ReadResponse.routing:type_name -> switchyard.v1.Routing
-	28, // 11: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
-	0,  // 12: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
-	3,  // 13: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
-	5,  // 14: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	8,  // 15: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
-	11, // 16: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
-	15, // 17: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	19, // 18: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	17, // 19: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
-	21, // 20: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	23, // 21: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	25, // 22: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	4,  // 23: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 24: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 25: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
-	12, // 26: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	16, // 27: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	20, // 28: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	18, // 29: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
-	22, // 30: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	24, // 31: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	26, // 32: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	23, // [23:33] is the sub-list for method output_type
-	13, // [13:23] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	31, // 11: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
+	23, // 12: switchyard.v1.TrimRequest.attempt:type_name -> switchyard.v1.Attempt
+	23, // 13: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	23, // 14: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	0,  // 15: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
+	3,  // 16: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
+	5,  // 17: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
+	8,  // 18: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
+	11, // 19: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
+	15, // 20: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
+	19, // 21: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	21, // 22: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
+	17, // 23: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	24, // 24: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	26, // 25: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	28, // 26: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	4,  // 27: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 28: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	9,  // 29: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
+	12, // 30: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	16, // 31: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	20, // 32: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	22, // 33: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
+	18, // 34: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	25, // 35: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	27, // 36: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	29, // 37: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	27, // [27:38] is the sub-list for method output_type
+	16, // [16:27] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_log_proto_init() }
@@ -2296,7 +2526,7 @@ func file_switchyard_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Log_Read_FullMethodName         = "/switchyard.v1.Log/Read"
 	Log_Tail_FullMethodName         = "/switchyard.v1.Log/Tail"
 	Log_Identify_FullMethodName     = "/switchyard.v1.Log/Identify"
+	Log_GetRevision_FullMethodName  = "/switchyard.v1.Log/GetRevision"
 	Log_ResetFence_FullMethodName   = "/switchyard.v1.Log/ResetFence"
 	Log_Trim_FullMethodName         = "/switchyard.v1.Log/Trim"
 	Log_SetCursor_FullMethodName    = "/switchyard.v1.Log/SetCursor"
@@ -59,6 +60,8 @@ type LogClient interface {
 	// Ask before a call that has a log_id, so that no retry of it can reach a log
 	// that was made under the name meanwhile.
 	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
+	// GetRevision gives the revision for an Attempt, as Identify does, and needs no log.
+	GetRevision(ctx context.Context, in *GetRevisionRequest, opts ...grpc.CallOption) (*GetRevisionResponse, error)
 	// ResetFence begins a new generation of the fence. Every batch of an earlier
 	// generation is FENCED from then on, however high its fence.
 	ResetFence(ctx context.Context, in *ResetFenceRequest, opts ...grpc.CallOption) (*ResetFenceResponse, error)
@@ -154,6 +157,16 @@ func (c *logClient) Identify(ctx context.Context, in *IdentifyRequest, opts ...g
 	return out, nil
 }
 
+func (c *logClient) GetRevision(ctx context.Context, in *GetRevisionRequest, opts ...grpc.CallOption) (*GetRevisionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetRevisionResponse)
+	err := c.cc.Invoke(ctx, Log_GetRevision_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *logClient) ResetFence(ctx context.Context, in *ResetFenceRequest, opts ...grpc.CallOption) (*ResetFenceResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ResetFenceResponse)
@@ -222,6 +235,8 @@ type LogServer interface {
 	// Ask before a call that has a log_id, so that no retry of it can reach a log
 	// that was made under the name meanwhile.
 	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
+	// GetRevision gives the revision for an Attempt, as Identify does, and needs no log.
+	GetRevision(context.Context, *GetRevisionRequest) (*GetRevisionResponse, error)
 	// ResetFence begins a new generation of the fence. Every batch of an earlier
 	// generation is FENCED from then on, however high its fence.
 	ResetFence(context.Context, *ResetFenceRequest) (*ResetFenceResponse, error)
@@ -259,6 +274,9 @@ func (UnimplementedLogServer) Tail(context.Context, *TailRequest) (*TailResponse
 }
 func (UnimplementedLogServer) Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
+}
+func (UnimplementedLogServer) GetRevision(context.Context, *GetRevisionRequest) (*GetRevisionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRevision not implemented")
 }
 func (UnimplementedLogServer) ResetFence(context.Context, *ResetFenceRequest) (*ResetFenceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResetFence not implemented")
@@ -372,6 +390,24 @@ func _Log_Identify_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_GetRevision_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRevisionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).GetRevision(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_GetRevision_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).GetRevision(ctx, req.(*GetRevisionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Log_ResetFence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ResetFenceRequest)
 	if err := dec(in); err != nil {
@@ -462,6 +498,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Identify",
 			Handler:    _Log_Identify_Handler,
+		},
+		{
+			MethodName: "GetRevision",
+			Handler:    _Log_GetRevision_Handler,
 		},
 		{
 			MethodName: "ResetFence",
