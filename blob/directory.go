@@ -24,15 +24,14 @@ const (
 	pieceBytes = 1 << 20
 )
 
-// A Directory is a [Store] at that path.
+// A Directory is a [Store] at that path. Its calls end with their contexts, even if the file system hangs.
 type Directory string
 
 func (f Directory) path(name string) string {
 	return filepath.Join(string(f), filepath.FromSlash(name))
 }
 
-// Put implements [Store].
-func (f Directory) Put(ctx context.Context, name string, r io.Reader) error {
+func (f Directory) put(ctx context.Context, name string, r io.Reader) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}
@@ -47,7 +46,7 @@ func (f Directory) Put(ctx context.Context, name string, r io.Reader) error {
 	if info, err := file.Stat(); err == nil {
 		f.sweep(info.ModTime())
 	}
-	err = errors.Join(fill(ctx, file, r), file.Close())
+	err = errors.Join(fill(ctx, file, r), file.Close(), ctx.Err()) // A Put that was given up must not land long afterwards.
 	if err == nil {
 		err = os.Rename(file.Name(), target)
 	}
@@ -85,20 +84,14 @@ func (f Directory) sweep(now time.Time) {
 	}
 }
 
-// Get implements [Store].
-func (f Directory) Get(_ context.Context, name string) (io.ReadCloser, error) {
+func (f Directory) open(name string) (*os.File, error) {
 	if err := CheckName(name); err != nil {
 		return nil, err
 	}
-	file, err := os.Open(f.path(name))
-	if err != nil {
-		return nil, err
-	}
-	return file, nil
+	return os.Open(f.path(name))
 }
 
-// GetRange implements [Store].
-func (f Directory) GetRange(_ context.Context, name string, offset, length int64) ([]byte, error) {
+func (f Directory) getRange(name string, offset, length int64) ([]byte, error) {
 	if err := CheckRange(name, offset, length); err != nil {
 		return nil, err
 	}
@@ -110,8 +103,7 @@ func (f Directory) GetRange(_ context.Context, name string, offset, length int64
 	return ReadRange(io.NewSectionReader(file, offset, length), name, offset, length)
 }
 
-// List implements [Store].
-func (f Directory) List(_ context.Context, prefix string) ([]Object, error) {
+func (f Directory) list(prefix string) ([]Object, error) {
 	var objects []Object
 	err := fs.WalkDir(os.DirFS(string(f)), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && strings.HasPrefix(name, prefix) && CheckName(name) == nil {
@@ -129,8 +121,7 @@ func (f Directory) List(_ context.Context, prefix string) ([]Object, error) {
 	return objects, err
 }
 
-// Delete implements [Store].
-func (f Directory) Delete(_ context.Context, name string) error {
+func (f Directory) delete(name string) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}

@@ -3,9 +3,12 @@
 // A segment is these objects, named after its placement's ID, under the URL in its
 // location. The first two digits of the ID keep a directory's listings short.
 //
-//	ID[:2]/ID.000000 ...  parts, each a few megabytes of blocks
-//	ID[:2]/ID.index       where the blocks are; written last
-//	owners/LOG            the cluster that may write and delete the segments of the log with that ID
+//	ID[:2]/ID.000000 ...            parts, each a few megabytes of blocks
+//	ID[:2]/ID.index                 where the blocks are; written last
+//	NAME.kept.CLUSTER               a copy of either that a takeover made, since it was being deleted (keep.go)
+//	owners/LOG                      the cluster that may write and delete the segments of the log with that ID
+//	owners/LOG.deleting.ID.CLUSTER  while that cluster deletes a segment
+//	owners/probe.ID                 for a moment, to show that all nodes see the same location
 //
 // The objects are a function of the batches alone, so two nodes that fill the same
 // placement write the same bytes, and it does not matter whose land. A placement with
@@ -16,7 +19,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -42,6 +44,9 @@ const (
 
 // A Store is one node's way to the archives. It implements [loglet.Store].
 type Store struct {
+	// Inherited, if set, reports whether a log may have used some archive before this cluster was restored.
+	Inherited func(log uint64, isArchive func(location string) bool) bool
+
 	loop    *loop.Loop
 	cluster string
 	blobs   map[string]blob.Store // by location
@@ -153,7 +158,7 @@ func readBlocks(t *loop.Task, blobs blob.Store, p loglet.Placement, x index, r l
 	batches, err := loop.Block(t, readTimeout, func(ctx context.Context) ([][]byte, error) {
 		first, last := blocks[0], blocks[len(blocks)-1]
 		name := partName(p, int(first.Part))
-		data, err := blobs.GetRange(ctx, name, int64(first.Position), int64(last.Position+last.Size-first.Position))
+		data, err := getRange(ctx, blobs, name, first.Position, last.Position+last.Size-first.Position)
 		if err != nil {
 			return nil, err
 		}
@@ -187,12 +192,7 @@ func (s *Store) cache(key indexKey, x index) {
 
 func fetchIndex(t *loop.Task, blobs blob.Store, p loglet.Placement) (index, error) {
 	return loop.Block(t, readTimeout, func(ctx context.Context) (index, error) {
-		r, err := blobs.Get(ctx, indexName(p))
-		if err != nil {
-			return nil, err
-		}
-		defer r.Close()
-		data, err := io.ReadAll(r)
+		data, err := originalOrKept(ctx, blobs, indexName(p), func(name string) ([]byte, error) { return readAll(ctx, blobs, name) })
 		if err != nil {
 			return nil, err
 		}
@@ -219,12 +219,18 @@ func (s *Store) deleteSite(t *loop.Task, p loglet.Placement) error {
 	if err != nil {
 		return err
 	}
-	objects, err := loop.Block(t, readTimeout, func(ctx context.Context) ([]blob.Object, error) { return blobs.List(ctx, prefix(p)) })
+	remove := func(name string) error {
+		return t.Block(readTimeout, func(ctx context.Context) error { return blobs.Delete(ctx, name) })
+	}
+	objects, err := list(t, blobs, prefix(p))
 	if err == nil && len(objects) > 0 {
-		err = s.Claim(t, p, "")
+		err = s.markForDeletion(t, blobs, p)
 	}
 	for i := len(objects) - 1; i >= 0 && err == nil; i-- {
-		err = t.Block(readTimeout, func(ctx context.Context) error { return blobs.Delete(ctx, objects[i].Name) })
+		err = remove(objects[i].Name)
+	}
+	if err == nil { // Or else a deletion may yet land.
+		_ = remove(s.markName(p)) // One that stays does no harm.
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -53,6 +54,28 @@ func check(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.
 		at += loglet.Offset(len(batches))
 	}
 	return err
+}
+
+// Held serves [loglet.Held]. It reads each location's blocks, and passes over those that are missing or damaged.
+func (s *Store) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) (held []loglet.Span, _ error) {
+	const attempts = 2
+	for _, site := range chain.Sites(p) {
+		blobs, x, err := s.openIndex(t, site)
+		for at, failures := from, 0; err == nil && len(x) > 0 && at < x[len(x)-1].To; {
+			var batches [][]byte
+			if batches, err = readBlocks(t, blobs, site, x, loglet.Range{From: at, To: math.MaxInt64, Limit: maxRead}); err == nil {
+				held = append(held, loglet.Span{From: at, To: at + loglet.Offset(len(batches))})
+				at, failures = held[len(held)-1].To, 0
+			} else if !errors.Is(err, context.DeadlineExceeded) {
+				if err, failures = nil, failures+1; failures == attempts {
+					at, failures = x.covering(at, at+1, 0)[0].To, 0
+				}
+			} else if _, gone := fetchIndex(t, blobs, site); gone == nil { // Or else the whole location hangs, and may for good.
+				return nil, fmt.Errorf("%s answers, but not in time for %s: %w", site.Location, partName(site, int(x.covering(at, at+1, 0)[0].Part)), err)
+			}
+		}
+	}
+	return held, nil
 }
 
 // write puts every part, and then the index.

@@ -100,7 +100,7 @@ func (s *Store) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.E
 		block, name := x[n-1], partName(site, int(x[n-1].Part))
 		return loop.Block(t, readTimeout, func(ctx context.Context) (loglet.Excerpt, error) {
 			e, err := findIn(block, q, func(position, size uint32) ([]byte, error) {
-				return blobs.GetRange(ctx, name, int64(block.Position+position), int64(size))
+				return getRange(ctx, blobs, name, block.Position+position, size)
 			})
 			if err != nil {
 				err = fmt.Errorf("%s in %s: %w", name, site.Location, err)

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"sort"
 
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 )
@@ -53,7 +54,7 @@ func (x index) encode() []byte {
 
 func decodeIndex(b []byte) (index, error) {
 	if len(b) < 8 || le.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
-		return nil, errors.New("an archive's index fails its checksum")
+		return nil, fmt.Errorf("an archive's index fails its checksum: %w", chain.ErrDamagedObject)
 	}
 	if v := le.Uint32(b[4:]); v != version {
 		return nil, fmt.Errorf("%w: it is %d, and this version knows %d", errFormat, v, version)
@@ -85,7 +86,7 @@ func decodeBlocks(blocks []entry, data []byte) ([][]byte, error) {
 			if len(batches) > 0 {
 				break
 			}
-			return nil, fmt.Errorf("batches %d to %d fail their checksum", e.From, e.To)
+			return nil, fmt.Errorf("batches %d to %d fail their checksum: %w", e.From, e.To, chain.ErrDamagedObject)
 		}
 		batches = splitBatches(batches, block[:e.Size-e.Directory])
 	}

@@ -38,12 +38,12 @@ func (s *Store) List(t *loop.Task, location string) ([]loglet.Placement, error) 
 		}
 		for _, object := range slices.Concat(found...) {
 			p := loglet.Placement{Location: location}
-			if _, err := fmt.Sscanf(object.Name[len("00/"):], "%16x", &p.ID); err == nil && object.Name == indexName(p) {
+			if _, err := fmt.Sscanf(object.Name[len("00/"):], "%16x", &p.ID); err == nil && originalName(object.Name) == indexName(p) {
 				all = append(all, p)
 			}
 		}
 	}
-	return all, nil
+	return slices.CompactFunc(all, func(a, b loglet.Placement) bool { return a.ID == b.ID }), nil
 }
 
 // Inspect implements [loglet.Lister]. Only a fill writes an archive, so all of it is committed.

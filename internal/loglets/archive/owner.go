@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/switchyard-log/switchyard/blob"
@@ -39,30 +40,49 @@ func ownerRecord(cluster string) []byte {
 }
 
 // Claim implements [chain.Archive]. A record that is missing or damaged is written again.
+// But if both are, a restored cluster cannot tell whether it is a rehearsal, and waits for an operator.
 func (s *Store) Claim(t *loop.Task, site loglet.Placement, from string) error {
 	blobs, err := s.open(t, site)
 	if err != nil {
 		return err
 	}
-	return t.Block(readTimeout, func(ctx context.Context) error {
-		var due []string
+	same := func(location string) bool { return blob.Same(location, site.Location) }
+	inherited := s.Inherited != nil && s.Inherited(chain.ArchivedOf(site).Log, same)
+	var lost, taken []string // the records to write
+	err = t.Block(readTimeout, func(ctx context.Context) error {
 		for _, name := range ownerNames(site) {
 			switch owner, err := readOwner(ctx, blobs, name); {
 			case err != nil:
 				return err
-			case owner == "" || owner == from:
-				due = append(due, name)
+			case owner == "":
+				lost = append(lost, name)
+			case owner == from:
+				taken = append(taken, name)
 			case owner != s.cluster:
 				return &chain.NotOwnerError{Location: site.Location, Owner: owner}
 			}
 		}
-		for _, name := range due {
-			if err := blobs.Put(ctx, name, bytes.NewReader(ownerRecord(s.cluster))); err != nil {
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if inherited && len(lost) == len(ownerNames(site)) && from != chain.UnknownOwner {
+		return &chain.NotOwnerError{Location: site.Location, Owner: chain.UnknownOwner}
+	}
+	due := slices.Concat(lost, taken)
+	for i, name := range due {
+		// One record stops the old owner. The other names it until its deletions can do no harm, so a takeover that fails is asked for again.
+		if from != "" && i == len(due)-1 {
+			if err := s.keepMarked(t, blobs, site); err != nil {
 				return err
 			}
 		}
-		return nil
-	})
+		if err := t.Block(readTimeout, func(ctx context.Context) error { return blobs.Put(ctx, name, bytes.NewReader(ownerRecord(s.cluster))) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func readOwner(ctx context.Context, blobs blob.Store, name string) (string, error) {

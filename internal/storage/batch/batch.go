@@ -36,6 +36,8 @@ const (
 	CheckpointPart Kind = iota + 1
 	CheckpointEnd
 	Records
+	// A Filler has taken the place of a batch that was lost. See filler.go.
+	Filler
 )
 
 const (
@@ -43,6 +45,8 @@ const (
 	headerSize = 64
 	// partialBit is set in the kind of a batch that starts inside a checkpoint.
 	partialBit = 0x80
+	// relabelledBit is set in that of a batch whose description has been replaced. See filler.go.
+	relabelledBit = 0x40
 
 	// MaxBody is the size of the largest body.
 	MaxBody = loglet.MaxBatch - headerSize
@@ -136,10 +140,12 @@ func Intact(raw []byte) (Batch, error) {
 	switch {
 	case len(b) < headerSize || le.Uint32(b) != crc32.Checksum(b[4:], castagnoli):
 		return nil, errors.New("a batch fails its checksum")
-	case b[4] != version || b.Kind() < CheckpointPart || b.Kind() > Records:
+	case b[4] != version || b.Kind() < CheckpointPart || b.Kind() > Filler:
 		return nil, fmt.Errorf("a batch has format %d and kind %d, which this version does not know", b[4], b[5])
-	case b.bodyStart() > len(b):
+	case b.bodyStart() > len(b) || b.descriptionStart() > b.bodyStart():
 		return nil, errors.New("a batch is shorter than its description")
+	case b.Kind() == Filler && len(b.Body()) != fillerBody:
+		return nil, errors.New("a filler is malformed")
 	}
 	return b, nil
 }
@@ -158,13 +164,13 @@ func Check(raw []byte, segment uint64, offset loglet.Offset) (Batch, error) {
 func (b Batch) Segment() uint64 { return le.Uint64(b[8:]) }
 
 // Kind says what the body is.
-func (b Batch) Kind() Kind { return Kind(b[5] &^ partialBit) }
+func (b Batch) Kind() Kind { return Kind(b[5] &^ (partialBit | relabelledBit)) }
 
 // Body is the records, or a piece of a checkpoint.
 func (b Batch) Body() []byte { return b[b.bodyStart():] }
 
 // Description is empty except in a segment's first batch. Package chain encodes it.
-func (b Batch) Description() []byte { return b[headerSize:b.bodyStart()] }
+func (b Batch) Description() []byte { return b[b.descriptionStart():b.bodyStart()] }
 
 func (b Batch) bodyStart() int { return headerSize + int(le.Uint16(b[6:])) }
 
@@ -183,5 +189,19 @@ func (b Batch) Start() Boundary {
 func (b Batch) End() Boundary {
 	at := b.Start()
 	partial := b.Kind() == CheckpointPart || b.Kind() == Records && !at.Checkpointed()
-	return Boundary{at.Offset + 1, at.Position + Position(le.Uint32(b[48:])), at.Bytes + uint64(len(b)), le.Uint32(b), b.Time(), partial}
+	end := Boundary{at.Offset + 1, at.Position + Position(le.Uint32(b[48:])), at.Bytes + uint64(len(b)), le.Uint32(b), b.Time(), partial}
+	if b.Kind() == Filler && len(b) > headerSize {
+		end.Bytes, end.Sum, end.Partial = le.Uint64(b.Body()), le.Uint32(b.Body()[8:]), b.Body()[12] != 0
+	} else if b[5]&relabelledBit != 0 && len(b) >= b.descriptionStart() {
+		end.Bytes, end.Sum = le.Uint64(b[headerSize:]), le.Uint32(b[headerSize+8:])
+	}
+	return end
+}
+
+// Size is the length of some batches together.
+func Size(batches []Batch) (bytes int) {
+	for _, b := range batches {
+		bytes += len(b)
+	}
+	return bytes
 }

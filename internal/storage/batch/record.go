@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -98,6 +99,18 @@ func (r *Record) Sign() {
 		conditions = le.AppendUint64(conditions, uint64(r.ExpectTail))
 	}
 	r.Digest = crc32.Update(crc32.Checksum(conditions, castagnoli), castagnoli, r.Entries)
+}
+
+// StrongDigest is the digest that the sequencer records for a signed record. A CRC alone is the same for all entries of one
+// length that end in their own CRC, as a database's often do. Gateways still send that, since a sequencer of 0.1.0 compares it.
+func (r *Record) StrongDigest() uint32 { return r.Digest ^ uint32(xxhash.Sum64(r.Entries)) }
+
+// GenerationAfter is the log's generation once a record has landed.
+func (r *Record) GenerationAfter() uint64 {
+	if r.EndsGeneration {
+		return r.Generation + 1
+	}
+	return r.Generation
 }
 
 // MaxSize bounds the record's encoding.

@@ -16,7 +16,7 @@ const HeaderSize = headerSize
 // Header returns the header with which raw begins, if it looks like one. Nothing
 // has been checked, so the caller must vouch for the bytes or take them as a hint.
 func Header(raw []byte) (header Batch, ok bool) {
-	if len(raw) < headerSize || raw[4] != version || Batch(raw).Kind() < CheckpointPart || Batch(raw).Kind() > Records {
+	if len(raw) < headerSize || raw[4] != version || Batch(raw).Kind() < CheckpointPart || Batch(raw).Kind() > Filler {
 		return nil, false
 	}
 	return Batch(raw[:headerSize]), true

@@ -16,8 +16,10 @@ type copyFile struct {
 	busy    bool  // wants a recycled file
 	made    bool  // has a file, or had one
 	size    int64 // of the file, which may reach beyond the index's end
-	refusal error // why it takes no more writes in this incarnation
 	deleted bool  // Delete has been called
+
+	refusal   error // why it takes no writes for now
+	refusedAt time.Time
 
 	// While the file is open.
 	file  File
@@ -128,7 +130,7 @@ func (c *copyFile) create(t *loop.Task) error {
 		s.reap()
 	}
 	if err != nil {
-		c.refusal = s.fail(c, err)
+		c.refuse(err)
 		return c.refusal
 	}
 	c.made = true
@@ -191,6 +193,24 @@ func (c *copyFile) detach() File {
 		c.file, c.lru, c.index = nil, nil, index{end: c.index.end, damaged: c.index.damaged}
 	}
 	return file
+}
+
+// refuse takes note of a write or a sync that failed.
+func (c *copyFile) refuse(err error) {
+	c.refusal, c.refusedAt = c.store.fail(c, err), c.store.loop.Now()
+}
+
+// forgetFailure lets a copy take writes again, some time after one has failed: a seal may need it, and the disk may only have
+// been full. It closes the file, so that the next write recovers it, which trusts nothing beyond the last sync that succeeded.
+func (c *copyFile) forgetFailure() {
+	s := c.store
+	if c.refusal == nil || c.deleted || c.users > 0 || c.unsaved || len(c.queue) > 0 || s.loop.Since(c.refusedAt) < failureMemory {
+		return
+	}
+	if file := c.detach(); file != nil {
+		s.offload(file.Close, func(error) {})
+	}
+	c.refusal = nil
 }
 
 // maxPoints bounds the indexes of files that are not in use: 24 MiB, for 128 GiB of batches.

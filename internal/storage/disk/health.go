@@ -50,6 +50,9 @@ func (s *Store) Health() Health {
 	return h
 }
 
+// Reserve is the free space below which a disk counts as full.
+func (s *Store) Reserve() uint64 { return uint64(s.opts.Reserve) }
+
 // full reports whether only the reserve is left. Others use the disk too, so it
 // also has the free space measured again when that is due.
 func (s *Store) full() bool {
@@ -66,18 +69,13 @@ func (s *Store) full() bool {
 	return s.space.free < s.opts.Reserve
 }
 
-// exhausted reports whether a write must be refused. A full disk still lends half of its reserve to the appends that
+// exhausted reports whether a write that is not urgent must be refused. A full disk still lends half of its reserve to the appends that
 // were in flight and to the checkpoints of new segments. Without those a log could not free its open segment after a trim.
-//
-// An urgent write may take all but an eighth. It too must be refused before the file system
-// would fail it, because a copy takes no more writes in this run after one has failed.
-func (s *Store) exhausted(urgent bool) bool {
-	floor := s.opts.Reserve / 2
-	if urgent {
-		floor = s.opts.Reserve / 8
-	}
-	return s.full() && s.space.free < floor
-}
+func (s *Store) exhausted() bool { return s.full() && s.space.free < s.opts.Reserve/2 }
+
+// hasNoRoomForABegin reports whether a new segment must be refused. That stops a swap before it has ended the open one.
+// Once it has, readers wait for the begin, and so an urgent write is refused by nothing but the file system.
+func (s *Store) hasNoRoomForABegin() bool { return s.full() && s.space.free < s.opts.Reserve/128 }
 
 // short reports whether the disk is too close to full to keep spares.
 func (s *Store) short() bool { return s.space.free < 2*s.opts.Reserve }

@@ -1,10 +1,8 @@
 package disk
 
 import (
-	"errors"
 	"math"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/switchyard-log/switchyard/loglet"
@@ -222,11 +220,11 @@ func readPoints(file File, i identity, points []point) (batches [][]byte, lost [
 
 // salvage fills buf from position at, with zeros for blocks that the disk cannot read.
 func salvage(file File, buf []byte, at int64) error {
-	if err := readPadded(file, buf, at); !errors.Is(err, syscall.EIO) {
+	if err := readPadded(file, buf, at); !mayBeBadBlock(err) {
 		return err
 	}
 	for block := range slices.Chunk(buf, blockSize) {
-		if err := readPadded(file, block, at); errors.Is(err, syscall.EIO) {
+		if err := readPadded(file, block, at); mayBeBadBlock(err) {
 			clear(block)
 		} else if err != nil {
 			return err

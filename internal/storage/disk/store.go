@@ -40,6 +40,9 @@ var (
 	ErrVersion = errors.New("written by a newer version of Switchyard")
 )
 
+// MaxOpenFiles is the default of [Options.OpenFiles].
+const MaxOpenFiles = 2048
+
 // Options are a store's sizes and delays. Zero means the default, which suits
 // production; tests choose small values to reach every path with little data.
 type Options struct {
@@ -70,7 +73,7 @@ func (o Options) withDefaults() Options {
 		SpareFor:     cmp.Or(o.SpareFor, 30*time.Second),
 		FreeStep:     cmp.Or(o.FreeStep, 1<<20),
 		Reserve:      cmp.Or(o.Reserve, 256<<20),
-		OpenFiles:    cmp.Or(o.OpenFiles, 2048),
+		OpenFiles:    cmp.Or(o.OpenFiles, MaxOpenFiles),
 	}
 }
 
@@ -175,13 +178,16 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 // Copies lists the copies in the store, in order.
 func (s *Store) Copies() []uint64 { return slices.Sorted(maps.Keys(s.copies)) }
 
+// Has reports whether a copy is in the store.
+func (s *Store) Has(id uint64) bool { return s.copies[id] != nil && !s.copies[id].deleted }
+
 // OnMiss calls f when a read finds damage in a copy, or does not find a batch.
 func (s *Store) OnMiss(f func(id uint64)) { s.onMiss = f }
 
 // Prepare makes the copy's file, which its first write would otherwise wait
 // for. A busy copy gets a recycled file if there is one.
 func (s *Store) Prepare(id uint64, busy bool, done func(error)) {
-	if s.copies[id] == nil && s.exhausted(true) {
+	if s.copies[id] == nil && s.hasNoRoomForABegin() {
 		done(ErrFull)
 		return
 	}

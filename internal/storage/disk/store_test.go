@@ -410,3 +410,22 @@ func TestCloseProvesTheLastGroup(t *testing.T) {
 	r.tear(r.file(".copy").Name, 2*block)
 	r.next(fs).wantReadErr(1, 2, disk.ErrDamaged)
 }
+
+func TestACopyTakesWritesAgainAWhileAfterOneHasFailed(t *testing.T) {
+	for _, op := range []memfs.Op{memfs.Write, memfs.Sync} {
+		for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
+			fs := memfs.New()
+			r := start(t, fs)
+			r.writeEach(1, 0, 2)
+			failOnce(fs, op, ".copy", errno)
+			r.wantErr(r.write(1, 2, 4), errno)
+			r.wantErr(r.write(1, 2, 4), errno)
+			r.pass(3 * time.Second)
+			r.store.Health() // It has the free space measured again.
+			r.pass(time.Second)
+			r.must(r.write(1, 2, 6))
+			r.wantHeld(1, intact, 0, 6)
+			r.next(fs.Crash(nil)).wantHeld(1, intact, 0, 6)
+		}
+	}
+}

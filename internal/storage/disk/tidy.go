@@ -71,7 +71,7 @@ func (c *copyFile) save(t *loop.Task) {
 // hasSlack reports whether much of a recycled file is unused. Besides the space,
 // it would cost every reopening a search for frames.
 func (c *copyFile) hasSlack() bool {
-	return c.refusal == nil && c.size-c.index.end > max(c.store.opts.FreeStep, c.store.opts.ZeroAhead)
+	return c.refusal == nil && c.file != nil && c.size-c.index.end > max(c.store.opts.FreeStep, c.store.opts.ZeroAhead)
 }
 
 // shrink gives back one step of slack, in the place of a group.
@@ -87,7 +87,7 @@ func (c *copyFile) shrink(t *loop.Task) {
 		size = c.index.end
 	}
 	if err := s.block(t, func() error { return file.Truncate(size) }); err != nil {
-		c.refusal = s.fail(c, err)
+		c.refuse(err)
 	} else {
 		c.resize(size)
 	}

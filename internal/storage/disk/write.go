@@ -26,7 +26,7 @@ type write struct {
 	batches [][]byte
 	commit  loglet.Offset
 	began   time.Time
-	// urgent is set if it may use most of the reserve.
+	// urgent is set if it may use the reserve.
 	urgent bool
 	done   func(error)
 	err    error
@@ -37,13 +37,13 @@ type write struct {
 // answered in order. They may leave holes, fill them and repeat each other, but
 // an offset must always have the same batch. An empty batch is refused at once.
 //
-// After [ErrFull] a later write may succeed. After a failed write or sync none
-// does in this incarnation, for the system may have dropped what it could not write.
+// After [ErrFull] a later write may succeed. After a failed write or sync the system may have
+// dropped what it could not write, so none succeeds until the copy has been recovered, as after a restart.
 func (s *Store) Write(id uint64, from loglet.Offset, batches [][]byte, commit loglet.Offset, done func(error)) {
 	s.write(id, write{from: from, batches: slices.Clone(batches), commit: commit, done: done})
 }
 
-// WriteUrgently is [Store.Write] for the little that a handover must write, which may use most of the reserve.
+// WriteUrgently is [Store.Write] for the little that a handover must write, which may use all of the reserve.
 // A log whose sequencer is lost can answer no tail check until its seal's repair and its successor's begin are on disk.
 func (s *Store) WriteUrgently(id uint64, from loglet.Offset, batches [][]byte, commit loglet.Offset, done func(error)) {
 	s.write(id, write{from: from, batches: slices.Clone(batches), commit: commit, urgent: true, done: done})
@@ -58,6 +58,7 @@ func (s *Store) write(id uint64, w write) {
 	}
 	s.written++
 	c := s.ensure(id, false)
+	c.forgetFailure()
 	w.began = s.loop.Now()
 	s.wrote = w.began
 	if len(c.queue) == 0 {
@@ -88,7 +89,7 @@ func (c *copyFile) flush() {
 	case c.occupied, c.settled == len(c.queue):
 	case c.refusal != nil:
 		c.settle(len(c.queue), c.refusal)
-	case s.exhausted(slices.ContainsFunc(c.queue[c.settled:], func(w write) bool { return w.urgent })):
+	case s.exhausted() && !slices.ContainsFunc(c.queue[c.settled:], func(w write) bool { return w.urgent }):
 		c.settle(len(c.queue), ErrFull)
 	default:
 		c.occupied = true
@@ -188,7 +189,7 @@ func (c *copyFile) nextGroup() *group {
 func (c *copyFile) finishGroup(g *group, err error) {
 	s := c.store
 	if err != nil {
-		c.refusal = s.fail(c, err)
+		c.refuse(err)
 		return
 	}
 	if c.deleted {
