@@ -32,11 +32,16 @@ import (
 const (
 	// timeout bounds one request with its retries. It outlasts an election.
 	timeout = 5 * time.Second
+	// minorityTimeout takes its place for a read while no majority answers. That waits for no election: a member
+	// has the batch or none has, and since nobody can say the latter, only the timeout ends a read beyond the tail.
+	minorityTimeout = 1500 * time.Millisecond
 
 	// etcd's default limit is 128 operations in a transaction.
 	maxGroupBatches = 128
 	// Every member keeps its last 600 transactions in memory, whatever their size, and in an overload all are full.
 	maxGroupBytes = 576 << 10
+	// swampedRate is how many bytes a second a segment takes while a member is swamped. To stop it would be to fail it.
+	swampedRate = 2 << 20
 
 	// A read asks for few batches at first, and for more once it has seen their size.
 	firstPage, maxPage = 4, 128
@@ -53,6 +58,8 @@ type Cluster interface {
 	Client(generation uint64) (*etcd.Client, error)
 	// Holders says which nodes run a generation's members.
 	Holders(generation uint64) loglet.Holders
+	// Swamped reports whether some member holds too many entries in memory.
+	Swamped() bool
 }
 
 // Loglet implements [loglet.Loglet].
@@ -84,15 +91,23 @@ func (l *Loglet) Holders(p loglet.Placement) loglet.Holders {
 // keys names the keys of one placement.
 type keys string
 
-const keptPrefix = "/switchyard-loglet/kept/"
+const (
+	keyPrefix  = "/switchyard-loglet/"
+	keptPrefix = keyPrefix + "kept/"
+)
 
-func keysOf(p loglet.Placement) keys { return keys(fmt.Sprintf("/switchyard-loglet/%016x/", p.ID)) }
+func keysOf(p loglet.Placement) keys { return keysOfID(p.ID) }
+
+func keysOfID(id uint64) keys { return keys(fmt.Sprintf("%s%016x/", keyPrefix, id)) }
 
 func (k keys) made() string    { return string(k) + "made" }
 func (k keys) data() string    { return string(k) + "data/" }
 func (k keys) kept() string    { return keptPrefix + path.Base(string(k)) }
 func (k keys) open() string    { return k.data() + "open" }
 func (k keys) batches() string { return k.data() + "batch/" }
+
+// id is the value of made and kept, so that damage to it in their names shows.
+func (k keys) id() []byte { return []byte(path.Base(string(k))) }
 
 func (k keys) batch(offset loglet.Offset) string { return fmt.Sprintf("%s%016x", k.batches(), offset) }
 
@@ -109,13 +124,13 @@ func (l *Loglet) Place(loglet.Request) (loglet.Placement, error) {
 // Prepare implements [loglet.Loglet].
 func (l *Loglet) Prepare(t *loop.Task, p loglet.Placement) error {
 	k := keysOf(p)
-	_, err := l.write(t, p, etcd.Absent(k.made()), etcd.Put(k.made(), nil), etcd.Put(k.kept(), nil), etcd.Put(k.open(), nil))
+	_, err := l.write(t, p, etcd.Absent(k.made()), etcd.Put(k.made(), k.id()), etcd.Put(k.kept(), k.id()), etcd.Put(k.open(), nil))
 	return err
 }
 
 // CheckOpen implements [loglet.Loglet].
 func (l *Loglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
-	found, err := persist(t, l, p, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
+	found, err := persist(t, l, p, timeout, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
 		return c.Read(ctx, &pb.RangeRequest{Key: []byte(keysOf(p).open()), CountOnly: true}, 0)
 	})
 	if err == nil && found.Count == 0 {
@@ -143,20 +158,29 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 		batches [][]byte
 		size    int
 	)
-	for page := firstPage; ; {
+	page, limit, majority := firstPage, timeout, l.Holders(p).Majority
+	if !majority {
+		page, limit = 1, minorityTimeout
+	}
+	for {
 		end := min(r.To, r.From+loglet.Offset(page))
-		found, err := l.readBatches(t, p, r.From, end, len(batches) == 0 && l.Holders(p).Majority)
-		if err != nil {
-			return nil, err
+		found, err := l.readBatches(t, p, r.From, end, len(batches) == 0 && majority, limit)
+		if err == nil && len(found.Kvs) == 0 {
+			err = errGone(p)
 		}
-		if len(found.Kvs) == 0 {
-			return nil, errGone(p)
+		if err != nil && len(batches) > 0 {
+			return batches, nil // The range may go beyond the last batch, as it does when a lost segment is salvaged.
+		} else if err != nil {
+			return nil, err
 		}
 		for _, batch := range found.Kvs {
 			batches, size, r.From = append(batches, batch.Value), size+len(batch.Value), r.From+1
 			if size >= r.Limit || r.From == r.To {
 				return batches, nil
 			}
+		}
+		if r.From < end {
+			return batches, nil
 		}
 		page = min(maxPage, 1+(r.Limit-size)/(size/len(batches)))
 	}
@@ -165,7 +189,7 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 // Fill implements [loglet.Store].
 func (l *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
 	k := keysOf(p)
-	if _, err := l.write(t, p, etcd.Absent(k.made()), etcd.Put(k.made(), nil), etcd.Put(k.kept(), nil)); err != nil {
+	if _, err := l.write(t, p, etcd.Absent(k.made()), etcd.Put(k.made(), k.id()), etcd.Put(k.kept(), k.id())); err != nil {
 		return err
 	}
 	next, err := l.Seal(t, p)
@@ -177,6 +201,9 @@ func (l *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, so
 			if batches, err = source(t, next, length); err != nil {
 				return err
 			}
+		}
+		if full := l.Holders(p).Full; full != "" {
+			return fmt.Errorf("the etcd protocol is full (%s)", full)
 		}
 		n, ok, err := l.putGroup(t, p, k.kept(), next, batches)
 		if err != nil {
@@ -201,7 +228,7 @@ func (l *Loglet) Delete(t *loop.Task, p loglet.Placement) error {
 	} else if err != nil || deleted.Succeeded {
 		return err
 	}
-	_, err = l.write(t, p, nil, etcd.Put(k.made(), nil), etcd.DeletePrefix(k.data()), etcd.Delete(k.kept()))
+	_, err = l.write(t, p, nil, etcd.Put(k.made(), k.id()), etcd.DeletePrefix(k.data()), etcd.Delete(k.kept()))
 	return err
 }
 
@@ -211,11 +238,14 @@ func (l *Loglet) putGroup(t *loop.Task, p loglet.Placement, guard string, first 
 	var puts []*pb.RequestOp
 	k, size := keysOf(p), 0
 	for i, batch := range batches[:min(len(batches), maxGroupBatches)] {
-		size += len(batch)
-		if size > maxGroupBytes && i > 0 {
+		if size+len(batch) > maxGroupBytes && i > 0 {
 			break
 		}
+		size += len(batch)
 		puts = append(puts, etcd.Put(k.batch(first+loglet.Offset(i)), batch))
+	}
+	if l.cluster.Swamped() {
+		t.Sleep(time.Duration(size) * time.Second / swampedRate)
 	}
 	written, err := l.write(t, p, etcd.Present(guard), puts...)
 	return len(puts), written.GetSucceeded(), err
@@ -227,7 +257,7 @@ func (l *Loglet) write(t *loop.Task, p loglet.Placement, condition *pb.Compare, 
 	if condition != nil {
 		txn.Compare = []*pb.Compare{condition}
 	}
-	return persist(t, l, p, func(ctx context.Context, c *etcd.Client) (*pb.TxnResponse, error) { return c.Write(ctx, txn) })
+	return persist(t, l, p, timeout, func(ctx context.Context, c *etcd.Client) (*pb.TxnResponse, error) { return c.Write(ctx, txn) })
 }
 
 // readBatches needs no majority. A batch never changes, so any member that has it will do, even
@@ -235,9 +265,9 @@ func (l *Loglet) write(t *loop.Task, p loglet.Placement, condition *pb.Compare, 
 //
 // But a member that is behind still has the batches of a segment whose Delete has returned.
 // So the first page of a Read is linearizable, unless no majority answers.
-func (l *Loglet) readBatches(t *loop.Task, p loglet.Placement, from, to loglet.Offset, linearizable bool) (*pb.RangeResponse, error) {
+func (l *Loglet) readBatches(t *loop.Task, p loglet.Placement, from, to loglet.Offset, linearizable bool, limit time.Duration) (*pb.RangeResponse, error) {
 	k, work := keysOf(p), time.Duration(to-from)*time.Millisecond
-	return persist(t, l, p, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
+	return persist(t, l, p, limit, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
 		page := &pb.RangeRequest{Key: []byte(k.batch(from)), RangeEnd: []byte(k.batch(to))}
 		if linearizable {
 			if found, err := c.Read(ctx, page, work); err == nil {
@@ -249,18 +279,20 @@ func (l *Loglet) readBatches(t *loop.Task, p loglet.Placement, from, to loglet.O
 }
 
 // persist repeats a request until the placement's cluster answers it or the timeout has passed.
-func persist[T any](t *loop.Task, l *Loglet, p loglet.Placement, request func(context.Context, *etcd.Client) (*T, error)) (*T, error) {
+func persist[T any](t *loop.Task, l *Loglet, p loglet.Placement, timeout time.Duration, request func(context.Context, *etcd.Client) (*T, error)) (*T, error) {
 	backoff := loop.Backoff{Min: 2 * time.Millisecond, Max: 100 * time.Millisecond}
 	for began := t.Now(); ; backoff.Wait(t) {
 		var answer *T
 		client, err := l.cluster.Client(metastore.EtcdGeneration(p))
+		limit := timeout
 		if err == nil {
-			answer, err = loop.Block(t, timeout, func(ctx context.Context) (*T, error) { return request(ctx, client) })
+			limit = client.Slowdown.Stretch(timeout)
+			answer, err = loop.Block(t, limit, func(ctx context.Context) (*T, error) { return request(ctx, client) })
 		}
 		if err == nil {
 			return answer, nil
 		}
-		if etcd.Refused(err) || errors.Is(err, loglet.ErrCorrupt) || t.Since(began) >= timeout {
+		if etcd.Refused(err) || errors.Is(err, loglet.ErrCorrupt) || t.Since(began) >= limit {
 			return nil, fmt.Errorf("the etcd protocol: %w", err)
 		}
 	}

@@ -80,7 +80,7 @@ var errNoMajority = errors.New("no majority of its members answers")
 // has, beside an error: the machines that took the metadata store with them may have been members too.
 func (l *Loglet) read(t *loop.Task, p loglet.Placement, request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	request.Serializable = !l.Holders(p).Majority
-	found, err := persist(t, l, p, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
+	found, err := persist(t, l, p, timeout, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
 		return c.Read(ctx, request, timeout/10)
 	})
 	if err == nil && request.Serializable {

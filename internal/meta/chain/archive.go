@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -21,7 +22,16 @@ type Archive interface {
 	// Claim makes this cluster the owner of a placement's log at the placement's one location, if that has no
 	// owner or has the one that is named. If it has another, the error is a [NotOwnerError]. The ID is ignored.
 	Claim(t *loop.Task, site loglet.Placement, from string) error
+	// Probe keeps an object with a fresh ID at a placement's one location while it calls check, and FindProbe fails unless that is there.
+	Probe(t *loop.Task, site loglet.Placement, check func(id uint64) error) error
+	FindProbe(t *loop.Task, site loglet.Placement, id uint64) error
 }
+
+// ErrDamagedObject means that an archive has answered, with bytes that fail their checksum.
+var ErrDamagedObject = errors.New("the object is damaged")
+
+// UnknownOwner stands for the owner of an inherited log whose record is lost. Only an operator takes the log from that.
+const UnknownOwner = "unknown"
 
 // A NotOwnerError says that another cluster owns a log at a location.
 type NotOwnerError struct{ Location, Owner string }

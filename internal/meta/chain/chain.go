@@ -29,7 +29,7 @@ type Head struct {
 	// Request is the ID of the request that made the log.
 	Request uint64 `json:"request"`
 	// Deletions are the IDs of the last few requests that deleted a log with its
-	// name, so that their retries do not delete this one.
+	// name, so that their retries do not delete this one even if they have no revision, as those of release 0.1.0.
 	Deletions []uint64 `json:"deletions,omitempty"`
 	// First is the number of the first segment. Those before it were trimmed away.
 	First  uint64 `json:"first"`
@@ -58,11 +58,15 @@ type Head struct {
 
 	// Rebuild is drawn anew whenever a rebuild replaces all the segments at once.
 	Rebuild uint64 `json:"rebuild,omitempty"`
+	// Restores are the IDs of the restores that the log has come through, with the latest last.
+	Restores []uint64 `json:"restores,omitempty"`
 	// Recovery is set from a restore until the log goes on. See restore.go.
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// TrimPaused is set from a restore until an operator confirms the log, since the restore may have lost a
 	// cursor or brought back an older policy. It holds back every trim, as a cursor at the trim point would.
 	TrimPaused bool `json:"trim_paused,omitempty"`
+	// Inherited are the archives that the log used, or was about to, before its last restore. Another cluster may own it there.
+	Inherited []string `json:"inherited,omitempty"`
 }
 
 // DefaultSegmentBytes is the size at which a segment rolls, unless its layout says otherwise.
@@ -113,6 +117,9 @@ type Segment struct {
 	Start batch.Position `json:"start"`
 	// StartTime is the log's time at the end of the previous segment. No entry of this one is earlier.
 	StartTime batch.Time `json:"start_time,omitempty"`
+	// Fence and Generation are the log's at Start, or at that of a later segment which a restore did not find. They outlive a lost checkpoint.
+	Fence      uint64 `json:"fence,omitempty"`
+	Generation uint64 `json:"generation,omitempty"`
 	// End is set once the segment is sealed. The loglet may hold batches beyond
 	// it, but nobody ever asks for them. A segment that ends at offset 0 is empty.
 	End *batch.Boundary `json:"end,omitempty"`
@@ -128,11 +135,21 @@ type Segment struct {
 	Whole bool `json:"whole,omitempty"`
 	// Moving is a placement that is being filled, to take over. Nobody reads it.
 	Moving *loglet.Placement `json:"moving,omitempty"`
+	// Salvager is set while that is being filled for an accepted loss, which repair must leave alone.
+	Salvager *Salvager `json:"salvager,omitempty"`
+	// Shortened is set if an accepted loss has made it end sooner than the next segment's description may say.
+	Shortened bool `json:"shortened,omitempty"`
+	// Holes are the positions from the first to the last that were given up inside the segment. A restore forgets them.
+	Holes Holes `json:"holes,omitzero"`
+	// Salvages counts the times that it has been copied with more fillers. A copy from before the last has entries that were given up.
+	Salvages int `json:"salvages,omitempty"`
 	// Version counts the revisions of the sealed segment. See [Chain.Revise].
 	Version int `json:"version,omitempty"`
 
 	// AcceptedEnd is where an operator lets the open segment end, if no seal can say.
 	AcceptedEnd *batch.Boundary `json:"accepted_end,omitempty"`
+	// FirstHole is where the first batch is missing, if there is one before that end.
+	FirstHole *batch.Boundary `json:"first_hole,omitempty"`
 	// Abandoned counts the successors that may have gone on after an accepted loss, and were then given up themselves.
 	Abandoned uint64 `json:"abandoned,omitempty"`
 	// Contested is set once a successor that was given up has been replaced. No seal can then say where the segment ends.
@@ -140,6 +157,11 @@ type Segment struct {
 	// Restored is how far the segment is known to go, if a rebuild has not found its successor. For the
 	// open segment of a log that is no longer recovering, that is its end. See restore.go.
 	Restored *batch.Boundary `json:"restored,omitempty"`
+	// Unseen is set in a stand-in for a segment of which a rebuild knows only the number, and which may have had entries.
+	Unseen bool `json:"unseen,omitempty"`
+	// Remnant is set in a stand-in if a copy of it was found whose first batch, with the description, is damaged.
+	// Nothing says where that begins, so no reader gets it. An accepted loss keeps what is intact of it.
+	Remnant *loglet.Placement `json:"remnant,omitempty"`
 	// Unproven is what a restore has found besides, and what would be given up with this segment's loss.
 	Unproven []Unproven `json:"unproven,omitempty"`
 

@@ -19,6 +19,11 @@ type Description struct {
 	// Previous is the last segment before this one that is not empty, if there is one.
 	// Empty segments are deleted at once, so a link to one would lead nowhere.
 	Previous *Link `json:"previous,omitempty"`
+	// Restore is the last of [Head.Restores], if there is one. It tells the segments of a rehearsal from those of the live cluster.
+	// In a copy with fillers it is that of the cluster which wrote those.
+	Restore uint64 `json:"restore,omitempty"`
+	// Salvages is the [Segment.Salvages] of this copy.
+	Salvages int `json:"salvages,omitempty"`
 
 	// The rest is the head as it was then. See [Head].
 	First     uint64          `json:"first"`
@@ -41,6 +46,9 @@ func (c *Chain) Describe(s *Segment) *Description {
 	d := &Description{
 		Log: c.ID, Name: c.Name, Segment: *s,
 		First: c.First, Layout: c.Layout, Trim: c.Trim, Policy: c.Policy, Migration: c.Migration, LostTo: c.LostTo,
+	}
+	if n := len(c.Restores); n > 0 {
+		d.Restore = c.Restores[n-1]
 	}
 	for before := c.Segment(s.Number - 1); before != nil; before = c.Segment(before.Number - 1) {
 		if !before.Empty() {

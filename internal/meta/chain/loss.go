@@ -8,6 +8,9 @@ import (
 // When the copies of a segment are gone for good, an operator may end it where its
 // readable batches end. The positions from there to the next segment are a gap:
 // they are never given out again, and a reader who comes to them gets an error.
+//
+// If intact batches follow lost ones, the segment keeps them. Once it is sealed it is copied
+// to a new placement, with fillers in its holes, and a reader gets the same error at those.
 
 // lossGap is more positions than a lost segment can have given out: a month's
 // worth, at 300,000 a second.
@@ -15,11 +18,59 @@ const lossGap = 1_000_000_000_000
 
 // Cut ends a sealed segment early.
 func (c *Chain) Cut(s *Segment, end batch.Boundary) *Change {
-	change := c.Revise([]*Segment{s.Revised(func(s *Segment) { s.End, s.Moving, s.Whole, s.Restored, s.Unproven = &end, nil, false, nil, nil })})
+	change := c.Revise([]*Segment{s.Revised(func(s *Segment) {
+		s.End, s.Shortened, s.Moving, s.Whole, s.Restored, s.Unproven = &end, true, nil, false, nil, nil
+		s.Remnant = nil
+	})})
 	if change != nil {
 		change.Head.LostTo = max(c.LostTo, s.End.Position)
 	}
 	return change
+}
+
+// A Salvager is the process that copies what is left of a segment.
+type Salvager struct {
+	Node        string `json:"node"`
+	Incarnation uint64 `json:"incarnation"`
+}
+
+// Holes are some batches of a segment that were given up, and a range with all the positions that they held.
+type Holes struct {
+	From    batch.Position `json:"from"`
+	To      batch.Position `json:"to"`
+	Batches uint64         `json:"batches"`
+}
+
+// Salvage switches a sealed segment to the placement that it is moving to, which has fillers in some more holes.
+func (c *Chain) Salvage(s *Segment, whole bool, holes Holes) *Change {
+	holes.Batches += s.Holes.Batches
+	change := c.Revise([]*Segment{s.Revised(func(s *Segment) {
+		s.Placement, s.Moving, s.Whole, s.Restored, s.Holes = *s.Moving, nil, whole, nil, holes
+		s.Salvages, s.Remnant, s.Unproven = s.Salvages+1, nil, nil
+	})})
+	if change != nil {
+		change.Head.LostTo = max(c.LostTo, holes.To)
+	}
+	return change
+}
+
+// Remains returns the segment as an accepted loss reads it.
+func (s *Segment) Remains() *Segment {
+	if s.Remnant == nil {
+		return s
+	}
+	placed := *s
+	placed.Placement = *s.Remnant
+	return &placed
+}
+
+// ReplayEnd is as far as a sequencer reads a sealed segment. One that ended with an accepted loss may
+// have holes that are yet to be filled. The gap after it makes the log forget its writers in any case.
+func (s *Segment) ReplayEnd() batch.Boundary {
+	if s.FirstHole != nil && s.AcceptedEnd != nil && *s.AcceptedEnd == *s.End {
+		return *s.FirstHole
+	}
+	return *s.End
 }
 
 // AcceptLoss lets the open segment end without a seal. A successor that has been ended and found empty is
@@ -61,6 +112,14 @@ func (c *Chain) Resumes() batch.Position {
 	return 0
 }
 
+// Resumed is where the log went on after the last gap, if that was the loss of its end, and otherwise zero.
+func (c *Chain) Resumed() batch.Position {
+	if c.LostTo%lossGap != 0 {
+		return 0
+	}
+	return c.LostTo
+}
+
 // Resumption is what [Chain.Resumes] is after a [Chain.AcceptLoss] with the same arguments.
 func (c *Chain) Resumption(end batch.Boundary, successorEnded bool) batch.Position {
 	reached := max(end.Position, c.Trim, c.LostTo)
@@ -74,13 +133,18 @@ func (c *Chain) Resumption(end batch.Boundary, successorEnded bool) batch.Positi
 // in the later era is the later, whatever their numbers.
 func (s *Segment) Era() uint64 { return uint64(s.Start / lossGap) }
 
-// GapAfter returns the positions that were given up between a segment and the next. They are none if from equals to.
-func (c *Chain) GapAfter(number uint64) (from, to batch.Position) {
+// GivenUp returns a range with the positions that were given up in a segment, or between it and the next. They are none if from equals to.
+func (c *Chain) GivenUp(number uint64) (from, to batch.Position) {
 	s, next := c.Segment(number), c.Segment(number+1)
-	if s == nil || next == nil {
+	switch {
+	case s == nil || next == nil:
 		return 0, 0
+	case s.Holes.From == s.Holes.To:
+		return s.End.Position, next.Start
+	case s.End.Position == next.Start:
+		return s.Holes.From, s.Holes.To
 	}
-	return s.End.Position, next.Start
+	return min(s.Holes.From, s.End.Position), next.Start
 }
 
 // Gap is the error for a position in a gap that ends at next.

@@ -12,7 +12,7 @@ const MaxRevised = 16
 // Revised returns the next version of a sealed segment, for [Chain.Revise].
 func (s *Segment) Revised(edit func(*Segment)) *Segment {
 	revised := *s
-	revised.Version++
+	revised.Version, revised.Salvager = s.Version+1, nil
 	edit(&revised)
 	return &revised
 }

@@ -132,7 +132,7 @@ func (c *Chain) Roll(open uint64, request SwapRequest) *Change {
 // new sequencer starts from there, so trimming never drops it.
 func (c *Chain) LastCheckpoint() (uint64, bool) {
 	for i := c.Segments.Len() - 2; i >= 0; i-- {
-		if s := c.Segments.At(i); s.End.Checkpointed() {
+		if s := c.Segments.At(i); s.ReplayEnd().Checkpointed() {
 			return s.Number, true
 		}
 	}

@@ -36,11 +36,26 @@ type Recovery struct {
 	Unanswered []string `json:"unanswered,omitempty"`
 	// Missing is the start of the first sealed segment that has not been found whole.
 	Missing *batch.Position `json:"missing,omitempty"`
+	// Misfit is set if the chain has only the last segment, because those that were found did not fit together.
+	Misfit bool `json:"misfit,omitempty"`
+	// Sealable is set if the tail is undecided only until the log is no longer disabled or missing entries. An ordinary seal then ends it, so it is not lost.
+	Sealable bool `json:"sealable,omitempty"`
+	// Chosen is the begin from which the log is to go on without one machine, whatever begins that machine has.
+	Chosen *Choice `json:"chosen,omitempty"`
 
 	// Last is the ID of a segment that had no successor, by an operator's word.
 	Last uint64 `json:"last,omitempty"`
 	// Beyond is above every position that the log can have given out.
 	Beyond batch.Position `json:"beyond,omitempty"`
+}
+
+// A Choice names the segment that has some number in a log, of several whose begins may have been written.
+type Choice struct {
+	Log    uint64 `json:"log"`
+	Number uint64 `json:"number"`
+	ID     uint64 `json:"id"`
+	// Epoch is that of the restore which chose.
+	Epoch uint64 `json:"epoch"`
 }
 
 // Unproven is a range of a segment's batches that are intact, and that nothing shows to be final. No reader
@@ -66,7 +81,7 @@ func (c *Chain) Restored(commitPoint batch.Boundary, last bool) *Chain {
 	if open.Restored == nil {
 		open.Restored = &commitPoint
 	}
-	open.AcceptedEnd, open.Abandoned, open.Contested = nil, 0, false
+	open.AcceptedEnd, open.FirstHole, open.Abandoned, open.Contested = nil, nil, 0, false
 	restored.Segments = c.Segments.with(&open)
 	restored.Recovery = &Recovery{Beyond: c.Resumes()}
 	if c.Recovery != nil {
@@ -83,6 +98,11 @@ func (c *Chain) Recovering() bool { return c.Recovery != nil && c.Open().Accepte
 // Unplaced reports whether the segment is known only from its successor's description:
 // a rebuild found no copy of it.
 func (s *Segment) Unplaced() bool { return s.Placement.ID == 0 && !s.Empty() }
+
+// Provisional reports whether a segment's bounds are a rebuild's guess, which a node that answers later may correct.
+func (c *Chain) Provisional(s *Segment) bool {
+	return s.Unplaced() || s.End != nil && s.Restored != nil || s.Unseen && c.Recovery != nil
+}
 
 // Confirm takes an operator's word that a restored log was not deleted, and that its
 // policy and its cursors are as they should be.
@@ -120,6 +140,9 @@ func (c *Chain) Refusal() error {
 		text = "is being rebuilt from its copies"
 	case h.Disabled != "":
 		text = fmt.Sprintf("is disabled, because %s: if you still want it, run 'switchyard log confirm %s', and otherwise delete it", h.Disabled, c.Name)
+	case h.Sealable && h.Missing != nil:
+		text = fmt.Sprintf("was restored without one machine, and is read-only, because no copy was found of some entries from position %d on: "+
+			"if neither that machine nor an archive can bring them back, see 'switchyard log accept-loss %s --from %[1]d'", *h.Missing, c.Name)
 	case h.Undecided != "":
 		text = fmt.Sprintf("was restored, and is read-only up to position %d, because %s: if that cannot be put right, see 'switchyard log accept-loss %s --from %d'",
 			open.Restored.Position, h.Undecided, c.Name, *cmp.Or(h.Missing, &open.Start))

@@ -18,10 +18,12 @@ import (
 //
 // A successor therefore leaves the chain in only two ways. It is promoted, if it holds a
 // begin. Or it is replaced, once a seal or its incarnation's own word has shown that it holds
-// none, and so never will. Both changes fail unless the chain still names that successor.
+// none, and so never will, or once its guards have voted against it. Both changes fail unless the chain still names that successor.
 type Successor struct {
 	Segment
 	Layout Layout `json:"layout"`
+	// Guards, if any, are the incarnations, by node, of which a majority must agree before it answers anything.
+	Guards map[string]uint64 `json:"guards,omitempty"`
 }
 
 // A Handover is what a successor's begin says: the open segment ends here, and Next goes on.
@@ -134,7 +136,7 @@ func (c *Chain) After(h *Handover) *Chain {
 
 // Handover returns what the description of the open segment's successor says.
 func (c *Chain) Handover(d *Description) *Handover {
-	h := &Handover{From: c.Open().ID, End: c.Open().Beginning(), Next: Successor{d.Segment, d.Layout}}
+	h := &Handover{From: c.Open().ID, End: c.Open().Beginning(), Next: Successor{Segment: d.Segment, Layout: d.Layout}}
 	if d.Previous != nil && d.Previous.ID == h.From { // Otherwise the open segment ended empty.
 		h.End = d.Previous.End
 	}

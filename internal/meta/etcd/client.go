@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -21,11 +22,19 @@ import (
 // a slow disk: a short one fails good writes and a long one prolongs a failover.
 // So a Client gathers evidence instead. See [race] and [Client.Write].
 type Client struct {
+	// Slowdown, if it is set before the first request, lengthens the client's waits.
+	Slowdown *Slowdown
+
 	closed context.Context
 	close  context.CancelFunc
 	secure Dialer
-	// cluster, unless it is zero, is the ID of the only cluster whose answers count.
-	cluster uint64
+	// identity, unless it is nil, is that of the only cluster that is asked.
+	identity *Identity
+	// guard is set once the client is that of a metadata store with expectations.
+	guard atomic.Pointer[guard]
+	// check and prefixes are from [Client.CheckWith].
+	check    Check
+	prefixes bool
 	// pace says how long a small read may take before it is worth asking elsewhere.
 	pace pace
 
@@ -46,14 +55,14 @@ const (
 // NewClient returns a client that uses local, if it is not nil, and the client
 // ports at endpoints. It does not wait for a connection.
 func NewClient(profile Profile, local *Member, endpoints []string, secure Dialer) (*Client, error) {
-	return newClient(profile, 0, local, endpoints, secure)
+	return newClient(profile, nil, local, endpoints, secure)
 }
 
-func newClient(profile Profile, cluster uint64, local *Member, endpoints []string, secure Dialer) (*Client, error) {
+func newClient(profile Profile, identity *Identity, local *Member, endpoints []string, secure Dialer) (*Client, error) {
 	if local == nil && len(endpoints) == 0 {
 		return nil, errors.New("no etcd endpoints were given")
 	}
-	c := &Client{secure: secure, cluster: cluster, pace: pace{floor: tunings[profile].hedgeDelay, ceiling: maxHedgeDelay}}
+	c := &Client{secure: secure, identity: identity, pace: pace{floor: tunings[profile].hedgeDelay, ceiling: maxHedgeDelay}}
 	c.closed, c.close = context.WithCancel(context.Background())
 	c.SetLocal(local)
 	if err := c.SetEndpoints(endpoints); err != nil {
@@ -74,8 +83,17 @@ func NewClientOf(initialMember MemberConfig, endpoints []string, secure Dialer) 
 	if err != nil {
 		return nil, err
 	}
-	return newClient(initialMember.Profile, uint64(cluster.ID()), nil, endpoints, secure)
+	identity := new(Identity)
+	identity.cluster.Store(uint64(cluster.ID()))
+	c, err := newClient(initialMember.Profile, identity, nil, endpoints, secure)
+	if err == nil {
+		c.Slowdown = initialMember.Slowdown
+	}
+	return c, err
 }
+
+// Recognize tells the client of more memberships that its cluster has had, by which it may know that cluster.
+func (c *Client) Recognize(memberships []Membership) { c.identity.recognize(memberships) }
 
 // SetLocal replaces the local member, which may be nil.
 func (c *Client) SetLocal(local *Member) {
@@ -85,7 +103,7 @@ func (c *Client) SetLocal(local *Member) {
 		c.local = nil
 	} else if c.local == nil || c.local.member != local {
 		c.local = localRoute(local)
-		c.local.only = c.cluster
+		c.local.only = c.identity
 	}
 }
 
@@ -113,7 +131,7 @@ func (c *Client) SetEndpoints(endpoints []string) error {
 		if r, err := dial(endpoints[i], c.secure); err != nil {
 			errs = append(errs, err)
 		} else {
-			r.only = c.cluster
+			r.only = c.identity
 			c.remotes = append(c.remotes, r)
 		}
 	}

@@ -31,12 +31,14 @@ const stallFactor = 8
 
 // attend raises a suspicion of the leader unless done is called soon.
 func (m *Member) attend() (done func() bool) {
-	return time.AfterFunc(m.pace.floor/5, func() {
-		select {
-		case m.suspicions <- struct{}{}:
-		default:
-		}
-	}).Stop
+	return time.AfterFunc(m.pace.floor/5, m.suspectLeader).Stop
+}
+
+func (m *Member) suspectLeader() {
+	select {
+	case m.suspicions <- struct{}{}:
+	default:
+	}
 }
 
 // settleSuspicions runs until the member closes.
@@ -67,7 +69,7 @@ func (m *Member) leaderIsLost(transport http.RoundTripper) bool {
 	}
 	leader, timeout := m.server.Cluster().Member(id), m.pace.limit()
 	if leader != nil {
-		timeout *= stallFactor
+		timeout = m.config.Slowdown.Stretch(stallFactor * timeout)
 	}
 	ctx, cancel := context.WithTimeout(m.stopping, timeout)
 	defer cancel()
@@ -127,7 +129,7 @@ func (m *Member) campaign() {
 		elected := m.server.LeaderChangedNotify()
 		m.step(raftpb.MsgHup)
 		select {
-		case <-time.After(pause + rand.N(pause)):
+		case <-time.After(m.config.Slowdown.Stretch(pause + rand.N(pause))):
 			if m.server.Lead() != raft.None {
 				return
 			}

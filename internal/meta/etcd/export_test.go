@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
 )
 
 // CutOff drops all Raft messages to and from the member, until mend is called.
@@ -57,3 +59,26 @@ func (m *Member) HoldMembers() (release func()) {
 
 // Compacted is the revision of the last compaction.
 func (m *Member) Compacted() int64 { return m.server.KV().FirstRev() }
+
+// AroundDefragment has every member defragment by way of f, until restore is called. No other test may be running.
+func AroundDefragment(f func(defragment func() error) error) (restore func()) {
+	was := defragment
+	defragment = func(s *etcdserver.EtcdServer) error { return f(func() error { return was(s) }) }
+	return func() { defragment = was }
+}
+
+// HoldDatabase keeps the member from applying anything, as a defragmentation or a slow disk does.
+func (m *Member) HoldDatabase() (release func()) {
+	tx := m.server.Backend().BatchTx()
+	tx.LockOutsideApply()
+	return tx.Unlock
+}
+
+// Backlog is how many committed entries the member holds in memory and has not applied.
+func (m *Member) Backlog() uint64 { return m.server.CommittedIndex() - m.server.AppliedIndex() }
+
+// Wedge reports a failed commit, and locks nothing.
+func (m *Member) Wedge() { m.wedge(errors.New("failed to commit tx")) }
+
+// Flush commits the member's database.
+func (m *Member) Flush() { m.server.Backend().ForceCommit() }

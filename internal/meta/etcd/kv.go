@@ -41,13 +41,19 @@ var _ metastore.KV = (*KV)(nil)
 // NewKV returns a store that uses local, if it is not nil, and the client ports
 // at endpoints. It does not wait for a connection.
 func NewKV(local *Member, endpoints []string, prefix string, secure Dialer) (*KV, error) {
+	return NewKVOf(nil, local, endpoints, prefix, secure)
+}
+
+// NewKVOf is [NewKV] for just one cluster, whatever else may answer at the endpoints.
+func NewKVOf(identity *Identity, local *Member, endpoints []string, prefix string, secure Dialer) (*KV, error) {
 	if prefix == "" {
 		return nil, errors.New("the metadata store needs a prefix for its keys")
 	}
-	client, err := NewClient(Metadata, local, endpoints, secure)
+	client, err := newClient(Metadata, identity, local, endpoints, secure)
 	if err != nil {
 		return nil, err
 	}
+	client.CheckWith(CheckMetadata, false)
 	return &KV{client: client, prefix: prefix}, nil
 }
 
@@ -115,7 +121,8 @@ func (kv *KV) readAll(ctx context.Context, prefix string, since int64) (*pb.Rang
 // Commit implements [metastore.KV].
 func (kv *KV) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, error) {
 	kv.requests.Add(1)
-	request := new(pb.TxnRequest)
+	guard := kv.client.guard.Load()
+	request := &pb.TxnRequest{Compare: guard.conditions(guard.marks())}
 	for _, pair := range txn.If {
 		request.Compare = append(request.Compare, WrittenAt(kv.prefix+pair.Key, int64(pair.Revision)))
 	}
@@ -123,23 +130,30 @@ func (kv *KV) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, error
 		if pair.Value == nil {
 			request.Success = append(request.Success, Delete(kv.prefix+pair.Key))
 		} else {
-			request.Success = append(request.Success, Put(kv.prefix+pair.Key, pair.Value))
+			request.Success = append(request.Success, Put(kv.prefix+pair.Key, kv.stored(pair)))
 		}
 	}
-	response, err := loop.Block(t, commitTimeout, func(ctx context.Context) (*pb.TxnResponse, error) {
+	response, err := loop.Block(t, kv.client.Slowdown.Stretch(commitTimeout), func(ctx context.Context) (*pb.TxnResponse, error) {
 		return kv.client.Write(ctx, request)
 	})
 	if err != nil {
 		return 0, fmt.Errorf("writing to the metadata store: %w", err)
 	}
-	if !response.Succeeded {
-		return 0, nil
+	if !response.Succeeded && len(txn.If) == 0 {
+		return 0, fmt.Errorf("writing to the metadata store: %w", errUnexpected)
+	} else if !response.Succeeded {
+		return 0, nil // If it was an expectation that failed, the read that follows says so.
+	}
+	for _, pair := range txn.Then {
+		if pair.Value != nil {
+			guard.saw(Mark{Key: pair.Key, Revision: response.Header.Revision})
+		}
 	}
 	return metastore.Revision(response.Header.Revision), nil
 }
 
 // Watch implements [metastore.KV].
-func (kv *KV) Watch(t *loop.Task, since metastore.Revision, apply func([]metastore.Pair)) error {
+func (kv *KV) Watch(t *loop.Task, since metastore.Revision, apply func([]metastore.Pair) error) error {
 	kv.requests.Add(1)
 	runs := make(chan []*mvccpb.Event)
 	watching, stop := context.WithCancelCause(context.Background())
@@ -163,17 +177,21 @@ func (kv *KV) Watch(t *loop.Task, since metastore.Revision, apply func([]metasto
 		for i, event := range events {
 			txn = append(txn, kv.pair(event.Kv))
 			if i+1 == len(events) || events[i+1].Kv.ModRevision != event.Kv.ModRevision {
-				apply(txn)
+				if err := apply(txn); err != nil {
+					return err
+				}
 				txn = nil
 			}
 		}
 	}
 }
 
+// pair converts what has been read, and takes it for a mark.
 func (kv *KV) pair(found *mvccpb.KeyValue) metastore.Pair {
 	pair := metastore.Pair{Key: string(found.Key[len(kv.prefix):]), Revision: metastore.Revision(found.ModRevision)}
 	if len(found.Value) > 0 {
-		pair.Value = found.Value
+		pair.Value, _ = splitSum(found.Value)
+		kv.client.guard.Load().saw(Mark{pair.Key, found.ModRevision, found.Version})
 	}
 	return pair
 }

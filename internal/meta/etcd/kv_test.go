@@ -6,10 +6,14 @@ import (
 	"log/slog"
 	"reflect"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -38,6 +42,10 @@ func newNode(t testing.TB, local *etcd.Member, endpoints []string, prefix string
 	if err != nil {
 		t.Fatal(err)
 	}
+	return nodeOn(t, kv)
+}
+
+func nodeOn(t testing.TB, kv *etcd.KV) *node {
 	n := &node{KV: kv, t: t, live: loop.Start()}
 	t.Cleanup(func() {
 		n.live.Stop()
@@ -92,7 +100,7 @@ func (n *node) list(prefix string, since metastore.Revision) (pairs []pair, revi
 func (n *node) watch(since metastore.Revision) (txns chan []pair, ended chan error) {
 	txns, ended = make(chan []pair, 1<<16), make(chan error, 1)
 	n.live.Post(func() {
-		n.live.Go(func(t *loop.Task) { ended <- n.Watch(t, since, func(pairs []pair) { txns <- pairs }) })
+		n.live.Go(func(t *loop.Task) { ended <- n.Watch(t, since, func(pairs []pair) error { txns <- pairs; return nil }) })
 	})
 	return txns, ended
 }
@@ -230,4 +238,92 @@ func TestWatchFailsAfterCompaction(t *testing.T) {
 			t.Errorf("the watch skipped to %d transactions and returned %v", len(txns), err)
 		}
 	})
+}
+
+// A node of an earlier cluster has read its own store, and then finds another cluster's at the same addresses.
+func TestAStoreNeitherReadsNorWritesAnotherCluster(t *testing.T) {
+	t.Parallel()
+	ours, theirs := etcdtest.Start(t, etcd.Metadata), etcdtest.Start(t, etcd.Metadata)
+	first := ours.Members[0].Config
+	identity := etcd.IdentityOf(embed.NewConfig().InitialClusterToken, false, []etcd.Membership{{Name: first.Name, Peer: first.ListenPeer}})
+	kv, err := etcd.NewKVOf(identity, nil, theirs.Endpoints(), "p/", nil)
+	require.NoError(t, err)
+	n := nodeOn(t, kv)
+	requireRefused := func() {
+		for _, try := range []func() error{
+			func() error { _, err := n.tryCommit(txn{Then: []pair{{Key: "stray", Value: []byte("1")}}}); return err },
+			func() error { _, err := kv.Client().Memberships(t.Context()); return err },
+		} {
+			eventually(t, func() error {
+				err := try()
+				require.Error(t, err)
+				if strings.Contains(err.Error(), "another etcd cluster") {
+					return nil
+				}
+				return err
+			})
+		}
+	}
+	requireRefused()
+	require.NoError(t, kv.Client().SetEndpoints(ours.Endpoints()))
+	n.put(pair{Key: "key", Value: []byte("1")})
+	require.NoError(t, kv.Client().SetEndpoints(theirs.Endpoints()))
+	requireRefused()
+
+	other := newNode(t, nil, theirs.Endpoints(), "p/")
+	pairs, _ := other.list("", 0)
+	require.Empty(t, pairs)
+}
+
+// The store has gone back to before a write, and others have since taken it far beyond that revision.
+func TestAStoreThatLacksAMarkIsNeitherReadNorWritten(t *testing.T) {
+	t.Parallel()
+	const head = "live/logs/orders/head"
+	endpoints := etcdtest.Start(t, etcd.Metadata).Endpoints()
+	other := newNode(t, nil, endpoints, "p/")
+	identity := pair{Key: "cluster", Value: []byte("ours")}
+	first := other.put(identity, pair{Key: head, Value: []byte("1")})
+	for range 10 {
+		other.put(pair{Key: "another program's", Value: []byte("1")})
+	}
+	expecting := func(identity pair, mark etcd.Mark) (*node, *atomic.Bool) {
+		n, wentBack := newNode(t, nil, endpoints, "p/"), new(atomic.Bool)
+		n.Expect(etcd.Expectations{
+			Identity: identity, Marks: etcd.Marks{metastore.ChainKind: mark}, Advanced: func() {}, WentBack: func(error) { wentBack.Store(true) },
+		})
+		return n, wentBack
+	}
+	requireRefused := func(n *node, why string) {
+		_, err := n.tryCommit(txn{Then: []pair{{Key: "stray", Value: []byte("1")}}})
+		require.Error(t, err)
+		eventually(t, func() error {
+			_, _, err := n.tryList("", 0)
+			require.Error(t, err)
+			if strings.Contains(err.Error(), why) {
+				return nil
+			}
+			return err
+		})
+		_, ended := n.watch(0)
+		require.Error(t, receive(t, ended))
+	}
+
+	n, wentBack := expecting(identity, etcd.Mark{Key: head, Revision: int64(first) + 1})
+	requireRefused(n, "has gone back")
+	require.True(t, wentBack.Load())
+
+	// A node that knew no better has written the key again.
+	later := other.put(pair{Key: head, Value: []byte("2")})
+	n, _ = expecting(identity, etcd.Mark{Key: head, Revision: int64(first) + 1, Writes: 1000})
+	requireRefused(n, "has gone back")
+
+	n, wentBack = expecting(pair{Key: identity.Key, Value: []byte("theirs")}, etcd.Mark{Key: head, Revision: int64(later) + 1000})
+	requireRefused(n, "does not hold this cluster's metadata")
+	require.False(t, wentBack.Load())
+
+	n, _ = expecting(identity, etcd.Mark{Key: head, Revision: int64(first)})
+	pairs, _ := n.list("stray", 0)
+	require.Empty(t, pairs)
+	last := n.put(pair{Key: head, Value: []byte("3")})
+	require.EqualValues(t, last, n.Marks()[metastore.ChainKind].Revision)
 }

@@ -37,6 +37,12 @@ type MemberConfig struct {
 	// Existing joins a running cluster that has already added this member.
 	Existing bool
 	Profile  Profile
+	// CheckFirst, if set, is a check that the whole database must pass before the member answers: see [Member.Withhold].
+	CheckFirst Check `json:"-"`
+	// Shut keeps the member from hearing the others until [Member.HoldTo] is called.
+	Shut bool
+	// Slowdown, if set, lengthens the member's elections.
+	Slowdown *Slowdown `json:"-"`
 	// Identity, if set, puts mutual TLS on both ports. All members have one, or none does.
 	Identity *certs.Identity
 	Logger   *slog.Logger
@@ -45,8 +51,8 @@ type MemberConfig struct {
 // A Member is an etcd server inside this process.
 type Member struct {
 	config MemberConfig
-	etcd   *embed.Etcd
 	server *etcdserver.EtcdServer
+	gate   *gate
 	peers  *http.Server
 
 	// stopping ends when Close begins. users counts what must leave the server
@@ -72,8 +78,16 @@ type Member struct {
 	// redirects has the last argument of Redirect.
 	redirects atomic.Pointer[map[uint64]string]
 
+	footprint     atomic.Pointer[Footprint]
 	defragmenting atomic.Bool
+	suspect       atomic.Bool
+	damage        atomic.Pointer[error] // see [Member.condemn]
+	withheld      atomic.Bool
 	closeOnce     sync.Once
+
+	// database is the one that etcd has now. It does not close that while databaseMu is held.
+	databaseMu sync.Mutex
+	database   checkedBackend
 }
 
 // farewell is how long a leader that is closing waits for a successor.
@@ -94,13 +108,17 @@ func StartMember(config MemberConfig) (*Member, error) {
 	m.wedged, m.wedge = context.WithCancelCause(context.Background())
 
 	var err error
-	if !m.unlessWedged(func() { m.etcd, err = embed.StartEtcd(m.embedConfig()) }) {
+	if !m.unlessWedged(func() { m.server, m.gate, err = startServer(m.embedConfig(), m) }) {
 		return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, context.Cause(m.wedged))
 	} else if err != nil {
 		return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, err)
 	}
-	m.server = m.etcd.Server
+	m.Withhold(config.CheckFirst != nil)
+	if !config.Shut {
+		m.HoldTo(Position{})
+	}
 	m.listMemberships()
+	m.footprint.Store(&Footprint{Quota: m.config.Profile.Quota()})
 	m.users.Add(1) // This is one, until it has started the others.
 	if err = errors.Join(m.checkScheme(), m.delayStop()); err == nil {
 		err = m.listen()
@@ -112,7 +130,14 @@ func StartMember(config MemberConfig) (*Member, error) {
 	}
 	defer m.users.Done()
 	m.users.Go(m.keepSmall)
+	if config.CheckFirst != nil {
+		m.users.Go(m.checkFirst)
+	}
+	if config.Profile == Data {
+		m.users.Go(m.keepMeasuring)
+	}
 	m.users.Go(m.settleSuspicions)
+	m.users.Go(m.followSnapshots)
 	m.users.Go(func() {
 		select {
 		case <-m.wedged.Done():
@@ -121,6 +146,11 @@ func StartMember(config MemberConfig) (*Member, error) {
 		}
 	})
 	return m, nil
+}
+
+// PeerLags reports whether a new member failed to start because the one that it asked had other memberships than it was given.
+func PeerLags(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "error validating peerURLs")
 }
 
 var errStopped = errors.New("the member has stopped; it may have been removed from its cluster")
@@ -167,6 +197,8 @@ func (m *Member) embedConfig() *embed.Config {
 		// etcd dials its peers itself. It reads the certificate at each handshake, but the authorities only now.
 		trusted, certificate, key := id.Paths()
 		c.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: trusted, CertFile: certificate, KeyFile: key, MinVersion: tls.VersionTLS13}
+		// It is the caller that reads Raft's messages, so whoever answers must be a node. A database on a node's machine is not.
+		c.PeerTLSInfo.AllowedHostnames = []string{certs.NodeHost}
 	}
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(m.stopping, m.config.Logger, m.wedge))
 	m.config.Profile.tune(c)
@@ -278,11 +310,10 @@ func (m *Member) moveLeader(ctx context.Context, to uint64) error {
 // Close hands over the leadership, if this member has it, and stops.
 func (m *Member) Close() {
 	m.closeOnce.Do(func() {
-		m.unlessWedged(m.HandOver)
+		m.HandOver()
 		stopped := m.unlessWedged(func() {
 			m.dismissUsers()
 			m.server.HardStop()
-			m.etcd.Close()
 		})
 		if m.peers != nil {
 			m.peers.Close()
@@ -304,7 +335,9 @@ func (m *Member) TakeLead() error {
 
 // HandOver spares the others an election. It offers the lead to each in turn,
 // since etcd's own choice waits for seconds on one that is frozen.
-func (m *Member) HandOver() {
+func (m *Member) HandOver() { m.unlessWedged(m.handOver) }
+
+func (m *Member) handOver() {
 	self := m.server.MemberID()
 	for _, member := range m.server.Cluster().Members() {
 		if m.server.Leader() == self && member.ID != self && !member.IsLearner {

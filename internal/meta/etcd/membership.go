@@ -70,6 +70,11 @@ func (m *Member) listMemberships() {
 // Memberships is a linearizable read of the memberships, in order of ID.
 func (c *Client) Memberships(ctx context.Context) ([]Membership, error) {
 	o := race(ctx, c, c.routes(), 0, func(ctx context.Context, r *route) (*pb.MemberListResponse, error) {
+		if g := c.guard.Load(); g != nil { // A node deletes its member's data on this word.
+			if _, err := g.read(ctx, r, probeRequest()); err != nil {
+				return nil, err
+			}
+		}
 		return r.cluster.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
 	var memberships []Membership
@@ -78,6 +83,12 @@ func (c *Client) Memberships(ctx context.Context) ([]Membership, error) {
 	}
 	slices.SortFunc(memberships, byID)
 	return memberships, o.err
+}
+
+// Settle commits an entry that changes nothing. A majority of the present voters then have every earlier one.
+func (c *Client) Settle(ctx context.Context) error {
+	_, err := c.Write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{Delete(upkeepKey + "/none")}})
+	return err
 }
 
 // AddLearner makes a membership without a vote. There is at most one at a time.

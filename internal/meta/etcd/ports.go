@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -71,6 +72,9 @@ func (c peerConn) Write(p []byte) (int, error) {
 // serveClients serves etcd's gRPC API, /health and /metrics until the member closes.
 func (m *Member) serveClients(listener net.Listener) {
 	attend := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if err := cmp.Or(m.checkAddressee(ctx), m.admit(request)); err != nil {
+			return nil, err
+		}
 		defer m.attend()()
 		return handle(ctx, request)
 	}

@@ -27,6 +27,8 @@ type tuning struct {
 	quota      int64
 	// compactionKeys is how many keys a compaction reads while writes wait.
 	compactionKeys int
+	// scrubKeys is how many keys a scrub reads at a time.
+	scrubKeys int64
 	// history is the least time for which a revision stays readable.
 	history time.Duration
 	// hedgeDelay is the least that a client waits before it asks another member.
@@ -40,6 +42,7 @@ var tunings = [...]tuning{
 		logEntries:     2000,
 		quota:          2 << 30,
 		compactionKeys: 1000,
+		scrubKeys:      256,
 		history:        time.Minute,
 		hedgeDelay:     15 * time.Millisecond,
 	},
@@ -49,6 +52,7 @@ var tunings = [...]tuning{
 		logEntries:     500,
 		quota:          32 << 30,
 		compactionKeys: 128,
+		scrubKeys:      8,
 		history:        time.Second,
 		hedgeDelay:     100 * time.Millisecond,
 	},

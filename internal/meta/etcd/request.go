@@ -50,7 +50,7 @@ func race[T any](ctx context.Context, c *Client, routes []*route, work time.Dura
 		return outcome[T]{err: errClosed}
 	}
 	hedgeDelay := c.pace.limit() + work
-	ctx, cancel := context.WithTimeout(ctx, silence+10*work)
+	ctx, cancel := context.WithTimeout(ctx, c.Slowdown.Stretch(silence)+10*work)
 	defer cancel()
 
 	outcomes := make(chan outcome[T])
@@ -113,7 +113,10 @@ func (c *Client) ReadImmutable(ctx context.Context, from, to []byte, work time.D
 		found, err := r.kv.Range(ctx, &pb.RangeRequest{Key: from, RangeEnd: to, Serializable: true})
 		if err == nil && len(found.Kvs) == 0 {
 			// The member may be behind. If it has no majority to ask, this waits, and the next member gets its turn.
-			return r.kv.Range(ctx, &pb.RangeRequest{Key: from, RangeEnd: to})
+			found, err = r.kv.Range(ctx, &pb.RangeRequest{Key: from, RangeEnd: to})
+		}
+		if err == nil {
+			found.Kvs, err = c.intact(r, found.Header, found.Kvs)
 		}
 		return found, err
 	})
@@ -122,7 +125,11 @@ func (c *Client) ReadImmutable(ctx context.Context, from, to []byte, work time.D
 
 func (c *Client) read(ctx context.Context, routes []*route, read *pb.RangeRequest, work time.Duration) outcome[*pb.RangeResponse] {
 	o := race(ctx, c, routes, work, func(ctx context.Context, r *route) (*pb.RangeResponse, error) {
-		return r.kv.Range(ctx, read)
+		found, err := c.guard.Load().read(ctx, r, read)
+		if err == nil {
+			found.Kvs, err = c.intact(r, found.Header, found.Kvs)
+		}
+		return found, err
 	})
 	c.noteTerm(o.answer.GetHeader().GetRaftTerm())
 	return o
@@ -176,7 +183,7 @@ func (c *Client) awaitLoss(ctx context.Context, routes []*route, term uint64) er
 		}
 		if o.route != routes[0] || o.answer.Header.RaftTerm > term {
 			// If everything was merely stalled, the answer is just behind.
-			sleep.For(ctx, c.pace.limit())
+			sleep.For(ctx, c.Slowdown.Stretch(c.pace.limit()))
 			return errLost
 		}
 	}

@@ -24,8 +24,8 @@ type route struct {
 	kv       pb.KVClient
 	watch    pb.WatchClient
 	cluster  pb.ClusterClient
-	// only, unless it is zero, is the ID of the only cluster whose answers count.
-	only uint64
+	// only, unless it is nil, is the only cluster that is asked.
+	only *Identity
 
 	// One of these is set.
 	member *Member
@@ -35,7 +35,7 @@ type route struct {
 func localRoute(m *Member) *route {
 	return &route{
 		endpoint: m.config.AdvertiseClient,
-		kv:       adapter.KvServerToKvClient(v3rpc.NewQuotaKVServer(m.server)),
+		kv:       adapter.KvServerToKvClient(admitting{v3rpc.NewQuotaKVServer(m.server), m}),
 		watch:    adapter.WatchServerToWatchClient(v3rpc.NewWatchServer(m.server)),
 		cluster:  adapter.ClusterServerToClusterClient(v3rpc.NewClusterServer(m.server)),
 		member:   m,
@@ -78,7 +78,7 @@ func dial(endpoint string, secure Dialer) (*route, error) {
 // promising reports whether the route is free of any fault that shows without asking.
 func (r *route) promising() bool {
 	if r.member != nil {
-		return r.member.stopping.Err() == nil && r.member.server.Lead() != 0
+		return r.member.stopping.Err() == nil && r.member.server.Lead() != 0 && !r.member.withheld.Load()
 	}
 	state := r.conn.GetState()
 	if state == connectivity.Idle {
@@ -91,16 +91,21 @@ func (r *route) promising() bool {
 type request[T any] func(context.Context, *route) (T, error)
 
 func (ask request[T]) on(ctx context.Context, r *route) (answer T, err error) {
-	if r.member == nil {
-		answer, err = ask(ctx, r)
-	} else {
-		err = r.member.use(ctx, func(ctx context.Context) (err error) {
+	call := func(ctx context.Context) (err error) {
+		if ctx, err = r.only.address(ctx, r); err == nil {
 			answer, err = ask(ctx, r)
-			return err
-		})
+		}
+		return err
 	}
-	if a, ok := any(answer).(interface{ GetHeader() *pb.ResponseHeader }); ok && err == nil && r.only != 0 && a.GetHeader().GetClusterId() != r.only {
-		return *new(T), fmt.Errorf("%s is a member of another etcd cluster", r.endpoint)
+	if r.member == nil {
+		err = call(ctx)
+	} else {
+		err = r.member.use(ctx, call)
+	}
+	if a, ok := any(answer).(interface{ GetHeader() *pb.ResponseHeader }); ok && err == nil {
+		if err := r.only.check(r, a.GetHeader()); err != nil {
+			return *new(T), err
+		}
 	}
 	return answer, err
 }

@@ -2,15 +2,20 @@ package etcd
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
+
+const upkeepKey = "/switchyard-upkeep"
+
+// UpkeepKeys is a regular expression for the keys that members write for themselves.
+const UpkeepKeys = upkeepKey + "(/turn)?"
 
 const (
 	// worthFreeing is the least free space that justifies rewriting the database.
@@ -53,31 +58,50 @@ func (m *Member) keepSmall() {
 			rested = time.Now().Add(compactionRest * time.Since(began))
 		case previous == revision && m.server.Backend().Size() > worthFreeing:
 			// bbolt counts a page as free only after later commits, which an idle cluster lacks.
-			_, _ = m.server.Put(ctx, &pb.PutRequest{Key: []byte("/switchyard-upkeep")})
+			_, _ = m.server.Put(ctx, &pb.PutRequest{Key: []byte(upkeepKey)})
 		}
 		cancel()
 		previous = revision
 
-		// A member applies nothing while it defragments, and keeps in memory all that arrives meanwhile. So members
-		// take turns, and a large one waits until it is idle. One look cannot show that, if it follows a compaction.
+		// A member applies nothing while it defragments, and keeps in memory all that arrives meanwhile. So a large one
+		// waits until it is idle, unless it is at its quota. One look cannot show that, if it follows a compaction.
+		f := m.measure()
+		waste, large := f.File-f.Used, used > worthFreeing
 		wasteful++
-		turn := m.rank()
-		if used > worthFreeing {
-			turn += idleLooks
-		}
-		if busy := used > worthFreeing && used-wasUsed > busyGrowth; busy || !m.mostlyFree() {
+		if busy := large && used-wasUsed > busyGrowth; busy || waste <= max(worthFreeing, f.Used) {
 			wasteful = 0
-		} else if wasteful > turn {
+		}
+		due := wasteful > idleLooks || wasteful > 0 && !large || f.tight() && waste > max(worthFreeing, f.margin()/2)
+		if due && m.mayCopy(f) && m.takeTurn() {
 			wasteful = 0
 			m.defragmenting.Store(true)
-			err := m.server.Defragment()
+			err := defragment(m.server)
 			m.defragmenting.Store(false)
 			if err != nil {
 				m.config.Logger.Warn("etcd could not defragment its database", "error", err)
 			}
 		}
+		m.endTurn()
 	}
 }
+
+// followSnapshots proposes an empty entry whenever the member stands still short of what is committed, until it closes.
+//
+// etcd counts a snapshot as applied only once an entry follows it, and refuses its own proposals while 5,000 entries
+// seem to wait. In an idle cluster a new member could then never announce itself. Raft itself refuses nothing.
+func (m *Member) followSnapshots() {
+	for applied, committed := uint64(0), uint64(0); sleep.For(m.stopping, time.Second); {
+		wasApplied, wasCommitted := applied, committed
+		if applied, committed = m.Applied(), m.server.CommittedIndex(); applied < committed && applied == wasApplied && committed == wasCommitted {
+			ctx, cancel := context.WithTimeout(m.stopping, time.Second)
+			_ = m.gate.Propose(ctx, nil)
+			cancel()
+		}
+	}
+}
+
+// defragment is a variable for the sake of tests.
+var defragment = (*etcdserver.EtcdServer).Defragment
 
 // compact drops the revisions before the given one, and waits until this member has done so. If it fails, the next covers it.
 func (m *Member) compact(ctx context.Context, revision int64) {
@@ -97,29 +121,21 @@ func (m *Member) compacting() bool {
 	return finished < scheduled
 }
 
-func (m *Member) mostlyFree() bool {
-	backend := m.server.Backend()
-	used := backend.SizeInUse()
-	return backend.Size()-used > max(worthFreeing, used)
-}
-
-func (m *Member) rank() int {
-	return slices.IndexFunc(m.server.Cluster().Members(), func(member *membership.Member) bool {
-		return member.ID == m.server.MemberID()
-	})
-}
-
-// clearAlarm lets a cluster that was full take writes again, once this member has room.
+// clearAlarm lets a cluster that was full take writes again, once this member has room. The leader also speaks for
+// a member that has been removed or is away. If that one returns without room, it raises its alarm again.
 func (m *Member) clearAlarm(ctx context.Context) {
 	for _, alarm := range m.server.Alarms() {
-		ours := alarm.Alarm == pb.AlarmType_NOSPACE && alarm.MemberID == uint64(m.server.MemberID())
-		if ours && m.server.Backend().Size() < m.server.Cfg.QuotaBackendBytes/4*3 {
+		ours := alarm.MemberID == m.ID() || m.Leads() && m.absent(alarm.MemberID)
+		if alarm.Alarm == pb.AlarmType_NOSPACE && ours && !m.measure().tight() {
 			_, _ = m.server.Alarm(ctx, &pb.AlarmRequest{
 				Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm,
 			})
 		}
 	}
 }
+
+// absent reports whether another member has been removed, or has no connection to this one.
+func (m *Member) absent(id uint64) bool { return m.transport().ActiveSince(types.ID(id)).IsZero() }
 
 // Size returns that of the member's database, and the size beyond which it refuses writes.
 func (m *Member) Size() (bytes, quota uint64) {

@@ -2,12 +2,14 @@ package etcd_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
 
@@ -69,4 +71,49 @@ func TestABusyMemberDefragmentsOnlyOnceItIsIdle(t *testing.T) {
 	require.GreaterOrEqual(t, size(), large, "it defragmented while it was busy")
 	// It takes a compaction, and the rest between those is ten times as long on a machine that is ten times slower.
 	require.Eventually(t, func() bool { return size() < large*3/4 }, 5*time.Minute, 100*time.Millisecond)
+}
+
+// Each defragmentation is made to last three seconds, as that of a few hundred megabytes does.
+func TestMembersDefragmentOneAtATime(t *testing.T) {
+	var (
+		busy, done atomic.Int32
+		together   atomic.Bool
+	)
+	t.Cleanup(etcd.AroundDefragment(func(defragment func() error) error {
+		if busy.Add(1) > 1 {
+			together.Store(true)
+		}
+		defer done.Add(1)
+		defer busy.Add(-1)
+		time.Sleep(3 * time.Second)
+		return defragment()
+	}))
+	cluster := etcdtest.New(t, etcd.Data)
+	for _, m := range cluster.Members {
+		startLocal(t, m.Config)
+	}
+	client, err := etcd.NewClient(etcd.Data, nil, cluster.Endpoints(), nil)
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	write := func(op *pb.RequestOp) {
+		eventually(t, func() error {
+			_, err := client.Write(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{op}})
+			return err
+		})
+	}
+	for i := range 64 {
+		write(etcd.Put(fmt.Sprint("old/", i), make([]byte, 1<<20)))
+	}
+	write(etcd.DeletePrefix("old/"))
+	require.Eventually(t, func() bool { return done.Load() >= 3 }, 5*time.Minute, 100*time.Millisecond)
+	require.False(t, together.Load(), "two members defragmented at once")
+}
+
+func TestAMemberIsCrowdedBeforeItsQuotaAndWhileItCanStillDefragment(t *testing.T) {
+	const gib, plenty = 1 << 30, 1 << 50
+	quota := etcd.Data.Quota()
+	require.Empty(t, etcd.Footprint{File: 31 * gib, Used: 30 * gib, Quota: quota}.Crowded(plenty))
+	require.Contains(t, etcd.Footprint{File: 31 * gib, Used: 31 * gib, Quota: quota}.Crowded(plenty), "quota")
+	require.Contains(t, etcd.Footprint{File: 10 * gib, Used: 10 * gib, Quota: quota}.Crowded(10*gib), "no room")
+	require.Empty(t, etcd.Footprint{File: 10 * gib, Used: 8 * gib, Quota: quota}.Crowded(10*gib), "a small trim is enough")
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -28,6 +29,31 @@ func (m *Member) Synced(ctx context.Context) (index uint64, err error) {
 		return m.server.LinearizableReadNotify(ctx)
 	})
 	return index, err
+}
+
+// ReadPosition returns how far the member with the data in a directory had got.
+func ReadPosition(dir string) (p Position, _ error) {
+	logs, _ := filepath.Glob(filepath.Join(dir, "member", "wal", "*.wal"))
+	for _, path := range slices.Backward(logs) {
+		var last, snapshot EntryID
+		err := readLog(path, func(record *walpb.Record) {
+			switch s := new(walpb.Snapshot); record.GetType() {
+			case wal.StateType:
+				p.Term = max(p.Term, wal.MustUnmarshalState(record.Data).GetTerm())
+			case wal.EntryType:
+				entry := wal.MustUnmarshalEntry(record.Data)
+				last = EntryID{entry.GetTerm(), entry.GetIndex()}
+			case wal.SnapshotType:
+				if proto.Unmarshal(record.Data, s) == nil {
+					snapshot = EntryID{s.GetTerm(), s.GetIndex()}
+				}
+			}
+		})
+		if p.Last = slices.MaxFunc([]EntryID{p.Last, last, snapshot}, EntryID.Compare); err != nil || last.Index > 0 {
+			return p, err
+		}
+	}
+	return p, nil
 }
 
 // CheckLog fails unless a directory has the write-ahead log of the member with an ID, up to an index. etcd would
@@ -54,22 +80,9 @@ func scanLog(path string) (owner, last uint64, err error) {
 	if _, err := fmt.Sscanf(filepath.Base(path), "%016x-%016x.wal", &sequence, &first); err != nil {
 		return 0, 0, fmt.Errorf("the name of %s: %w", path, err)
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return 0, 0, err
-	}
-	defer file.Close()
 	last = max(first, 1) - 1
-	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
-	for record := new(walpb.Record); ; {
-		if err := decoder.Decode(record); errors.As(err, new(*fs.PathError)) {
-			return 0, 0, err
-		} else if err != nil {
-			return owner, last, nil // The log ends here, perhaps with a torn record.
-		}
+	err = readLog(path, func(record *walpb.Record) {
 		switch snapshot := new(walpb.Snapshot); record.GetType() {
-		case wal.CrcType:
-			decoder.UpdateCRC(record.GetCrc())
 		case wal.MetadataType:
 			if metadata := new(pb.Metadata); proto.Unmarshal(record.Data, metadata) == nil {
 				owner = metadata.GetNodeID()
@@ -80,6 +93,27 @@ func scanLog(path string) (owner, last uint64, err error) {
 			if proto.Unmarshal(record.Data, snapshot) == nil {
 				last = max(last, snapshot.GetIndex())
 			}
+		}
+	})
+	return owner, last, err
+}
+
+// readLog visits the records of one file of a log.
+func readLog(path string, visit func(*walpb.Record)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
+	for record := new(walpb.Record); ; visit(record) {
+		if err := decoder.Decode(record); errors.As(err, new(*fs.PathError)) {
+			return err
+		} else if err != nil {
+			return nil // The log ends here, perhaps with a torn record.
+		}
+		if record.GetType() == wal.CrcType {
+			decoder.UpdateCRC(record.GetCrc())
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (c *Client) watch(ctx context.Context, prefix string, since int64, out chan
 			since, s = s.close(), nil
 		}
 		if s == nil {
-			s = openStream(ctx, o.route, prefix, since, out)
+			s = openStream(ctx, c, o.route, prefix, since, out)
 		}
 		select {
 		case <-time.After(time.Until(time.Now().Truncate(watchProbe).Add(watchProbe))): // with the others, so that the leader wakes once
@@ -48,6 +48,7 @@ func (c *Client) watch(ctx context.Context, prefix string, since int64, out chan
 
 // A stream is a watch on one member.
 type stream struct {
+	client *Client
 	route  *route
 	cancel context.CancelFunc
 	ended  chan struct{}
@@ -57,8 +58,8 @@ type stream struct {
 	err  error
 }
 
-func openStream(ctx context.Context, r *route, prefix string, since int64, out chan<- []*mvccpb.Event) *stream {
-	s := &stream{route: r, ended: make(chan struct{}), sent: since}
+func openStream(ctx context.Context, c *Client, r *route, prefix string, since int64, out chan<- []*mvccpb.Event) *stream {
+	s := &stream{client: c, route: r, ended: make(chan struct{}), sent: since}
 	ctx, s.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(s.ended)
@@ -80,6 +81,9 @@ func (s *stream) run(ctx context.Context, prefix string, out chan<- []*mvccpb.Ev
 	}
 	for {
 		response, err := watch.Recv()
+		if err == nil {
+			err = s.route.only.check(s.route, response.Header)
+		}
 		switch {
 		case err != nil:
 			return err
@@ -89,6 +93,11 @@ func (s *stream) run(ctx context.Context, prefix string, out chan<- []*mvccpb.Ev
 			return status.Errorf(codes.InvalidArgument, "etcd ended the watch: %s", response.CancelReason)
 		case len(response.Events) == 0:
 			continue
+		}
+		for _, event := range response.Events {
+			if _, err := s.client.intact(s.route, nil, []*mvccpb.KeyValue{event.Kv}); err != nil {
+				return err
+			}
 		}
 		select {
 		case out <- response.Events:

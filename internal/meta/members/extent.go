@@ -2,6 +2,8 @@ package members
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -29,7 +31,19 @@ func (h *Host) measureLog(t *loop.Task) {
 }
 
 // checkLog fails if the member's data is gone, is another member's, or falls short of what was recorded.
+// It also lets the node tell its partners how far the member has got, until that starts.
 func (h *Host) checkLog(t *loop.Task) error {
 	own, synced := h.State.Own, h.synced[h.State.Own]
-	return t.Block(diskTimeout, func(context.Context) error { return etcd.CheckLog(h.Member.Dir, own, synced) })
+	position, err := loop.Block(t, diskTimeout, func(context.Context) (etcd.Position, error) {
+		if own != 0 { // An initial member may not have started yet.
+			if err := etcd.CheckLog(h.Member.Dir, own, synced); err != nil {
+				return etcd.Position{}, err
+			}
+		}
+		return etcd.ReadPosition(h.Member.Dir)
+	})
+	if !errors.As(err, new(*fs.PathError)) {
+		h.report = func() LogReport { return LogReport{Position: position, Empty: err != nil} }
+	}
+	return err
 }

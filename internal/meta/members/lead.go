@@ -64,14 +64,14 @@ func (h *Host) listMemberships(memberships []etcd.Membership) []place {
 	nodes := h.Store.Nodes()
 	h.loop.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	var places []place
-	missing := map[uint64]time.Time{}
+	missing, replacing := map[uint64]time.Time{}, false
 	for _, s := range memberships {
 		p, timeout := place{node: s.Name}, h.ReplaceAfter
 		if i := slices.IndexFunc(nodes, func(n metastore.Node) bool { return h.holds(n, s) }); i >= 0 {
 			p, nodes = h.place(nodes[i]), slices.Delete(nodes, i, i+1)
 		}
 		if p.up && s.Name == "" {
-			p.up, timeout = false, timeout+startTimeout
+			p.up, p.starting, timeout = false, true, timeout+startTimeout
 		}
 		p.id, p.learner = s.ID, s.Learner
 		if !p.up {
@@ -84,11 +84,14 @@ func (h *Host) listMemberships(memberships []etcd.Membership) []place {
 				p.unwanted = "it stays away"
 			}
 		}
+		if h.damaged(s) && h.intact() && (s.Learner || !replacing) { // Damaged voters go in turn, since the others still make the majority.
+			p.up, p.unwanted, replacing = false, "its database is damaged", replacing || !s.Learner
+		}
 		places = append(places, p)
 	}
 	for _, n := range nodes {
 		p, peer := h.place(n), h.Peers.Get(n.Name)
-		p.up = p.up && !peer.Draining && peer.Degraded == ""
+		p.up = p.up && !peer.Draining && peer.Degraded == "" && h.fits(n.Name)
 		places = append(places, p)
 	}
 	h.missing = missing
@@ -104,7 +107,7 @@ func (h *Host) shortfall(places []place, leads bool) string {
 	)
 	for _, p := range places {
 		voters, learners = voters+count(p.id != 0 && !p.learner), learners+count(p.learner)
-		available += count(p.up && p.unwanted == "")
+		available += count((p.up || p.starting) && p.unwanted == "")
 	}
 	// Three voters are enough while the nodes that would make them five are down, which status says anyway.
 	if size := sizeFor(places, h.State.Size); voters > size || voters < min(size, max(fewVoters, available)) {
@@ -119,7 +122,7 @@ func (h *Host) shortfall(places []place, leads bool) string {
 		}
 	}
 	if next, _ := h.plan(places); len(amiss) > 0 && next == rest && learners == 0 {
-		amiss = append(amiss, "no node is free to become a member, so bring back those that are down, or add one with --join")
+		amiss = append(amiss, "no node is free to become a member, so bring back or retire those that are down, or add one with --join")
 	}
 	return strings.Join(amiss, "; ")
 }
@@ -171,6 +174,9 @@ func (h *Host) add(t *loop.Task, name string) error {
 }
 
 func (h *Host) promote(t *loop.Task, p place) error {
+	if err := h.checkLearner(t, p.node); err != nil {
+		return err
+	}
 	if err := h.announce(t, p.id, true); err != nil {
 		return err
 	}

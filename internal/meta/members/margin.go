@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -16,7 +17,7 @@ func (k Kind) votingMethod() rpc.Method[rpc.Nothing, uint64] {
 
 // CheckMargin fails, saying why, unless the cluster has finished changing its members and
 // would keep a majority without any one machine. It takes no node's silence for health:
-// a voter counts only if its member has just served a linearizable read.
+// a voter counts only if its member has passed a scrub, and has just served a linearizable read.
 func (h *Host) CheckMargin(t *loop.Task) error {
 	if h == nil {
 		return nil
@@ -33,15 +34,21 @@ func (h *Host) CheckMargin(t *loop.Task) error {
 		}
 		return nil
 	})
-	var sure []string
+	var sure, down []string
 	for i, s := range memberships {
 		if voting[i] {
 			sure = append(sure, s.Name)
+		} else if !s.Learner && h.Peers.Get(s.Name).Down {
+			down = append(down, s.Name)
 		}
 	}
 	voters := len(votersBut(memberships, 0))
 	if len(sure)-1 <= voters/2 {
-		return fmt.Errorf("%s cannot lose another member: it has %d voters, and those that work are %s", h.Kind.Cluster, voters, strings.Join(sure, ", "))
+		err := fmt.Errorf("%s cannot lose another member: it has %d voters, and those that work are %s", h.Kind.Cluster, voters, strings.Join(sure, ", "))
+		if voters == keptVoters && len(down) == 1 {
+			err = fmt.Errorf("%w; bring back %s, or run 'switchyard node retire %[2]s'", err, down[0])
+		}
+		return err
 	}
 	if next, _ := h.plan(h.listMemberships(memberships)); next != rest || voters < len(memberships) {
 		return fmt.Errorf("%s is still changing its members", h.Kind.Cluster)
@@ -49,11 +56,31 @@ func (h *Host) CheckMargin(t *loop.Task) error {
 	return nil
 }
 
+// Fillable is how many of the memberships should have a member that is up. One of the last four of five keeps
+// its membership however long it stays away, and no repair will come while there is no node to take its place.
+func (h *Host) Fillable() int {
+	up, away := 0, 0
+	for _, p := range h.Peers.All() {
+		up += count(p.Up)
+	}
+	for _, s := range h.State.Memberships {
+		peer := h.Peers.Get(s.Name)
+		away += count(peer.Down && h.loop.Since(peer.Since) > h.ReplaceAfter)
+	}
+	if len(h.State.Memberships) == keptVoters && up == keptVoters-1 && away == 1 {
+		return up
+	}
+	return len(h.State.Memberships)
+}
+
 // confirmVoting answers with the ID of this node's membership.
 func (h *Host) confirmVoting(t *loop.Task, _ string, _ *rpc.Nothing) (*uint64, error) {
 	member := h.member
 	if member == nil {
 		return nil, errors.New("no member runs here")
+	}
+	if damage, err := h.awaitScrub(t); damage != nil || err != nil {
+		return nil, cmp.Or(damage, err)
 	}
 	_, err := loop.Block(t, changeTimeout, member.Synced)
 	return new(member.ID()), err

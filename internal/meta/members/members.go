@@ -2,12 +2,13 @@
 //
 // etcd lets a member vote with whatever its disk holds, and replaces none by
 // itself. So every node follows who has the memberships (members.go); each decides
-// whether its own member may run (own.go); and the one whose member leads fills
+// whether its own member may run (own.go) and vote (compare.go); and the one whose member leads fills
 // the memberships of those that have gone, one change at a time (lead.go, plan.go).
-// The lead is kept away from slow disks (relieve.go).
+// The lead is kept away from slow disks (relieve.go), and damaged databases are replaced (scrub.go).
 package members
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -45,6 +46,10 @@ type State struct {
 	Own uint64 `json:"own,omitempty"`
 	// Changing is the last membership that was about to be promoted or removed, as it was before: see partners.go.
 	Changing etcd.Membership `json:"changing,omitzero"`
+	// Fence is a term that the member must start in, at the least: see floor.go.
+	Fence uint64 `json:"fence,omitempty"`
+	// Removed has the IDs of the last memberships that the node has seen go.
+	Removed []uint64 `json:"removed,omitempty"`
 }
 
 // Config is what a [Host] is made from.
@@ -58,8 +63,13 @@ type Config struct {
 	Address func(string) string
 	// ReplaceAfter is how long a member may stay away.
 	ReplaceAfter time.Duration
+	// Check finds damage in the member's database, which is scrubbed once in ScrubEvery. Zero means daily.
+	Check      etcd.Check
+	ScrubEvery time.Duration
 
 	State State
+	// Unused is set if the cluster was founded after this node started, so that no member of it has run here.
+	Unused bool
 	// Save makes a state durable. It blocks.
 	Save func(State) error
 
@@ -94,23 +104,43 @@ type Host struct {
 	retryPause time.Duration
 	// opened is set once a server of this process has had the data's files open.
 	opened bool
+	// footprint is the member's, as of the last look.
+	footprint etcd.Footprint
+	scrubber  scrubber
 	// held says why a member that has a membership here is not running.
 	held string
 	// synced has the index that the member's log has reached, by membership. It is replaced, never modified.
 	synced vouch.Extents
 
+	// report says how far the member has got. It is nil while that is not known.
+	report func() LogReport
+	// comparing is set until the member's log has reached the floor that comparison finds. doubt says why that takes long.
+	comparing  bool
+	comparison Comparison
+	doubt      string
+
 	// missing is since when, as far as the leader can tell, each membership has been empty.
 	missing map[uint64]time.Time
+	// leaving has the last incarnation of each node that has said that it stops.
+	leaving map[string]uint64
 }
 
 // Start starts a node's part.
 func Start(l *loop.Loop, config Config) *Host {
-	h := &Host{Config: config, loop: l, missing: map[uint64]time.Time{}}
+	h := &Host{Config: config, loop: l, missing: map[uint64]time.Time{}, leaving: map[string]uint64{}}
 	h.trackLog()
+	h.comparison = Comparison{Name: h.Witness.Name, Reports: map[string]LogReport{}}
+	if h.comparing = h.State.Own != 0 || h.State.Founding && !h.Unused; !h.comparing {
+		h.trust()
+	}
+	h.Kind.logMethod().Serve(h.Witness.Endpoint, h.tellLog)
 	h.Kind.expectMethod().Serve(h.Witness.Endpoint, h.expect)
+	h.Kind.stateMethod().Serve(h.Witness.Endpoint, h.tellState)
+	h.Kind.scrubbedMethod().Serve(h.Witness.Endpoint, h.tellScrubbed)
 	h.Kind.hurryMethod().Handle(h.Witness.Endpoint, h.hurry)
+	h.Kind.leavingMethod().Handle(h.Witness.Endpoint, h.noteLeaving)
 	h.Kind.votingMethod().Serve(h.Witness.Endpoint, h.confirmVoting)
-	h.tasks = []*loop.Task{l.Go(h.follow), l.Go(h.sit), l.Go(h.relieve), l.Go(h.measureLog), l.Go(h.followMoves)}
+	h.tasks = []*loop.Task{l.Go(h.follow), l.Go(h.sit), l.Go(h.compare), l.Go(h.relieve), l.Go(h.measureLog), l.Go(h.followMoves), l.Go(h.scrub)}
 	return h
 }
 
@@ -163,18 +193,26 @@ func (h *Host) Stop(t *loop.Task) {
 	_ = t.Block(diskTimeout, func(context.Context) error { h.Close(); return nil })
 }
 
-// Problems says why this node's member is held back, if it is.
+// Problems says why this node's member is damaged or held back, if it is.
 func (h *Host) Problems() []string {
-	if h.held == "" {
+	if len(h.Damaged()) > 0 {
+		return []string{fmt.Sprintf("the database of the %s on %s is damaged (%v): it is replaced once an intact member leads, so bring back any node that is down, and check that disk",
+			h.Kind.Member, h.Witness.Name, h.scrubber.Damage)}
+	}
+	why := cmp.Or(h.held, h.doubt)
+	if why == "" {
 		return nil
 	}
-	return []string{fmt.Sprintf("the %s on %s is held back: %s", h.Kind.Member, h.Witness.Name, h.held)}
+	return []string{fmt.Sprintf("the %s on %s is held back: %s", h.Kind.Member, h.Witness.Name, why)}
 }
 
 // Shortfall says what the membership lacks, as this node's member sees it. The host may be nil.
 func (h *Host) Shortfall() []string {
 	if h == nil || h.member == nil || h.diskFailed() {
 		return nil
+	}
+	if h.scrubber.Unsummed && h.Store.OneVersion() {
+		return []string{"metadata that 0.1.0 wrote is being given checksums: wait for that, and bring back any node that is down"}
 	}
 	shortfall := h.shortfall(h.listMemberships(h.member.Memberships()), h.member.Leads())
 	if shortfall == "" {
@@ -212,12 +250,12 @@ func (h *Host) contradicted() bool {
 
 // read returns the memberships as a majority has them now, and remembers them.
 func (h *Host) read(t *loop.Task) ([]etcd.Membership, error) {
-	memberships, err := loop.Block(t, changeTimeout, h.Client.Memberships)
+	memberships, err := h.latest(t, h.Client.Memberships)
 	if err != nil {
 		return nil, err
 	}
 	if h.unsaved || !slices.Equal(memberships, h.State.Memberships) {
-		h.State.Memberships = memberships
+		h.State = h.State.with(memberships)
 		h.route()
 		if err := h.save(t); err != nil {
 			h.Logger.Warn("cannot remember "+h.Kind.Cluster+"'s members", "error", err)
@@ -226,8 +264,27 @@ func (h *Host) read(t *loop.Task) ([]etcd.Membership, error) {
 	return memberships, nil
 }
 
+func (s State) lacksVoter(m etcd.Membership) bool { return m.ID != 0 && !m.Learner && !s.has(m.ID) }
+
+// latest returns memberships that are no older than the state's. Several tasks read them, and an
+// answer that had been overtaken would make a new membership pass for one that has been removed.
+func (h *Host) latest(t *loop.Task, list func(context.Context) ([]etcd.Membership, error)) ([]etcd.Membership, error) {
+	for {
+		before := h.State.Memberships
+		memberships, err := loop.Block(t, changeTimeout, list)
+		if err == nil && slices.ContainsFunc(h.State.Memberships, State{Memberships: memberships}.lacksVoter) {
+			// Until then the voter that is gone may have the only other copy of what a disk forgets. So it keeps its data, and is still asked.
+			err = t.Block(changeTimeout, h.Client.Settle)
+		}
+		if err != nil || slices.Equal(before, h.State.Memberships) || slices.Equal(memberships, h.State.Memberships) {
+			return memberships, err
+		}
+	}
+}
+
 // Hear takes another node's word for the memberships, when those that this one remembers may all be gone.
 func (h *Host) Hear(memberships []etcd.Membership) {
+	h.Client.Recognize(memberships)
 	_ = h.Client.SetEndpoints(slices.Concat(h.endpoints(h.State.Memberships), Endpoints(memberships, h.Endpoint)))
 }
 

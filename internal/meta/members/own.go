@@ -15,7 +15,7 @@ import (
 // sit looks after this node's own member. A member runs only on data that has been
 // vouched for, or in a membership that has never had any.
 func (h *Host) sit(t *loop.Task) {
-	if h.State.Own != 0 {
+	if h.State.Own != 0 || h.State.Founding {
 		h.failure = h.checkLog(t)
 	}
 	for {
@@ -60,6 +60,9 @@ func (h *Host) resume(t *loop.Task) {
 	began, said := t.Now(), false
 	for h.State.Founding || h.owns(h.membership(h.State.Memberships)) {
 		verdict := h.verdict()
+		if verdict.Vouched {
+			verdict = h.verdictOnAFifth(t)
+		}
 		if verdict.Vouched {
 			h.start(t, h.Member)
 			return
@@ -112,7 +115,10 @@ func (h *Host) rejoin(t *loop.Task) {
 		for _, s := range memberships {
 			config.Peers[cmp.Or(s.Name, config.Name)] = s.Peer
 		}
-		h.start(t, config)
+		if h.start(t, config); etcd.PeerLags(h.failure) { // A new membership would be just as unknown to it.
+			_ = h.discard(t)
+			t.Sleep(reviewEvery)
+		}
 	default:
 		_ = h.remove(t, own, "its data directory does not hold its data")
 	}
@@ -120,6 +126,7 @@ func (h *Host) rejoin(t *loop.Task) {
 
 func (h *Host) discard(t *loop.Task) error {
 	h.State.Own, h.State.Founding, h.failure = 0, false, nil
+	h.trust()
 	if err := h.save(t); err != nil {
 		return err
 	}
@@ -131,7 +138,7 @@ func (h *Host) start(t *loop.Task, config etcd.MemberConfig) {
 		// etcd finds its peers in its data. If it ever found none, it must not found a cluster.
 		config.Existing, config.Peers = true, map[string]string{config.Name: config.AdvertisePeer}
 	}
-	h.opened = true
+	h.opened, config.CheckFirst, config.Shut = true, h.Check, true
 	member, err := loop.Block(t, diskTimeout, func(context.Context) (*etcd.Member, error) {
 		h.starting.Lock()
 		defer h.starting.Unlock()
@@ -149,6 +156,12 @@ func (h *Host) start(t *loop.Task, config etcd.MemberConfig) {
 		return
 	}
 	h.member, h.held = member, ""
+	h.report = func() (r LogReport) {
+		r.Position, r.SyncedTerm = member.Position()
+		return r
+	}
+	h.applyFloor()
+	h.scrubber.wanted.Broadcast()
 	h.route()
 	h.State.Founding, h.State.Own = false, member.ID()
 	if err := h.save(t); err != nil {
@@ -163,7 +176,9 @@ func (h *Host) tend(t *loop.Task) {
 	case err := <-h.member.Err():
 		h.stop(t, err)
 	default:
-		if !h.memberNodes(h.State.Memberships) {
+		if err := h.checkRoom(); err != nil {
+			h.stop(t, err)
+		} else if !h.memberNodes(h.State.Memberships) {
 			if memberships, err := h.read(t); err == nil && !h.memberNodes(memberships) {
 				h.stop(t, errors.New("its membership has been removed"))
 			}
@@ -176,11 +191,12 @@ func (h *Host) memberNodes(memberships []etcd.Membership) bool {
 }
 
 func (h *Host) stop(t *loop.Task, cause error) {
-	member := h.member
-	h.member = nil
+	member, report := h.member, h.report
+	h.member, h.report = nil, nil // It can be neither fenced nor relied on to stand still.
 	h.route()
 	h.fail(cause)
 	_ = t.Block(diskTimeout, func(context.Context) error { member.Close(); return nil })
+	h.report = report
 }
 
 func (h *Host) fail(err error) {

@@ -3,7 +3,9 @@ package members
 import (
 	"errors"
 	"slices"
+	"strings"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -19,6 +21,10 @@ import (
 // others keep a count that follows. A disk from before that is refuted by any of them, and a disk
 // from after it asks the partners of both configurations. Two kinds of change need this: a
 // promotion, and going from four voters to three, when two become a majority.
+//
+// The fifth voter may be promoted without one of the four, which could otherwise be replaced only by way of three
+// voters. That one's disk may then go back to before it heard of the fifth, or of several replacements in a row.
+// So one of four or more voters also asks its partners which partners they know of, and needs word from those too.
 
 func (k Kind) expectMethod() rpc.Method[etcd.Membership, rpc.Nothing] {
 	return rpc.Method[etcd.Membership, rpc.Nothing]{Name: "members." + k.name + ".expect"}
@@ -45,10 +51,22 @@ func (h *Host) announce(t *loop.Task, id uint64, promoting bool) error {
 	if !promoting && (membership.Learner || len(staying) != fewVoters) {
 		return nil
 	}
-	return loop.Each(t, staying, func(t *loop.Task, _ int, name string) error {
+	return loop.Each(t, h.toTell(membership, staying), func(t *loop.Task, _ int, name string) error {
 		_, err := h.Kind.expectMethod().Call(t, h.Witness.Endpoint, name, &membership, changeTimeout)
 		return err
 	})
+}
+
+// toTell picks the voters that must hear of a change to a membership.
+func (h *Host) toTell(changing etcd.Membership, voters []string) []string {
+	down := slices.IndexFunc(voters, func(name string) bool {
+		peer := h.Peers.Get(name)
+		return name != h.Witness.Name && (peer.Down || peer.DiskState == health.DiskFailed)
+	})
+	if changing.Learner && len(voters) == keptVoters && down >= 0 {
+		return slices.Delete(voters, down, down+1)
+	}
+	return voters
 }
 
 func (h *Host) expect(t *loop.Task, _ string, membership *etcd.Membership) (*rpc.Nothing, error) {
@@ -69,7 +87,7 @@ func (h *Host) expect(t *loop.Task, _ string, membership *etcd.Membership) (*rpc
 			return nil, err
 		}
 	}
-	return &rpc.Nothing{}, h.Witness.Publish(t, votersBut(memberships, membership.ID))
+	return &rpc.Nothing{}, h.Witness.Publish(t, h.toTell(*membership, votersBut(memberships, membership.ID)))
 }
 
 // groups lists the configurations in which this node's member may have voted. If it is a
@@ -110,4 +128,100 @@ func (h *Host) verdict() (v vouch.Verdict) {
 		}
 	}
 	return v
+}
+
+func (k Kind) stateMethod() rpc.Method[rpc.Nothing, State] {
+	return rpc.Method[rpc.Nothing, State]{Name: "members." + k.name + ".state"}
+}
+
+func (h *Host) tellState(t *loop.Task, _ string, _ *rpc.Nothing) (*State, error) {
+	if h.saving {
+		h.saved.WaitFor(t, changeTimeout/2)
+	}
+	return new(h.State), nil
+}
+
+// askState returns what another node remembers. That is nothing if its build is earlier, which promotes nobody without all four.
+func (h *Host) askState(t *loop.Task, name string) (*State, error) {
+	// A node that is starting lacks the method too. Every build has this one, from the same moment.
+	if _, err := h.Kind.hurryMethod().Call(t, h.Witness.Endpoint, name, new([]uint64), changeTimeout); err != nil {
+		return nil, err
+	}
+	state, err := h.Kind.stateMethod().Call(t, h.Witness.Endpoint, name, &rpc.Nothing{}, changeTimeout)
+	if rpc.Unknown(err) {
+		return new(State), nil
+	}
+	return state, err
+}
+
+// verdictOnAFifth follows a good [Host.verdict]. It covers the voters that were promoted while this node was away.
+func (h *Host) verdictOnAFifth(t *loop.Task) vouch.Verdict {
+	if h.Witness.ByHand() {
+		return vouch.Verdict{Vouched: true}
+	}
+	silent := h.State.silentPartners(h.Witness.Name, func(name string) *State {
+		if !h.Witness.Compared([]string{name}) {
+			return nil
+		}
+		state, _ := h.askState(t, name)
+		return state
+	})
+	if len(silent) > 0 {
+		return vouch.Verdict{Why: "it waits for word from " + strings.Join(silent, " or ")}
+	}
+	return h.verdict()
+}
+
+// allGroups asks this node's partners for theirs, and those in turn. It returns its own groups, and any of theirs that it may have voted in.
+func (s State) allGroups(self string, ask func(name string) *State) []vouch.Group {
+	groups, asked := s.groups(), map[string]bool{self: true}
+	unrelated := func(g vouch.Group) bool { return len(g.Members) < keptVoters || !slices.Contains(g.Members, self) }
+	for i := 0; i < len(groups); i++ {
+		for _, name := range groups[i].Members {
+			if asked[name] || unrelated(groups[i]) {
+				continue
+			}
+			asked[name] = true
+			if told := ask(name); told != nil && !s.supersedes(*told) {
+				groups = append(groups, slices.DeleteFunc(told.groups(), unrelated)...)
+			}
+		}
+	}
+	return groups
+}
+
+// silentPartners names any nodes of those groups that do not answer, and could have made a majority with this one.
+func (s State) silentPartners(self string, ask func(name string) *State) []string {
+	told := map[string]*State{self: &s}
+	for _, g := range s.allGroups(self, func(name string) *State { told[name] = ask(name); return told[name] }) {
+		silent := slices.DeleteFunc(slices.Clone(g.Members), func(name string) bool { return told[name] != nil })
+		if len(g.Members) >= keptVoters && slices.Contains(g.Members, self) && 1+len(silent) >= g.Majority {
+			return silent
+		}
+	}
+	return nil
+}
+
+// supersedes reports whether another node's state is known to be the older. Its partners may be gone for good, and are not waited for.
+func (s State) supersedes(other State) bool {
+	return s.Own != 0 && !other.has(s.Own) || other.has(0) || slices.ContainsFunc(s.Removed, other.has)
+}
+
+func (s State) has(id uint64) bool {
+	return slices.ContainsFunc(s.Memberships, func(m etcd.Membership) bool { return m.ID == id })
+}
+
+// keptRemovals bounds [State.Removed].
+const keptRemovals = 32
+
+// with returns the state after a read of the memberships.
+func (s State) with(memberships []etcd.Membership) State {
+	was := s.Memberships
+	s.Memberships = memberships
+	for _, m := range was {
+		if m.ID != 0 && !s.has(m.ID) {
+			s.Removed = slices.Concat(s.Removed[max(0, len(s.Removed)+1-keptRemovals):], []uint64{m.ID})
+		}
+	}
+	return s
 }

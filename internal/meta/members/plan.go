@@ -13,6 +13,8 @@ type place struct {
 	learner bool
 	// up is set if the node answers and, for a learner, has started.
 	up bool
+	// starting is set for a learner whose node answers, until it is up.
+	starting bool
 	// unwanted says why it should lose its membership, or not be given one.
 	unwanted string
 	retiring bool
@@ -33,6 +35,8 @@ const (
 	// fewVoters survive the loss of one machine. With manyVoters, no two make a majority, so
 	// a member that restarts while another is dead needs only the living to vouch for it.
 	fewVoters, manyVoters = 3, 5
+	// keptVoters is how far manyVoters shrink. Three are still a majority of them, so any four of the five nodes serve.
+	keptVoters = 4
 )
 
 // sizeFor says how many should vote: five if there are five nodes, and otherwise three.
@@ -68,7 +72,7 @@ func sizeFor(places []place, initialMembers int) int {
 // A member that is up goes only once its replacement votes, or if there can be none and
 // enough others vote. One that stays down goes first, even with no replacement. It adds
 // nothing to a majority, a learner waits long for its answer as it starts, and any
-// member that restarts would wait for its word.
+// member that restarts would wait for its word. But the last four of five stay, unless an operator retires them.
 func plan(places []place, size int) (action, place) {
 	var voters, learners, spares []place
 	wanted, up, sound, zones := 0, 0, 0, map[string]int{}
@@ -88,7 +92,8 @@ func plan(places []place, size int) (action, place) {
 		}
 	}
 
-	gone := slices.IndexFunc(voters, func(p place) bool { return !p.up && p.unwanted != "" })
+	kept := size >= manyVoters && len(voters) == keptVoters
+	gone := slices.IndexFunc(voters, func(p place) bool { return !p.up && p.unwanted != "" && (!kept || p.retiring) })
 	leaving := slices.IndexFunc(voters, func(p place) bool { return p.unwanted != "" })
 	// A zone that has a majority gives up a membership to one that has at least two fewer.
 	spreads := func(p place) bool {

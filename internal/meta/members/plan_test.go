@@ -22,7 +22,7 @@ func census(places []place) (voters, up, wanted int) {
 
 // Each of five nodes is in any of twelve states. From every start that has a live majority, the
 // plan must keep one, and end with as many wanted voters as can be had. It takes a vote from a
-// member that is up only if three others have theirs, and never goes below two voters.
+// member that is up only if three others have theirs, and never goes below two voters. One that is down does not go if that leaves three of five.
 func TestEveryPlanKeepsAMajorityAndEnds(t *testing.T) {
 	const nodes, states = 5, 12
 	for _, size := range []int{fewVoters, manyVoters} {
@@ -55,11 +55,16 @@ func TestEveryPlanKeepsAMajorityAndEnds(t *testing.T) {
 				if 2*up <= voters || up < min(upBefore, fewVoters) || voters < min(before, minVoters) || step > 3*nodes {
 					t.Fatalf("from %+v, step %d leads to %+v", initial, step, places)
 				}
+				if next == remove && !chosen.up && !chosen.learner && size == manyVoters && voters == keptVoters-1 {
+					t.Fatalf("from %+v, step %d leaves three voters", initial, step)
+				}
 				if next == remove && chosen.up && !chosen.learner && up < min(size, available) && !stuck {
 					t.Fatalf("from %+v, step %d removes %+v before its replacement votes", initial, step, chosen)
 				}
 			}
-			if voters, up, wanted := census(places); !stuck && (wanted != min(size, available) || voters > size || voters != up) {
+			voters, up, wanted := census(places)
+			kept := count(size == manyVoters && voters == keptVoters && up == keptVoters-1)
+			if !stuck && (wanted != min(size, available) || voters > size || voters != up+kept) {
 				t.Fatalf("from %+v it rests at %+v", initial, places)
 			}
 		}
@@ -155,4 +160,10 @@ func TestAMemberThatDoesNotLeadStillReportsAMissingVoter(t *testing.T) {
 	h := &Host{Config: Config{State: State{Size: 3}}}
 	require.Equal(t, "2 vote, not 3", h.shortfall([]place{{id: 1}, {id: 2}, {id: 3, learner: true}}, false))
 	require.Empty(t, h.shortfall([]place{{id: 1}, {id: 2}, {id: 3}}, false))
+}
+
+func TestALearnerThatHasNotStartedYetIsAMissingVoter(t *testing.T) {
+	h := &Host{Config: Config{State: State{Size: 3}}}
+	places := []place{{id: 1, up: true}, {id: 2, up: true}, {id: 3, up: true}, {id: 4, up: true}, {id: 5, learner: true, starting: true}}
+	require.Equal(t, "4 vote, not 5", h.shortfall(places, false))
 }

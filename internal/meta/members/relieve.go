@@ -36,9 +36,11 @@ func (h *Host) relieve(t *loop.Task) {
 	}
 }
 
+// betterLeaderThan does not ask whether the store answers this node, since every read waits for the slow leader too.
+// A member that is cut off may stand in vain, and Raft's pre-vote keeps that from disturbing the others.
 func (h *Host) betterLeaderThan(leader string) bool {
 	self := h.Peers.Get(h.Witness.Name)
-	if n, _ := h.Store.Node(self.Name); h.lost || self.Draining || self.Degraded != "" || h.place(n).unwanted != "" {
+	if n, _ := h.Store.Node(self.Name); self.Draining || self.Degraded != "" || h.place(n).unwanted != "" {
 		return false
 	}
 	return h.Peers.DiskFailedFor(leader) > 0

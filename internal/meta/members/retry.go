@@ -29,7 +29,7 @@ func (h *Host) retry(t *loop.Task) {
 		})
 		h.opened = err != nil
 	}
-	if err == nil && h.State.Own != 0 {
+	if err == nil {
 		err = h.checkLog(t)
 	}
 	h.failure, h.failed = err, t.Now()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -32,7 +33,7 @@ func (s *Store) PutAccessToken(t *loop.Task, token AccessToken) (revision Revisi
 	txn := Txn{If: []Pair{{Key: key, Revision: token.Revision}}, Then: []Pair{{Key: key, Value: encode(token)}, versionPair(accessPrefix)}}
 	_ = Persist(t, func() (err error) {
 		// If the condition fails, an earlier attempt has won, or the token has been revoked or deleted by another.
-		if revision, err = s.kv.Commit(t, txn); err != nil {
+		if revision, err = s.commitChecked(t, txn); err != nil {
 			return unreachable(err)
 		} else if revision == 0 {
 			revision, err = s.tokenMirror.latest(t)
@@ -65,12 +66,14 @@ func (s *Store) ConfirmAccessTokens(t *loop.Task, chosen func(*AccessToken) bool
 		for some := range slices.Chunk(left, maxWrites) {
 			var txn Txn
 			for _, token := range some {
-				token.Disabled = false
+				token.Disabled, token.Unlisted = false, false
 				txn.If = append(txn.If, Pair{Key: tokenPrefix + token.Digest, Revision: token.Revision}) // A revocation must not be undone.
 				txn.Then = append(txn.Then, Pair{Key: tokenPrefix + token.Digest, Value: encode(token)})
 			}
 			txn.Then = append(txn.Then, versionPair(accessPrefix))
-			_, _ = s.kv.Commit(t, txn) // The next round finds out what became of it.
+			if _, err := s.commitChecked(t, txn); err != nil { // The next round finds out what became of it.
+				t.Sleep(majorityPause)
+			}
 		}
 	}
 }
@@ -105,7 +108,7 @@ func (s *Store) DeleteLapsedAccessTokens(t *loop.Task, by time.Time) (next time.
 		}
 		txn.Then = append(txn.Then, Pair{Key: purgedKey, Value: encode(purged)}, versionPair(accessPrefix))
 		var err error
-		if purgedAt, err = s.kv.Commit(t, txn); err != nil {
+		if purgedAt, err = s.commitChecked(t, txn); err != nil {
 			return next, unreachable(err)
 		} else if purgedAt == 0 {
 			break // Another node is at it, and its deletions bring another look.
@@ -114,18 +117,32 @@ func (s *Store) DeleteLapsedAccessTokens(t *loop.Task, by time.Time) (next time.
 	return next, nil
 }
 
-// Spread has every node bring its access tokens up to date, and names those that did not say that they had.
-func (s *Store) Spread(t *loop.Task) (unconfirmed []string) {
-	_ = loop.Each(t, s.Nodes(), func(t *loop.Task, _ int, n Node) error {
-		if _, err := syncMethod.Call(t, s.endpoint, n.Name, &rpc.Nothing{}, spreadTimeout); err != nil {
-			unconfirmed = append(unconfirmed, n.Name)
+// Spread has every node bring its access tokens up to date and save its revocations, and names
+// those that did not say that they had. It fails unless a majority did, and the others will notice that they are cut off.
+func (s *Store) Spread(t *loop.Task) (unconfirmed []string, _ error) {
+	for _, timeout := range []time.Duration{spreadTimeout, 4 * spreadTimeout} { // The disks may all be slow.
+		saved := map[string]bool{}
+		unconfirmed = nil
+		_ = loop.Each(t, s.Nodes(), func(t *loop.Task, _ int, n Node) error {
+			if _, err := syncMethod.Call(t, s.endpoint, n.Name, &rpc.Nothing{}, timeout); err != nil {
+				unconfirmed = append(unconfirmed, n.Name)
+			} else {
+				saved[n.Name] = true
+			}
+			return nil
+		})
+		slices.Sort(unconfirmed)
+		if s.Sync(t) == nil && s.savedEnough(saved) {
+			return unconfirmed, nil
 		}
-		return nil
-	})
-	slices.Sort(unconfirmed)
-	return unconfirmed
+	}
+	return unconfirmed, api.Errorf(api.Error_UNKNOWN, "the change has been made, but the nodes %v have not saved it, and could go on without it: start or retire them, and stop any that you retire", unconfirmed)
 }
 
 func (s *Store) serveSync(t *loop.Task, _ string, _ *rpc.Nothing) (*rpc.Nothing, error) {
-	return &rpc.Nothing{}, s.SyncAccessTokens(t)
+	err := s.SyncAccessTokens(t)
+	if err == nil && s.SaveRevocations != nil {
+		err = s.SaveRevocations(t)
+	}
+	return &rpc.Nothing{}, err
 }

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +21,8 @@ type AccessToken struct {
 	Revoked   time.Time `json:"revoked,omitzero"`
 	// Disabled is set on a token from a backup until an operator confirms it, since it may have been revoked after the backup.
 	Disabled bool `json:"disabled,omitempty"`
+	// Unlisted is set with that if the nodes would not know of such a revocation. See [Backup.ListsRevocations].
+	Unlisted bool `json:"unlisted,omitempty"`
 
 	Revision Revision `json:"-"`
 	size     int
@@ -41,15 +44,22 @@ type AccessTokens struct {
 	// purgedAt is the revision of the key that says so.
 	purged, purgedAt Revision
 	observe          func(AccessTokenNews)
+
+	// The tokens that are withdrawn are among the revoked, though not by the store's word. See revocations.go.
+	revoked   atomic.Pointer[Revocations]
+	withdrawn map[string]bool
+	behind    atomic.Bool
 }
 
 // AccessTokenNews is what became of the access tokens up to a revision.
 type AccessTokenNews struct {
 	// Changed were made or revoked. If the news is Whole, there are no others.
-	Changed  []AccessToken
-	Deleted  []string // digests
-	Whole    bool
-	Revision Revision
+	Changed []AccessToken
+	Deleted []string // digests
+	// Withdrawn have been revoked, says another node. Such news has nothing else.
+	Withdrawn []string
+	Whole     bool
+	Revision  Revision
 }
 
 // Observe calls f with all the tokens, once there have been any, and then with each change. It calls f with a lock held.
@@ -58,7 +68,7 @@ func (m *AccessTokens) Observe(f func(AccessTokenNews)) {
 	defer m.mu.Unlock()
 	m.observe = f
 	if m.revision > 0 {
-		f(AccessTokenNews{Changed: m.where(func(*AccessToken) bool { return true }), Whole: true, Revision: m.revision})
+		f(AccessTokenNews{Changed: m.asKnown(m.where(func(*AccessToken) bool { return true })), Whole: true, Revision: m.revision})
 	}
 }
 
@@ -87,7 +97,7 @@ func (m *AccessTokens) apply(pairs []Pair, revision Revision, whole bool) error 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if whole || m.byDigest == nil {
-		m.byDigest, m.order, m.bytes = map[string]*AccessToken{}, nil, 0
+		m.byDigest, m.withdrawn, m.order, m.bytes = map[string]*AccessToken{}, map[string]bool{}, nil, 0
 	}
 	for _, token := range news.Changed {
 		m.remove(token.Digest)
@@ -100,7 +110,9 @@ func (m *AccessTokens) apply(pairs []Pair, revision Revision, whole bool) error 
 		m.order = slices.DeleteFunc(m.order, func(token *AccessToken) bool { return !m.current(token) })
 	}
 	m.revision, m.purged, m.purgedAt = revision, max(m.purged, purged), max(m.purgedAt, purgedAt)
+	m.noteRevocations(news.Changed)
 	if m.observe != nil {
+		news.Changed = m.asKnown(news.Changed)
 		m.observe(news)
 	}
 	return nil
@@ -110,6 +122,7 @@ func (m *AccessTokens) remove(digest string) {
 	if old := m.byDigest[digest]; old != nil {
 		m.bytes -= old.size
 		delete(m.byDigest, digest)
+		delete(m.withdrawn, digest)
 	}
 }
 

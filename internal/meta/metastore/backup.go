@@ -27,6 +27,10 @@ type Backup struct {
 	Nodes        []Node        `json:"nodes"`
 	AccessTokens []AccessToken `json:"tokens,omitempty"`
 	Logs         []BackedUpLog `json:"logs"`
+	// Ancestors are the clusters that Cluster was restored from, directly or not. An empty ID stands for any that are not known.
+	Ancestors []string `json:"ancestors,omitempty"`
+	// ListsRevocations is set if every node kept [Revocations] by then, which 0.1.0 did not.
+	ListsRevocations bool `json:"lists_revocations,omitempty"`
 	// Archives are added by whoever restores it. See [Restoration].
 	Archives []string `json:"archives,omitempty"`
 }
@@ -43,11 +47,13 @@ type BackedUpLog struct {
 	// Last is set if the open segment was found to have no successor after the store
 	// had stopped answering. Unless the store came back, it never had one.
 	Last bool `json:"last,omitempty"`
+	// Whole is set if it was Last, and the nodes that were left also held all of its sealed segments. A restore does not rely on it.
+	Whole bool `json:"whole,omitempty"`
 }
 
 // Backup returns the mirror as it is, with no commit points, and without what [Store.AddCursorsAndAccessTokens] adds.
 func (s *Store) Backup() *Backup {
-	b := &Backup{Format: format, Taken: s.endpoint.Now()}
+	b := &Backup{Format: format, Taken: s.endpoint.Now(), ListsRevocations: s.OneVersion()}
 	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
 		b.Nodes = append(b.Nodes, s.nodes[name])
 	}
@@ -110,6 +116,9 @@ func (b *Backup) pairs(id uint64) []Pair {
 	pairs := []Pair{{Key: restorationKey, Value: encode(Restoration{ID: id, Archives: b.Archives})}}
 	for _, n := range b.Nodes {
 		n.Swept = 0
+		if n.State == Retiring { // That may have been canceled since, and could not be undone once it had ended.
+			n.State = Serving
+		}
 		pairs = append(pairs, Pair{Key: nodePrefix + n.Name, Value: encode(n)})
 	}
 	pairs = append(pairs, b.cursorAndTokenPairs()...)

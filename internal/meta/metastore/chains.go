@@ -29,7 +29,7 @@ func segmentKey(name string, head chain.Head, number uint64) string {
 
 // NoSuchLog is the error for a log that does not exist.
 func NoSuchLog(name string) *api.Error {
-	return api.Errorf(api.Error_NO_SUCH_LOG, "there is no log %q", name)
+	return api.Errorf(api.Error_NO_SUCH_LOG, "there is no log %.200q", name)
 }
 
 // Update changes the log with that name and ID by compare-and-swap, and returns a
@@ -80,6 +80,7 @@ func (s *Store) Delete(t *loop.Task, name string, open, successor, request uint6
 		if c.Successor != nil {
 			txn.Then = append(txn.Then, s.condemn(c.Successor.Placement))
 		}
+		txn.Then = append(txn.Then, obsoleteMarks(name)...)
 		return txn, nil
 	})
 }
@@ -103,7 +104,23 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn,
 		if txn == nil {
 			return s.chains[name], err
 		}
-		revision, err := s.kv.Commit(t, Txn{If: append(txn.If, Pair{Key: headKey(name), Revision: version}), Then: txn.Then})
+		// Enough writes to a store that has gone back would bring a head up to the mark that is to show that.
+		if err := s.CheckMarks(t); err != nil {
+			s.writeFailure = err
+			t.Sleep(majorityPause)
+			continue
+		}
+		commit := s.commit
+		if !recorded { // Recording a handover is no part of the task's attempt.
+			commit = s.kv.Commit
+		}
+		revision, err := commit(t, Txn{If: append(txn.If, Pair{Key: headKey(name), Revision: version}), Then: txn.Then})
+		if errors.Is(err, errStale) { // The change that was quicker may have left nothing to do.
+			if _, err := s.Refresh(t, name); err != nil || s.versions[name] == version {
+				return nil, cmp.Or[error](err, errStale)
+			}
+			continue
+		}
 		s.writeFailure = err
 		if err == nil && revision != 0 {
 			pairs := slices.DeleteFunc(slices.Clone(txn.Then), func(p Pair) bool { return !strings.HasPrefix(p.Key, logPrefix) })
@@ -241,6 +258,14 @@ func (s *Store) keepStaged(name string, pairs []Pair) {
 	}
 }
 
+// dropStaged forgets what was staged up to a revision, at which all the keys have been read again.
+func (s *Store) dropStaged(upTo Revision) {
+	s.doubtStaged = false
+	for name, staged := range s.staged {
+		s.staged[name] = slices.DeleteFunc(staged, func(p Pair) bool { return p.Revision <= upTo })
+	}
+}
+
 // A hint tells a node of a change that has won, sooner than its watch would, and
 // even if its own member of the store is cut off.
 type hint struct {
@@ -262,6 +287,9 @@ func (s *Store) spreadHint(h *hint) {
 func (s *Store) takeHint(_ string, h *hint, reply func(*rpc.Nothing, error)) {
 	var err error
 	if s.versions[h.Log] >= h.Since {
+		if s.Guarded() {
+			s.marks.Note(h.Pairs)
+		}
 		err = s.absorb(h.Pairs)
 	}
 	reply(&rpc.Nothing{}, err)

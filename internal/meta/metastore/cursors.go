@@ -1,7 +1,9 @@
 package metastore
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -27,18 +29,32 @@ func (s *Store) SyncCursors(t *loop.Task) error { return s.cursorMirror.sync(t) 
 
 // SetCursor creates or moves a cursor of a log. After an error the change may have been made, or may be yet.
 func (s *Store) SetCursor(t *loop.Task, c *chain.Chain, name string, p batch.Position) error {
+	_, err := s.MoveCursor(t, c, name, p)
+	return err
+}
+
+// MoveCursor is [Store.SetCursor], and also reports whether the cursor existed and has gone forwards.
+func (s *Store) MoveCursor(t *loop.Task, c *chain.Chain, name string, p batch.Position) (advanced bool, _ error) {
 	return s.changeCursor(t, c, name, &p)
 }
 
 // DeleteCursor is [Store.SetCursor] for removing one, if it exists.
 func (s *Store) DeleteCursor(t *loop.Task, c *chain.Chain, name string) error {
-	return s.changeCursor(t, c, name, nil)
+	_, err := s.changeCursor(t, c, name, nil)
+	return err
 }
 
-func (s *Store) changeCursor(t *loop.Task, c *chain.Chain, name string, to *batch.Position) error {
-	return s.updateCursors(t, c.ID, func(all *Cursors, log *logCursors, began Revision) (*cursorWrite, error) {
+func (s *Store) changeCursor(t *loop.Task, c *chain.Chain, name string, to *batch.Position) (advanced bool, err error) {
+	attempt := cmp.Or(s.attempts[t], new(Attempt))
+	since, full := attempt.Since, false
+	err = s.updateCursors(t, c.ID, func(all *Cursors, log *logCursors, began Revision) (*cursorWrite, error) {
 		old, exists := log.named[name]
+		full = false
 		switch {
+		case since != 0 && old.revision > since && to != nil && *to == old.position: // An earlier attempt may have set it.
+			return nil, nil
+		case since != 0 && (old.revision > since || to != nil && !exists && all.deletedAt(log, name) > since):
+			return nil, errStale
 		case old.revision > began:
 			// This node may have been frozen while the reader retried elsewhere and went on. A late deletion would
 			// then remove a cursor that has been set again, and let the log be trimmed under its reader.
@@ -47,25 +63,70 @@ func (s *Store) changeCursor(t *loop.Task, c *chain.Chain, name string, to *batc
 			return nil, api.Errorf(api.Error_TRIMMED, "position %d of log %q is being trimmed, to %d", *to, c.Name, log.floor.position).With(uint64(log.floor.position))
 		case to != nil && !exists:
 			if err := all.checkRoom(log, name); err != nil {
+				full = true
 				return nil, err
 			}
 		}
 		write := &cursorWrite{key: cursorKey(c.ID, name), replaces: old.revision}
 		if to != nil {
 			write.value, write.forwards = encode(*to), exists && *to >= old.position
+			advanced = exists && *to > old.position
 		}
 		return write, nil
 	})
+	if full && attempt.retried() { // Another attempt may find room later, unless it also finds a deletion.
+		err = cmp.Or(s.DeleteCursor(t, c, name), err)
+	}
+	return advanced, err
+}
+
+// CursorsRevision is the store's revision as of which [Store.Cursors] is, at least. It is zero until any cursor has been heard of.
+func (s *Store) CursorsRevision() Revision { return s.cursorMirror.revision }
+
+// RestoreCursors sets cursors of the log with a name and an ID, provided that its chain is still the one
+// which the mirror gave, or that it has none. So a slow rebuild sets none back once the log has gone on.
+func (s *Store) RestoreCursors(t *loop.Task, old *chain.Chain, name string, id uint64, cursors map[string]batch.Position) error {
+	unchanged := Pair{Key: headKey(name)}
+	if old != nil {
+		unchanged.Revision = Revision(old.Version)
+	}
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(cursors)), maxWrites-1) {
+		var pairs []Pair
+		for _, cursor := range names {
+			pairs = append(pairs, Pair{Key: cursorKey(id, cursor), Value: encode(cursors[cursor])})
+		}
+		if err := fill(t, s.kv, unchanged, append(pairs, versionPair(cursorPrefix))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // RaiseFloor raises a log's floor as far towards the chain's trim target as the cursors allow, and returns how far the log may now be trimmed.
+//
+// The trim may have been withdrawn, and then the cursor deleted that held it back. So the first try needs the chain to be unchanged.
+// A busy chain would starve such tries, so the next go no further than the cursors then allowed, and by a chain that was read since.
 func (s *Store) RaiseFloor(t *loop.Task, c *chain.Chain) (floor batch.Position, _ error) {
+	var allowed *batch.Position
 	err := s.updateCursors(t, c.ID, func(_ *Cursors, log *logCursors, _ Revision) (*cursorWrite, error) {
+		switch latest := s.chains[c.Name]; {
+		case latest == nil || latest.ID != c.ID:
+			return nil, NoSuchLog(c.Name)
+		case latest.Version != c.Version:
+			c = latest
+		}
 		floor = log.reach(c)
+		if allowed != nil {
+			floor = max(log.floor.position, min(floor, *allowed))
+		}
 		if floor == log.floor.position {
 			return nil, nil
 		}
-		return log.floorWrite(c.ID, floor), nil
+		write := log.floorWrite(c.ID, floor)
+		if allowed == nil {
+			write.chain, write.version, write.refreshed = c.Name, s.versions[c.Name], func() { allowed = new(floor) }
+		}
+		return write, nil
 	})
 	return min(floor, c.TrimTarget), err
 }
@@ -76,6 +137,10 @@ type cursorWrite struct {
 	value    []byte // nil deletes
 	replaces Revision
 	forwards bool // It moves a cursor forwards.
+	// chain, if set, names a log whose chain must still have that version. If the write loses, that is read again, and refreshed is called.
+	chain     string
+	version   Revision
+	refreshed func()
 }
 
 func (log *logCursors) floorWrite(id uint64, floor batch.Position) *cursorWrite {
@@ -114,16 +179,36 @@ func (s *Store) updateCursors(t *loop.Task, id uint64, plan cursorPlan) error {
 
 // commitCursors makes all of the writes or none, and says which. Either way it lets the mirror catch up, or the next plan would lose too.
 func (s *Store) commitCursors(t *loop.Task, writes ...*cursorWrite) (won bool, _ error) {
-	var txn Txn
+	var (
+		txn     Txn
+		deleted []string
+		raise   *cursorWrite // the one that has a chain as a condition
+	)
 	for _, w := range writes {
+		if w.value == nil {
+			deleted = append(deleted, w.key)
+		}
+		if w.chain != "" {
+			raise, txn.If = w, append(txn.If, Pair{Key: headKey(w.chain), Revision: w.version})
+		}
 		txn.If = append(txn.If, Pair{Key: w.key, Revision: w.replaces})
 		txn.Then = append(txn.Then, Pair{Key: w.key, Value: w.value})
 	}
-	txn.Then = append(txn.Then, versionPair(cursorPrefix))
-	revision, err := s.kv.Commit(t, txn)
+	version := versionPair(cursorPrefix)
+	if len(deleted) > 0 { // A watch would not tell of the deletion of a key that is absent.
+		version.Value = encode(deleted)
+	}
+	txn.Then = append(txn.Then, version)
+	revision, err := s.commitChecked(t, txn)
 	if err != nil {
 		return false, unreachable(err)
 	} else if revision == 0 {
+		if raise != nil {
+			if _, err := s.Refresh(t, raise.chain); err != nil {
+				return false, err
+			}
+			raise.refreshed()
+		}
 		return false, s.SyncCursors(t)
 	}
 	_ = s.cursorMirror.await(t, revision)
@@ -132,7 +217,7 @@ func (s *Store) commitCursors(t *loop.Task, writes ...*cursorWrite) (won bool, _
 
 // DeleteOrphanedCursors removes the cursors and the floors of the logs that have been deleted.
 func (s *Store) DeleteOrphanedCursors(t *loop.Task) error {
-	s.AwaitLoaded(t)
+	s.AwaitInventoried(t) // A rebuild stores a log's cursors before its chain.
 	if err := s.SyncCursors(t); err != nil {
 		return err
 	}
@@ -150,7 +235,7 @@ func (s *Store) DeleteOrphanedCursors(t *loop.Task) error {
 			keys = append(keys, Pair{Key: cursorKey(id, c.Name)})
 		}
 		for some := range slices.Chunk(append(keys, Pair{Key: floorKey(id)}), maxWrites) {
-			if _, err := s.kv.Commit(t, Txn{Then: append(some, versionPair(cursorPrefix))}); err != nil {
+			if _, err := s.commitChecked(t, Txn{Then: append(some, versionPair(cursorPrefix))}); err != nil {
 				return unreachable(err)
 			}
 		}

@@ -23,6 +23,8 @@ const (
 	// has manyCursors, which take 40 MB with the longest names, a log may have only fewCursors.
 	manyCursors = 1 << 18
 	fewCursors  = 4
+	// maxDeleted is how many deletions of a log's cursors the mirror remembers by name.
+	maxDeleted = 256
 )
 
 // Cursors is the mirror of all logs' cursors. The zero value is empty. It is safe for concurrent use.
@@ -30,11 +32,46 @@ type Cursors struct {
 	mu    sync.RWMutex
 	logs  map[uint64]*logCursors // by ID, and none is empty
 	total int
+	// loaded is the revision at which the mirror last read all the keys, and so may have missed deletions.
+	loaded Revision
 }
 
 type logCursors struct {
 	floor storedPosition
 	named map[string]storedPosition
+	// deleted has the revisions of the latest deletions, so that a late request does not make a cursor again. Any other was by forgotten.
+	deleted   map[string]Revision
+	forgotten Revision
+}
+
+// deletedAt returns a revision after which a cursor has not been deleted. The lock is held.
+func (m *Cursors) deletedAt(log *logCursors, name string) Revision {
+	return max(m.loaded, log.forgotten, log.deleted[name])
+}
+
+// noteDeletions takes the version key, whose value lists the cursors that its transaction deleted, if any.
+func (m *Cursors) noteDeletions(version Pair) error {
+	var keys []string
+	if len(version.Value) > 1 {
+		if err := decode(version, &keys); err != nil {
+			return err
+		}
+	}
+	for _, key := range keys {
+		hex, name, _ := strings.Cut(strings.TrimPrefix(key, cursorPrefix), "/")
+		id, _ := strconv.ParseUint(hex, 16, 64)
+		log := m.logs[id] // A deletion writes the floor, so there is one unless the log is gone.
+		if log == nil {
+			continue
+		} else if len(log.deleted) == maxDeleted {
+			log.deleted, log.forgotten = nil, version.Revision
+		}
+		if log.deleted == nil {
+			log.deleted = map[string]Revision{}
+		}
+		log.deleted[name] = version.Revision
+	}
+	return nil
 }
 
 // A storedPosition is the value of a key. Its revision is zero if there is no such key.
@@ -55,7 +92,7 @@ func CursorOwner(name string) string {
 	return owner
 }
 
-func (m *Cursors) apply(pairs []Pair, _ Revision, whole bool) error {
+func (m *Cursors) apply(pairs []Pair, revision Revision, whole bool) error {
 	if whole { // That can take long, and the loop must not wait for the lock meanwhile.
 		fresh := new(Cursors)
 		if err := fresh.apply(pairs, 0, false); err != nil {
@@ -63,7 +100,7 @@ func (m *Cursors) apply(pairs []Pair, _ Revision, whole bool) error {
 		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.logs, m.total = fresh.logs, fresh.total
+		m.logs, m.total, m.loaded = fresh.logs, fresh.total, revision
 		return nil
 	}
 	m.mu.Lock()
@@ -79,7 +116,7 @@ func (m *Cursors) apply(pairs []Pair, _ Revision, whole bool) error {
 func (m *Cursors) put(pair Pair) error {
 	hex, name, ok := strings.Cut(strings.TrimPrefix(pair.Key, cursorPrefix), "/")
 	if !ok {
-		return nil // It is the version key.
+		return m.noteDeletions(pair)
 	}
 	id, err := strconv.ParseUint(hex, 16, 64)
 	if err != nil {
@@ -128,7 +165,8 @@ func (m *Cursors) draft(id uint64) *Cursors {
 	own := &logCursors{named: map[string]storedPosition{}}
 	draft := &Cursors{logs: map[uint64]*logCursors{id: own}}
 	m.view(id, func(log *logCursors) {
-		draft.total, own.floor = m.total, log.floor
+		draft.total, draft.loaded, own.floor = m.total, m.loaded, log.floor
+		own.deleted, own.forgotten = maps.Clone(log.deleted), log.forgotten
 		maps.Copy(own.named, log.named)
 	})
 	return draft
@@ -160,7 +198,15 @@ func (log *logCursors) slowest() batch.Position {
 }
 
 func (log *logCursors) reach(c *chain.Chain) batch.Position {
-	return max(log.floor.position, min(c.TrimTarget, max(log.slowest(), c.Overrule)))
+	reach := c.TrimTarget
+	for name, cursor := range log.named {
+		if api.GuardsSnapshots(name) {
+			reach = min(reach, cursor.position)
+		} else {
+			reach = min(reach, max(cursor.position, c.Overrule))
+		}
+	}
+	return max(log.floor.position, reach)
 }
 
 // Reach returns the floor that [Store.RaiseFloor] would leave, if the mirror were up to date.
@@ -186,6 +232,34 @@ func (m *Cursors) Of(id uint64, prefix string) (cursors []Cursor) {
 	})
 	slices.SortFunc(cursors, func(a, b Cursor) int { return strings.Compare(a.Name, b.Name) })
 	return cursors
+}
+
+// OnlyForwardsSince returns a revision after which no cursor of a log has been made, deleted or moved back, since each of those writes the floor.
+func (m *Cursors) OnlyForwardsSince(id uint64) (revision Revision) {
+	m.view(id, func(log *logCursors) { revision = log.floor.revision })
+	return revision
+}
+
+// Positions returns the cursors of every log that has any, by its ID. If there are more than limit in all, it has only the slowest few of each.
+func (m *Cursors) Positions(limit int) map[uint64]map[string]batch.Position {
+	m.mu.RLock()
+	few := m.total > limit
+	m.mu.RUnlock()
+	all := map[uint64]map[string]batch.Position{}
+	for _, id := range m.Logs() {
+		cursors := m.Of(id, "")
+		if few {
+			slices.SortStableFunc(cursors, func(a, b Cursor) int { return cmp.Compare(a.Position, b.Position) })
+			cursors = cursors[:min(len(cursors), fewCursors)]
+		}
+		for _, c := range cursors {
+			if all[id] == nil {
+				all[id] = map[string]batch.Position{}
+			}
+			all[id][c.Name] = c.Position
+		}
+	}
+	return all
 }
 
 // Logs returns the IDs of the logs that have a cursor or a floor, in order.

@@ -35,6 +35,6 @@ type KV interface {
 	Commit(t *loop.Task, txn Txn) (Revision, error)
 
 	// Watch calls apply on the loop with the pairs of each transaction after since,
-	// whole, in order and without gaps. It returns only when it cannot go on.
-	Watch(t *loop.Task, since Revision, apply func([]Pair)) error
+	// whole, in order and without gaps. It returns only when it cannot go on, or apply fails.
+	Watch(t *loop.Task, since Revision, apply func([]Pair) error) error
 }

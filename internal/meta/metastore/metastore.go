@@ -7,6 +7,7 @@
 //	cluster                    the identity of a cluster whose store is an operator's own
 //	restore                    the backup that the store began as, if any
 //	probe                      rewritten to learn whether the store takes writes
+//	marks/logs/NAME/KIND       rewritten by each change of that kind, and likewise for nodes: see attempts.go
 //	live/restore               how far the logs have been rebuilt since
 //	live/nodes/NAME            a node
 //	live/etcd                  the founding of the etcd protocol's cluster
@@ -63,6 +64,12 @@ type Store struct {
 	MaxSegments int
 	// Offload, if set, runs work away from the loop, and then done on it.
 	Offload func(work, done func())
+	// SaveRevocations, if set, returns once the node's disk has its [Revocations].
+	SaveRevocations func(*loop.Task) error
+	// OldNodes, if set, says how many nodes the cluster had before the store was last restored, or zero if this node's disk came after any restore.
+	OldNodes func() int
+	// OnCutOff, if set, is told away from the loop whether the node may be missing revocations. See hearsay.go.
+	OnCutOff func(bool)
 
 	kv       KV
 	endpoint *rpc.Endpoint
@@ -72,6 +79,8 @@ type Store struct {
 	versions  map[string]Revision // of chains, and of tombstones
 	deletions map[string][]uint64 // of tombstones
 	staged    map[string][]Pair   // segments that no head names yet
+	// doubtStaged is set when a head has not fitted with what was staged for it. The next [Store.Sync] reads everything.
+	doubtStaged bool
 	// unrecorded has the logs whose entry in chains is one handover ahead of the store.
 	unrecorded map[string]unrecorded
 	nodes      map[string]Node
@@ -87,11 +96,19 @@ type Store struct {
 	segments int // of all the chains
 
 	cursorMirror, tokenMirror *prefixMirror
+	heardSums                 map[string]uint64      // of the last revocations from each node
 	floorQueues               map[uint64]*floorQueue // by log
 
 	etcdCluster   EtcdCluster
 	onEtcdCluster []func()
 	restoration   Restoration
+
+	attempts map[*loop.Task]*Attempt
+	lastRead Revision
+
+	// These are from [Store.Guard].
+	marks  Marks
+	groups func() [][]string
 
 	writeFailure error // see [Store.WriteFailure]
 }
@@ -102,10 +119,11 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments,
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
 		Cursors: new(Cursors), AccessTokens: new(AccessTokens), deletions: map[string][]uint64{}, staged: map[string][]Pair{},
-		unrecorded: map[string]unrecorded{}, floorQueues: map[uint64]*floorQueue{},
+		unrecorded: map[string]unrecorded{}, floorQueues: map[uint64]*floorQueue{}, attempts: map[*loop.Task]*Attempt{}, heardSums: map[string]uint64{},
 	}
 	hintMethod.Handle(e, s.takeHint)
 	syncMethod.Serve(e, s.serveSync)
+	revokedMethod.Serve(e, s.serveRevoked)
 	s.tokenMirror = &prefixMirror{store: s, prefix: accessPrefix, apply: s.AccessTokens.apply}
 	s.cursorMirror = &prefixMirror{store: s, prefix: cursorPrefix, apply: s.Cursors.apply}
 	e.Go(s.mirror)
@@ -137,9 +155,16 @@ func (s *Store) AwaitLoaded(t *loop.Task) {
 
 // Sync brings the whole mirror up to date, in one attempt.
 func (s *Store) Sync(t *loop.Task) error {
-	pairs, revision, err := s.kv.Range(t, livePrefix, s.seen)
+	since, anew := s.seen, s.doubtStaged
+	if anew {
+		since = 0
+	}
+	pairs, revision, err := s.kv.Range(t, livePrefix, since)
 	if err != nil {
 		return unreachable(err)
+	}
+	if anew {
+		s.dropStaged(revision)
 	}
 	if err := s.absorb(pairs); err != nil {
 		return err
@@ -154,11 +179,15 @@ func (s *Store) Sync(t *loop.Task) error {
 // To find what is new among a log's keys, etcd reads them all. So this reads only the
 // head, and gives the watch about as long as the rest would take to bring the news.
 func (s *Store) Refresh(t *loop.Task, name string) (*chain.Chain, error) {
+	if err := CheckName("log", name); err != nil {
+		return nil, err
+	}
 	if c := s.chains[name]; c != nil {
-		head, _, err := s.kv.Range(t, headKey(name), s.versions[name])
+		head, revision, err := s.kv.Range(t, headKey(name), s.versions[name])
 		if err != nil {
 			return nil, unreachable(err)
 		}
+		s.lastRead = max(s.lastRead, revision)
 		behind := func() bool { return len(head) > 0 && s.versions[name] < head[0].Revision }
 		for end := t.Now().Add(time.Duration(c.Segments.Len()) * timePerKey); behind() && t.Now().Before(end); {
 			s.advanced.WaitFor(t, end.Sub(t.Now()))
@@ -167,10 +196,11 @@ func (s *Store) Refresh(t *loop.Task, name string) (*chain.Chain, error) {
 			return s.chains[name], nil
 		}
 	}
-	pairs, _, err := s.kv.Range(t, logPrefix+name+"/", s.versions[name])
+	pairs, revision, err := s.kv.Range(t, logPrefix+name+"/", s.versions[name])
 	if err != nil {
 		return nil, unreachable(err)
 	}
+	s.lastRead = max(s.lastRead, revision)
 	err = s.absorb(pairs)
 	return s.chains[name], err
 }
@@ -200,14 +230,14 @@ func (s *Store) mirror(t *loop.Task) {
 			s.announceGarbage(Unsorted, Shared, NodeBin(s.endpoint.Name)) // Only a watch brings news of it.
 			s.cursorMirror.interrupted()
 			s.tokenMirror.interrupted()
-			intact := true
-			err = s.kv.Watch(t, s.seen, func(pairs []Pair) {
+			err = s.kv.Watch(t, s.seen, func(pairs []Pair) error {
 				s.cursorMirror.watched(pairs)
 				s.tokenMirror.watched(pairs)
-				intact = intact && s.absorb(pairs) == nil
-				if intact && len(pairs) > 0 {
+				err := s.absorb(pairs)
+				if err == nil && len(pairs) > 0 {
 					s.seen = max(s.seen, pairs[0].Revision)
 				}
+				return err // Later changes build on this one, so the mirror starts again.
 			})
 		}
 		s.logger.Debug("the mirror of the metadata is behind", "reason", err)
@@ -235,7 +265,10 @@ func (s *Store) absorb(pairs []Pair) error {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byLog)) {
-		errs = append(errs, s.absorbChain(name, byLog[name]))
+		staged := len(s.staged[name]) > 0
+		if err := s.absorbChain(name, byLog[name]); err != nil {
+			errs, s.doubtStaged = append(errs, err), s.doubtStaged || staged
+		}
 	}
 	err := errors.Join(errs...)
 	if err != nil {

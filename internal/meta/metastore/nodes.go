@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,6 +17,8 @@ type Node struct {
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
 	Version string `json:"version,omitempty"`
+	// StrongDigests is as in its reports. A node of 0.1.0 drops it from any record that it writes.
+	StrongDigests bool `json:"strong_digests,omitempty"`
 	// Disk is the identity of its data directory.
 	Disk uint64 `json:"disk"`
 	// Metadata is set if it embeds a member of the metadata store.
@@ -28,6 +31,8 @@ type Node struct {
 	// Swept is the last identity under which the directory was cleared of copies that no chain names.
 	// It is zero until the node has joined this store, which cannot answer for what came before.
 	Swept uint64 `json:"swept,omitempty"`
+	// Counts names the nodes, with spaces between, of which it must hear half in order to take access tokens without the store. See hearsay.go.
+	Counts string `json:"counts,omitempty"`
 
 	revision Revision
 }
@@ -74,10 +79,13 @@ func (s *Store) UpdateNode(t *loop.Task, name string, edit func(*Node) error) er
 			return err
 		}
 		// The next round finds out what became of it.
-		_, _ = s.kv.Commit(t, Txn{
+		_, err := s.commit(t, Txn{
 			If:   []Pair{{Key: nodePrefix + name, Revision: n.revision}},
 			Then: []Pair{{Key: nodePrefix + name, Value: encode(n)}},
 		})
+		if errors.Is(err, errStale) {
+			return err
+		}
 	}
 }
 
@@ -111,20 +119,23 @@ func ReadNodes(t *loop.Task, kv KV) (nodes []Node, err error) {
 	return nodes, err
 }
 
-// ClusterID returns the cluster's identity, drawing one if the store is new.
-func ClusterID(t *loop.Task, kv KV) (id string, err error) {
-	const key = "cluster"
+// ClusterKey holds the identity of a cluster whose store is an operator's own.
+const ClusterKey = "cluster"
+
+// ClusterID returns the cluster's identity, drawing one if the store is new, and the pair that holds it.
+func ClusterID(t *loop.Task, kv KV) (id string, pair Pair, err error) {
 	err = Persist(t, func() error {
 		for {
-			pairs, _, err := kv.Range(t, key, 0)
+			pairs, _, err := kv.Range(t, ClusterKey, 0)
 			if err != nil {
 				return unreachable(err)
 			}
 			if len(pairs) > 0 {
-				return decode(pairs[0], &id)
+				pair = pairs[0]
+				return decode(pair, &id)
 			}
-			_, _ = kv.Commit(t, Txn{If: []Pair{{Key: key}}, Then: []Pair{{Key: key, Value: encode(fmt.Sprintf("%016x", t.NewID()))}}})
+			_, _ = kv.Commit(t, Txn{If: []Pair{{Key: ClusterKey}}, Then: []Pair{{Key: ClusterKey, Value: encode(fmt.Sprintf("%016x", t.NewID()))}}})
 		}
 	})
-	return id, err
+	return id, pair, err
 }

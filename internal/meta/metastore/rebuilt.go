@@ -99,6 +99,20 @@ func (s *Store) absorbRestoration(pair Pair) error {
 	return nil
 }
 
+// MayHaveInherited reports whether this store was restored, and the log with an ID may have used an archive before that.
+// Nothing says which archives a log that has been deleted had.
+func (s *Store) MayHaveInherited(log uint64, isArchive func(location string) bool) bool {
+	if !s.Loaded() || s.restoration.ID == 0 {
+		return !s.Loaded()
+	}
+	for _, c := range s.chains {
+		if c.ID == log {
+			return c.Recovery != nil || slices.ContainsFunc(c.Inherited, isArchive)
+		}
+	}
+	return true
+}
+
 // Deleted reports whether the last log with a name has been deleted from this store.
 func (s *Store) Deleted(name string) bool { return s.versions[name] != 0 && s.chains[name] == nil }
 

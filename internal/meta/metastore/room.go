@@ -33,3 +33,6 @@ func segmentsOf(c *chain.Chain) int {
 	}
 	return c.Segments.Len()
 }
+
+// Counts returns how many logs there are, and how many names have ever had one. The tombstone of each stays for good.
+func (s *Store) Counts() (logs, names int) { return len(s.chains), len(s.versions) }

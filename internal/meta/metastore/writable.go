@@ -15,7 +15,7 @@ func (s *Store) CheckWritable(t *loop.Task) error {
 	if _, err := s.kv.Commit(t, Txn{Then: []Pair{{Key: ProbeKey, Value: encode(s.endpoint.Name)}}}); err != nil {
 		return noWrites(err)
 	}
-	return nil
+	return s.CheckMarks(t)
 }
 
 // WriteFailure says why this node's last attempt to change a chain failed, if it did.

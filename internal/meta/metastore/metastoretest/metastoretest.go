@@ -80,6 +80,8 @@ type Client struct {
 	*Store
 	// Deaf holds its watch back.
 	Deaf bool
+	// Cut has its reads time out.
+	Cut bool
 	// Divert, if set, is given the next transaction, which then times out.
 	Divert func(metastore.Txn)
 	// Read counts the pairs that Range has returned.
@@ -90,6 +92,10 @@ type Client struct {
 
 // Range implements [metastore.KV].
 func (c *Client) Range(t *loop.Task, prefix string, since metastore.Revision) ([]metastore.Pair, metastore.Revision, error) {
+	if c.Cut {
+		t.Sleep(time.Second)
+		return nil, 0, loop.ErrTimeout
+	}
 	t.Sleep(latency)
 	pairs, revision := c.Pairs(prefix, since), c.Revision()
 	c.Read += len(pairs)
@@ -113,7 +119,7 @@ func (c *Client) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, er
 }
 
 // Watch implements [metastore.KV].
-func (c *Client) Watch(t *loop.Task, since metastore.Revision, apply func([]metastore.Pair)) error {
+func (c *Client) Watch(t *loop.Task, since metastore.Revision, apply func([]metastore.Pair) error) error {
 	for {
 		for since >= c.Revision() {
 			c.changed.Wait(t)
@@ -123,7 +129,9 @@ func (c *Client) Watch(t *loop.Task, since metastore.Revision, apply func([]meta
 			t.Sleep(100 * latency)
 		}
 		for ; since < sent; since++ {
-			apply(c.History[since])
+			if err := apply(c.History[since]); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -1,0 +1,98 @@
+package etcd
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+	"go.uber.org/zap/zaptest/observer"
+)
+
+func TestTheGateHoldsAMemberToItsFloor(t *testing.T) {
+	message := func(kind raftpb.MessageType, term uint64, last EntryID) *raftpb.Message {
+		return &raftpb.Message{Type: &kind, Term: &term, LogTerm: &last.Term, Index: &last.Index}
+	}
+	heartbeat := func(term, commit uint64) *raftpb.Message {
+		return &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: &term, Commit: &commit}
+	}
+	own, newest := EntryID{3, 10}, EntryID{4, 12}
+	for name, c := range map[string]struct {
+		m    *raftpb.Message
+		pass bool
+		term uint64
+	}{
+		"a second vote in a term":         {message(raftpb.MsgVote, 5, newest), false, 5},
+		"a vote for an older log":         {message(raftpb.MsgVote, 6, EntryID{4, 11}), false, 5},
+		"a vote for the newest log":       {message(raftpb.MsgVote, 6, newest), true, 5},
+		"a pre-vote for an older log":     {message(raftpb.MsgPreVote, 6, own), false, 5},
+		"a pre-vote from far ahead":       {message(raftpb.MsgPreVote, 9, newest), true, 8},
+		"its own campaign":                {message(raftpb.MsgPreVoteResp, 6, EntryID{}), false, 5},
+		"a handover":                      {message(raftpb.MsgTimeoutNow, 5, EntryID{}), false, 5},
+		"a leader that has been replaced": {message(raftpb.MsgApp, 3, own), true, 5},
+		"a commit of lost entries":        {heartbeat(5, 12), true, 6},
+		"a commit of what they replaced":  {heartbeat(5, 10), true, 6},
+		"a later leader's commit":         {heartbeat(6, 10), true, 5},
+	} {
+		g := &gate{position: Position{3, own}}
+		pass, _ := g.judge(c.m)
+		require.False(t, pass, "%s passes a shut gate", name)
+
+		g.floor = &Position{5, newest}
+		pass, term := g.judge(c.m)
+		require.Equal(t, []any{c.pass, c.term}, []any{pass, term}, name)
+	}
+}
+
+// An upgrade of etcd that changed this line would let messages past the gate as a member starts.
+func TestEveryStreamReaderLogsTheLineAtWhichItIsHeld(t *testing.T) {
+	m := &Member{config: MemberConfig{
+		Name: "a", Dir: t.TempDir(), AdvertisePeer: "127.0.0.1:1", AdvertiseClient: "127.0.0.1:2",
+		Peers: map[string]string{"a": "127.0.0.1:1", "b": "127.0.0.1:3"}, Logger: slog.Default(),
+	}}
+	core, lines := observer.New(zapcore.InfoLevel)
+	config := m.embedConfig()
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(core))
+	server, _, err := startServer(config, m)
+	require.NoError(t, err)
+	server.HardStop()
+	require.Equal(t, 2, lines.FilterMessage(readerStarted).Len())
+}
+
+func TestAMembersPositionIsReadFromItsLog(t *testing.T) {
+	m, err := StartMember(MemberConfig{Name: "a", Dir: t.TempDir(), ListenPeer: "127.0.0.1:0", ListenClient: "127.0.0.1:0", Peers: map[string]string{"a": "127.0.0.1:0"}})
+	require.NoError(t, err)
+	<-m.server.ReadyNotify()
+	m.Close()
+	running, _ := m.Position()
+	stopped, err := ReadPosition(m.config.Dir)
+	require.NoError(t, err)
+	require.NotZero(t, stopped.Last.Index)
+	// The gate notes entries before etcd writes them, and Raft's storage gets them after.
+	storage := *raftField[*raft.MemoryStorage](m.server, "raftStorage")
+	written, _ := storage.LastIndex()
+	require.Equal(t, Position{running.Term, EntryID{running.Last.Term, written}}, stopped)
+	require.GreaterOrEqual(t, running.Last.Index, written)
+}
+
+// A Gated is a member that has only a gate, and no goroutines. It is for gate_random_test.go, which
+// is outside this package because it needs package members too.
+type Gated struct {
+	*gate
+	member *Member
+}
+
+func NewGated(node raft.Node, p Position) Gated {
+	g := &gate{Node: node, position: p}
+	return Gated{g, &Member{gate: g}}
+}
+
+func (g Gated) Note(ready raft.Ready)        { g.note(ready) }
+func (g Gated) Raise(term uint64)            { _ = g.raise(context.Background(), term) }
+func (g Gated) HoldTo(floor Position) bool   { return g.member.HoldTo(floor) }
+func (g Gated) Position() (Position, uint64) { return g.member.Position() }
