@@ -49,6 +49,7 @@ type Store interface {
 	// everything below r.To is committed, so any intact copy will do. A store whose
 	// queue for the read is full returns [ErrOverloaded].
 	// If the range is empty or starts beyond what p holds, however far, Read fails.
+	// One that only ends beyond it gets the batches that there are: that is how a lost segment is salvaged.
 	Read(t *loop.Task, p Placement, r Range) ([][]byte, error)
 
 	// Fill makes p hold every batch below length, durably and in every copy that

@@ -37,6 +37,8 @@ type Range struct {
 	From, To Offset
 	Limit    int
 	Priority
+	// CatchUp, if set, is how many bytes a second the reader needs to gain on a log that it follows. It is for a store that limits its readers.
+	CatchUp float64 `cbor:",omitempty"`
 }
 
 // A Finder is a [Store] that indexes its batches by the positions of their entries. That

@@ -67,7 +67,9 @@ func checkReadAbsurdRanges(c *testCase) {
 					batches, err = c.away.Store.Read(t, p, loglet.Range{From: from, To: to, Limit: limit})
 					return err
 				})
-				if err != nil {
+				if err != nil && from < min(to, length) {
+					c.fatalf("Read of [%d, %d) failed, though the segment has %d batches: %v", from, to, length, err)
+				} else if err != nil {
 					continue
 				}
 				if len(batches) == 0 || from >= to || from >= length || loglet.Offset(len(batches)) > min(to, length)-from {

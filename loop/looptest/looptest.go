@@ -28,9 +28,17 @@ func Run(t testing.TB, body func(*loop.Task)) {
 			t.Fatal("the test waits for something that never happens")
 		}
 		next := d.events[0]
-		d.now, d.events = next.at, d.events[1:]
+		if d.events = d.events[1:]; next.at.After(d.now) {
+			d.now = next.at
+		}
 		next.f()
 	}
+}
+
+// Pause lets time pass while nothing runs, as SIGSTOP does to a process. The timers that are then overdue fire in their order.
+func Pause(t *loop.Task, length time.Duration) {
+	d := t.Driver.(*driver)
+	d.now = d.now.Add(length)
 }
 
 type driver struct {

@@ -23,7 +23,8 @@ const (
 	testLength = 250 * time.Millisecond
 	// minTestBytes is enough to tell a working link from one that is all but dead.
 	minTestBytes = 1 << 20
-	// Each other node is sent up to testWindow frames at a time.
+	// Each other node is sent up to testWindow frames at a time. That window opens by a frame for each one that is
+	// answered, as TCP's does: a full one would queue on a slow link for seconds, and stall the log that it is to help.
 	testFrameBytes = 128 << 10
 	testWindow     = 8
 
@@ -126,19 +127,23 @@ func (t *Table) deliver(task *loop.Task, want uint64, except string) uint64 {
 	began, before, over := task.Now(), t.delivered(except), false
 	defer func() { over = true }()
 	frame := &filler{rpc.Payload{Blobs: [][]byte{make([]byte, testFrameBytes)}}}
-	var send func(to string)
+	var (
+		send   func(to string)
+		opened = map[string]int{}
+	)
 	send = func(to string) {
 		fillMethod.Go(t.endpoint, to, frame, pingTimeout, func(_ *rpc.Nothing, err error) {
 			if err == nil && !over && t.delivered(except)-before < want {
 				send(to)
+				if opened[to]++; opened[to] < testWindow {
+					send(to)
+				}
 			}
 		})
 	}
 	targets := slices.DeleteFunc(slices.Clone(t.peers), func(p *Peer) bool { return !p.Up || p == t.self || p.Name == except })
-	for range testWindow {
-		for _, p := range targets {
-			send(p.Name)
-		}
+	for _, p := range targets {
+		send(p.Name)
 	}
 	for t.delivered(except)-before < want && task.Since(began) < testLength {
 		task.Sleep(beatEvery)

@@ -53,6 +53,9 @@ func (p *Peer) Absent() bool { return p.Lost || p.Down }
 
 // A Table is what a node knows of every node, itself included.
 type Table struct {
+	// LeastSilence, if set, is how long a peer may always be silent before it is suspected.
+	LeastSilence time.Duration
+
 	endpoint  *rpc.Endpoint
 	report    func() Report
 	made      time.Time
@@ -71,6 +74,10 @@ type Table struct {
 	// cutOffAt is when this node lost touch with the majority, or zero. Until abstainUntil it casts no new vote.
 	cutOffAt, abstainUntil time.Time
 	resumed                time.Time
+
+	// typicalFsync is as of typicalAt. See [Table.Stretch].
+	typicalFsync time.Duration
+	typicalAt    time.Time
 
 	// listed is set once the nodes are known. Until then this node would be a majority by itself.
 	listed bool

@@ -192,7 +192,7 @@ func (t *Table) overdue(p *Peer) bool { return t.missed(p, p.estimator.timeout(m
 
 // missed is [Table.overdue] for a given timeout.
 func (t *Table) missed(p *Peer, timeout time.Duration) bool {
-	return t.awaitsBeat(p) && p.silent >= p.said.Next+timeout && t.endpoint.LastHeard(p.Name).Equal(p.lastFrame)
+	return t.awaitsBeat(p) && p.silent >= p.said.Next+max(timeout, t.LeastSilence) && t.endpoint.LastHeard(p.Name).Equal(p.lastFrame)
 }
 
 func (t *Table) tick(length time.Duration) {
@@ -232,7 +232,7 @@ func (t *Table) time(p *Peer, length time.Duration, now time.Time) {
 		p.silent += length
 	}
 	p.timeStall(length, t.awaitsBeat(p) && p.silent > stallAfter)
-	if timeout := p.estimator.timeout(minTimeout); p.unanswered >= p.roundTrip+timeout || t.awaitsBeat(p) && p.silent >= timeout {
+	if timeout := max(p.estimator.timeout(minTimeout), t.LeastSilence); p.unanswered >= p.roundTrip+timeout || t.awaitsBeat(p) && p.silent >= timeout {
 		t.markDown(p)
 	}
 	if p.quiet >= downEvery && (p.Down || p.waiting) {

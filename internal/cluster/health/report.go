@@ -8,13 +8,23 @@ type Report struct {
 	Free, Used        uint64
 	// Load is how many logs it sequences.
 	Load int
+	// TableBytes is what their deduplication tables take, and FingerprintBytes the part of it that never leaves.
+	TableBytes, FingerprintBytes int `cbor:",omitempty"`
 	// Degraded says why its disk should get no new segments, and DiskState what else follows from that.
 	Degraded  string
 	DiskState DiskState
 	// FailedFor is how long its disk has been slow or failed, and Fsync the disk's recent latency.
 	FailedFor, Fsync time.Duration
+	// Crowded says why its member of a protocol that keeps its own copies should take no more entries.
+	Crowded string `cbor:",omitempty"`
+	// Swamped is set while that member holds too many entries in memory.
+	Swamped bool `cbor:",omitempty"`
+	// Damaged has the IDs of those of its embedded etcd members whose databases fail their checksums.
+	Damaged []uint64 `cbor:",omitempty"`
 	// Draining is set once it has been told to stop.
 	Draining bool
+	// StrongDigests is set by every version after 0.1.0, whose sequencers know only an append's CRC.
+	StrongDigests bool `cbor:",omitempty"`
 	// Clock is what its wall clock shows, in nanoseconds since 1970.
 	Clock int64
 }
@@ -37,11 +47,16 @@ const (
 // urgent is the part of a report that other nodes must learn of at once.
 type urgent struct {
 	degraded  string
+	crowded   string
+	swamped   bool
+	damaged   int
 	diskState DiskState
 	draining  bool
 }
 
-func (r *Report) urgent() urgent { return urgent{r.Degraded, r.DiskState, r.Draining} }
+func (r *Report) urgent() urgent {
+	return urgent{r.Degraded, r.Crowded, r.Swamped, len(r.Damaged), r.DiskState, r.Draining}
+}
 
 // DiskFailedFor is how long a node that answers has had a disk that is slow, hung or dead.
 func (t *Table) DiskFailedFor(name string) time.Duration {

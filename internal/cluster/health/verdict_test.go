@@ -233,3 +233,17 @@ func TestALargeClusterSpacesItsHeartbeats(t *testing.T) {
 		}
 	})
 }
+
+func TestNobodyIsLostWithinTheLeastSilence(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		for _, table := range c.nodes {
+			table.LeastSilence = 5 * time.Second
+		}
+		if c.hiccup("a", time.Second); c.alarms["a"] != 0 {
+			t.Error("a hiccup raised an alarm")
+		}
+		if c.hiccup("a", 6*time.Second); c.alarms["a"] != 1 {
+			t.Error("an outage raised no alarm")
+		}
+	})
+}

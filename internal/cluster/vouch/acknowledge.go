@@ -9,30 +9,22 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-const (
-	// A replica is busy if it has been given more than quietAppends in this tick or the last.
-	quietAppends = 8
-	// urgentFanout is how many witnesses are asked to save a count at once. The rest hear at the next tick.
-	urgentFanout = 4
-)
+// urgentFanout is how many witnesses are asked to save a count at once. The rest hear at the next tick.
+const urgentFanout = 4
 
 // An ackQueue holds back a replica's acknowledgements until its witnesses keep a count: see quorum.go.
 //
-// A quiet replica waits for a count that is later than the append, which costs a message and a
-// witness's fsync. A busy one cannot afford that, and waits only for the count of the tick before
-// the last, which is normally kept already. Cut off from its witnesses, it stops within two ticks.
+// The count is taken after the append has been synced, so the record that has it also has the copy's extent (parts.go).
+// A disk that lacks the append then either lacks the count, or falls short of its own record. That puts three syncs
+// in series: the append's, the count's and a witness's. Appends that are synced meanwhile share the next count.
 type ackQueue struct {
-	// lastTick and tickBefore are the first counts that followed those ticks.
-	lastTick, tickBefore uint64
-	// appends counts those of this tick, and appendsBefore those of the last.
-	appends, appendsBefore int
+	// looked is set once an append of this tick has looked for witnesses, and chose once this incarnation has chosen any.
+	looked, chose bool
 
 	// deferred is in the order of the acknowledgements, each of which stands for those before it.
 	deferred []deferredAcknowledgement
 	// wanted are the counts that appends need and that the witnesses have not been urged to keep.
-	// All up to urgentUpTo have been.
-	wanted     []uint64
-	urgentUpTo uint64
+	wanted []uint64
 
 	// stranded counts the ticks for which only former witnesses have been missing.
 	stranded int
@@ -44,29 +36,21 @@ type deferredAcknowledgement struct {
 	send  func()
 }
 
-// Appending is called when a replica is given an append. Once that is synced, the replica
-// passes its acknowledgement to the function that is returned, which sends it in due course.
-func (w *Witness) Appending() (whenWitnessed func(acknowledge func())) {
-	if w.appends == 0 && len(w.state.witnesses) == 0 {
+// WhenWitnessed is called once a replica has synced an append, and calls acknowledge in due course.
+func (w *Witness) WhenWitnessed(acknowledge func()) {
+	if !w.looked && len(w.state.witnesses) == 0 {
+		w.looked = true
 		w.state.SetWitnesses(w.chooseWitnesses()) // An incarnation that has just begun does not wait for a tick.
 	}
 	count := w.state.NextCount()
-	w.appends++
-	if max(w.appends, w.appendsBefore) > quietAppends {
-		count = w.tickBefore
+	if len(w.deferred) == 0 && w.state.Witnessed(count) {
+		acknowledge()
+		return
 	}
-	if count > w.urgentUpTo && !slices.Contains(w.wanted, count) && !w.state.Witnessed(count) {
-		w.wanted = append(w.wanted, count)
-		w.state.news = w.state.news || count == w.state.NextCount()
-		w.settle()
-	}
-	w.Wake()
-	return func(acknowledge func()) {
-		if len(w.deferred) == 0 && w.state.Witnessed(count) {
-			acknowledge()
-			return
-		}
-		w.deferred = append(w.deferred, deferredAcknowledgement{count, w.Now(), acknowledge})
+	w.deferred = append(w.deferred, deferredAcknowledgement{count, w.Now(), acknowledge})
+	if !slices.Contains(w.wanted, count) {
+		w.wanted, w.state.news = append(w.wanted, count), true
+		w.save()
 	}
 }
 
@@ -80,18 +64,23 @@ func (w *Witness) Unwitnessed() time.Duration {
 
 // tickAckQueue starts a tick, and reports whether the queue needs the witnesses to be told of it.
 func (w *Witness) tickAckQueue() (needed bool) {
-	w.tickBefore, w.lastTick = w.lastTick, w.state.NextCount()
-	w.appendsBefore, w.appends = w.appends, 0
+	w.looked = false
 	chosen := w.chooseWitnesses()
 	w.changeWitnesses(chosen)
 
 	// A node that was cut off while most of its witnesses were replaced can never finish the change.
 	// A new incarnation can begin afresh, as no older disk is vouched for in the segments that name it.
+	// The same goes for one that has inherited its witnesses, and finds that the cluster has shrunk and needs none.
 	w.stranded++
-	if len(w.state.former) == 0 || len(chosen) == 0 || !w.state.keep(chosen, w.state.changedAt) {
+	w.chose = w.chose || len(chosen) > 0 && w.informed()
+	if len(w.state.former) == 0 || len(chosen) == 0 && w.chose || !w.state.keep(chosen, w.state.changedAt) {
 		w.stranded = 0
 	} else if w.stranded == timeoutTicks {
-		w.config.Stranded()
+		w.state.stranded = true
+		w.Go(func(t *loop.Task) {
+			_ = w.Flush(t) // Failing that, the next incarnation is stranded in its turn.
+			w.config.Stranded()
+		})
 	}
 	return len(w.deferred) > 0 || len(w.state.former) > 0
 }
@@ -100,8 +89,13 @@ func (w *Witness) chooseWitnesses() Witnesses {
 	if w.config.Witnesses == nil {
 		return nil
 	}
+	if !w.informed() {
+		return w.state.witnesses
+	}
 	return w.config.Witnesses()
 }
+
+func (w *Witness) informed() bool { return w.config.Informed == nil || w.config.Informed() }
 
 // AwaitAlone returns once this node acknowledges without witnesses. [Config.Witnesses] must name none by now.
 func (w *Witness) AwaitAlone(t *loop.Task) error {
@@ -123,7 +117,7 @@ func (w *Witness) Settled() bool {
 func (w *Witness) releaseAcknowledgements() {
 	saved := w.state.own.current().Count
 	if ready := func(count uint64) bool { return count <= saved }; slices.ContainsFunc(w.wanted, ready) {
-		w.wanted, w.urgentUpTo = slices.DeleteFunc(w.wanted, ready), saved
+		w.wanted = slices.DeleteFunc(w.wanted, ready)
 		w.tell(w.nearestWitnesses(), true)
 	}
 	for len(w.deferred) > 0 && w.state.Witnessed(w.deferred[0].count) {

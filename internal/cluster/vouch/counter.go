@@ -8,8 +8,9 @@
 // That no witness has heard more proves something only if the right ones were
 // listening. Nothing is acknowledged without a majority of some group: a segment's
 // replicas, or the members of the metadata store. So a disk is vouched for within
-// a group, once every majority that it could have worked with is accounted for.
-// On five nodes or more, a quorum of witnesses can vouch for a replica too (quorum.go).
+// a group, once another member of every majority that it could have worked with has answered.
+// That leaves the writes since the last count that was heard. On five nodes or more a replica has
+// none: it acknowledges nothing until a quorum of witnesses keep a later count (quorum.go).
 //
 // [State] makes the decisions, and [Witness] runs it on a node's loop.
 package vouch

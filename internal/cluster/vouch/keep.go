@@ -3,6 +3,7 @@ package vouch
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
@@ -28,11 +29,14 @@ type keepRequest struct {
 // A receipt gives the identity of the disk that keeps a counter.
 type receipt struct{ Disk uint64 }
 
+// keepTimeout allows for a witness whose disk is as slow as this node's, and has a save under way.
+func (w *Witness) keepTimeout() time.Duration { return max(timeoutTicks*w.tick(), 8*w.lastSave) }
+
 // tell asks some nodes to keep the count that is on this node's disk.
 func (w *Witness) tell(nodes []string, urgent bool) {
 	request := &keepRequest{w.state.own.current(), urgent}
 	for _, name := range nodes {
-		keepMethod.Go(w.Endpoint, name, request, timeoutTicks*w.tick(), func(r *receipt, err error) {
+		keepMethod.Go(w.Endpoint, name, request, w.keepTimeout(), func(r *receipt, err error) {
 			if err == nil {
 				w.state.Kept(name, r.Disk, request.Counter.Count)
 				w.releaseAcknowledgements()
@@ -81,7 +85,7 @@ func (w *Witness) Publish(t *loop.Task, nodes []string) error {
 	request := &keepRequest{w.state.own.current(), true}
 	others := slices.DeleteFunc(slices.Clone(nodes), func(name string) bool { return name == w.Name })
 	return loop.Each(t, others, func(t *loop.Task, _ int, name string) error {
-		_, err := keepMethod.Call(t, w.Endpoint, name, request, timeoutTicks*w.tick())
+		_, err := keepMethod.Call(t, w.Endpoint, name, request, w.keepTimeout())
 		return err
 	})
 }

@@ -24,6 +24,8 @@ type Witnesses map[string]uint64
 type quorum struct {
 	// witnesses are this incarnation's. Each record names them, and a disk is judged by those that it names.
 	witnesses Witnesses
+	// stranded is [Record.Stranded].
+	stranded bool
 	// former are those of the counts before changedAt. An older copy of the disk would ask them,
 	// so they remain in force, and no other change is made, until two of them keep that count.
 	former    Witnesses
@@ -41,9 +43,13 @@ type quorum struct {
 
 type keptCount struct{ disk, count uint64 }
 
-// inherit takes over what an earlier incarnation knew of the last few incarnations.
+// inherit takes over what an earlier incarnation knew of those that the disk remembers, and its witnesses. A segment can name
+// this incarnation from its first moment. If it then died with a record that names no witnesses, no quorum could vouch for it.
 func (q *quorum) inherit(found Record, own history) {
-	for _, m := range own[max(0, len(own)-keptIncarnations):] {
+	if !found.Stranded {
+		q.witnesses = found.Witnesses[own.current().Incarnation]
+	}
+	for _, m := range own {
 		if witnesses := found.Witnesses[m.Incarnation]; witnesses != nil {
 			q.unproven[m.Incarnation] = witnesses
 		}
@@ -58,6 +64,7 @@ func (q *quorum) inherit(found Record, own history) {
 
 func (q *quorum) record(r *Record) {
 	r.Witnesses, r.Proven, r.Sealed = maps.Clone(q.unproven), slices.Clone(q.proven), maps.Clone(q.sealed)
+	r.Stranded = q.stranded
 	if len(q.witnesses) > 0 {
 		r.Witnesses[history(r.Own).current().Incarnation] = q.witnesses
 	}

@@ -64,6 +64,21 @@ func TestAllButOneWitnessProveARun(t *testing.T) {
 	require.True(t, w.nodes["a"].state.Proven(incarnation), "what has been proven stays so")
 }
 
+// All lose power, and b for good. A supervisor restarts a over and over, before the rest are back and after.
+func TestNoNumberOfRestartsKeepsWitnessesFromProvingARun(t *testing.T) {
+	w, incarnation := fiveNodes()
+	w.kill("b", "c", "d", "e")
+	for range 2 {
+		for range 2 * keptIncarnations {
+			w.start("a")
+		}
+		w.start("c", "d", "e")
+		w.run(1)
+		require.True(t, w.nodes["a"].state.Proven(incarnation))
+		w.nodes["a"].save()
+	}
+}
+
 func TestFormerWitnessesStayInForceUntilTwoKeepALaterCount(t *testing.T) {
 	w, _ := fiveNodes()
 	a := w.nodes["a"].state

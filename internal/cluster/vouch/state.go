@@ -9,7 +9,7 @@ import (
 const (
 	// restTicks is the most ticks between two questions to a node.
 	restTicks = 4
-	// timeoutTicks is for how many ticks a node may be silent and still be in sight.
+	// timeoutTicks is for how many ticks a witness may leave a request unanswered.
 	timeoutTicks = 2 * restTicks
 )
 
@@ -19,12 +19,11 @@ type Record struct {
 	// Compared is the last boot in which every other node answered, and none refuted the disk.
 	Compared uint64
 	Heard    map[string]reports
-	// InSight lists, for each node, the others with which it could not have worked
-	// without this one hearing of it.
-	InSight map[string][]string
 	// Witnesses has those of each incarnation for which they have not yet vouched, and Proven the other incarnations that had any.
 	Witnesses map[uint64]Witnesses `cbor:",omitempty"`
 	Proven    []uint64             `cbor:",omitempty"`
+	// Stranded is set if the last incarnation could not change its witnesses, so that the next does not inherit them.
+	Stranded bool `cbor:",omitempty"`
 	// Sealed has the copies that each incarnation sealed before it gave up its witnesses: see sealed.go.
 	Sealed map[uint64][]uint64 `cbor:",omitempty"`
 	// Parts says how far each part of the data directory had been synced.
@@ -43,26 +42,14 @@ type Message struct {
 	// Holds, in an answer, lists the counters of the sender's earlier incarnations that the question
 	// had and that its disk holds. Its present counter makes them redundant.
 	Holds []Counter `cbor:",omitempty"`
-	// Unresolved, in an answer, names the nodes that may know more of the sender's disk
-	// than it does, and for which the receiver has not attested.
-	Unresolved []string `cbor:",omitempty"`
-	// Suppose that A, B and C lose power, and B never returns. A must prove that it acknowledged nothing with B that its disk now
-	// lacks. C can attest to that if it was receiving their counters until the power failed. Attests, in C's answer, lists each such B.
-	Attests []string `cbor:",omitempty"`
 }
-
-// A pair is a node, and another that it might work with. It is in sight while
-// either answers: the node gives its own counter, and the other passes it on.
-type pair struct{ node, other string }
 
 // A peer is what this incarnation has had from another node.
 type peer struct {
 	// tried is set once a question has ended, and answered once one has been answered.
 	tried, answered bool
-	heard           int      // the tick of its last answer
-	disk            uint64   // [Message.Disk] of that answer
-	unresolved      bool     // that answer had unresolved nodes
-	attests         []string // all that it has attested for
+	heard           int    // the tick of its last answer
+	disk            uint64 // [Message.Disk] of that answer
 }
 
 // A State is one incarnation's evidence, about its own disk and as a witness of the
@@ -82,13 +69,6 @@ type State struct {
 	// recorded is the count of the last record, which may not be on the disk yet.
 	recorded uint64
 
-	// sighted has the tick at which this incarnation last had each pair in sight.
-	sighted map[pair]int
-	// inherited are the pairs that were in sight when the node went down, and that
-	// it has not sighted since. Only these can be attested for: a witness that was
-	// running when it lost sight of a pair cannot tell their end from a cut.
-	inherited map[pair]bool
-
 	quorum
 
 	refutedBy string
@@ -102,18 +82,12 @@ type State struct {
 func NewState(name string, disk, incarnation uint64, found Record) *State {
 	l := &State{
 		name: name, heard: map[string]reports{}, peers: map[string]*peer{},
-		sighted: map[pair]int{}, inherited: map[pair]bool{},
 		quorum: quorum{kept: map[string]keptCount{}, unproven: map[uint64]Witnesses{}, sealed: map[uint64][]uint64{}},
 	}
 	counter := Counter{Disk: disk, Incarnation: incarnation}
 	if own := history(found.Own); len(own) > 0 && own.current().Disk == disk {
 		l.own, l.compared, counter.Boot = own.since(found.Compared), found.Compared, own.current().Boot+1
 		l.inherit(found, l.own)
-		for node, others := range found.InSight {
-			for _, other := range others {
-				l.inherited[pair{node, other}] = true
-			}
-		}
 	}
 	l.own = append(l.own, counter)
 	maps.Copy(l.heard, found.Heard)
@@ -137,25 +111,13 @@ func (l *State) SetNodes(names []string) {
 }
 
 // Tick notes that time has passed. The time for which the process was frozen counts.
-func (l *State) Tick(ticks int) {
-	l.now += ticks
-	maps.DeleteFunc(l.sighted, func(_ pair, at int) bool { return l.now-at > timeoutTicks })
-}
+func (l *State) Tick(ticks int) { l.now += ticks }
 
 // Record returns what to write next, with the count one further.
 func (l *State) Record() Record {
-	r := Record{Own: slices.Clone(l.own), Compared: l.compared, Heard: maps.Clone(l.heard), InSight: map[string][]string{}}
+	r := Record{Own: slices.Clone(l.own), Compared: l.compared, Heard: maps.Clone(l.heard)}
 	r.Own[len(r.Own)-1].Count++
 	l.recorded = history(r.Own).current().Count
-	for p := range l.sighted {
-		r.InSight[p.node] = append(r.InSight[p.node], p.other)
-	}
-	for p := range l.inherited {
-		r.InSight[p.node] = append(r.InSight[p.node], p.other)
-	}
-	for _, others := range r.InSight {
-		slices.Sort(others)
-	}
 	l.record(&r)
 	l.news = false
 	return r
@@ -182,7 +144,7 @@ func (l *State) identity() uint64 {
 func (l *State) Ask(to string) *Message {
 	question := &Message{Counters: l.counters(l.name, to)}
 	for _, name := range l.nodes {
-		if name != to && (!l.inTouch(name) || l.peers[name].unresolved) {
+		if name != to && !l.inTouch(name) {
 			question.Wants = append(question.Wants, name)
 		}
 	}
@@ -198,14 +160,6 @@ func (l *State) Answer(from string, question *Message) *Message {
 			answer.Holds = append(answer.Holds, m)
 		}
 	}
-	for _, name := range l.nodes {
-		if l.inherited[pair{from, name}] {
-			answer.Attests = append(answer.Attests, name)
-		}
-		if name != from && !l.accounts(from, name) {
-			answer.Unresolved = append(answer.Unresolved, name)
-		}
-	}
 	return answer
 }
 
@@ -214,24 +168,9 @@ func (l *State) Hear(from string, answer *Message) {
 	l.absorb(from, answer.Counters)
 	l.heard[from] = l.heard[from].without(func(m Counter) bool { return slices.Contains(answer.Holds, m) })
 	p := l.peers[from]
-	p.tried, p.answered, p.heard, p.unresolved = true, true, l.now, len(answer.Unresolved) > 0
-	p.disk = answer.Disk
+	p.tried, p.answered, p.heard, p.disk = true, true, l.now, answer.Disk
 	l.noteCompared()
 	l.prove()
-	for _, name := range answer.Attests {
-		if !slices.Contains(p.attests, name) {
-			p.attests = append(p.attests, name)
-		}
-	}
-	for _, name := range l.nodes {
-		if name == from {
-			continue
-		}
-		if !slices.Contains(answer.Unresolved, name) {
-			l.sight(pair{from, name})
-		}
-		l.sight(pair{name, from})
-	}
 }
 
 func (l *State) noteCompared() {
@@ -244,21 +183,6 @@ func (l *State) noteCompared() {
 func (l *State) Unanswered(to string) {
 	l.peers[to].tried = true
 	l.prove()
-}
-
-// Silent notes that a question to a node has waited for restTicks in vain. Its pairs
-// that nobody else has answered for meanwhile are out of sight, without waiting for their timeout.
-func (l *State) Silent(to string) {
-	before := len(l.sighted)
-	maps.DeleteFunc(l.sighted, func(p pair, at int) bool { return (p.node == to || p.other == to) && l.now-at >= restTicks })
-	l.news = l.news || len(l.sighted) < before
-}
-
-func (l *State) sight(p pair) {
-	_, was := l.sighted[p]
-	l.news = l.news || !was
-	l.sighted[p] = l.now
-	delete(l.inherited, p)
 }
 
 func (l *State) counters(names ...string) map[string]reports {

@@ -107,34 +107,40 @@ func waits(t *testing.T, v Verdict) {
 	require.False(t, v.Vouched || v.Refuted, "%+v", v)
 }
 
+// a and c hold the same bytes as if c had been down while a and b went on, and a's disk had then gone back.
 func TestPowerCutWithOneMachineLost(t *testing.T) {
-	w := newWorld("a", "b", "c")
-	w.kill("a", "b", "c")
-	w.start("c")
-	w.run(long)
-	waits(t, w.verdict("c"))
+	for _, away := range []string{"", "a"} {
+		w := newWorld("a", "b", "c")
+		w.cut[away] = true
+		w.run(long)
+		w.kill("a", "b", "c")
+		clear(w.cut)
+		w.start("a", "c")
+		w.run(long)
+		for _, name := range []string{"a", "c"} {
+			waits(t, w.verdict(name))
+			require.Contains(t, w.verdict(name).Why, "word from b")
+		}
 
-	w.start("a")
-	w.run(long)
-	require.Equal(t, vouched, w.verdict("a"))
-	require.Equal(t, vouched, w.verdict("c"))
-
-	w.kill("a", "c")
-	w.start("a", "c")
-	w.run(1)
-	require.Equal(t, vouched, w.verdict("a"), "after a second power cut")
+		w.nodes["c"].state.VouchByHand()
+		require.Equal(t, vouched, w.verdict("c"))
+		w.start("b")
+		w.run(1)
+		require.Equal(t, vouched, w.verdict("a"))
+	}
 }
 
-func TestPowerCutWhileOneMachineIsAway(t *testing.T) {
-	w := newWorld("a", "b", "c")
-	w.cut["a"] = true
+func TestTheOnlyReplicaWaitsForEveryNode(t *testing.T) {
+	w, alone := newWorld("a", "b", "c"), Group{Members: []string{"a"}, Majority: 1}
+	incarnation := w.nodes["a"].state.own.current().Incarnation
+	w.kill("b")
+	w.start("a")
 	w.run(long)
-	w.kill("a", "b", "c")
-	clear(w.cut)
-	w.start("a", "c")
+	require.False(t, w.nodes["a"].state.Unrefuted(incarnation, alone), "b may have heard more")
+	w.start("b")
 	w.run(1)
-	require.Equal(t, vouched, w.verdict("a"), "c heard b to the end")
-	waits(t, w.verdict("c"))
+	require.True(t, w.nodes["a"].state.Unrefuted(incarnation, alone))
+	require.False(t, w.nodes["a"].state.Unrefuted(w.newID(), alone), "the disk is from before that incarnation")
 }
 
 func TestWitnessThatWasCutOffSaysWait(t *testing.T) {
@@ -297,21 +303,15 @@ func TestRestartsLeaveNoTraceOnceEveryNodeHasAnswered(t *testing.T) {
 
 var seeds = flag.Uint64("seeds", 1500, "how many scenarios to judge by the twin")
 
-// The twin knows everything: which ticks of a's work its disk has lost, and what
-// b and c were doing at the time. It allows a wrong vouch only in the stated window.
+// The twin knows everything: whether a's disk has lost ticks of its work with b or c. It allows no wrong vouch.
 func TestAgainstATwinThatKnowsEverything(t *testing.T) {
-	var refuted, excused, rightlyVouched int
+	var refuted, rightlyVouched int
 	for seed := range *seeds {
 		rng, w := rand.New(rand.NewPCG(seed, 0)), newWorld("a", "b", "c")
-		// A witness is awake from when it hears a or the other witness until it is
-		// killed. It is blind if that goes on, for long, with neither in reach.
-		awake, blind := map[string]bool{"b": true, "c": true}, map[string]bool{}
 		var (
 			old          *image
-			met          *State // a's last incarnation that reached a witness
 			worked, lost bool
 			scenario     []string
-			seenBy       = map[string]bool{} // since old was taken
 		)
 		for range 14 {
 			name, step := w.names[rng.IntN(3)], rng.IntN(5)
@@ -319,10 +319,8 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 			switch step {
 			case 0:
 				w.kill(name)
-				awake[name] = false
 			case 1:
 				w.start(name)
-				awake[name] = false
 			case 2:
 				w.cut[name] = !w.cut[name]
 			case 3:
@@ -340,21 +338,6 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 			}
 			w.run(long)
 			scenario = append(scenario, "run;")
-
-			for witness, other := range map[string]string{"b": "c", "c": "b"} {
-				if w.linked(witness, other) {
-					awake[witness], blind[witness] = true, false
-					seenBy[witness] = seenBy[witness] || seenBy[other]
-				} else if !w.linked(witness, "a") {
-					blind[witness] = blind[witness] || awake[witness]
-				}
-				if w.linked(witness, "a") {
-					met = w.nodes["a"].state
-				}
-				if old != nil && old.id == w.nodes["a"].disk.id && !lost && w.linked(witness, "a") && w.verdict("a").Vouched {
-					worked, seenBy[witness], awake[witness], blind[witness] = true, true, true, false
-				}
-			}
 			if !w.up("a") {
 				continue
 			}
@@ -364,23 +347,17 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 				refuted++
 				w.nodes["a"].disk.id, lost = w.newID(), false
 				w.start("a")
-			case lost && v.Vouched:
-				require.True(t, met == w.nodes["a"].state, "it vouches for itself: %q", scenario)
-				for _, witness := range []string{"b", "c"} {
-					if w.linked(witness, "a") {
-						require.False(t, seenBy[witness] || blind[witness], "%s knew better: %q", witness, scenario)
-					}
-				}
-				excused++
 			case v.Vouched:
+				require.False(t, lost, "an older disk is vouched for: %q", scenario)
+				worked = worked || old != nil && old.id == w.nodes["a"].disk.id && (w.linked("a", "b") || w.linked("a", "c"))
 				rightlyVouched++
 			default:
 				require.False(t, w.linked("a", "b") && w.linked("a", "c"), "it waits with everyone there: %q", scenario)
 			}
 		}
 	}
-	t.Logf("%d refuted, %d vouched, %d in the window", refuted, rightlyVouched, excused)
-	require.Positive(t, min(refuted, rightlyVouched, excused))
+	t.Logf("%d refuted, %d vouched", refuted, rightlyVouched)
+	require.Positive(t, min(refuted, rightlyVouched))
 }
 
 func TestFileSurvivesATornWrite(t *testing.T) {

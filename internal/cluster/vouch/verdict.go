@@ -1,7 +1,6 @@
 package vouch
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 )
@@ -21,61 +20,66 @@ type Verdict struct {
 	Why string
 }
 
-// Verdict judges this node's disk, for its part in a group.
+// Verdict judges this node's disk, for its part in a group. It goes by the counts that the others have heard,
+// which may be a tick behind the disk. Only [State.Proven] covers a disk's last moments.
+//
+// A member that was down cannot stand in for one that is absent. Say that C is down, A and B go on, and A's disk goes
+// back to when C stopped. A and C then hold the same bytes as after a power cut of all three, and only B knows better.
 func (l *State) Verdict(g Group) Verdict {
 	if l.refutedBy != "" {
 		return Verdict{Refuted: true, Why: l.refutedBy + " has heard more from this disk than it holds"}
 	}
-	var present, absent []string
-	for _, name := range g.Members {
-		if l.answered(name) {
-			present = append(present, name)
-		} else if name != l.name {
-			absent = append(absent, name)
-		}
-	}
-	if l.byHand || 1+len(absent) < g.Majority {
+	if l.byHand {
 		return Verdict{Vouched: true}
 	}
-
-	// The absent could have made a majority with this node. Those present may attest
-	// for them, but only all together: one that was down knows no better than
-	// one that was running and lost sight.
-	unaccounted := slices.DeleteFunc(slices.Clone(absent), func(name string) bool {
-		return len(present) > 0 && !slices.ContainsFunc(present, func(witness string) bool { return !l.accounts(witness, name) })
-	})
-	if len(unaccounted) > 0 && 1+len(unaccounted) >= g.Majority {
-		why := "it waits for word from " + strings.Join(unaccounted, " or ")
-		if len(present) > 0 {
-			why += fmt.Sprintf(", because %s cannot say what happened while out of touch", strings.Join(present, " and "))
-		}
-		return Verdict{Why: why}
+	absent := slices.DeleteFunc(slices.Clone(g.Members), func(name string) bool { return name == l.name || l.answered(name) })
+	if len(absent) > 0 && 1+len(absent) >= g.Majority {
+		return Verdict{Why: "it waits for word from " + strings.Join(absent, " or ")}
 	}
-	// That is the weakest evidence, so anyone outside the group may yet refute it.
+	// If a second disk of the group has gone back, only a node outside it can tell.
 	if name := l.untried(); name != "" {
 		return Verdict{Why: "it waits to hear whether " + name + " answers"}
 	}
 	return Verdict{Vouched: true}
 }
 
+// Vouched reports whether the disk holds all that an earlier incarnation acknowledged in a copy, to the last write.
+func (l *State) Vouched(incarnation, copyID uint64) bool {
+	return l.ByHand() || l.Proven(incarnation) || l.HadSealed(incarnation, copyID)
+}
+
+// Unrefuted reports whether the disk has stood up to the counts that a group, and any other node in reach, heard
+// from an earlier incarnation. A replica that is a majority by itself has no group, so every node must answer.
+func (l *State) Unrefuted(incarnation uint64, g Group) bool {
+	if g.Majority == 1 {
+		g.Members = l.nodes
+	}
+	return l.mayHaveRun(incarnation) && l.Verdict(g).Vouched
+}
+
 // VouchByHand takes an operator's word for the disk, in every group, for this incarnation.
 // It does not outweigh a refutation.
 func (l *State) VouchByHand() { l.byHand = true }
+
+// ByHand reports whether an operator's word for the disk stands.
+func (l *State) ByHand() bool { return l.byHand && l.refutedBy == "" }
 
 // Compared reports whether all those nodes have answered this incarnation, and nobody has refuted the disk.
 func (l *State) Compared(names []string) bool {
 	return l.refutedBy == "" && !slices.ContainsFunc(names, func(name string) bool { return name != l.name && !l.answered(name) })
 }
 
-// Intact reports whether the disk holds all that it acknowledged together with any one of some nodes. Either
-// those nodes vouch for it as a group, or a quorum of witnesses has found no count beyond that of its last incarnation.
+// Intact reports whether the disk holds all that it acknowledged together with any one of some nodes. Either those nodes are
+// there to speak for themselves, or a quorum of witnesses has found no count beyond that of its last incarnation.
 func (l *State) Intact(names []string) bool {
-	return l.Verdict(Group{Members: names, Majority: 2}).Vouched || len(l.own) > 1 && l.Proven(l.own[len(l.own)-2].Incarnation)
+	away := func(name string) bool { return name != l.name && !l.inTouch(name) }
+	return l.Verdict(Group{Members: names, Majority: 2}).Vouched && (l.byHand || !slices.ContainsFunc(names, away)) ||
+		len(l.own) > 1 && l.Proven(l.own[len(l.own)-2].Incarnation)
 }
 
-// HadIncarnation reports whether the disk remembers an incarnation.
-func (l *State) HadIncarnation(incarnation uint64) bool {
-	return slices.ContainsFunc(l.own, func(m Counter) bool { return m.Incarnation == incarnation })
+// mayHaveRun reports whether the disk remembers an incarnation, or has forgotten its first ones.
+func (l *State) mayHaveRun(incarnation uint64) bool {
+	return l.own[0].Boot > 0 || slices.ContainsFunc(l.own, func(m Counter) bool { return m.Incarnation == incarnation })
 }
 
 func (l *State) answered(name string) bool { return l.peers[name] != nil && l.peers[name].answered }
@@ -92,9 +96,4 @@ func (l *State) untried() string {
 		}
 	}
 	return ""
-}
-
-// accounts reports whether, with a witness's help, this incarnation needs no more from a node.
-func (l *State) accounts(witness, name string) bool {
-	return l.byHand || l.answered(name) || l.answered(witness) && slices.Contains(l.peers[witness].attests, name)
 }

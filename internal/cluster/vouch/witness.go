@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// Tick is how often a node counts while it writes, and so about the least rollback
-	// that is sure to be noticed. Every node asks every other, so a large cluster ticks more slowly.
+	// Tick is how often a node counts while it writes, unless an acknowledgement
+	// waits for a count. Every node asks every other, so a large cluster ticks more slowly.
 	Tick        = 250 * time.Millisecond
 	tickPerNode = 10 * time.Millisecond
 
@@ -40,6 +40,8 @@ type Config struct {
 	Writes func() uint64
 	// Witnesses, if set, says at each tick who should keep this node's count: see quorum.go.
 	Witnesses func() Witnesses
+	// Informed, if set, says whether Witnesses knows the cluster yet. Until then the last incarnation's stay.
+	Informed func() bool
 	// SealExposed, if set, is called before the incarnation gives up its witnesses. It seals each open copy that
 	// the node shares with one that is down, and returns their IDs: see sealed.go.
 	SealExposed func() []uint64
@@ -56,15 +58,17 @@ type Witness struct {
 	// Changed says when a verdict may have.
 	Changed loop.Signal
 
-	config  Config
-	state   *State
-	asking  map[string]bool
-	saving  bool
-	saved   loop.Signal
-	err     error // of the last save
-	refuted bool
-	resting bool // the last tick found no writes, and none has been announced since
-	keeping bool // a save is due, for a count that has been heard
+	config Config
+	state  *State
+	asking map[string]bool
+	saving bool
+	saved  loop.Signal
+	err    error // of the last save
+	// lastSave is how long that took.
+	lastSave time.Duration
+	refuted  bool
+	resting  bool // the last tick found no writes, and none has been announced since
+	keeping  bool // a save is due, for a count that has been heard
 	// owed are the answers to the nodes that wait for the next save to keep their counts.
 	owed []func(*receipt, error)
 	ackQueue
@@ -110,9 +114,10 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 	if w.err != nil {
 		return nil, w.err
 	}
+	w.serveByHandInRun()
 	askMethod.Handle(e, w.answer)
 	keepMethod.Handle(e, w.keep)
-	handMethod.Handle(e, w.takeAttestation)
+	handMethod.Handle(e, w.takeWord)
 	e.Go(w.count)
 	return w, nil
 }
@@ -130,10 +135,18 @@ func (w *Witness) SetNodes(names []string) {
 // Verdict judges this node's disk, for its part in a group.
 func (w *Witness) Verdict(g Group) Verdict { return w.state.Verdict(g) }
 
-// Vouched reports whether the disk holds all that an earlier incarnation acknowledged in a copy, as one of a group.
-func (w *Witness) Vouched(incarnation, copyID uint64, members []string, majority int) bool {
-	return w.state.HadIncarnation(incarnation) && w.Verdict(Group{members, majority}).Vouched || w.state.Proven(incarnation) || w.state.HadSealed(incarnation, copyID)
+// Vouched is [State.Vouched].
+func (w *Witness) Vouched(incarnation, copyID uint64) bool {
+	return w.state.Vouched(incarnation, copyID)
 }
+
+// Unrefuted is [State.Unrefuted].
+func (w *Witness) Unrefuted(incarnation uint64, members []string, majority int) bool {
+	return w.state.Unrefuted(incarnation, Group{members, majority})
+}
+
+// ByHand is [State.ByHand].
+func (w *Witness) ByHand() bool { return w.state.ByHand() }
 
 // Compared is [State.Compared].
 func (w *Witness) Compared(names []string) bool { return w.state.Compared(names) }
@@ -150,7 +163,7 @@ func ByHand(t *loop.Task, e *rpc.Endpoint, node string) error {
 	return err
 }
 
-func (w *Witness) takeAttestation(_ string, _ *rpc.Nothing, reply func(*rpc.Nothing, error)) {
+func (w *Witness) takeWord(_ string, _ *rpc.Nothing, reply func(*rpc.Nothing, error)) {
 	w.state.VouchByHand()
 	w.settle()
 	reply(&rpc.Nothing{}, nil)
@@ -227,7 +240,7 @@ func (w *Witness) save() {
 		took = w.Since(began) // A busy loop hears of it later, which is not the disk's fault.
 	}, func() {
 		timed(took, err)
-		w.saving, w.err = false, nil
+		w.saving, w.err, w.lastSave = false, nil, took
 		if err != nil {
 			w.err = fmt.Errorf("writing the disk's counter: %w", err)
 		} else {
@@ -249,9 +262,6 @@ func (w *Witness) ask(name string) {
 		// An answer that lay waiting while this process was frozen says nothing of the present.
 		if err != nil || w.Since(asked) > timeout {
 			w.state.Unanswered(name)
-			if w.Since(asked) >= timeout {
-				w.state.Silent(name)
-			}
 		} else {
 			w.state.Hear(name, answer)
 		}

@@ -90,6 +90,7 @@ func New(l *loop.Loop) *Part { return &Part{loop: l} }
 // Start resumes the cluster that the node remembers, and follows the store from there.
 func (p *Part) Start(config Config) error {
 	p.config, p.store = config, config.Members.Store
+	members.EtcdProtocol.Abstain(config.Members.Witness.Endpoint)
 	if err := p.run(config.State); err != nil {
 		return err
 	}
@@ -132,7 +133,7 @@ func (p *Part) follow(t *loop.Task) {
 		case later(record, p.followed) || record.Token != p.followed.Token:
 			p.failure = p.adopt(t, record)
 		default:
-			p.failure = nil
+			p.failure, p.config.Members.Unused = nil, true // Any founding from now on is news.
 			p.await(t)
 		}
 		if p.failure != nil {
@@ -214,6 +215,7 @@ func (p *Part) run(state State) error {
 		if err != nil {
 			return err
 		}
+		config.Client.CheckWith(config.Check, true)
 		p.running.Store(&generation{members.Start(p.loop, config), config.Client})
 	}
 	p.followed = state.Cluster
@@ -250,7 +252,7 @@ func (p *Part) Holders(generation uint64) loglet.Holders {
 	if host == nil || generation != p.followed.Generation {
 		return loglet.Holders{}
 	}
-	holders, voters := loglet.Holders{Majority: !host.Lost()}, 0
+	holders, voters := loglet.Holders{Majority: !host.Lost(), Full: host.Full()}, 0
 	for _, n := range p.memberNodes() {
 		holders.Nodes = append(holders.Nodes, n.Name)
 	}
@@ -259,9 +261,12 @@ func (p *Part) Holders(generation uint64) loglet.Holders {
 			voters++
 		}
 	}
-	holders.Whole = holders.Majority && voters >= max(initialMembers, len(host.State.Memberships))
+	holders.Whole = holders.Majority && voters >= max(initialMembers, host.Fillable())
 	return holders
 }
+
+// Swamped reports whether some member holds too many entries in memory.
+func (p *Part) Swamped() bool { return p.Host() != nil && p.Host().AnySwamped() }
 
 // Problems says what is wrong with the cluster, as this node sees it.
 func (p *Part) Problems() []string {

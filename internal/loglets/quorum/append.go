@@ -13,10 +13,13 @@ import (
 // After a seal they are of no use, and the next segment's would queue behind them.
 const maxOutBytes = 16 << 20
 
-// The appender is saturated while its own node's copy is this far ahead of the majority, or timeouts.ReplicaLag
-// ahead: the gateways' windows stop opening on a slow link, and may keep the backlog below this.
+// The appender is saturated while its own node's copy is saturatedBytes ahead of the majority, or saturatedFor
+// ahead: the gateways' windows close on a slow link, and may keep the backlog below the first.
 // A load that is too much for every disk holds that copy back with the others.
-const saturatedBytes = 4 << 20
+const (
+	saturatedBytes = 4 << 20
+	saturatedFor   = timeouts.ReplicaLag / 2
+)
 
 type appender struct {
 	*Loglet
@@ -92,7 +95,8 @@ func (a *appender) Append(batch []byte, done func(error)) {
 	b := &outgoing{blobs: [][]byte{batch}, offset: a.next, commit: a.commit, endBytes: a.appendedBytes, appended: a.endpoint.Now()}
 	a.kept = append(a.kept, b)
 	a.next++
-	b.relayed = a.heavy(len(batch))
+	// A link that is full holds the load down, and most of all while it carries every copy.
+	b.relayed = a.heavy(len(batch)) || a.Saturated()
 	a.peers.Quicken()
 	a.flush()
 }
@@ -134,11 +138,11 @@ func (a *appender) send(b *outgoing, path ...*stream) {
 		}
 		s.sent = max(s.sent, b.offset+1)
 		if i > 0 {
-			ticket := appendMethod.Expect(a.endpoint, s.member.Node, timeouts.Write, a.onAnswer(s, b))
+			ticket := appendMethod.Expect(a.endpoint, s.member.Node, a.writeTimeout(), a.onAnswer(s, b))
 			request.Onward = append(request.Onward, hop{s.member, ticket, a.queuedAt(path, i)})
 		}
 	}
-	appendMethod.Go(a.endpoint, path[0].member.Node, request, timeouts.Write, a.onAnswer(path[0], b))
+	appendMethod.Go(a.endpoint, path[0].member.Node, request, a.writeTimeout(), a.onAnswer(path[0], b))
 	if !slices.Contains(b.direct, path[0]) {
 		b.direct, path[0].out = append(b.direct, path[0]), path[0].out+len(b.blobs[0])
 	}
@@ -248,13 +252,19 @@ func (a *appender) answerOldest(err error) {
 func (a *appender) Failing() []string {
 	var nodes []string
 	for _, s := range a.streams {
-		stalled := s.synced < a.commit && a.endpoint.Since(s.progress) > timeouts.ReplicaLag
+		stalled := s.synced < a.commit && a.endpoint.Since(s.progress) > a.peers.Stretch(timeouts.ReplicaLag) && !a.congested()
 		// A member that was sealed is given time for the handover to finish.
 		if s.err != nil && !errors.Is(s.err, loglet.ErrSealed) || stalled {
 			nodes = append(nodes, s.member.Node)
 		}
 	}
 	return nodes
+}
+
+// congested reports whether the majority's batches are queueing too. A member that is late may then only be the one whose connection
+// has lost packets, and its replacement would add to the load. It still drops out if a write times out, or if it lags by maxLagBytes.
+func (a *appender) congested() bool {
+	return a.endpoint.Since(a.saturated) < saturationLasts || a.Saturated()
 }
 
 // Saturated serves [loglet.Saturated].
@@ -269,7 +279,7 @@ func (a *appender) Saturated() bool {
 			near++
 		}
 	}
-	return near < majority(a.placement) || len(a.ahead) > 0 && a.endpoint.Since(a.ahead[0]) > timeouts.ReplicaLag
+	return near < majority(a.placement) || len(a.ahead) > 0 && a.endpoint.Since(a.ahead[0]) > saturatedFor
 }
 
 func (a *appender) Close() { a.closed = true }

@@ -2,9 +2,10 @@ package quorum
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -20,11 +21,16 @@ const (
 
 // Fill asks each member what it holds, and sends it the rest.
 func (q *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
-	return loop.Each(t, p.Members, func(t *loop.Task, _ int, m loglet.Member) error { return q.fill(t, m, length, source) })
+	return q.FillUncommitted(t, p, length, length, source)
 }
 
-func (q *Loglet) fill(t *loop.Task, m loglet.Member, length loglet.Offset, source loglet.Source) (err error) {
-	reply, err := storedMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, timeouts.Write)
+// FillUncommitted serves [loglet.FillUncommitted].
+func (q *Loglet) FillUncommitted(t *loop.Task, p loglet.Placement, commit, length loglet.Offset, source loglet.Source) error {
+	return loop.Each(t, p.Members, func(t *loop.Task, _ int, m loglet.Member) error { return q.fill(t, m, commit, length, source) })
+}
+
+func (q *Loglet) fill(t *loop.Task, m loglet.Member, commit, length loglet.Offset, source loglet.Source) (err error) {
+	reply, err := storedMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, q.writeTimeout())
 	if err != nil {
 		return err
 	}
@@ -40,13 +46,13 @@ func (q *Loglet) fill(t *loop.Task, m loglet.Member, length loglet.Offset, sourc
 	}
 	for _, held := range append(reply.Stored, disk.Range{From: length, To: length}) {
 		for gapEnd := min(held.From, length); at < gapEnd && err == nil; {
-			request := &writeRequest{Member: m, From: at, Commit: length}
+			request := &writeRequest{Member: m, From: at, Commit: commit}
 			if request.Blobs, err = source(t, at, gapEnd); err != nil {
 				break
 			}
 			at += loglet.Offset(len(request.Blobs))
 			write := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
-				return fillMethod.Call(t, q.endpoint, m.Node, request, timeouts.Write)
+				return fillMethod.Call(t, q.endpoint, m.Node, request, q.writeTimeout())
 			})
 			writes = append(writes, write)
 			if write.DoneWithin(t, slowFill) {
@@ -59,4 +65,23 @@ func (q *Loglet) fill(t *loop.Task, m loglet.Member, length loglet.Offset, sourc
 	}
 	awaitAllBut(0) // even after a failure, for the caller deals with writes that came too late
 	return err
+}
+
+// Held serves [loglet.Held]. It asks for the copy on whichever disk a node has now, since "I have it" is always good.
+func (q *Loglet) Held(t *loop.Task, p loglet.Placement, _ loglet.Offset) (held []loglet.Span, _ error) {
+	err := loop.Each(t, p.Members, func(t *loop.Task, _ int, m loglet.Member) error {
+		if q.peers.Get(m.Node).Down {
+			return nil
+		}
+		reply, err := storedMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: loglet.Member{Node: m.Node, Copy: m.Copy}}, q.writeTimeout())
+		if err == nil {
+			for _, r := range reply.Stored {
+				held = append(held, loglet.Span(r))
+			}
+		} else if (errors.Is(err, loop.ErrTimeout) || errors.Is(err, rpc.ErrBroken)) && q.peers.Get(m.Node).Up {
+			return fmt.Errorf("%s is up, and does not say what it holds: wait for it, or stop it (%w)", m.Node, err)
+		}
+		return nil
+	})
+	return held, err
 }

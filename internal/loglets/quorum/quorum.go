@@ -45,6 +45,9 @@ func New(e *rpc.Endpoint, peers *health.Table) *Loglet {
 	return &Loglet{RelayAbove: DefaultRelayAbove, endpoint: e, peers: peers, delays: map[string]*delay{}}
 }
 
+// writeTimeout bounds a call that waits for a disk.
+func (q *Loglet) writeTimeout() time.Duration { return q.peers.Stretch(timeouts.Write) }
+
 func majority(p loglet.Placement) int { return len(p.Members)/2 + 1 }
 
 // Place takes the best candidates. It always names all the members: one that is
@@ -70,7 +73,7 @@ func (q *Loglet) Place(r loglet.Request) (loglet.Placement, error) {
 
 // Prepare has the members make their files, and waits for a majority.
 func (q *Loglet) Prepare(t *loop.Task, p loglet.Placement) error {
-	return q.askMajority(t, p, prepareMethod, timeouts.Write)
+	return q.askMajority(t, p, prepareMethod, q.writeTimeout())
 }
 
 // CheckOpen needs a majority that is unsealed, which shares a member with any that a seal reached.
@@ -110,7 +113,7 @@ func (q *Loglet) askMajority(t *loop.Task, p loglet.Placement, method rpc.Method
 // Delete needs every member to answer.
 func (q *Loglet) Delete(t *loop.Task, p loglet.Placement) error {
 	return loop.Each(t, p.Members, func(t *loop.Task, _ int, m loglet.Member) error {
-		_, err := deleteMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, timeouts.Write)
+		_, err := deleteMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, q.writeTimeout())
 		return err
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -49,7 +48,7 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 	}
 	members = q.byPreference(members, order, r.From)
 	reply, err := q.askInTurn(t, members, r.Limit, &q.usualRead[r.Class][method.Lane], func(m loglet.Member, done func(*readReply, error)) {
-		method.Go(q.endpoint, m.Node, &readRequest{m.Copy, r}, timeouts.Write, func(reply *readReply, err error) {
+		method.Go(q.endpoint, m.Node, &readRequest{m.Copy, r}, q.writeTimeout(), func(reply *readReply, err error) {
 			if err == nil && !reply.Overloaded && (len(reply.Blobs) == 0 || loglet.Offset(len(reply.Blobs)) > r.To-r.From) {
 				err = fmt.Errorf("%s sent %d batches for offsets %d to %d", m.Node, len(reply.Blobs), r.From, r.To)
 			}
@@ -69,7 +68,7 @@ func (q *Loglet) Find(t *loop.Task, p loglet.Placement, query loglet.Query) (log
 		order = lastFirst
 	}
 	reply, err := q.askInTurn(t, q.byPreference(p.Members, order, 0), 0, &q.usualFind, func(m loglet.Member, done func(*readReply, error)) {
-		findMethod.Go(q.endpoint, m.Node, &findRequest{m.Copy, query}, timeouts.Write, done)
+		findMethod.Go(q.endpoint, m.Node, &findRequest{m.Copy, query}, q.writeTimeout(), done)
 	})
 	if err != nil {
 		return loglet.Excerpt{}, err

@@ -18,9 +18,10 @@ import (
 // A standby's successor may wait longer than that, and its first write then makes the file again.
 const unusedLimit = time.Minute
 
-// gapTimeout is how long a batch waits for an earlier one. By then the appender has sent
-// again whatever a relay lost, so the earlier one was lost on the appender's own link.
-const gapTimeout = 2 * timeouts.ReplicaLag
+// gapTimeout is how long a batch waits for an earlier one. On a full link, one connection may be seconds behind
+// another. No commit relies on this timeout: if the earlier batch was lost, the appender or the sequencer sees that first.
+// It is counted in gapSteps, so that a pause of this process, whose sockets may hold that batch, is only one of them.
+const gapTimeout, gapSteps = 4 * timeouts.Write / 5, 10
 
 // arrivalWait is how long a read waits for a batch that a majority has committed without this replica.
 // That is usual at the end of a path, and to ask the relay instead would load the link that commits wait for.
@@ -37,14 +38,16 @@ type Replica struct {
 	Store             *disk.Store
 	// Headroom, if set, is told of the appends, and limits what is sent to other nodes' readers.
 	Headroom *headroom.Limiter
-	// Vouched, if set, says whether the disk is known to hold all that an earlier incarnation
-	// acknowledged in a copy, as one of a majority of those nodes.
-	Vouched func(incarnation, copyID uint64, nodes []string, majority int) bool
-	// Writing, if set, is called before each repair, and when a copy is prepared for appends.
+	// Vouched, if set, says whether the disk is known to hold all that an earlier incarnation acknowledged in a copy.
+	Vouched func(incarnation, copyID uint64) bool
+	// Unrefuted, if set, says whether the disk has stood up to what others heard from an earlier incarnation,
+	// which was one of a majority of those nodes. Otherwise nobody keeps such evidence.
+	Unrefuted func(incarnation uint64, nodes []string, majority int) bool
+	// Writing, if set, is called before each write, and when a copy is prepared for appends.
 	Writing func()
-	// Appending, if set, is called before each append is written. What it returns holds back the
-	// acknowledgement until no disk that lacks the append could be vouched for, and keeps their order.
-	Appending func() (whenWitnessed func(acknowledge func()))
+	// WhenWitnessed, if set, is called once an append has been synced. It holds back the acknowledgement
+	// until no disk that lacks the append could be vouched for, and keeps their order.
+	WhenWitnessed func(acknowledge func())
 
 	endpoint *rpc.Endpoint
 	// copies outlives seals and deletions, as a tombstone for late messages. It
@@ -74,8 +77,8 @@ func (r *Replica) Serve(e *rpc.Endpoint) {
 	if r.Writing == nil {
 		r.Writing = func() {}
 	}
-	if r.Appending == nil {
-		r.Appending = func() func(func()) { return func(acknowledge func()) { acknowledge() } }
+	if r.WhenWitnessed == nil {
+		r.WhenWitnessed = func(acknowledge func()) { acknowledge() }
 	}
 	prepareMethod.Handle(e, r.prepare)
 	appendMethod.Handle(e, r.append)
@@ -150,7 +153,7 @@ func (r *Replica) take(c *copyState, req *writeRequest, reply func(*openReply, e
 		r.keepEarly(c, req, reply)
 	case req.From == c.next: // Anything lower is a repeat, and the original answers for it.
 		c.next += loglet.Offset(len(req.Blobs))
-		whenWitnessed := r.Appending()
+		r.Writing()
 		write := r.Store.Write
 		if req.From == 0 { // The segment's begin.
 			write = r.Store.WriteUrgently
@@ -161,7 +164,7 @@ func (r *Replica) take(c *copyState, req *writeRequest, reply func(*openReply, e
 			if c.sealed || c.failed != nil {
 				reply(&openReply{Sealed: c.sealed}, c.failed)
 			} else {
-				whenWitnessed(func() { reply(&openReply{}, nil) })
+				r.WhenWitnessed(func() { reply(&openReply{}, nil) })
 			}
 		})
 	}
@@ -177,14 +180,24 @@ func (r *Replica) keepEarly(c *copyState, req *writeRequest, reply func(*openRep
 	if c.early == nil {
 		c.early = map[loglet.Offset]*earlyBatch{}
 	}
-	c.early[req.From] = &earlyBatch{req, reply, r.endpoint.After(gapTimeout, func() {
-		delete(c.early, req.From)
-		if c.sealed {
-			reply(&openReply{Sealed: true}, nil)
-		} else {
-			reply(nil, fmt.Errorf("batch %d came, but batch %d did not", req.From, c.next))
+	early := &earlyBatch{request: req, reply: reply}
+	c.early[req.From] = early
+	r.awaitGap(c, early, gapSteps)
+}
+
+func (r *Replica) awaitGap(c *copyState, early *earlyBatch, steps int) {
+	early.stop = r.endpoint.After(gapTimeout/gapSteps, func() {
+		if steps > 1 {
+			r.awaitGap(c, early, steps-1)
+			return
 		}
-	})}
+		delete(c.early, early.request.From)
+		if c.sealed {
+			early.reply(&openReply{Sealed: true}, nil)
+		} else {
+			early.reply(nil, fmt.Errorf("batch %d came, but batch %d did not", early.request.From, c.next))
+		}
+	})
 }
 
 func (r *Replica) check(_ string, req *memberRequest, reply func(*openReply, error)) {
@@ -215,19 +228,18 @@ func (r *Replica) seal(_ string, req *memberRequest, reply func(*report, error))
 			account.Assurance = Damaged
 		case m.Incarnation == r.Incarnation || m.Incarnation == 0:
 			account.Assurance = Sure
-		case r.vouched(m, req.Members):
+		case r.Vouched != nil && r.Vouched(m.Incarnation, m.Copy):
 			account.Assurance = Vouched
+		case r.Unrefuted == nil || r.Unrefuted(m.Incarnation, writers(req.Members), len(req.Members)/2+1):
+			account.Assurance = Unrefuted
 		}
 		reply(account, err)
 	})
 }
 
-// vouched can do without a member that was sealed from the start, but takes it as a witness if that helps.
-func (r *Replica) vouched(m loglet.Member, members []loglet.Member) bool {
-	p := loglet.Placement{Members: members}
-	writers := p.Filter(func(m loglet.Member) bool { return m.Incarnation != 0 }).Nodes()
-	return r.Vouched != nil && len(members) > 0 &&
-		(r.Vouched(m.Incarnation, m.Copy, writers, majority(p)) || r.Vouched(m.Incarnation, m.Copy, p.Nodes(), majority(p)))
+// writers names the members that were not sealed from the start.
+func writers(members []loglet.Member) []string {
+	return loglet.Placement{Members: members}.Filter(func(m loglet.Member) bool { return m.Incarnation != 0 }).Nodes()
 }
 
 // repair seals first, so that what it writes can never count towards an append.
@@ -256,8 +268,9 @@ func (r *Replica) fill(from string, req *writeRequest, reply func(*rpc.Nothing, 
 
 func (r *Replica) read(from string, req *readRequest, reply func(*readReply, error)) {
 	r.whenArrived(req.Copy, req.From+1, func() {
+		claim := headroom.Claim{Claimant: headroom.Claimant{Name: from, Log: req.Log}, Rate: req.CatchUp}
 		// A reader's limit is twice what it expects.
-		if from != r.endpoint.Name && !r.Headroom.Allow(req.Class, min(req.Limit/2, 2*loglet.MaxBatch)) {
+		if from != r.endpoint.Name && !r.Headroom.AllowFor(claim, req.Class, min(req.Limit/2, 2*loglet.MaxBatch)) {
 			replyWith(reply, nil, loglet.ErrOverloaded)
 			return
 		}

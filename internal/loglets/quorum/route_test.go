@@ -319,6 +319,33 @@ func TestARelayedBatchThatComesAfterASealIsNotAcknowledged(t *testing.T) {
 	})
 }
 
+// A process that wakes runs its overdue timers before it has read what waits in its sockets.
+func TestAReplicaDoesNotBlameItsOwnPauseOnTheLink(t *testing.T) {
+	relayScenario(t, 3, func(s *relayStage) {
+		s.Sleep(time.Second)
+		var unread []func()
+		s.link = func(_, to string, f rpc.Frame, deliver func()) {
+			if to == "c" && len(f.Blobs) > 0 {
+				unread = append(unread, deliver)
+			} else {
+				deliver()
+			}
+		}
+		s.append(1)
+		s.link = nil
+		s.append(1)
+		s.Sleep(time.Millisecond)
+		looptest.Pause(s.Task, gapTimeout+gapTimeout/10)
+		s.Sleep(time.Millisecond)
+		assert.NotEmpty(t, unread)
+		for _, deliver := range unread {
+			deliver()
+		}
+		s.Sleep(2 * gapTimeout)
+		assert.NoError(t, s.appender.streams[2].err)
+	})
+}
+
 func TestAGapThatIsNeverFilledDropsTheMember(t *testing.T) {
 	relayScenario(t, 3, func(s *relayStage) {
 		s.Sleep(time.Second)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -22,7 +21,7 @@ func (q *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 				reports[i] = r
 				out--
 				if _, _, ok := reports.decide(); !ok && out == 0 {
-					reports.trustVouched()
+					reports = reports.withoutAbsent(p.Members)
 				}
 				if _, _, ok := reports.decide(); ok {
 					done(slices.Clone(reports), nil)
@@ -93,7 +92,7 @@ func (q *Loglet) repair(t *loop.Task, p loglet.Placement, reports tally, floor, 
 		for i, m := range others {
 			request := &writeRequest{Member: m, From: starts[i], Commit: floor}
 			request.Blobs = window[starts[i]-floor:]
-			repairMethod.Go(q.endpoint, m.Node, request, timeouts.Write, func(_ *rpc.Nothing, err error) {
+			repairMethod.Go(q.endpoint, m.Node, request, q.writeTimeout(), func(_ *rpc.Nothing, err error) {
 				if err == nil {
 					need--
 				} else {

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/switchyard-log/switchyard/loglet"
@@ -19,9 +20,12 @@ const (
 	Sure
 	// Damaged is one that is known to have lost something.
 	Damaged
-	// Vouched is one that has restarted, with a disk that others have vouched for.
-	// They can miss its last moments, so it counts only when a member stays away.
+	// Vouched is one that has restarted, with a disk for which a quorum of witnesses or an operator has vouched.
+	// A second disk that has gone back could fool the witnesses, so it stands alone only when a member stays away.
 	Vouched
+	// Unrefuted is one that has restarted, with a disk that holds all that the others have heard of. It may yet
+	// have lost its last writes, so it counts only beside another member of each majority that it could have made.
+	Unrefuted
 )
 
 // A report is a sealed replica's account of itself.
@@ -40,9 +44,9 @@ type tally []*report
 // tail, and only those from floor on may lack a majority.
 //
 // A committed batch was synced on a majority. If a majority is sure, one of them
-// has it. If all have answered, one of them has it unless a majority lost it,
-// which no guarantee covers. Either way a majority is sealed, so nothing
-// more commits.
+// has it. If all have answered, one of them has it unless a majority lost it, so
+// a majority must have stood up to whatever could show that. Either way a majority
+// is sealed, so nothing more commits.
 func (reports tally) decide() (floor, tail loglet.Offset, ok bool) {
 	answered, sure, sound := 0, 0, 0
 	for _, r := range reports {
@@ -53,7 +57,7 @@ func (reports tally) decide() (floor, tail loglet.Offset, ok bool) {
 		if r.Assurance == Sure {
 			sure++
 		}
-		if r.Assurance != Damaged {
+		if r.Assurance != Damaged && r.Assurance != Unsure {
 			sound++
 		}
 		floor, tail = max(floor, r.Commit), max(tail, r.Tail)
@@ -62,27 +66,53 @@ func (reports tally) decide() (floor, tail loglet.Offset, ok bool) {
 	return floor, tail, sure >= need || answered == len(reports) && sound >= need
 }
 
-// trustVouched gives up on the members that have not answered.
-func (reports tally) trustVouched() {
-	for _, r := range reports {
-		if r != nil && r.Assurance == Vouched {
-			r.Assurance = Sure
+// withoutAbsent gives up on the members that have not answered, and returns what the others' reports are then worth.
+//
+// If too few of the absent took appends to make a majority with any one member, each committed batch was synced
+// on two that have answered. One older disk then hides nothing, just as when all have answered.
+// And if each was synced on one that is sure, no other disk matters.
+func (reports tally) withoutAbsent(members []loglet.Member) tally {
+	absent, doubtful, need := 0, 0, len(reports)/2+1
+	for i, r := range reports {
+		if members[i].Incarnation == 0 {
+			continue
+		}
+		if r == nil {
+			absent++
+		}
+		if r == nil || r.Assurance != Sure {
+			doubtful++
 		}
 	}
+	return reports.trusting(func(a Assurance) bool {
+		return a == Vouched || a == Unrefuted && absent+1 < need || a != Damaged && doubtful < need
+	})
 }
 
-// explain says what an undecided tally waits for.
+// trusting returns a copy in which some kinds of report count as sure.
+func (reports tally) trusting(trusted func(Assurance) bool) tally {
+	reports = slices.Clone(reports)
+	for i, r := range reports {
+		if r != nil && trusted(r.Assurance) {
+			reports[i] = &report{Sure, r.Commit, r.Tail}
+		}
+	}
+	return reports
+}
+
+// explain says what an undecided tally waits for. It names the operator's word only if that would decide it.
 func (reports tally) explain(members []loglet.Member) error {
+	_, _, wordHelps := reports.trusting(func(a Assurance) bool { return a != Damaged }).decide()
 	var reasons []string
 	for i, r := range reports {
 		switch node := members[i].Node; {
 		case r == nil:
 			reasons = append(reasons, node+" does not answer")
-		case r.Assurance == Unsure:
-			reasons = append(reasons, fmt.Sprintf(
-				"%s has restarted and nobody can vouch for its disk (if you can: switchyard node vouch %[1]s)", node))
 		case r.Assurance == Damaged:
 			reasons = append(reasons, node+" has lost data")
+		case wordHelps && (r.Assurance == Unsure || r.Assurance == Unrefuted):
+			reasons = append(reasons, fmt.Sprintf(
+				"%s has restarted and nobody can vouch for its disk (if you can: switchyard node vouch %[1]s)", node))
 		}
 	}
 	return fmt.Errorf("the tail cannot be decided: %s", strings.Join(reasons, ", "))

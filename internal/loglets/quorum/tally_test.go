@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"math/bits"
+	"slices"
 	"testing"
 
 	"github.com/switchyard-log/switchyard/loglet"
@@ -37,7 +38,7 @@ func hidesACommit(reports tally) bool {
 }
 
 func TestATallyDecidesExactlyWhenNoCommitCanBeHidden(t *testing.T) {
-	answers := []*report{nil, {Assurance: Sure}, {Assurance: Unsure}, {Assurance: Damaged}}
+	answers := []*report{nil, {Assurance: Sure}, {Assurance: Unrefuted}, {Assurance: Damaged}}
 	for _, n := range []int{1, 3, 5} {
 		for choice := range 1 << (2 * n) {
 			reports, damaged := make(tally, n), 0
@@ -51,6 +52,58 @@ func TestATallyDecidesExactlyWhenNoCommitCanBeHidden(t *testing.T) {
 			if _, _, ok := reports.decide(); ok != want {
 				t.Errorf("decided is %v for %d members, when %v", ok, n, reports.explain(make([]loglet.Member, n)))
 			}
+		}
+	}
+}
+
+// hiddenByOneDisk looks for a majority of the writers that could have committed a batch which no report shows,
+// if at most one disk that is unrefuted has gone back. A disk that is unsure or damaged may lack anything.
+func hiddenByOneDisk(reports tally, writers uint) bool {
+	for synced := range uint(1 << len(reports)) {
+		sure, unrefuted := 0, 0
+		for i, r := range reports {
+			if synced>>i&1 == 0 || r == nil {
+				continue
+			}
+			if r.Assurance == Sure || r.Assurance == Vouched {
+				sure++
+			} else if r.Assurance == Unrefuted {
+				unrefuted++
+			}
+		}
+		if synced&^writers == 0 && bits.OnesCount(synced) > len(reports)/2 && sure == 0 && unrefuted <= 1 {
+			return true
+		}
+	}
+	return false
+}
+
+func TestNoDiskThatLostItsLastWritesDecidesATailWithoutTheAbsent(t *testing.T) {
+	answers := []*report{nil, {Assurance: Sure}, {Assurance: Vouched}, {Assurance: Unrefuted}}
+	for _, n := range []int{3, 5} {
+		for choice := range 1 << (3 * n) {
+			reports, members, writers, answered := make(tally, n), make([]loglet.Member, n), uint(choice>>(2*n)), 0
+			for i := range reports {
+				reports[i], members[i].Incarnation = answers[choice>>(2*i)&3], uint64(writers>>i&1)
+				if reports[i] != nil {
+					if answered++; members[i].Incarnation == 0 {
+						reports[i] = answers[1]
+					}
+				}
+			}
+			_, _, ok := reports.withoutAbsent(members).decide()
+			if hidden := hiddenByOneDisk(reports, writers); ok && hidden || !ok && !hidden && answered > n/2 && n == 3 {
+				t.Errorf("decided is %v for the writers %b, when %v", ok, writers, reports.explain(members))
+			}
+		}
+	}
+}
+
+func TestDisksThatHaveNotBeenComparedDecideNoTailThoughAllAnswer(t *testing.T) {
+	for _, reports := range []tally{{{Assurance: Unsure}}, {{Assurance: Unsure}, {Assurance: Unsure}, {Assurance: Sure}}} {
+		members := slices.Repeat([]loglet.Member{{Incarnation: 1}}, len(reports))
+		if _, _, ok := reports.withoutAbsent(members).decide(); ok {
+			t.Errorf("%d members have decided", len(reports))
 		}
 	}
 }

@@ -104,7 +104,7 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 	for i := range reads {
 		s := all[(r.From+loglet.Offset(i))%width]
 		reads[i] = loop.Spawn(t, func(t *loop.Task) ([][]byte, error) {
-			return l.child.Read(t, s.Placement, loglet.Range{From: s.below(r.From), To: s.below(r.To), Limit: share, Priority: r.Priority})
+			return l.child.Read(t, s.Placement, loglet.Range{From: s.below(r.From), To: s.below(r.To), Limit: share, Priority: r.Priority, CatchUp: r.CatchUp})
 		})
 		defer reads[i].Cancel()
 	}

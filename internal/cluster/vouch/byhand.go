@@ -1,0 +1,39 @@
+package vouch
+
+import (
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Suppose that an operator's word for a disk lies in a paused node, and the disk is later replaced by an older copy. The
+// word was not for that copy. So it names the run for which it was given, by a number that no disk keeps.
+
+type runID struct{ Run uint64 }
+
+var runMethod = rpc.Method[runID, runID]{Name: "vouch.run"}
+
+// ByHandInRun is [ByHand] for one run of a node. Given zero it only asks which that is.
+func ByHandInRun(t *loop.Task, e *rpc.Endpoint, node string, run uint64) (present uint64, _ error) {
+	reply, err := runMethod.Call(t, e, node, &runID{run}, restTicks*Tick)
+	if err != nil {
+		return 0, err
+	} else if run != 0 && run != reply.Run {
+		return 0, api.Errorf(api.Error_STALE, "%s has restarted since the request was made, so it was not vouched for", node)
+	}
+	return reply.Run, nil
+}
+
+func (w *Witness) serveByHandInRun() {
+	var run uint64
+	runMethod.Handle(w.Endpoint, func(_ string, request *runID, reply func(*runID, error)) {
+		if run == 0 {
+			run = w.NewID()
+		}
+		if request.Run == run {
+			w.state.VouchByHand()
+			w.settle()
+		}
+		reply(&runID{run}, nil)
+	})
+}
