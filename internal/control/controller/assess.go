@@ -77,7 +77,7 @@ func (s *logState) assessOwn(own *sequencer.Sequencer) *cause {
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet failed", Since: own.Stopped}
 	case request == nil && s.relief(own) != "":
 		return &cause{Kind: chain.ForSlow, Reason: fmt.Sprintf("sequencer %s could not keep up", s.Name)}
-	case own.Stalled() > timeouts.Stall:
+	case own.Stalled() > own.Patience():
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
 	case own.Started.IsZero():
 		return nil
@@ -133,8 +133,15 @@ func (s *logState) improvement(own *sequencer.Sequencer) *cause {
 	if absent := s.AbsentWriters(open); len(absent) > 0 && s.Since(s.peers.Get(absent[0]).Since) > placement.Probation {
 		return &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s stayed away", absent[0])}
 	}
+	if name := s.restartedWriter(open); name != "" && s.Witnesses() == 0 {
+		return &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s restarted", name)}
+	}
 	if fault == nil && s.placer.Concentrated(open.Placement) {
 		return &cause{Kind: chain.ForUpkeep, Reason: "the replicas were not spread over the zones"}
+	}
+	// Where no standby replaces it, such a successor would keep its nodes from retiring until the segment is full.
+	if next := s.log.Chain.Successor; next != nil && next.Origin.Kind != "" && s.Since(s.successorSince) > s.peers.Stretch(2*timeouts.Delegation) {
+		return &cause{Kind: chain.ForUpkeep, Reason: "a handover was abandoned"}
 	}
 	return s.returnToPin(open)
 }
@@ -168,6 +175,19 @@ func (s *logState) replicaLost(own *sequencer.Sequencer, m loglet.Member) bool {
 	p := s.peers.Get(m.Node)
 	proven := p.Up && p.Incarnation != m.Incarnation || p.Disconnected || slices.Contains(own.Failing(), m.Node)
 	return s.peers.Lost(m.Node, m.Incarnation, s.log.Opened) && (proven || p.Down && s.Since(p.Since) > timeouts.ReplicaLag)
+}
+
+// restartedWriter names a replica that took part in an open segment and has restarted since, if there is one.
+//
+// Without witnesses nothing can vouch for its last writes, so the segment could not be sealed if another
+// replica were lost. It is worth replacing while they are all there, even with no spare node.
+func (s *logState) restartedWriter(open *chain.Segment) string {
+	for _, m := range open.Placement.AllMembers() {
+		if p := s.peers.Get(m.Node); m.Incarnation != 0 && p.Up && p.Incarnation != m.Incarnation && s.peers.Lost(m.Node, m.Incarnation, s.log.Opened) {
+			return m.Node
+		}
+	}
+	return ""
 }
 
 // AbsentWriters names the replicas that took part in an open segment and are down, if enough are up to open another.

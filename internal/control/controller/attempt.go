@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/control/handover"
-	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -20,6 +19,9 @@ func (s *logState) attempt(t *loop.Task, assess func() *cause) error {
 		return nil
 	}
 	if _, err := s.logs.Store.Refresh(t, s.log.Name()); err != nil || !t.Running() {
+		if cause := assess(); err != nil && t.Running() && cause != nil && s.stuck != nil {
+			s.delegateBlindly(t, cause)
+		}
 		return err
 	}
 	cause := s.corroborate(t, assess)
@@ -29,7 +31,12 @@ func (s *logState) attempt(t *loop.Task, assess func() *cause) error {
 	if next := s.nextSequencer(cause); next != s.Name {
 		return s.delegate(t, next, cause)
 	}
-	if err := s.handOver(t, cause, s.pendingSwap()); err == nil || errors.Is(err, handover.ErrRival) || s.pendingSwap() == nil || !s.broken() {
+	request := s.pendingSwap()
+	err := s.handOver(t, cause, request)
+	if err == nil || errors.Is(err, handover.ErrRival) || request == nil || !t.Running() {
+		return err
+	}
+	if s.noteSetback(request, err); !s.broken() {
 		return err
 	}
 	// A swap request that cannot be met must not keep a broken log from mending.
@@ -75,5 +82,5 @@ func (s *logState) broken() bool {
 	if own == nil {
 		return !s.lostSince.IsZero()
 	}
-	return own.Err != nil || own.Stalled() > timeouts.Stall
+	return own.Err != nil || own.Stalled() > own.Patience()
 }

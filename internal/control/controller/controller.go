@@ -63,6 +63,7 @@ type logState struct {
 	// lastDropout is when a member last dropped out of a segment that this node sequenced.
 	lastDropout time.Time
 	preflight   preflight
+	setback     setback
 
 	// All of this is about the open segment, which has this ID.
 	segment  uint64
@@ -81,6 +82,8 @@ type logState struct {
 	blamed []string
 	// declined are the nodes that were asked to take over from it, and failed.
 	declined map[string]bool
+	// blindTries counts those that were asked while this node could not reach the metadata store.
+	blindTries int
 }
 
 // New starts a node's controller.
@@ -111,7 +114,10 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 		s.handover.Cancel()
 		s.upkeep.Cancel()
 		s.noteHandover(open)
-		*s = logState{Controller: c, log: log, moves: s.moves, lastDropout: s.lastDropout, preflight: s.preflight, segment: open.ID, declined: map[string]bool{}}
+		*s = logState{
+			Controller: c, log: log, moves: s.moves, lastDropout: s.lastDropout, preflight: s.preflight, setback: s.setback,
+			segment: open.ID, declined: map[string]bool{},
+		}
 		s.backoff = loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
 	}
 	if id := log.Chain.SuccessorID(); id != s.successor {

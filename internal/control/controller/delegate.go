@@ -22,6 +22,8 @@ type takeOverRequest struct {
 	Busy    bool
 	// Tried is the ID of the last swap request that has passed its preflight.
 	Tried uint64
+	// Blind is set if the sequencer cannot reach the metadata store. Perhaps no node can.
+	Blind bool `cbor:",omitempty"`
 }
 
 // nextSequencer names the node that should drive the handover. Only a working
@@ -69,9 +71,9 @@ func (s *logState) lastResort() string {
 
 func (s *logState) delegate(t *loop.Task, to string, cause *cause) error {
 	s.peers.Quicken()
-	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason, s.busy(), s.preflight.passed}
+	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason, s.busy(), s.preflight.passed, false}
 	call := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
-		return takeOverMethod.Call(t, s.Endpoint, to, request, timeouts.Delegation)
+		return takeOverMethod.Call(t, s.Endpoint, to, request, s.peers.Stretch(timeouts.Delegation))
 	})
 	for !call.DoneWithin(t, pollEvery/4) {
 		s.peers.Quicken()
@@ -86,10 +88,31 @@ func (s *logState) delegate(t *loop.Task, to string, cause *cause) error {
 	return err
 }
 
+// delegateBlindly has a sequencer that cannot reach the metadata store ask another node to make the handover that is due.
+// Nobody else would, since the log still serves. A failure is not held against that node.
+func (s *logState) delegateBlindly(t *loop.Task, cause *cause) {
+	if s.sequencers.Sequencer(s.log) == nil {
+		return
+	}
+	var preferred []string
+	if request := s.pendingSwap(); request != nil {
+		preferred = s.usable(request)
+	}
+	others := slices.DeleteFunc(s.placer.Candidates(append(preferred, s.log.Chain.Open().Standby)...), func(c placement.Candidate) bool {
+		return c.Node == s.Name || !c.Eligible()
+	})
+	if len(others) > 0 {
+		request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason, s.busy(), s.preflight.passed, true}
+		_, _ = takeOverMethod.Call(t, s.Endpoint, others[s.blindTries%len(others)].Node, request, s.peers.Stretch(timeouts.Delegation))
+		s.blindTries++
+	}
+}
+
 // serveTakeOver answers when this node has failed to take over, or the chain has moved on.
 func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverRequest) (*rpc.Nothing, error) {
 	log, err := c.logs.Find(t, req.Log)
-	if err == nil && log.Chain.Open().ID != req.Segment {
+	// While the store is down an attempt could only fail, and a standby's failover would have to wait for that.
+	if err == nil && (req.Blind || log.Chain.Open().ID != req.Segment) {
 		log, err = c.logs.Latest(t, req.Log)
 	}
 	if err != nil {
@@ -106,7 +129,7 @@ func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverReque
 		})
 	}
 	for err == nil && !log.Deleted && log.Chain.Open().ID == req.Segment {
-		if !log.Changed.WaitFor(t, timeouts.Delegation) {
+		if !log.Changed.WaitFor(t, c.peers.Stretch(timeouts.Delegation)) {
 			return nil, loop.ErrTimeout
 		}
 	}

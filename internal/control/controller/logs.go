@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/handover"
@@ -15,25 +14,13 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-var (
-	defaultLayout = chain.Layout{Protocol: "quorum", Replicas: 3, SegmentBytes: chain.DefaultSegmentBytes}
-	validName     = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,127}$`)
-)
+var defaultLayout = chain.Layout{Protocol: "quorum", Replicas: 3, SegmentBytes: chain.DefaultSegmentBytes}
 
 // CheckName rejects what cannot name a log, a cursor or a node.
-func CheckName(kind, name string) error {
-	if !validName.MatchString(name) {
-		return api.Errorf(api.Error_INVALID,
-			"%.200q cannot name a %s: use up to 128 letters, digits, dots, dashes and underscores", name, kind)
-	}
-	return nil
-}
+func CheckName(kind, name string) error { return metastore.CheckName(kind, name) }
 
 // Create makes a log. Repeating a request is not an error.
 func (c *Controller) Create(t *loop.Task, name string, request chain.SwapRequest) (*virtuallog.Log, error) {
-	if err := CheckName("log", name); err != nil {
-		return nil, err
-	}
 	log, err := c.logs.Latest(t, name)
 	if errors.Is(err, metastore.NoSuchLog(name)) {
 		log, err = c.create(t, name, request)
@@ -107,8 +94,13 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 		if err := c.logs.Store.CheckWritable(t); err != nil {
 			return err
 		}
+		// This waits for disks, so it comes before the seal, after which the sequencer soon opens another segment.
+		announced := log.Chain.Open().Number
+		if err := c.BeforeDelete(t, log.Chain.ID, announced); err != nil {
+			return err
+		}
 		open, successor := log.Chain.Open(), log.Chain.Successor
-		err := c.Handovers.EndSuccessor(t, log)
+		err := c.logs.Store.Prepare(t, func() error { return c.Handovers.EndSuccessor(t, log) })
 		if errors.Is(err, handover.ErrRival) {
 			log.Changed.WaitFor(t, pollEvery)
 			continue
@@ -122,8 +114,10 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 		if err != nil && open.Restored == nil {
 			return fmt.Errorf("the log must be sealed before it is deleted (if its nodes are gone for good, see 'switchyard log accept-loss'): %w", err)
 		}
-		if err := c.BeforeDelete(t, log.Chain.ID, open.Number); err != nil {
-			return err
+		if open.Number != announced {
+			if err := c.BeforeDelete(t, log.Chain.ID, open.Number); err != nil {
+				return err
+			}
 		}
 		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID, successor.Identity(), request); err != nil {
 			return err

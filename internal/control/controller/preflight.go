@@ -3,8 +3,10 @@ package controller
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -22,19 +24,54 @@ type preflight struct {
 	passed uint64
 }
 
+// A swap can also fail where no preflight would, as when its begin never commits. It is then set aside
+// for as long as it has been failing, so that it neither stops the log over and over nor holds up other handovers.
+type setback struct {
+	swap uint64
+	// err is its last failure, and first and last are the times of its failures.
+	err         error
+	first, last time.Time
+}
+
+// maxSetback is the longest that a swap is set aside.
+const maxSetback = 30 * time.Second
+
+// noteSetback takes note of a handover that has failed to make a swap.
+func (s *logState) noteSetback(request *chain.SwapRequest, err error) {
+	if s.setback.swap != request.ID {
+		s.setback = setback{swap: request.ID, first: s.Now()}
+	}
+	s.setback.err, s.setback.last = err, s.Now()
+}
+
+func (s *logState) isSetAside(request *chain.SwapRequest) bool {
+	b := s.setback
+	return request != nil && request.ID == b.swap && s.Since(b.last) < min(b.last.Sub(b.first), maxSetback)
+}
+
 // pendingSwap returns the swap that the next handover should make, or nil.
 func (s *logState) pendingSwap() *chain.SwapRequest {
-	c := s.log.Chain
-	if c.Swap != nil && c.Swap.Layout.Protocol != c.Open().Placement.Protocol && c.Swap.ID != s.preflight.passed {
-		return nil
+	if request := s.log.Chain.Swap; !s.untried() && !s.isSetAside(request) {
+		return request
 	}
-	return c.Swap
+	return nil
+}
+
+// untried reports whether a swap to another protocol has yet to pass its preflight.
+func (s *logState) untried() bool {
+	c := s.log.Chain
+	return c.Swap != nil && c.Swap.Layout.Protocol != c.Open().Placement.Protocol && c.Swap.ID != s.preflight.passed
+}
+
+// usable returns the nodes of a swap request that could take a segment. The rest are passed over, like those that are down.
+func (s *logState) usable(request *chain.SwapRequest) []string {
+	return slices.DeleteFunc(slices.Clone(request.Nodes), func(name string) bool { return s.placer.Health(name) >= placement.Degraded })
 }
 
 // needsPreflight reports whether it is for this node to try a pending swap: it is the
 // sequencer, or it has failed to take over on the protocol that the log has now.
 func (s *logState) needsPreflight() bool {
-	return !s.log.Deleted && s.log.Chain.Swap != s.pendingSwap() && (s.sequencers.Sequencer(s.log) != nil || s.stuck != nil)
+	return !s.log.Deleted && s.untried() && (s.sequencers.Sequencer(s.log) != nil || s.stuck != nil)
 }
 
 // reviewPreflight starts one if it is needed. A later swap does not wait for the preflight of an earlier.
@@ -60,7 +97,7 @@ func (s *logState) reviewPreflight() {
 }
 
 func (s *logState) try(t *loop.Task, request *chain.SwapRequest) error {
-	candidates := s.placer.Candidates(append([]string{s.Name}, request.Nodes...)...)
+	candidates := s.placer.Candidates(append([]string{s.Name}, s.usable(request)...)...)
 	if len(candidates) == 0 {
 		return errors.New("this node is not in the cluster")
 	}
@@ -74,10 +111,12 @@ func (s *logState) try(t *loop.Task, request *chain.SwapRequest) error {
 
 // preflightProblem says why a swap is not being made, or is empty.
 func (s *logState) preflightProblem() string {
-	if !s.needsPreflight() || !s.preflight.task.Running() || s.preflight.err == nil {
+	c, err := s.log.Chain, s.preflight.err
+	if s.isSetAside(c.Swap) {
+		err = s.setback.err
+	} else if !s.needsPreflight() || !s.preflight.task.Running() || err == nil {
 		return ""
 	}
-	c := s.log.Chain
 	return fmt.Sprintf("log %q cannot swap to %s, and stays on %s meanwhile: %v; to call the swap off: switchyard swap %[1]s --to %[3]s",
-		c.Name, c.Swap.Layout.Protocol, c.Open().Placement.Protocol, s.preflight.err)
+		c.Name, c.Swap.Layout.Protocol, c.Open().Placement.Protocol, err)
 }

@@ -128,7 +128,7 @@ func (s *logState) standbyIsReady(t *loop.Task) bool {
 func (s *logState) planNext(cause *cause, request *chain.SwapRequest) (*chain.Successor, error) {
 	layout, preferred := s.log.Chain.Layout, []string{s.Name}
 	if request != nil {
-		layout, preferred = request.Layout, append(preferred, request.Nodes...)
+		layout, preferred = request.Layout, append(preferred, s.usable(request)...)
 	}
 	if layout.Replicas == 1 { // The swap request may have been made before an earlier one gave the log more.
 		layout.Replicas = s.log.Chain.Layout.Replicas

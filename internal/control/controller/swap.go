@@ -64,12 +64,17 @@ func (c *Controller) storeRequest(t *loop.Task, log *virtuallog.Log, request cha
 		began time.Time
 	)
 	for !log.Chain.KnowsRequest(request.ID) {
-		settled, asked := request, false
-		err := c.awaitNodes(t, func() error {
-			settled = request
-			_, err := c.completeRequest(&settled, log.Chain.Layout)
+		var (
+			settled chain.SwapRequest
+			base    chain.Layout // what its blanks were filled from
+			asked   bool
+		)
+		settle := func(layout chain.Layout) error {
+			settled, base = request, layout
+			_, err := c.completeRequest(&settled, base)
 			return err
-		})
+		}
+		err := c.awaitNodes(t, func() error { return settle(log.Chain.Layout) })
 		if log.Chain.KnowsRequest(request.ID) {
 			return nil // An earlier try got through meanwhile.
 		} else if err != nil {
@@ -82,6 +87,12 @@ func (c *Controller) storeRequest(t *loop.Task, log *virtuallog.Log, request cha
 			asked = c.Swap == nil || t.Since(began) >= swapTimeout
 			if !asked {
 				return nil, nil
+			}
+			// Another swap has been made since, which this one's blanks must not undo.
+			if c.Layout != base && !c.KnowsRequest(request.ID) {
+				if err := settle(c.Layout); err != nil {
+					return nil, err
+				}
 			}
 			return c.RequestSwap(settled), nil
 		})

@@ -8,6 +8,7 @@
 //  2. It ends the open segment, by a seal or by the sequencer's own word.
 //  3. It writes the successor's begin, which says where, with appends right behind it.
 //     When the begin commits, the handover is decided and appends are answered.
+//     A successor on other nodes also needs the votes of its guards, which it gets meanwhile.
 //  4. It records the handover in the chain.
 //
 // Appends wait only for steps 2 and 3, in which the metadata store has no part.
@@ -42,14 +43,24 @@ type Driver struct {
 
 	// brokenSeals says what is wrong with each protocol whose seal has failed its audit.
 	brokenSeals map[string]string
+	// votes has this node's latest for each log, as a guard. See guard.go.
+	votes map[*virtuallog.Log]vote
 
+	// BeforeEnd, if set, must succeed before the open segment of the log with an ID is ended for a successor.
+	BeforeEnd func(t *loop.Task, log uint64, next *chain.Successor) error
 	// OnHandover, if set, is told of each handover that this node wins.
 	OnHandover func(kind chain.Kind, pause time.Duration)
 }
 
 // New returns a node's driver.
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers *sequencer.Host, witnesses func() int, logger *slog.Logger) *Driver {
-	return &Driver{Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, witnesses: witnesses, logger: logger, brokenSeals: map[string]string{}}
+	d := &Driver{
+		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, witnesses: witnesses, logger: logger,
+		brokenSeals: map[string]string{}, votes: map[*virtuallog.Log]vote{},
+	}
+	voteMethod.Handle(e, d.serveVote)
+	logs.OnChange(d.forgetVote)
+	return d
 }
 
 // A Plan is what the controller has decided about one handover.
@@ -87,12 +98,24 @@ func (d *Driver) Run(t *loop.Task, log *virtuallog.Log, plan Plan) error {
 	if err := h.prepare(t); err != nil || !t.Running() {
 		return err
 	}
+	prepared := log.Chain.Successor
+	if prepared != nil && d.BeforeEnd != nil {
+		if err := d.BeforeEnd(t, log.Chain.ID, prepared); err != nil {
+			return err
+		}
+	}
 	own := d.sequencers.Successor(log)
-	if own == nil || !own.Waiting() {
+	if own != nil {
+		own.AwaitSaved(t)
+	}
+	if own == nil || !own.Waiting() || log.Chain.SuccessorID() != prepared.Identity() {
 		return errors.New("another node has replaced the successor")
 	}
 	next := *log.Chain.Successor
 	next.Origin = plan.Origin
+	if plan.Next != nil {
+		next.Guards = plan.Next.Guards // A node of an older version may have rewritten the chain without them.
+	}
 
 	if err := h.endOld(t, next); err != nil {
 		return err
@@ -109,6 +132,9 @@ func (d *Driver) Run(t *loop.Task, log *virtuallog.Log, plan Plan) error {
 func (h *handover) prepare(t *loop.Task) error {
 	if h.Next == nil {
 		return nil
+	}
+	if !h.Broken() && h.Since.IsZero() { // Otherwise the open segment has stopped, perhaps for want of those very nodes.
+		h.Next.Guards = h.chooseGuards(h.old, h.Next)
 	}
 	err := h.record(t, h.log, h.Next, h.Broken, func(t *loop.Task) error {
 		if h.Broken() {
@@ -153,7 +179,11 @@ func (h *handover) begin(t *loop.Task, next chain.Successor) error {
 	if err != nil {
 		return err
 	}
-	return h.sequencers.Begin(t, h.log, h.log.Chain.HandOver(end, next), h.Since)
+	var vote func(*loop.Task) error
+	if len(next.Guards) > 0 {
+		vote = func(t *loop.Task) error { return h.poll(t, h.log, &next, true) }
+	}
+	return h.sequencers.Begin(t, h.log, h.log.Chain.HandOver(end, next), h.Since, vote)
 }
 
 // boundary returns where the successor begins. That is the end which was found for the

@@ -108,13 +108,26 @@ func (d *Driver) EndSuccessor(t *loop.Task, log *virtuallog.Log) error {
 	if s == nil {
 		return nil
 	}
+	own := d.sequencers.Successor(log)
+	standsIn := own != nil && own.State() == sequencer.Failed
 	if s.Sequencer != d.Name && !d.peers.Lost(s.Sequencer, s.Incarnation, log.Opened) {
-		if progress, err := sequencer.AskProgress(t, d.Endpoint, log, s); err == nil && (progress.Decided != nil || progress.Working && !d.outOfTouch(s)) {
-			return ErrRival
+		if progress, err := sequencer.AskProgress(t, d.Endpoint, log, &s.Segment); err == nil {
+			if progress.Decided != nil || progress.Working && !d.outOfTouch(s) {
+				return ErrRival
+			}
+			standsIn = progress.Failed != nil
+		}
+	}
+	// It answers the log's tail checks, which would be lost for nothing if the store could not record another.
+	if standsIn {
+		if err := d.logs.Store.CheckWritable(t); err != nil {
+			return err
 		}
 	}
 	end, err := d.end(t, log, &s.Segment, nil)
-	if err != nil {
+	if err != nil && len(s.Guards) > 0 && d.poll(t, log, s, false) == nil {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("%w on %s: %w", ErrUnended, s.Sequencer, err)
 	} else if end.Offset == 0 {
 		return nil

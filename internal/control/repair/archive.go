@@ -26,14 +26,23 @@ func (k *Repairer) scrubArchives(t *loop.Task) {
 }
 
 func (k *Repairer) scrubArchived(t *loop.Task, w *logState, s *chain.Segment) {
-	bytes := s.End.Bytes * uint64(len(chain.Sites(s.Placement)))
-	k.Scrubbed += bytes
-	t.Sleep(k.spend(bytes))
+	k.payForScrub(t, s.End.Bytes*uint64(len(chain.Sites(s.Placement))))
 	store := k.logs.Protocols[s.Placement.Protocol]
 	// A segment that was trimmed or moved meanwhile is expected to be gone.
 	if err := store.Fill(t, s.Placement, s.End.Offset, lacking); err != nil && w.has(s) {
 		k.logger.Warn("an archived segment is damaged, or cannot be read", "log", w.Name(), "segment", s.Number, "error", err)
 		k.revise(t, w, []*chain.Segment{s.Revised(func(s *chain.Segment) { s.Whole = false })})
+	}
+}
+
+// payForScrub waits until so many bytes are within the rate. The scrub and the copying take turns at that, so each of
+// the scrub's turns is only as large as what was copied since its last, or else too short to hold anything up.
+func (k *Repairer) payForScrub(t *loop.Task, bytes uint64) {
+	const turnsPerSecond = 64
+	for copied := k.Copied; bytes > 0; {
+		turn := min(bytes, max(k.Copied-copied, k.options.Rate/turnsPerSecond, 1))
+		k.Scrubbed, copied, bytes = k.Scrubbed+turn, k.Copied, bytes-turn
+		t.Sleep(k.spend(turn))
 	}
 }
 

@@ -36,3 +36,19 @@ func TestABackupKeepsTheCursorsAndTheAccessTokens(t *testing.T) {
 		require.Equal(t, "shop", restored.AccessTokens.Page(0).AccessTokens[0].Principal)
 	})
 }
+
+func TestALogWhoseOlderSegmentIsOutOfReachIsNotWhole(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.create(chain.Layout{}, "n3", "n4", "n5")
+		r.append(1)
+		r.swap("n1", "n2", "n3")
+		r.awaitRepaired()
+		r.kill("n4")
+		r.kill("n5")
+		r.Sleep(time.Second)
+		require.True(t, r.home().Repairer.HistoryInReach(r.Task, r.chain()))
+		r.kill("n3")
+		r.Sleep(time.Second)
+		require.False(t, r.home().Repairer.HistoryInReach(r.Task, r.chain()))
+	})
+}

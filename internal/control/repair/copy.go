@@ -84,7 +84,8 @@ func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 // source reads a sealed segment, checked and at the repairer's pace, for as long as
 // that version is in the chain.
 func (k *Repairer) source(w *logState, s *chain.Segment) loglet.Source {
-	last, resumed, chunk := s.Beginning(), k.Now(), chunkBytes
+	var last batch.Batch
+	resumed, chunk := k.Now(), chunkBytes
 	return func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
 		if !w.has(s) {
 			return nil, errOvertaken
@@ -93,11 +94,11 @@ func (k *Repairer) source(w *logState, s *chain.Segment) loglet.Source {
 		if err != nil {
 			return nil, fmt.Errorf("%w batch %d: %w", errUnreadable, from, err)
 		}
-		if last.Offset == from && batches[0].Start() != last {
+		if from == 0 && batches[0].Start() != s.Beginning() || last != nil && last.End().Offset == from && !batches[0].Follows(last) {
 			return nil, fmt.Errorf("batch %d does not match the segment's checksum", from)
 		}
-		last = batches[len(batches)-1].End()
-		bytes, took := last.Bytes-batches[0].Start().Bytes, t.Since(resumed)
+		last = batches[len(batches)-1]
+		bytes, took := uint64(batch.Size(batches)), t.Since(resumed)
 		k.Copied += bytes
 		t.Sleep(max(restAfter(bytes, took, k.options.Rate), k.spend(bytes)))
 		resumed, chunk = t.Now(), chunkAfter(took, k.options.Rate)
@@ -145,12 +146,20 @@ func (k *Repairer) verify(t *loop.Task, w *logState, s *chain.Segment, p loglet.
 		}
 		at += loglet.Offset(len(batches))
 	}
-	others := slices.DeleteFunc(slices.Clone(k.view.up), func(name string) bool { return name == k.Name })
+	if err := k.proveShared(t, p); err != nil {
+		return err
+	}
+	others := k.others()
 	if len(others) == 0 {
 		return nil
 	}
 	_, err := verifyMethod.Call(t, k.Endpoint, others[t.Rand.IntN(len(others))], &moved, verifyTimeout)
 	return err
+}
+
+// others names the other nodes that are up.
+func (k *Repairer) others() []string {
+	return slices.DeleteFunc(slices.Clone(k.view.up), func(name string) bool { return name == k.Name })
 }
 
 const verifyTimeout = 10 * time.Second

@@ -38,6 +38,11 @@ func (k *Repairer) collectGarbage() {
 // there may be thousands of items for it and each may cost a timeout.
 func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 	garbage, failure := k.logs.Store.Garbage(t, bin)
+	if len(garbage) > 0 {
+		if err := k.logs.Store.BeforeDeletion(t); err != nil {
+			return err
+		}
+	}
 	if len(garbage) > 0 && bin == metastore.Shared {
 		if err := k.BeforeSharedDelete(t); err != nil {
 			return err

@@ -163,7 +163,7 @@ func (log *ticket) mostUrgent() action {
 // that more, it sets an alarm.
 func (l *lane) jobAt(w *logState, number uint64) job {
 	k, s := l.repairer, w.Chain.Segment(number)
-	if s == nil || s.End == nil || w.Deleted || k.caretaker(s) != k.Name {
+	if s == nil || s.End == nil || w.Deleted || k.view.cutOff || k.caretaker(s) != k.Name {
 		return job{}
 	}
 	var wait time.Duration
@@ -172,7 +172,7 @@ func (l *lane) jobAt(w *logState, number uint64) job {
 		// It looks again within the hour, since the clocks may have been corrected by then.
 		wait = min(max(w.Chain.Policy.ArchiveAfter-s.Age(k.peers.Reached()), time.Second), time.Hour)
 	case action != rest && (action == fill) == l.fills:
-		wait = w.retryState(s).left(k.Now())
+		wait = max(w.retryState(s).left(k.Now()), k.forbearance(w, s, action))
 		if wait <= 0 {
 			return job{s, action}
 		}

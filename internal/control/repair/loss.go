@@ -15,6 +15,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -31,7 +32,9 @@ type Loss struct {
 	// Batches counts those of a sealed segment. A batch without entries holds no position, so there may
 	// be some although From equals To. Replay, repair and readers wait for those like for any others.
 	Batches uint64
-	// Saved counts the entries that were intact but could not be proven final, and File says on which node and where they now are.
+	// Kept counts the entries from From on that are intact, and stay in the log.
+	Kept uint64
+	// Saved counts those that are intact, but cannot be proven final. Once they are given up, File says on which node and where they are.
 	Saved uint64
 	File  string
 }
@@ -39,14 +42,16 @@ type Loss struct {
 // Any reports whether there is something to give up.
 func (l Loss) Any() bool { return l.From < l.To || l.Batches > 0 }
 
-// AcceptLoss returns what is lost if a segment ends where its readable
-// batches do. Given a position from which all may be given up, it makes
+// AcceptLoss returns what is lost if a segment keeps only the batches that
+// can be read. Given a position from which all may be given up, it makes
 // that so. Only an operator calls it: no node can tell a machine that is gone from
 // one that is cut off.
 func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position) (lost Loss, err error) {
 	rebuild := log.Chain.Rebuild
 	if err := k.inventoried(log.Chain); err != nil {
 		return Loss{}, err
+	} else if k.beingSalvaged(s) {
+		return Loss{}, api.Errorf(api.Error_REFUSED, "%s is still copying what is left of segment %d: ask again", s.Salvager.Node, s.Number)
 	}
 	var (
 		successor = log.Chain.Successor
@@ -58,54 +63,64 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		}
 	}
 	// An earlier accepted loss has allowed for a successor that it gave up, and for any that came after one.
-	end := k.salvage(t, log, s, !ended && successor.AcceptedEnd == nil && !s.Contested)
-	lost.From = end.Position
-	if s.End == nil {
-		lost.To = log.Chain.Resumption(end, ended)
-	} else {
-		lost.To, lost.Batches = s.End.Position, uint64(s.End.Offset-end.Offset)
-		if end == *s.End {
-			return lost, nil
-		}
+	end, limit := k.salvage(t, log, s, !ended && successor.AcceptedEnd == nil && !s.Contested)
+	if s.End != nil && end == *s.End {
+		return Loss{From: end.Position, To: end.Position}, nil
 	}
-	if err := k.sureOfLoss(s); err != nil {
+	if err := k.sureOfLoss(s.Remains()); err != nil {
 		return Loss{}, err
 	}
-	if giveUp == nil {
-		return lost, nil
+	if end.Offset < limit {
+		if err := k.othersCannotRead(t, s.Remains(), end.Offset); err != nil {
+			return Loss{}, err
+		}
 	}
-	if end.Position < *giveUp {
-		return Loss{}, api.Errorf(api.Error_INVALID, "positions %d to %d cannot be read either, so nothing of segment %d was given up", end.Position, *giveUp, s.Number)
-	}
-	saved, path, err := k.saveUnproven(t, log.Chain, s)
+	left, err := k.survey(t, log.Chain, s, end, limit)
 	if err != nil {
 		return Loss{}, err
 	}
-	if saved > 0 {
-		lost.Saved, lost.File = saved, k.Name+":"+path
+	lost = left.loss(s, log.Chain.Resumption(left.end, ended))
+	if giveUp != nil && lost.From < min(lost.To, *giveUp) {
+		return Loss{}, api.Errorf(api.Error_INVALID, "positions %d to %d cannot be read either, so nothing of segment %d was given up", lost.From, min(lost.To, *giveUp), s.Number)
 	}
-	err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
-		return lossChange(c, s, end, successor, ended, rebuild)
-	})
+	saved, path, err := k.saveIntact(t, log.Chain, leftOut(s, left), giveUp != nil)
+	if err != nil {
+		return Loss{}, err
+	}
+	if lost.Saved = saved; giveUp == nil {
+		return lost, nil
+	} else if saved > 0 {
+		lost.File = k.Name + ":" + path
+	}
+	if s.End != nil && len(left.holes) > 0 {
+		err = k.fillHoles(t, log, s, left.holes, lost)
+	} else {
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+			return lossChange(c, s, left, successor, ended, rebuild)
+		})
+	}
 	if err == nil {
-		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "segment", s.Number, "from", lost.From, "to", lost.To, "saved", saved, "file", path)
+		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "segment", s.Number, "from", lost.From, "to", lost.To, "kept", lost.Kept, "saved", saved, "file", path)
 	}
 	return lost, err
 }
 
-// lossChange ends a segment at a boundary. It is nil if the chain has that already, and fails if the segment, the
+// lossChange ends a segment where its remains do. It is nil if the chain has that already, and fails if the segment, the
 // successor or the rebuild is no longer the one that the loss was worked out from. If ended is set, the successor could be ended.
-func lossChange(c *chain.Chain, s *chain.Segment, end batch.Boundary, successor *chain.Successor, ended bool, rebuild uint64) (*chain.Change, error) {
+func lossChange(c *chain.Chain, s *chain.Segment, left remains, successor *chain.Successor, ended bool, rebuild uint64) (*chain.Change, error) {
+	end := left.end
 	switch now := c.Segment(s.Number); {
 	case now == nil && c.Rebuild == rebuild, now != nil && now.End != nil && *now.End == end:
 		return nil, nil
-	case now != nil && now.End == nil && now.AcceptedEnd != nil && *now.AcceptedEnd == end && (ended || c.Successor == nil || c.Successor.AcceptedEnd != nil):
+	case now != nil && now.End == nil && now.AcceptedEnd != nil && *now.AcceptedEnd == end && left.notedIn(now) && (ended || c.Successor == nil || c.Successor.AcceptedEnd != nil):
 		return nil, nil
 	case c.Rebuild != rebuild || now.Version != s.Version || (now.End == nil) != (s.End == nil),
 		now.End == nil && (now.AcceptedEnd != nil && now.AcceptedEnd.Offset < end.Offset || c.SuccessorID() != successor.Identity()):
 		return nil, api.Errorf(api.Error_UNKNOWN, "segment %d has changed meanwhile", s.Number)
 	case s.End == nil:
-		return c.AcceptLoss(end, ended), nil
+		change := c.AcceptLoss(end, ended)
+		left.noteIn(change.Segments[0])
+		return change, nil
 	}
 	return c.Cut(s, end), nil
 }
@@ -126,16 +141,7 @@ func (k *Repairer) sureOfLoss(s *chain.Segment) error {
 	maybeCutOff := func(format string, args ...any) error {
 		return api.Errorf(api.Error_REFUSED, "%s may be cut off, so ask another node: %s", k.Name, fmt.Sprintf(format, args...))
 	}
-	members, heard := 0, 0
-	for _, n := range k.logs.Store.Nodes() {
-		if n.Metadata {
-			members++
-			if k.peers.Get(n.Name).Up {
-				heard++
-			}
-		}
-	}
-	if members > 0 && heard < (members+1)/2 {
+	if members, heard := k.membersHeard(); 2*heard < members {
 		return maybeCutOff("it hears only %d of the metadata store's %d members", heard, members)
 	}
 	for _, holder := range s.Nodes() {
@@ -148,13 +154,52 @@ func (k *Repairer) sureOfLoss(s *chain.Segment) error {
 	return nil
 }
 
+// othersCannotRead fails unless the batch at an offset is lost to every node that is up. This one may only have lost the mount of
+// an archive, its credentials, or its way to the etcd protocol's members. The last batch is tried too, in case the first is damaged as well.
+func (k *Repairer) othersCannotRead(t *loop.Task, s *chain.Segment, at loglet.Offset) error {
+	asked := &someBatches{*s, []loglet.Offset{at}}
+	if s.End != nil && s.End.Offset-1 > at && k.isArchive(s.Placement.Protocol) && !k.readsAny(t, &someBatches{*s, []loglet.Offset{s.End.Offset - 1}}) {
+		asked.Offsets = append(asked.Offsets, s.End.Offset-1)
+	}
+	return loop.Each(t, k.others(), func(t *loop.Task, _ int, name string) error {
+		switch reads, err := readsMethod.Call(t, k.Endpoint, name, asked, 2*readsTimeout); {
+		case err != nil && k.peers.Get(name).Up:
+			return api.Errorf(api.Error_REFUSED, "%s is up, and does not say whether it can read segment %d: wait for it, or stop it (%v)", name, s.Number, err)
+		case err == nil && *reads:
+			return api.Errorf(api.Error_INVALID, "%s can read what %s cannot of segment %d, so that is not lost: mend the way from %[2]s to its copies, or ask %[1]s", name, k.Name, s.Number)
+		}
+		return nil
+	})
+}
+
+// readsTimeout allows for an archive that hangs, and then for its mirror.
+const readsTimeout = 8 * time.Second
+
+type someBatches struct {
+	Segment chain.Segment
+	Offsets []loglet.Offset
+}
+
+var readsMethod = rpc.Method[someBatches, bool]{Name: "repair.reads"}
+
+func (k *Repairer) readsAny(t *loop.Task, some *someBatches) (reads bool) {
+	_ = t.Within(readsTimeout, func(t *loop.Task) error {
+		return loop.Each(t, some.Offsets, func(t *loop.Task, _ int, at loglet.Offset) error {
+			_, err := k.read(t, &some.Segment, loglet.Range{From: at, To: at + 1, Limit: 1}, 0)
+			reads = reads || err == nil
+			return nil
+		})
+	})
+	return reads
+}
+
 func (k *Repairer) stillHears(p *health.Peer, name string) bool {
 	node, known := k.logs.Store.Node(name)
 	return known && node.State != metastore.Retired && p.Reaches(name)
 }
 
-// salvage returns the boundary up to which a segment can be read.
-func (k *Repairer) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, contested bool) batch.Boundary {
+// salvage returns the boundary up to which a segment can be read, and the offset at which it would have stopped anyway.
+func (k *Repairer) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, contested bool) (batch.Boundary, loglet.Offset) {
 	read, limit := s.Beginning(), batch.Boundary{Offset: math.MaxInt64}
 	if s.End != nil {
 		limit = *s.End
@@ -173,16 +218,16 @@ func (k *Repairer) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, 
 	for batches := range k.readable(t, s, 0, limit.Offset) {
 		read = batches[len(batches)-1].End()
 	}
-	return read
+	return read, limit.Offset
 }
 
 // readable yields a range of a segment's batches in order, up to the first that cannot be read.
 func (k *Repairer) readable(t *loop.Task, s *chain.Segment, from, to loglet.Offset) iter.Seq[[]batch.Batch] {
 	return func(yield func([]batch.Batch) bool) {
-		for failures := 0; from < to && failures < salvageAttempts; {
-			batches, err := k.read(t, s, loglet.Range{From: from, To: to, Limit: chunkBytes}, 0)
+		for failures, limit := 0, chunkBytes; from < to && failures < salvageAttempts; {
+			batches, err := k.read(t, s, loglet.Range{From: from, To: to, Limit: limit}, 0)
 			if err != nil {
-				failures++
+				failures, limit = failures+1, 1 // One damaged batch may have failed the intact ones before it.
 				t.Sleep(salvagePause)
 				continue
 			}
@@ -190,6 +235,7 @@ func (k *Repairer) readable(t *loop.Task, s *chain.Segment, from, to loglet.Offs
 				return
 			}
 			from, failures = batches[len(batches)-1].End().Offset, 0
+			limit = min(2*max(limit, len(batches[0])), chunkBytes)
 		}
 	}
 }

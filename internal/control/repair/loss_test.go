@@ -1,16 +1,26 @@
 package repair_test
 
 import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 func TestAnAcceptedLossDoesNotCoverLaterAppends(t *testing.T) {
@@ -76,6 +86,252 @@ func TestNoMoreIsGivenUpThanTheOperatorWasShown(t *testing.T) {
 		r.Sleep(2 * time.Second)
 		_, err = r.home().AcceptLoss(r.Task, theLog, 0, &shown)
 		require.NoError(t, err)
-		require.Equal(t, shown, r.sealed()[0].End.Position)
+		require.Equal(t, chain.Holes{From: shown, To: lost.To, Batches: lost.Batches}, r.sealed()[0].Holes)
+	})
+}
+
+// requireAllKept accepts the loss of the first segment. Every entry which could be read must stay in the log, and the others give LOST.
+func (r *rig) requireAllKept() {
+	s, readable := r.chain().Segment(0), map[batch.Position]bool{}
+	for at := range loglet.Offset(r.tail + 8) {
+		if batches, err := r.home().Logs.ReadSegment(r.Task, s, loglet.Range{From: at, To: at + 1, Limit: 1}); err == nil {
+			for p := batches[0].Start().Position; p < batches[0].End().Position; p++ {
+				readable[p] = true
+			}
+		}
+	}
+	shown, err := r.home().AcceptLoss(r.Task, theLog, 0, nil)
+	require.NoError(r.t, err)
+	require.Zero(r.t, r.chain().LostTo, "a dry run changes nothing")
+	lost, err := r.home().AcceptLoss(r.Task, theLog, 0, &shown.From)
+	require.NoError(r.t, err)
+	require.Equal(r.t, shown, lost)
+	require.Empty(r.t, r.givenUp)
+	if lost.From < lost.To {
+		require.EqualValues(r.t, len(readable), uint64(lost.From)+lost.Kept)
+	}
+	r.requireOnly(readable)
+
+	again, err := r.home().AcceptLoss(r.Task, theLog, 0, &shown.From)
+	require.NoError(r.t, err)
+	require.Equal(r.t, lost.To-lost.From, again.To-again.From, "a retry is told what was lost")
+
+	// Repair and the archive take it like any other segment.
+	r.awaitRepaired()
+	to := chain.Destination{Protocol: "archive", Location: "file://" + r.t.TempDir()}
+	_, err = r.home().MoveSegments(r.Task, "log", to, &r.chain().Segment(1).Start, "")
+	require.NoError(r.t, err)
+	r.await("it is archived", func() bool { return to.Holds(r.sealed()[0].Placement) })
+	r.requireOnly(readable)
+}
+
+// requireOnly reads from each position on, and each alone. Exactly some must have their entries.
+func (r *rig) requireOnly(readable map[batch.Position]bool) {
+	for from := range r.tail {
+		for _, read := range []gateway.Range{{To: &r.tail}, {To: new(from + 1)}, {To: &r.tail, Follow: true, Stripe: true}} {
+			next := from
+			read.From = &from
+			for chunk, err := range r.home().Gateway.Read(r.Task, r.log(), read) {
+				if err != nil {
+					require.Equal(r.t, api.Error_LOST, api.AsError(err).GetCode(), "from %d: %v", from, err)
+					require.Greater(r.t, api.AsError(err).GetValue(), uint64(next))
+					for ; uint64(next) < min(api.AsError(err).GetValue(), uint64(r.tail)); next++ {
+						require.False(r.t, readable[next], "position %d is intact, and said to be lost", next)
+					}
+					next = *read.To
+				}
+				for _, piece := range chunk.Pieces {
+					for data := range piece.All() {
+						require.True(r.t, readable[next] && bytes.Equal(r.entry(next), data), "position %d has the wrong entry", next)
+						next++
+					}
+				}
+			}
+			require.Equal(r.t, *read.To, next)
+		}
+	}
+}
+
+func TestWhatIsIntactBehindALostBatchIsSaved(t *testing.T) {
+	t.Run("two holes in the last copy", func(t *testing.T) {
+		scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+			r.create(chain.Layout{Replicas: 1}, "n2")
+			r.grow(1, 60, "n1")
+			r.awaitRepaired()
+			r.kill("n2")
+			r.nodes["n2"].damage(20)
+			r.nodes["n2"].damage(40)
+			r.start("n2")
+			r.Sleep(2 * time.Second)
+			r.requireAllKept()
+		})
+	})
+	t.Run("a lost stripe", func(t *testing.T) {
+		scenario(t, repair.Options{}, nodes(4), func(r *rig) {
+			r.create(chain.Layout{Protocol: "striped", Replicas: 1, Stripes: 2}, "n2", "n3")
+			r.grow(1, 60, "n1", "n4")
+			r.awaitRepaired()
+			holders := slices.DeleteFunc(r.sealed()[0].Placement.Nodes(), func(name string) bool { return name == "n1" })
+			r.kill(holders[0])
+			r.Sleep(2 * time.Second)
+			r.requireAllKept()
+		})
+	})
+	t.Run("a damaged block of an archive", func(t *testing.T) {
+		scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+			r.create(chain.Layout{})
+			r.grow(1, 120)
+			dir := t.TempDir()
+			to := chain.Destination{Protocol: "archive", Location: "file://" + dir}
+			_, err := r.home().MoveSegments(r.Task, "log", to, &r.tail, "")
+			require.NoError(t, err)
+			r.await("it is archived", func() bool { return to.Holds(r.sealed()[0].Placement) })
+			parts, _ := filepath.Glob(filepath.Join(dir, "*", "*.000000"))
+			require.Len(t, parts, 1)
+			data, err := os.ReadFile(parts[0])
+			require.NoError(t, err)
+			data[len(data)/2]++
+			require.NoError(t, os.WriteFile(parts[0], data, 0o600))
+			r.requireAllKept()
+		})
+	})
+}
+
+// The only copy is on a node that is up, and one kind of request to it is lost for a while.
+func TestNothingIsGivenUpWhileWhatLiesBehindALostBatchIsOnlyOutOfReach(t *testing.T) {
+	for _, method := range []string{"quorum.stored", "quorum.bulkread"} {
+		t.Run(method, func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+				r.create(chain.Layout{Replicas: 1}, "n2")
+				r.grow(1, 60, "n1")
+				r.awaitRepaired()
+				r.kill("n2")
+				r.nodes["n2"].damage(0)
+				r.start("n2")
+				r.Sleep(2 * time.Second)
+				r.lost = method
+				_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+				require.ErrorContains(t, err, "may be intact")
+				r.lost = ""
+				r.requireAllKept()
+			})
+		})
+	}
+}
+
+func TestTheIntactEntriesBehindALostBatchStayInTheLog(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{Replicas: 1}, "n2")
+		r.grow(1, 60, "n1")
+		r.awaitRepaired()
+		r.kill("n2")
+		r.nodes["n2"].damage(20)
+		r.start("n2")
+		r.Sleep(2 * time.Second)
+		lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		require.NoError(t, err)
+		require.Zero(t, lost.Saved, "entries that can be read have been moved from the log to a file")
+		require.EqualValues(t, 60, r.sealed()[0].End.Position)
+		r.awaitTidy()
+	})
+}
+
+// Every node restarts, so the next sequencer has no table, and its replay comes to the hole.
+func TestAnOpenSegmentKeepsWhatIsIntactBehindALostBatch(t *testing.T) {
+	for _, entries := range []int{0, 20} {
+		t.Run(fmt.Sprint("damage after ", entries, " entries"), func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+				r.create(chain.Layout{Replicas: 1}, "n2")
+				r.append(60)
+				r.restartAll(func() { r.nodes["n2"].damage(entries) })
+				r.requireAllKept()
+			})
+		})
+	}
+}
+
+// The next sequencer crosses the hole of a sealed segment in its replay, and stops at that of one which was open.
+func TestAFenceThatWasRaisedBehindALostBatchHolds(t *testing.T) {
+	for name, sealed := range map[string]bool{"open": false, "sealed": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+				underFence := func(fence uint64) dedup.Answer {
+					record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(fence)), Fence: fence, HasEpoch: true}
+					tail, err := r.home().Gateway.Tail(r.Task, r.log())
+					require.NoError(t, err)
+					record.Epoch = tail.Epoch
+					record.Sign()
+					answers, err := loop.Await(r.Task, func(done func([]dedup.Answer, error)) { r.home().Gateway.Append(r.log(), []batch.Record{record}, done) })
+					require.NoError(t, err)
+					return answers[0]
+				}
+				r.create(chain.Layout{Replicas: 1}, "n2")
+				r.append(60)
+				require.Zero(t, underFence(7).Code)
+				if sealed {
+					r.swap("n1")
+				}
+				r.restartAll(func() { r.nodes["n2"].damage(20) })
+				r.requireAllKept()
+				r.restartAll(func() {})
+				require.Equal(t, api.Error_FENCED, underFence(3).Code)
+			})
+		})
+	}
+}
+
+func (r *rig) restartAll(meanwhile func()) {
+	names := slices.Sorted(maps.Keys(r.nodes))
+	for _, name := range names {
+		r.kill(name)
+	}
+	meanwhile()
+	for _, name := range names {
+		r.start(name)
+	}
+	r.Sleep(3 * time.Second)
+}
+
+// The node with the lost stripe returns, and its copy is deleted.
+func TestWhatWasGivenUpInsideASegmentDoesNotComeBack(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
+		r.create(chain.Layout{Protocol: "striped", Replicas: 1, Stripes: 2}, "n2", "n3")
+		r.grow(1, 20, "n1", "n4")
+		r.awaitRepaired()
+		for _, err := range r.home().Gateway.Read(r.Task, r.log(), gateway.Range{To: &r.tail, Follow: true}) { // This fills the cache.
+			require.NoError(t, err)
+		}
+		away := slices.DeleteFunc(r.sealed()[0].Placement.Nodes(), func(name string) bool { return name == "n1" })[0]
+		r.kill(away)
+		r.Sleep(2 * time.Second)
+		lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		require.NoError(t, err)
+		r.start(away)
+		r.awaitTidy()
+		readable := map[batch.Position]bool{}
+		for p := range r.tail {
+			readable[p] = p%2 != lost.From%2
+		}
+		r.requireOnly(readable)
+	})
+}
+
+func TestACopyWithFillersThatItsNodeLeavesHalfDoneLosesNothing(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
+		r.create(chain.Layout{Protocol: "striped", Replicas: 1, Stripes: 2}, "n2", "n3")
+		r.grow(1, 60, "n1", "n4")
+		r.awaitRepaired()
+		away := slices.DeleteFunc(r.sealed()[0].Placement.Nodes(), func(name string) bool { return name == "n1" || name == "n4" })[0]
+		r.kill(away)
+		r.Sleep(2 * time.Second)
+		asked := r.nodes["n4"].Engine
+		asked.Go(func(t *loop.Task) { _, _ = asked.AcceptLoss(t, theLog, 0, new(batch.Position)) })
+		r.await("the copy has begun", func() bool { return r.sealed()[0].Salvager != nil })
+		r.kill("n4")
+		r.start("n4")
+		r.start(away)
+		r.awaitRepaired()
+		r.awaitTidy()
+		r.requireReadable()
 	})
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -49,7 +50,7 @@ func (k *Repairer) round(t *loop.Task, w *logState, jobs []job) {
 	versions = nil
 	for _, j := range jobs {
 		s := w.Chain.Segment(j.Number)
-		if s == nil || w.Deleted || s.Version != j.Version || j.action != fill && s.Moving == nil {
+		if s == nil || w.Deleted || s.Version != j.Version || j.action != fill && (s.Moving == nil || s.Salvager != nil || k.calledOff(w.Chain, s, *s.Moving)) {
 			continue
 		}
 		changes := k.view.changes
@@ -67,7 +68,17 @@ func (k *Repairer) round(t *loop.Task, w *logState, jobs []job) {
 	}
 
 	// 3. Switch to them, which condemns what they replace.
-	k.revise(t, w, versions)
+	_ = k.update(t, w, func(c *chain.Chain) *chain.Change {
+		return c.Revise(slices.DeleteFunc(slices.Clone(versions), func(next *chain.Segment) bool {
+			s := c.Segment(next.Number)
+			return s != nil && k.calledOff(c, s, next.Placement)
+		}))
+	})
+}
+
+// calledOff reports whether the order or the policy that sent a segment to another protocol or archive has changed since.
+func (k *Repairer) calledOff(c *chain.Chain, s *chain.Segment, target loglet.Placement) bool {
+	return target.ID != s.Placement.ID && !k.destination(c, s).Holds(target)
 }
 
 // has reports whether s is still the chain's version of its segment.
@@ -82,6 +93,9 @@ func (k *Repairer) carry(t *loop.Task, w *logState, s *chain.Segment, action act
 	target := s.Placement
 	if action != fill {
 		target = *s.Moving
+		if err := k.checkRoom(t, s, target); err != nil {
+			return nil, err
+		}
 	}
 	// Only a member that the segment has already may be passed over. So a switch
 	// gives up a copy only for a whole one, and never loses a batch.

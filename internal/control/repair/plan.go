@@ -25,7 +25,7 @@ const (
 
 func (k *Repairer) nextAction(w *logState, s *chain.Segment) action {
 	switch {
-	case s.End == nil || s.Empty() || s.Unplaced() || w.Chain.Recovery != nil || k.outOfReach(s.Placement):
+	case s.End == nil || s.Empty() || s.Unplaced() || w.Chain.Recovery != nil || k.outOfReach(s.Placement) || k.beingSalvaged(s):
 		return rest
 	case replacing(s) || anyGroup(s.Placement, k.improvable):
 		return replace
@@ -79,14 +79,17 @@ func (k *Repairer) destination(c *chain.Chain, s *chain.Segment) chain.Destinati
 	return chain.Destination{}
 }
 
-// migrationTarget is the part of destination that an operator asked for. It never brings a
-// segment back from an archive, to which the policy would only return it.
+// migrationTarget is the part of destination that an operator asked for.
 func (k *Repairer) migrationTarget(c *chain.Chain, s *chain.Segment) chain.Destination {
-	if s.Number >= c.Migration.Below || s.Empty() || c.Migration.Holds(s.Placement) ||
-		k.isArchive(s.Placement.Protocol) && !k.isArchive(c.Migration.Protocol) {
+	if !k.sends(c.Migration, s) {
 		return chain.Destination{}
 	}
 	return c.Migration.Destination
+}
+
+// sends reports whether a target wants a segment moved. It never brings one back from an archive, to which the policy would only return it.
+func (k *Repairer) sends(target chain.MigrationTarget, s *chain.Segment) bool {
+	return s.Number < target.Below && !s.Empty() && !target.Holds(s.Placement) && (!k.isArchive(s.Placement.Protocol) || k.isArchive(target.Protocol))
 }
 
 func (k *Repairer) awaitsArchive(c *chain.Chain, s *chain.Segment) bool {
@@ -101,7 +104,7 @@ func (k *Repairer) isArchive(protocol string) bool {
 
 // onCourse reports whether a segment has a move that suits the action, and can still be finished.
 func (k *Repairer) onCourse(c *chain.Chain, s *chain.Segment, action action) bool {
-	if s.Moving == nil || anyMember(*s.Moving, func(m loglet.Member) bool { return !s.Placement.Has(m) && k.unwanted(m) }) {
+	if s.Moving == nil || s.Salvager != nil || anyMember(*s.Moving, func(m loglet.Member) bool { return !s.Placement.Has(m) && k.unwanted(m) }) {
 		return false
 	}
 	if action == replace {
@@ -184,7 +187,7 @@ func (k *Repairer) place(to chain.Destination, c *chain.Chain, candidates []logl
 	return &p, nil
 }
 
-// candidates ranks the nodes that take new copies, as companions of some others.
+// candidates ranks the nodes that take new copies, as companions of some others. Those without room come last.
 func (k *Repairer) candidates(beside ...string) []loglet.Member {
 	var members []loglet.Member
 	for _, c := range k.placer.Candidates(beside...) {
@@ -192,5 +195,12 @@ func (k *Repairer) candidates(beside ...string) []loglet.Member {
 			members = append(members, c.Member)
 		}
 	}
+	rank := func(m loglet.Member) int {
+		if k.cramped(m.Node, 0) {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(members, func(a, b loglet.Member) int { return rank(a) - rank(b) })
 	return members
 }

@@ -72,8 +72,13 @@ type Repairer struct {
 	strikes map[uint64]int
 	// suspects are this node's copies that may lack something.
 	suspects map[uint64]bool
+	// unscrubbed says why the last scrub of a copy failed, and checked is set once all have been compared with the chains.
+	unscrubbed map[uint64]error
+	checked    bool
 	// obstacles has, for a retiring node, a segment that needed it at the last look.
 	obstacles map[string]address
+	// probed is the latest proof that every node sees each archive which has been written to lately.
+	probed map[string]proof
 	// notOwned is set if the last attempt to delete garbage met some that another cluster owns.
 	notOwned *chain.NotOwnerError
 
@@ -89,6 +94,8 @@ type logState struct {
 	followed time.Time // when the trim point was last brought up to the cursors
 	// retryStates are the segments on which this node's last action did not finish the work, by number.
 	retryStates map[uint64]*retryState
+	// doubts are the moves that this node would call off if it heard a majority, by their segments' numbers.
+	doubts map[uint64]doubt
 	// alarms are set for the segments that time alone will give a job, by number.
 	alarms map[uint64]*background.Timer
 	// head is that of the chain before the last change.
@@ -115,6 +122,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 			ScrubArchiveEvery: cmp.Or(o.ScrubArchiveEvery, o.ScrubEvery, Defaults.ScrubEvery),
 		},
 		logStates: map[*virtuallog.Log]*logState{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
+		probed: map[string]proof{},
 	}
 	k.fills, k.moves = newLane(k, true), newLane(k, false)
 	k.viewRefresh = k.newJob("refreshing the view of the nodes", background.After(0), k.refreshView)
@@ -127,6 +135,9 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	peers.OnChange(k.viewRefresh.Trigger)
 	disk.OnMiss(k.suspect)
 	verifyMethod.Serve(e, k.serveVerify)
+	crampedMethod.Handle(e, k.serveCramped)
+	probeMethod.Serve(e, k.serveProbe)
+	readsMethod.Serve(e, func(t *loop.Task, _ string, some *someBatches) (*bool, error) { return new(k.readsAny(t, some)), nil })
 	lacksMethod.Handle(e, k.takeLack)
 	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) { reply(new(k.problems(*about)), nil) })
 	e.Go(k.scrub)
@@ -149,7 +160,7 @@ func (k *Repairer) chainChanged(log *virtuallog.Log) {
 	} else {
 		w := k.logStates[log]
 		if w == nil {
-			w = &logState{Log: log, head: log.Chain.Head, alarms: map[uint64]*background.Timer{}}
+			w = &logState{Log: log, head: log.Chain.Head, alarms: map[uint64]*background.Timer{}, doubts: map[uint64]doubt{}}
 			w.trimming = k.newJob("trimming a log", background.After(0), func(t *loop.Task) error { return k.trim(t, w) })
 			w.dating = k.newJob("dating segments", background.After(0), func(t *loop.Task) error { return k.date(t, w) })
 			k.logStates[log] = w
@@ -176,6 +187,7 @@ func (w *logState) forget(below uint64) {
 	for number := w.head.First; number < below; number++ {
 		w.alarms[number].Stop()
 		delete(w.alarms, number)
+		delete(w.doubts, number)
 		delete(w.retryStates, number)
 	}
 }

@@ -64,3 +64,30 @@ func (k *Repairer) noteFailure(w *logState, s *chain.Segment, err error) {
 	}
 	w.retryStates[s.Number] = b
 }
+
+// A doubt is a version of a segment whose move seems to lead to nodes that are gone, and how long that version is given.
+type doubt struct {
+	version  int
+	since    time.Time
+	patience time.Duration
+}
+
+// forbearance is how much longer a node that hears no majority leaves alone a move which it would call off. The move's nodes
+// may only be cut off from it. If they are, they start another, so each gets twice as long as the last, and one is finished.
+func (k *Repairer) forbearance(w *logState, s *chain.Segment, action action) time.Duration {
+	if 2*len(k.view.up) > len(k.logs.Store.Nodes()) {
+		delete(w.doubts, s.Number)
+		return 0
+	}
+	if action == fill || s.Moving == nil || k.onCourse(w.Chain, s, action) {
+		return 0
+	}
+	d := w.doubts[s.Number]
+	if d.version != s.Version || d.patience == 0 {
+		d = doubt{s.Version, k.Now(), min(max(2*d.patience, k.options.RepairAfter), maxForbearance)}
+		w.doubts[s.Number] = d
+	}
+	return d.patience - k.Since(d.since)
+}
+
+const maxForbearance = 24 * time.Hour

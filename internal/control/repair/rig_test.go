@@ -55,8 +55,14 @@ type rig struct {
 	tail     batch.Position
 	// entryBytes, if set, shortens or lengthens the entries.
 	entryBytes int
-	// isolated names a node that reaches only the metadata store.
+	// isolated names a node that reaches only the metadata store, or several that reach each other too.
 	isolated string
+	// lost is a method whose requests between nodes are lost.
+	lost string
+	// older names a node whose version has no probe of archives.
+	older string
+	// givenUp is what accepted losses have written to files.
+	givenUp []byte
 }
 
 // A node is a machine, and the engine that runs on it unless that is nil.
@@ -138,7 +144,13 @@ type port struct {
 
 func (p *port) Send(to string, f rpc.Frame) {
 	p.incarnation.After(100*time.Microsecond, func() {
-		if n := p.nodes[to]; n.Engine != nil && (to == p.isolated) == (p.from == p.isolated) {
+		if _, _, method, _ := f.Parse(); p.lost != "" && string(method) == p.lost {
+			return
+		}
+		if to == p.older {
+			f.Head = bytes.Replace(f.Head, []byte("repair.probe"), []byte("repair.later"), 1)
+		}
+		if n, isolated := p.nodes[to], strings.Fields(p.isolated); n.Engine != nil && slices.Contains(isolated, to) == slices.Contains(isolated, p.from) {
 			n.Receive(p.from, f)
 		}
 	})
@@ -160,6 +172,10 @@ func (r *rig) start(name string) {
 		Self:     metastore.Node{Name: name, Zone: n.zone, Disk: n.identity},
 		Endpoint: rpc.NewEndpoint(l, name, p), KV: p, Disk: store,
 		Limits: dedup.DefaultLimits, Upkeep: r.options, Logger: slog.New(slog.DiscardHandler),
+		SaveUnproven: func(name string, lines []byte) (string, error) {
+			r.givenUp = append(r.givenUp, lines...)
+			return name, nil
+		},
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
 			(&quorum.Replica{Incarnation: e.Incarnation, Disk: n.identity, Store: store}).Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)

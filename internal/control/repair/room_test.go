@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 func TestALogsAdminCannotFillTheMetadataStore(t *testing.T) {
@@ -38,5 +41,56 @@ func TestALogsAdminCannotFillTheMetadataStore(t *testing.T) {
 
 		r.trim(r.tail)
 		r.await("there is room again", func() bool { return swap("log", chain.SwapRequest{}) == nil })
+	})
+}
+
+func TestALogsAdminCannotMakeMoreLogsThanANodeHasMemoryFor(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.home().Memory = 2 << 20 // That is for four logs, and 655 names.
+		create := func(t *loop.Task, name string) error {
+			return r.home().CreateLog(t, name, chain.SwapRequest{ID: r.NewID()})
+		}
+		_ = loop.Each(r.Task, make([]int, 20), func(t *loop.Task, i, _ int) error {
+			_ = create(t, fmt.Sprint("log", i))
+			return nil
+		})
+		require.Len(t, r.home().Store.Chains(), 4, "of twenty that were asked for at once")
+		require.ErrorContains(t, create(r.Task, "another"), "more --memory")
+
+		require.NoError(t, r.home().DeleteLog(r.Task, "log0", r.NewID()))
+		for i := range 655 - 4 {
+			require.NoError(t, create(r.Task, fmt.Sprint("brief", i)))
+			require.NoError(t, r.home().DeleteLog(r.Task, fmt.Sprint("brief", i), r.NewID()))
+		}
+		require.ErrorContains(t, create(r.Task, "another"), "has been deleted")
+		require.NoError(t, create(r.Task, "log0"))
+	})
+}
+
+func TestRepairLeavesTheLastSpaceToAppends(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
+		const plenty = 1 << 40
+		r.entryBytes = 1 << 10
+		r.create(chain.Layout{}, "n1", "n2", "n4")
+		r.grow(20, 10, "n1", "n2", "n4")
+		r.awaitRepaired()
+		r.Sleep(5 * time.Second)
+		for _, name := range []string{"n1", "n2", "n3"} {
+			fs := r.nodes[name].fs
+			fs.SetCapacity(plenty)
+			free, _ := fs.Free()
+			fs.SetCapacity(plenty - free + 4*memfs.SmallOptions().Reserve) // That is less than n4 holds.
+		}
+		r.kill("n4")
+		r.Sleep(time.Minute)
+		for _, name := range []string{"n1", "n2", "n3"} {
+			require.Empty(t, r.home().Peers.Get(name).Degraded, name)
+		}
+		r.append(3)
+		require.Contains(t, fmt.Sprint(r.home().Problems(r.Task)), "appends need the space")
+
+		r.nodes["n3"].fs.SetCapacity(plenty)
+		r.awaitRepaired()
+		r.requireReadable()
 	})
 }

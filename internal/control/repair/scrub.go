@@ -2,6 +2,8 @@ package repair
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -55,11 +57,34 @@ func (k *Repairer) holdings(t *loop.Task, keep func(copy uint64) bool) []holding
 func (k *Repairer) scrub(t *loop.Task) {
 	k.takeStock(t)
 	inSlots(t, k.options.ScrubEvery, func(due func(id uint64) bool) {
-		for _, h := range k.holdings(t, due) {
-			_, _ = loop.Await(t, func(done func(disk.Contents, error)) { k.disk.Scrub(h.copy, done) }) // The audit sees what it found.
+		failed := map[uint64]error{}
+		for _, h := range k.holdings(t, func(copy uint64) bool { return due(copy) || k.unscrubbed[copy] != nil }) {
+			_, err := loop.Await(t, func(done func(disk.Contents, error)) { k.disk.Scrub(h.copy, done) }) // The audit sees what it found.
+			if err != nil && !errors.Is(err, disk.ErrDeleted) && !errors.Is(err, loglet.ErrOverloaded) {
+				failed[h.copy] = err
+			}
 			k.suspect(h.copy)
 		}
+		k.unscrubbed = failed
 	})
+}
+
+// ScrubProblems describes the copies that the scrub could not read to their ends. Nothing shows
+// that they are whole, or which batches they lack, so each is tried again in every slot.
+func (k *Repairer) ScrubProblems() []string {
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(k.unscrubbed)), func(id uint64) bool { return !k.disk.Has(id) })
+	if len(ids) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("node %s cannot read %d of its copies, such as %016x (%v): check its disk, or retire the node", k.Name, len(ids), ids[0], k.unscrubbed[ids[0]])}
+}
+
+// Unchecked is a problem until this node has compared its copies with the chains, and "" from then on.
+func (k *Repairer) Unchecked() string {
+	if k.checked {
+		return ""
+	}
+	return fmt.Sprintf("node %s has not yet checked that it still has its copies: wait for that", k.Name)
 }
 
 // inSlots calls visit for ever, such that each ID is due once in every period, at a time that
@@ -77,17 +102,41 @@ func inSlots(t *loop.Task, period time.Duration, visit func(due func(id uint64) 
 func (k *Repairer) takeStock(t *loop.Task) {
 	// A copy is recorded before it is written, so one that was here before the
 	// chains were read, and is not in them, never will be.
-	copies, unnamed := k.disk.Copies(), map[uint64]bool{}
-	for _, id := range copies {
-		unnamed[id] = true
+	copies := k.disk.Copies()
+	k.logs.Store.AwaitLoaded(t)
+	for i, h := range k.holdings(t, anyCopy) {
+		for t.Breathe(i); !k.view.nodes[k.Name].up; {
+			t.Sleep(auditDelay / 20) // Until then no copy counts as present.
+		}
+		// Its files may be gone, or have been put back from a backup. The rebuild of a log that is recovering lists them itself.
+		if !h.Chain.Recovering() {
+			_ = k.auditCopy(t, h) // It fails only if the log is gone.
+		}
 	}
-	for k.logs.Store.AwaitLoaded(t); k.logs.Store.Restoring(); {
-		t.Sleep(auditDelay) // The chains do not yet name all the copies that they need.
+	k.checked = true
+	if !k.logs.Store.Restoring() {
+		k.sweep(t, copies)
+		return
 	}
-	held := k.holdings(t, func(uint64) bool { return true })
-	for _, h := range held {
-		k.suspect(h.copy) // Its files may be gone, or have been put back from a backup.
-		delete(unnamed, h.copy)
+	// A restore lasts until every old node has answered or retired, which the scrub must not wait for.
+	k.Go(func(t *loop.Task) {
+		for k.logs.Store.Restoring() {
+			t.Sleep(auditDelay) // The chains do not yet name all the copies that they need.
+		}
+		for _, h := range k.holdings(t, anyCopy) {
+			k.suspect(h.copy)
+		}
+		k.sweep(t, copies)
+	})
+}
+
+func anyCopy(uint64) bool { return true }
+
+// sweep deletes those of some copies that no chain names, if the directory has a new identity.
+func (k *Repairer) sweep(t *loop.Task, copies []uint64) {
+	named := map[uint64]bool{}
+	for _, h := range k.holdings(t, anyCopy) {
+		named[h.copy] = true
 	}
 
 	// A directory that has been given a new identity may be an old one, with copies whose
@@ -98,7 +147,7 @@ func (k *Repairer) takeStock(t *loop.Task) {
 		return
 	}
 	for _, id := range copies {
-		if unnamed[id] && t.Wait(func(done func(error)) { k.disk.Delete(id, done) }) != nil {
+		if !named[id] && t.Wait(func(done func(error)) { k.disk.Delete(id, done) }) != nil {
 			return // until the next start
 		}
 	}

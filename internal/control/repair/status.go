@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -137,8 +138,43 @@ func (k *Repairer) missing(s *chain.Segment) bool {
 	})
 }
 
+// HistoryInReach reports whether the nodes that answer are sure to hold every batch of a log's sealed segments.
+// It reads those whose remaining copies may have holes, and one batch of each that is kept elsewhere, for a few seconds at most.
+func (k *Repairer) HistoryInReach(t *loop.Task, c *chain.Chain) bool {
+	absent := func(m loglet.Member) bool { return !k.present(m) }
+	allAbsent := func(group []loglet.Member) bool { return !slices.ContainsFunc(group, k.present) }
+	err := t.Within(verifyTimeout/2, func(t *loop.Task) error {
+		for s := range c.Segments.All() {
+			if s.End == nil || s.Empty() || s.End.Position <= c.Trim {
+				continue
+			}
+			if k.missing(s) || anyGroup(s.Placement, allAbsent) {
+				return errUnreadable
+			}
+			if len(s.Nodes()) == 0 { // An archive may have gone with the machines.
+				if _, err := k.logs.ReadSegment(t, s, loglet.Range{From: s.End.Offset - 1, To: s.End.Offset, Limit: 1}); err != nil {
+					return err
+				}
+			}
+			for at := loglet.Offset(0); at < s.End.Offset && !s.Whole && anyMember(s.Placement, absent); {
+				batches, err := k.logs.ReadSegment(t, s, loglet.Range{From: at, To: s.End.Offset, Limit: chunkBytes})
+				if err != nil {
+					return err
+				}
+				at += loglet.Offset(len(batches))
+			}
+		}
+		return nil
+	})
+	return err == nil
+}
+
 func (k *Repairer) describeMissing(c *chain.Chain, first, last *chain.Segment) string {
 	nodes := strings.Join(k.Nodes(first), ", ")
+	if p := last.Remnant; p != nil && first.Unplaced() {
+		return fmt.Sprintf("log %q cannot read positions %d to %d, because the first batch of segment %d is damaged (%s), though what follows may be intact: "+
+			"restore again with a sound copy, %s", c.Name, first.Start, last.End.Position, last.Number, cmp.Or(p.Location, strings.Join(p.Nodes(), ", ")), remedy(c, first, last))
+	}
 	if first.Unplaced() && last.End != nil {
 		return fmt.Sprintf("log %q is missing positions %d to %d, because its restore found no copy of them: restore again with the node or archive that has one, %s",
 			c.Name, first.Start, last.End.Position, remedy(c, first, last))
@@ -196,15 +232,17 @@ func (k *Repairer) problems(about topic) []string {
 		for _, number := range slices.Sorted(maps.Keys(w.retryStates)) {
 			s, b := w.Chain.Segment(number), w.retryStates[number]
 			if s == nil || s.Version != b.version || b.err == nil || b.failures < maxStrikes ||
-				!about.covers(w.Chain, s) || k.nextAction(w, s) == rest {
+				!about.covers(w.Chain, s) || k.nextAction(w, s) == rest || about == (topic{}) && errors.Is(b.err, errOlderNode) {
 				continue
 			}
 			problem := fmt.Sprintf("%s cannot copy positions %d to %d of log %q: %v", k.Name, s.Start, s.End.Position, w.Name(), b.err)
 			if errors.Is(b.err, errUnreadable) {
 				problem += "; bring its copies back, " + remedy(w.Chain, s, s)
+			} else if errors.Is(b.err, errCramped) {
+				problem += "; trim a log, free some space or add a node"
 			} else if _, ok := errors.AsType[*chain.NotOwnerError](b.err); ok {
 				problem += "; " + takeOverAdvice
-			} else {
+			} else if !errors.Is(b.err, errOlderNode) {
 				problem += "; check the disks or the archive that they are copied to"
 			}
 			problems = append(problems, strings.ReplaceAll(problem, "\n", "; "))

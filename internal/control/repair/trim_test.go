@@ -66,6 +66,24 @@ func TestRetentionBySizeKeepsAtLeastThatAndStopsAtACursorUpToItsLimit(t *testing
 	})
 }
 
+func TestNoLimitOverrulesTheCursorOfADatabase(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{})
+		names := []string{"snapshots", "snapshots.db2", "snapshots-like"}
+		for i, name := range names {
+			require.NoError(t, r.home().SetCursor(r.Task, theLog, name, batch.Position(5+i)))
+		}
+		r.grow(10, 4)
+		const entryOnDisk = 12 << 10
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: 10 * entryOnDisk}, Cursors: chain.Limit{Bytes: 22 * entryOnDisk}}))
+		for i, want := range []int{5, 6, 16} {
+			r.Sleep(5 * time.Second)
+			require.EqualValues(t, want, r.chain().Trim)
+			require.NoError(t, r.home().DeleteCursor(r.Task, theLog, names[i]))
+		}
+	})
+}
+
 // An operator types the wrong limit, and puts it right while a cursor still holds the entries.
 func TestWhatACursorSavedFromAWrongPolicyIsKeptOnceThatIsUndone(t *testing.T) {
 	for _, asked := range []int{0, 9} {

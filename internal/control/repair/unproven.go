@@ -2,18 +2,24 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
+	"math"
 
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A segment's successor may be on machines that are gone. What lies beyond the segment's commit point is then intact, and was
-// probably acknowledged, but the successor may have given the same positions to other entries. The log cannot keep such
-// entries. An operator may know better, so they go into a file before their loss is accepted.
+// A segment's successor may be on machines that are gone. What lies beyond the segment's commit point is then intact, and was probably
+// acknowledged, but the successor may have given the same positions to other entries. The log cannot keep them, so they go into a file
+// before their loss is accepted.
 
 // An UnprovenEntry is one line of that file, in JSON.
 type UnprovenEntry struct {
@@ -23,14 +29,41 @@ type UnprovenEntry struct {
 	Data     []byte         `json:"base64"`
 }
 
-// saveUnproven writes the entries that would be given up with a segment to a new file. It
-// returns how many there were and, if any, the file's path.
-func (k *Repairer) saveUnproven(t *loop.Task, c *chain.Chain, s *chain.Segment) (entries uint64, path string, err error) {
-	name := fmt.Sprintf("%s-%016x.jsonl", c.Name, t.NewID())
+// leftOut lists the batches that may be given up if a segment keeps only its remains.
+func leftOut(s *chain.Segment, left remains) []chain.Unproven {
+	if s.Remnant != nil {
+		skipped := chain.Unproven{Number: s.Number, ID: s.ID, Placement: *s.Remnant, To: s.End.Offset}
+		if len(left.holes) > 0 {
+			skipped.To = left.holes[0].To.Offset
+		}
+		return append([]chain.Unproven{skipped}, s.Unproven...)
+	}
+	end, to := left.end.Offset, loglet.Offset(math.MaxInt64)
+	if limit := cmp.Or(s.End, s.AcceptedEnd); limit != nil {
+		to = limit.Offset
+	}
 	for _, u := range s.Unproven {
-		for batches := range k.readable(t, &chain.Segment{ID: u.ID, Placement: u.Placement}, u.From, u.To) {
+		if u.ID == s.ID {
+			to = min(to, u.From)
+		}
+	}
+	if end >= to || s.Unplaced() {
+		return s.Unproven
+	}
+	return append([]chain.Unproven{{Number: s.Number, ID: s.ID, Placement: s.Placement, From: end, To: to}}, s.Unproven...)
+}
+
+// saveIntact counts the entries of those batches that can be read. If write is set, it
+// writes them to a new file, and returns its path unless there were none.
+func (k *Repairer) saveIntact(t *loop.Task, c *chain.Chain, left []chain.Unproven, write bool) (entries uint64, path string, err error) {
+	name := fmt.Sprintf("%s-%016x.jsonl", c.Name, t.NewID())
+	for _, u := range left {
+		for batches, unsure := range k.intact(t, &chain.Segment{ID: u.ID, Placement: u.Placement}, u.From, u.To) {
+			if unsure != nil {
+				return 0, "", k.mayBeIntact(u.Number, unsure)
+			}
 			lines, count := encodeEntries(u.Number, batches, c.Trim)
-			if count == 0 {
+			if entries += count; count == 0 || !write {
 				continue
 			}
 			path, err = loop.Await(t, func(done func(string, error)) {
@@ -43,10 +76,53 @@ func (k *Repairer) saveUnproven(t *loop.Task, c *chain.Chain, s *chain.Segment) 
 			if err != nil {
 				return 0, "", fmt.Errorf("%s cannot save the entries that are intact, so nothing was given up (ask another node): %w", k.Name, err)
 			}
-			entries += count
 		}
 	}
 	return entries, path, nil
+}
+
+func (k *Repairer) mayBeIntact(segment uint64, why error) error {
+	return api.Errorf(api.Error_REFUSED, "more of segment %d may be intact than %s can read now, so nothing was given up: %v", segment, k.Name, why)
+}
+
+// intact yields all the batches of a range that can be read, in order. It ends with an error if one may only be out of reach for now.
+func (k *Repairer) intact(t *loop.Task, s *chain.Segment, from, to loglet.Offset) iter.Seq2[[]batch.Batch, error] {
+	return func(yield func([]batch.Batch, error) bool) {
+		store, err := k.logs.Protocols.Store(s.Placement.Protocol)
+		if err != nil {
+			return
+		}
+		// A read that fails may have found more damage, so the copies are then asked again what they hold.
+	asking:
+		for failed := false; from < to; failed = true {
+			held, err := loglet.Held(t, store, s.Placement, from)
+			if err == nil && failed && len(held) > 0 && held[0].From == from {
+				// It is passed over only if its bytes can be had, and fail their checksum.
+				var raw [][]byte
+				raw, err = store.Read(t, s.Placement, loglet.Range{From: from, To: from + 1, Limit: 1, Priority: loglet.Priority{Class: loglet.Repair}})
+				if batches, damaged := virtuallog.CheckBatches(s, from, raw); len(raw) > 0 && damaged == nil && !yield(batches, nil) {
+					return
+				}
+				held[0].From++
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, span := range held {
+				from, span.To = span.From, min(span.To, to)
+				for batches := range k.readable(t, s, from, span.To) {
+					if from = batches[len(batches)-1].End().Offset; !yield(batches, nil) {
+						return
+					}
+				}
+				if from < span.To {
+					continue asking
+				}
+			}
+			return
+		}
+	}
 }
 
 func encodeEntries(segment uint64, batches []batch.Batch, trim batch.Position) (_ []byte, count uint64) {

@@ -23,7 +23,9 @@ type view struct {
 	up, targets []string
 	retiring    bool // some node is
 	zoned       bool // some node has a zone
-	changes     int
+	// cutOff is set if this node hears too few others to judge them. It would call off every move that they make.
+	cutOff  bool
+	changes int
 }
 
 // A nodeView is the view of one node. That of an unknown node is zero.
@@ -62,7 +64,8 @@ func (k *Repairer) refreshView(*loop.Task) error {
 		}
 		v.nodes[n.Name], v.retiring = s, v.retiring || n.State == metastore.Retiring
 	}
-	changed := !maps.Equal(v.nodes, k.view.nodes)
+	v.cutOff = k.hearsTooFew(len(v.up))
+	changed := !maps.Equal(v.nodes, k.view.nodes) || v.cutOff != k.view.cutOff
 	k.view = v
 	if v.retiring {
 		k.retirement.Trigger()
@@ -76,6 +79,26 @@ func (k *Repairer) refreshView(*loop.Task) error {
 		}
 	}
 	return nil
+}
+
+// hearsTooFew reports whether this node, which hears so many, is likelier cut off than the others are down. Most nodes may be
+// gone while repair is both possible and urgent. But then the store's majority is among the rest, if the store is embedded.
+func (k *Repairer) hearsTooFew(up int) bool {
+	members, heard := k.membersHeard()
+	return 2*up <= len(k.logs.Store.Nodes()) && (up == 1 || 2*heard < members)
+}
+
+// membersHeard counts the members of the embedded store, and those of them that are up.
+func (k *Repairer) membersHeard() (members, heard int) {
+	for _, n := range k.logs.Store.Nodes() {
+		if n.Metadata {
+			members++
+			if k.peers.Get(n.Name).Up {
+				heard++
+			}
+		}
+	}
+	return members, heard
 }
 
 // away reports whether a node has for long had a bad disk, or been down, and not only to this one.

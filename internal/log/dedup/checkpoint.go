@@ -7,18 +7,22 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
+// MaxCheckpoint bounds a checkpoint. No writer, answer or fingerprint takes more there than it is charged in memory.
+const MaxCheckpoint = api.MaxDedupBytes + maxSettled*answerBytes + maxFingerprintBytes
+
 // Checkpoint encodes the table. Equal tables give equal bytes. Numbers are varints:
 //
-//	table:  limits (4 numbers), state (4 numbers), horizon, depth, commits (3 numbers), the named list, the unnamed list
+//	table:  limits (4 numbers), state (4 numbers), horizon, depth, commits (3 numbers), the named list, the unnamed list, fingerprints
 //	list:   count, then each writer, least recently used first
 //	writer: id (16 bytes), past epoch, idle milliseconds, first, settled, next sequence, stopped below, count, then each answer
 //	answer: digest (4 bytes), verdict, value less that of the answer before (signed)
 func (t *Table) Checkpoint() []byte {
 	// Counting in order of address also fetches the writers, far faster than the lists would.
-	size := 128
+	size := 128 + t.forgotten.bytes/2
 	for _, block := range t.blocks {
 		for i := range block {
 			size += 40 + 8*len(block[i].answers)
@@ -47,11 +51,11 @@ func (t *Table) Checkpoint() []byte {
 			}
 		}
 	}
-	return b
+	return t.forgotten.appendTo(b)
 }
 
 // CheckpointSize is about the size of the table's checkpoint.
-func (t *Table) CheckpointSize() int { return t.Bytes()/4 + 8*t.named.settled }
+func (t *Table) CheckpointSize() int { return t.Bytes()/4 + 8*t.named.settled + t.forgotten.bytes/3 }
 
 var errCheckpoint = errors.New("malformed checkpoint")
 
@@ -79,6 +83,7 @@ func Restore(checkpoint []byte) (*Table, error) {
 			t.charge(w, w.bytes())
 		}
 	}
+	t.forgotten.decode(&d)
 	if d.failed || len(d.rest) > 0 || t.Len() != t.named.count+t.unnamed.count {
 		return nil, errCheckpoint
 	}

@@ -17,6 +17,11 @@ type Draft struct {
 	records  int
 	reserved map[batch.PrincipalID]int
 
+	// Ceiling, if set, is the size beyond which the node has no memory for the table, whatever its limits allow.
+	// It only refuses, which writes nothing, so every node that replays the log still gets the same table.
+	Ceiling int
+	// WeakDigests records digests as they are sent. It is for as long as a node of 0.1.0 may take the log over.
+	WeakDigests bool
 	// OnFull, if set, is called for each append that is refused because the table is short of room.
 	OnFull func()
 }
@@ -48,11 +53,16 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	}
 	stranger := !known && !busy
 	next, stoppedBelow := max(w.sequence, p.sequence), max(w.stoppedBelow, p.stoppedBelow)
+	if stranger {
+		next = d.table.forgotten.next(r.Writer)
+	}
 
 	switch {
 	case r.HasEpoch && r.Epoch > d.state.Age:
 		return Answer{Code: api.Error_INVALID, Value: d.state.Age}, false
 	case stranger && r.HasEpoch && r.Epoch < d.table.horizon, r.Sequence < w.first:
+		return Answer{Code: api.Error_EXPIRED}, false
+	case stranger && (r.Sequence < next || !r.HasEpoch && d.table.forgotten.mayHave(r.Writer)):
 		return Answer{Code: api.Error_EXPIRED}, false
 	case stranger && d.table.horizon > 0 && r.Settled >= r.Sequence && r.Sequence <= math.MaxInt64:
 		// A named writer that was idle for long goes on with its numbering. It has
@@ -72,6 +82,9 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 		return Answer{Code: api.Error_REFUSED}, false
 	}
 
+	if !d.WeakDigests {
+		r.Digest = r.StrongDigest()
+	}
 	r.Verdict = d.state.judge(r)
 	if r.Verdict != batch.Landed {
 		r.Count, r.Entries, p.stoppedBelow = 0, nil, r.Sequence+1
@@ -101,7 +114,7 @@ func repeat(r *batch.Record, w *writer, p *pending, next, stoppedBelow uint64) A
 	switch {
 	case !ok:
 		return Answer{Code: api.Error_ALREADY_LANDED, Value: next}
-	case original.digest != r.Digest:
+	case original.digest != r.StrongDigest() && original.digest != r.Digest: // See WeakDigests.
 		return Answer{Code: api.Error_TOKEN_REUSED, Value: next}
 	}
 	return original.answer()
@@ -144,7 +157,8 @@ func (d *Draft) hasRoom(r *batch.Record, w *writer, stranger bool) bool {
 	principal := r.Writer.Principal()
 	free := t.limits.Bytes - t.Bytes() - (d.records+1)*recordBytes
 	used := t.used[account{principal, w.named}] + d.reserved[principal]*recordBytes
-	room := used < 3*(free-t.limits.Bytes/8) || used <= t.limits.Bytes/4096 && free >= 0
+	fits := d.Ceiling == 0 || t.limits.Bytes-free <= d.Ceiling
+	room := fits && used < 3*(free-t.limits.Bytes/8) || used <= t.limits.Bytes/4096 && free >= 0
 	if !room && d.OnFull != nil {
 		d.OnFull()
 	}

@@ -16,6 +16,7 @@ import (
 type decision struct {
 	batch.Record
 	answer Answer
+	age    uint64        // the log's, just before it
 	at     time.Duration // when it committed
 	// forgotten is set once the table has dropped its writer.
 	forgotten bool
@@ -56,8 +57,15 @@ func (m *model) decide(r batch.Record) (answer Answer, fresh bool) {
 	var first, next uint64
 	if len(history) > 0 {
 		first, next = history[0].Sequence, history[len(history)-1].Sequence+1
-	} else if r.Settled >= r.Sequence && m.any(func(d decision) bool { return d.forgotten }) {
-		first, next = 0, r.Sequence
+	} else {
+		for _, d := range m.decisions {
+			if d.Writer == r.Writer && d.Named {
+				first, next = d.Sequence+1, d.Sequence+1
+			}
+		}
+		if r.Settled >= r.Sequence && m.any(func(d decision) bool { return d.forgotten }) {
+			next = r.Sequence
+		}
 	}
 	stopped := slices.ContainsFunc(history, func(d decision) bool {
 		return d.answer.Code != 0 && r.PipelineStart <= d.Sequence && d.Sequence < r.Sequence
@@ -65,13 +73,14 @@ func (m *model) decide(r batch.Record) (answer Answer, fresh bool) {
 	switch {
 	case r.HasEpoch && r.Epoch > state.Age:
 		return Answer{Code: api.Error_INVALID, Value: state.Age}, false
-	case r.Sequence < first, len(history) == 0 && r.HasEpoch && m.expires(r.Epoch):
+	case r.Sequence < first, len(history) == 0 && r.HasEpoch && m.expires(r.Epoch),
+		len(history) == 0 && !r.HasEpoch && m.any(func(d decision) bool { return d.Writer == r.Writer }):
 		return Answer{Code: api.Error_EXPIRED}, false
 	case stopped:
 		return Answer{Code: api.Error_STOPPED}, false
 	case r.Sequence > next:
 		return Answer{Code: api.Error_OUT_OF_SEQUENCE, Value: next}, false
-	case r.Sequence < next && history[r.Sequence-first].Digest != r.Digest:
+	case r.Sequence < next && history[r.Sequence-first].Digest != r.StrongDigest():
 		return Answer{Code: api.Error_TOKEN_REUSED, Value: next}, false
 	case r.Sequence < next:
 		return history[r.Sequence-first].answer, false
@@ -86,7 +95,9 @@ func (m *model) decide(r batch.Record) (answer Answer, fresh bool) {
 }
 
 func (m *model) expires(epoch uint64) bool {
-	return m.any(func(d decision) bool { return d.forgotten && (epoch == 0 || d.HasEpoch && epoch <= d.Epoch) })
+	return m.any(func(d decision) bool {
+		return d.forgotten && (epoch == 0 || d.HasEpoch && epoch <= d.Epoch || d.Named && epoch <= d.age)
+	})
 }
 
 // mayLack reports whether the table may have dropped the answer to a sequence number.
@@ -147,6 +158,9 @@ func (m *machine) Append(t *rapid.T) {
 		m.writers = append(m.writers, w)
 	}
 	r := m.writers[which]
+	if r.Named && oneIn(4, "renews its epoch") {
+		r.HasEpoch, r.Epoch = true, m.table.Age
+	}
 	var next uint64
 	if history := m.model.history(r.Writer); len(history) > 0 {
 		next = history[len(history)-1].Sequence + 1
@@ -163,7 +177,8 @@ func (m *machine) Append(t *rapid.T) {
 	r.MayNotRaise, r.HasGeneration, r.EndsGeneration = oneIn(3, "may not raise"), oneIn(2, "has generation"), oneIn(20, "ends generation")
 	r.Generation = uint64(max(0, int(state.Generation)+rapid.SampledFrom([]int{0, 0, 0, 0, 1, -1}).Draw(t, "generation")))
 	r.Conditional, r.ExpectTail = oneIn(3, "conditional"), state.Tail+batch.Position(rapid.IntRange(0, 1).Draw(t, "wrong by"))
-	r.Count, r.Digest = rapid.IntRange(0, 2).Draw(t, "entries"), rapid.SampledFrom([]uint32{1, 1, 1, 2}).Draw(t, "digest")
+	r.Digest = rapid.SampledFrom([]uint32{1, 1, 1, 2}).Draw(t, "digest")
+	r.Count = int((r.Sequence + uint64(r.Digest)) % 3) // so that a repeat with the same digest has the same entries
 	r.Entries = batch.PackEntries(make([][]byte, r.Count))
 
 	sent := r
@@ -173,7 +188,7 @@ func (m *machine) Append(t *rapid.T) {
 		t.Fatalf("%+v was answered %v (fresh: %v), want %v (%v)", sent, got, fresh, want, wantFresh)
 	}
 	if fresh {
-		m.uncommitted, m.model.decisions = append(m.uncommitted, r), append(m.model.decisions, decision{Record: r, answer: got})
+		m.uncommitted, m.model.decisions = append(m.uncommitted, r), append(m.model.decisions, decision{Record: r, answer: got, age: state.Age})
 	}
 }
 
@@ -196,9 +211,10 @@ func (m *machine) Commit(t *rapid.T) {
 	for _, d := range m.model.decisions[:m.model.committed] {
 		lastUse[d.Writer] = d.at
 	}
+	crowded := m.table.unnamed.bytes > (m.model.limits.Bytes-tinyTable)/2 || m.table.Bytes() > m.model.limits.Bytes/2
 	for i, d := range m.model.decisions[:m.model.committed] {
 		idle, kept := m.model.now-lastUse[d.Writer] > m.model.limits.Window, m.table.writers.get(d.Writer) != nil
-		if !kept && !idle || kept && idle && !d.Named {
+		if !kept && !idle || kept && idle && !d.Named && crowded {
 			t.Fatalf("%+v has been idle for %v, and is kept: %v", d.Record, m.model.now-lastUse[d.Writer], kept)
 		}
 		m.model.decisions[i].forgotten = d.forgotten || !kept
@@ -227,7 +243,7 @@ func (m *machine) check(t *rapid.T) {
 		t.Fatal("a writer that began now would be expired")
 	}
 	for i, d := range committed {
-		if d.HasEpoch && slices.ContainsFunc(committed[:i], func(e decision) bool { return e.Writer == d.Writer && e.Sequence == d.Sequence }) {
+		if slices.ContainsFunc(committed[:i], func(e decision) bool { return e.Writer == d.Writer && e.Sequence == d.Sequence }) {
 			t.Fatalf("%+v was committed twice", d.Record)
 		}
 	}

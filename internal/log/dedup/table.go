@@ -8,6 +8,7 @@
 // The table is bounded, but never by evicting an answer that a client may still
 // need. A writer leaves only after it has been idle for the whole window. When
 // the table is short of room, appends that would enlarge it are refused instead.
+// A writer that has left is known by its epoch or its fingerprint, and is expired.
 package dedup
 
 import (
@@ -32,23 +33,27 @@ type Limits struct {
 }
 
 // DefaultLimits are the ones that the API documents.
-var DefaultLimits = Limits{Window: 10 * time.Minute, Bytes: api.MaxDedupBytes, Answers: api.MaxUnanswered, Settled: 1 << 20}
+var DefaultLimits = Limits{Window: 10 * time.Minute, Bytes: api.MaxDedupBytes, Answers: api.MaxUnanswered, Settled: maxSettled}
+
+const maxSettled = 1 << 20
 
 // A Table is the writers and the fence, as of some tail.
 type Table struct {
 	State
 
 	limits Limits
+	room   Room // of the batch that is being applied
 	// horizon is above the epoch of every forgotten writer, and never above Age.
 	// It is zero until a writer has been forgotten.
 	horizon uint64
+	// forgotten has the named writers that have left, for those that come back without an epoch.
+	forgotten fingerprints
 	// clock is the sum of all ticks, so no machine's time of day has a part in it.
 	clock   time.Duration
 	commits recentMax
 
 	writers index
-	// Named writers may come back after a restart, so they outstay the window
-	// while they take little room. Unnamed writers leave when it ends.
+	// Writers outstay the window while there is room: named ones may come back after a restart, and others after a long cut.
 	named, unnamed lru
 	// used is what each account holds of limits.Bytes. It has no zeros.
 	used map[account]int
@@ -101,6 +106,9 @@ func (t *Table) Len() int { return t.writers.count }
 // Bytes is how much of its limit the table uses.
 func (t *Table) Bytes() int { return t.named.bytes + t.unnamed.bytes }
 
+// FingerprintBytes is the memory that the names of forgotten writers take, beside [Table.Bytes].
+func (t *Table) FingerprintBytes() int { return t.forgotten.bytes }
+
 // Limits returns the limits that are in force.
 func (t *Table) Limits() Limits { return t.limits }
 
@@ -118,6 +126,7 @@ func (t *Table) Apply(b batch.Heads) {
 	t.applyGroup()
 	t.forget()
 	t.shed()
+	t.room = Room{}
 }
 
 func (t *Table) applyGroup() {
@@ -143,6 +152,9 @@ func (t *Table) remember(r *batch.Record) {
 		charged = w.bytes()
 		t.unlink(w)
 	}
+	if w.named { // Another run may repeat the token with any epoch from before now, whichever this one gave.
+		w.pastEpoch = max(w.pastEpoch, t.Age+1)
+	}
 	if r.HasEpoch {
 		w.pastEpoch = max(w.pastEpoch, r.Epoch+1)
 	}
@@ -165,16 +177,21 @@ func (t *Table) trim(w *writer) {
 	w.keep(min(keep, t.limits.Answers))
 }
 
+// A table of up to tinyTable bytes needs all its room, and keeps no unnamed writer beyond the window.
+const tinyTable = 64 << 10
+
 // forget drops the writers that have been idle for the whole window. A writer's last use
 // is stamped up to a tick and a commit early, so the window is that much longer.
+//
+// An unnamed one may only be cut off, so it stays until the table is half full. Up to there, [Draft.hasRoom] refuses nobody for it.
 func (t *Table) forget() {
 	idle := func(w *writer) bool {
 		return w != nil && t.clock-w.lastUsed > t.limits.Window+TickEvery+t.commits.get()
 	}
-	for idle(t.unnamed.oldest) {
+	for idle(t.unnamed.oldest) && (t.unnamed.bytes > within((t.limits.Bytes-tinyTable)/2, t.room.Unnamed) || t.Bytes() > t.limits.Bytes/2) {
 		t.drop(t.unnamed.oldest)
 	}
-	for idle(t.named.oldest) && t.named.bytes > t.limits.Bytes/8 {
+	for idle(t.named.oldest) && t.named.bytes > within(t.limits.Bytes/8, t.room.Named) {
 		t.drop(t.named.oldest)
 	}
 }
@@ -199,9 +216,9 @@ func (t *Table) shed() {
 }
 
 // Skip moves the table past positions whose batches are lost. Any writer may have
-// appended there, so all are forgotten. The fence is the last one known.
+// appended there, so all are forgotten, and no name is known to be new. The fence is the last one known.
 func (t *Table) Skip(to batch.Position) {
 	state := State{Tail: to, Fence: t.Fence, Generation: t.Generation, Age: t.Age + uint64(to-t.Tail)}
 	*t = *NewTable(t.limits)
-	t.State, t.horizon = state, state.Age
+	t.State, t.horizon, t.forgotten.lost = state, state.Age, true
 }

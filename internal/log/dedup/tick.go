@@ -1,6 +1,8 @@
 package dedup
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -24,7 +26,22 @@ func Tick(elapsed, longestCommit time.Duration, limits Limits) batch.Record {
 	}
 }
 
+// Room is what the sequencer's node has memory for, of the things that a table keeps beyond the window and would
+// otherwise never give up. It holds for one batch. A zero is no bound.
+type Room struct{ Named, Unnamed, Fingerprints int }
+
+// Tell adds the room to a tick.
+func (room Room) Tell(tick batch.Record) batch.Record {
+	tick.PipelineStart, tick.ExpectTail = uint64(room.Named), batch.Position(room.Fingerprints)
+	tick.Digest = uint32(min(room.Unnamed, math.MaxInt32))
+	return tick
+}
+
+// within is the lesser of a limit and a part of a [Room].
+func within(limit, room int) int { return min(limit, cmp.Or(room, limit)) }
+
 func (t *Table) tick(r *batch.Record) {
+	t.room = Room{Named: int(r.PipelineStart), Unnamed: int(r.Digest), Fingerprints: int(r.ExpectTail)}
 	elapsed := time.Duration(r.Sequence).Truncate(TickEvery) // as a checkpoint keeps it
 	t.clock += elapsed
 	t.limits.Window, t.limits.Bytes = time.Duration(r.Epoch), int(r.Settled)

@@ -19,7 +19,7 @@ const (
 type writer struct {
 	id    batch.WriterID
 	named bool
-	// pastEpoch is one more than the latest epoch that it gave, or zero if it gave none.
+	// pastEpoch is one more than the latest epoch that a repeat of one of its appends may rightly have.
 	pastEpoch uint64
 	lastUsed  time.Duration
 
@@ -177,8 +177,11 @@ func (t *Table) add(id batch.WriterID) *writer {
 	return w
 }
 
-// drop forgets a writer. Whatever it sends from now on with an epoch that it has used is expired.
+// drop forgets a writer. Whatever it sends from now on with an epoch that it has used, or with none, is expired.
 func (t *Table) drop(w *writer) {
+	if w.named {
+		t.forgotten.add(w.id, w.sequence, within(maxFingerprintBytes, t.room.Fingerprints))
+	}
 	t.horizon = max(t.horizon, w.pastEpoch, 1)
 	t.unlink(w)
 	t.charge(w, -w.bytes())

@@ -29,6 +29,7 @@ package gateway
 import (
 	"cmp"
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -58,6 +59,8 @@ type Gateway struct {
 	// full names the nodes whose disks are, and roomy counts the others that could take a segment.
 	full  []string
 	roomy int
+	// crowded is set while some node's report says so.
+	crowded bool
 }
 
 // A logState is the gateway's state for one log.
@@ -114,7 +117,12 @@ func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func(
 		done(nil, err)
 		return
 	}
-	g.logState(log).outbox.add(&request{records: records, done: done})
+	if outbox := &g.logState(log).outbox; outbox.predatesLoss(records) {
+		expired := dedup.Answer{Code: api.Error_EXPIRED, Value: 1}
+		g.endpoint.Soon(func() { done(slices.Repeat([]dedup.Answer{expired}, len(records)), nil) })
+	} else {
+		outbox.add(&request{records: records, done: done})
+	}
 }
 
 // CheckTail calls done once, with a tail that covers every append acknowledged before now.

@@ -62,17 +62,22 @@ type look struct {
 	long    bool // the queue was
 }
 
-func (d *logState) look(now time.Time) look {
-	o := &d.outbox
+// look does not call a queue long that waits for a link to be mended, since sending less would not help.
+func (g *Gateway) look(log *virtuallog.Log, d *logState) look {
+	o, now := &d.outbox, g.endpoint.Now()
 	l := look{at: now, traffic: d.traffic}
 	l.long = len(o.queue) > 0 && (now.Sub(o.queue[0].arrived) > standingAge || o.unsentBytes+o.window.Bytes() > standingBytes)
+	if l.long && o.target != nil {
+		sequencer := g.peers.Get(log.Chain.Open().Sequencer)
+		l.long = !sequencer.Down || now.Sub(sequencer.Since) < standingAge
+	}
 	return l
 }
 
 // sampleLoads is called once a second.
 func (g *Gateway) sampleLoads() {
-	for _, d := range g.logStates {
-		d.looks = append(d.looks[:copy(d.looks, d.looks[max(0, len(d.looks)+1-loadSeconds):])], d.look(g.endpoint.Now()))
+	for log, d := range g.logStates {
+		d.looks = append(d.looks[:copy(d.looks, d.looks[max(0, len(d.looks)+1-loadSeconds):])], g.look(log, d))
 	}
 }
 
@@ -82,7 +87,7 @@ func (g *Gateway) LoadOf(log *virtuallog.Log) (load Load) {
 	if d == nil {
 		return load
 	}
-	now := d.look(g.endpoint.Now())
+	now := g.look(log, d)
 	first := d.looks[0]
 	load.Rate = float64(now.traffic.Entries-first.traffic.Entries) / max(now.at.Sub(first.at).Seconds(), 1)
 	for i, n := range now.traffic.Waits {

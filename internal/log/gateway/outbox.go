@@ -79,6 +79,18 @@ func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
 	}
 }
 
+// predatesLoss reports whether the records can be expired without asking the sequencer: their writer began before an accepted
+// loss, which made the log forget it. If they waited here through a failover, they would be sent twice, and
+// their client could no longer be told that they have not landed. None may overtake an earlier append of its writer.
+func (o *outbox) predatesLoss(records []batch.Record) bool {
+	resumed := uint64(o.log.Chain.Resumed())
+	return resumed > 0 && len(records) > 0 && !slices.ContainsFunc(records, func(r batch.Record) bool {
+		return r.Named || !r.HasEpoch || r.Epoch >= resumed || r.Writer != records[0].Writer
+	}) && !slices.ContainsFunc(o.queue, func(earlier *request) bool {
+		return len(earlier.records) > 0 && earlier.records[0].Writer == records[0].Writer
+	})
+}
+
 func (o *outbox) add(r *request) {
 	if len(o.queue) == 0 {
 		o.progress, o.lastErr = o.endpoint.Now(), loop.ErrTimeout
@@ -250,12 +262,12 @@ func (o *outbox) runWatchdog(t *loop.Task) {
 		if t.Since(began) > 2*watchEvery && o.progress.Before(t.Now().Add(-watchEvery)) {
 			o.progress = o.progress.Add(min(t.Since(began), t.Since(o.progress)) - watchEvery)
 		}
-		switch waited := t.Since(o.progress); {
+		switch waited, resend := t.Since(o.progress), o.peers.Stretch(timeouts.Resend); {
 		case len(o.queue) == 0:
 			return
-		case waited > timeouts.GiveUp:
+		case waited > o.peers.Stretch(timeouts.GiveUp):
 			o.failAll(gaveUp(o.log, o.lastErr))
-		case waited > timeouts.Resend && t.Since(o.streamBegan) > timeouts.Resend:
+		case waited > resend && t.Since(o.streamBegan) > resend:
 			o.retry(loop.ErrTimeout)
 		case waited > watchEvery:
 			o.log.Trouble()

@@ -7,10 +7,12 @@ import (
 	"math"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/flow/quota"
 	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -89,7 +91,7 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 	taken := sample{since: t.Now()}
 	deliver := func(c Chunk) bool {
 		if c.Bytes >= pacedBytes {
-			g.headroom.Wait(t, g.class(log, c.Position), c.Bytes)
+			g.pace(t, log, r, c)
 		}
 		if !r.Stripe {
 			c.Stripes = g.advise(log, &taken, c, to, r.Follow)
@@ -107,6 +109,15 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 		} else if from < log.Chain.Trim {
 			return trimmed // A read ahead may have failed at an earlier trim point, which the reader had reached.
 		}
+	}
+}
+
+// pace waits until the node's link has room for a chunk.
+func (g *Gateway) pace(t *loop.Task, log *virtuallog.Log, r Range, c Chunk) {
+	if class := g.class(log, c.Position); class == loglet.History && r.Follow {
+		g.headroom.WaitFor(t, headroom.Claim{Claimant: headroom.Claimant{Name: r.Client, Log: log.Chain.ID}, Rate: log.CatchUpRate()}, c.Bytes)
+	} else {
+		g.headroom.Wait(t, class, c.Bytes)
 	}
 }
 
@@ -164,9 +175,13 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 			if start := b.Start().Position; chunk.Count == 0 && chunk.Position < start && start <= log.Chain.LostTo {
 				return log.Chain.Gap(chunk.Position, start)
 			}
+			if b.Kind() == batch.Filler && chunk.Position < b.End().Position {
+				return log.Chain.Gap(chunk.Position, b.End().Position)
+			}
 			chunk.add(b, r.To)
 			next := chunk.Position + batch.Position(chunk.Count)
-			if chunk.Count == 0 || next < r.To && chunk.Bytes+len(chunk.Spans)*spanBytes < chunkBytes && i+1 < len(page.Batches) {
+			more := i+1 < len(page.Batches) && page.Batches[i+1].Kind() != batch.Filler
+			if chunk.Count == 0 || next < r.To && chunk.Bytes+len(chunk.Spans)*spanBytes < chunkBytes && more {
 				continue
 			}
 			if !send(chunk) {

@@ -6,6 +6,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/loglet"
 )
 
 // A disk reports that it is full while it still has room for what is in flight, and for the
@@ -15,10 +16,17 @@ import (
 // NoRoom says that too few disks have room for a log's appends, if that is so. While enough
 // others have room, the log is about to move to those, and its appends can wait for that.
 func (g *Gateway) NoRoom(log *virtuallog.Log) error {
-	if len(g.full) == 0 {
+	if len(g.full) == 0 && !g.crowded {
 		return nil
 	}
-	nodes := log.Chain.Open().Placement.Nodes()
+	p := log.Chain.Open().Placement
+	if store, ok := g.logs.Protocols[p.Protocol].(loglet.SelfRepairing); ok {
+		if full := store.Holders(p).Full; full != "" {
+			return api.Errorf(api.Error_REFUSED, "log %q takes no appends, because the %s protocol is full (%s): trim a log, free some space or swap to another protocol",
+				log.Name(), p.Protocol, full)
+		}
+	}
+	nodes := p.Nodes()
 	if g.roomy > log.Chain.Layout.Replicas/2 || !slices.ContainsFunc(nodes, func(name string) bool { return slices.Contains(g.full, name) }) {
 		return nil
 	}
@@ -26,8 +34,9 @@ func (g *Gateway) NoRoom(log *virtuallog.Log) error {
 }
 
 func (g *Gateway) reviewDisks() {
-	g.full, g.roomy = nil, 0
+	g.full, g.roomy, g.crowded = nil, 0, false
 	for _, p := range g.peers.All() {
+		g.crowded = g.crowded || p.Up && p.Crowded != ""
 		if p.Up && p.DiskState == health.DiskFull {
 			g.full = append(g.full, p.Name)
 		} else if !p.Down && p.DiskState != health.DiskFailed {
@@ -46,7 +55,7 @@ func (g *Gateway) refuse(log *virtuallog.Log, appends int, why error) {
 
 // reviewRoom answers the appends that were caught by disks which filled up without warning.
 func (g *Gateway) reviewRoom(logs *virtuallog.Logs) {
-	if len(g.full) == 0 {
+	if len(g.full) == 0 && !g.crowded {
 		return
 	}
 	for _, c := range logs.Store.Chains() {

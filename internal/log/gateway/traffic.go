@@ -65,6 +65,9 @@ func (g *Gateway) CountUnsent(log *virtuallog.Log, err error) {
 
 // countAppends takes no answers to mean that the outcome is unknown.
 func (o *outbox) countAppends(r *request, answers []dedup.Answer, now time.Time) {
+	if len(r.records) == 1 && r.records[0].Sequence == math.MaxUint64 {
+		return // A writer has only asked for its next number.
+	}
 	var acknowledged, entries, bytes uint64
 	for i := range answers {
 		if answers[i].Code == api.Error_CODE_UNSPECIFIED {

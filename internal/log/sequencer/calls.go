@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -99,10 +100,12 @@ func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, sequence St
 
 // CheckTail returns a tail that covers every append acknowledged before the call.
 func CheckTail(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) (*Tail, error) {
-	to := addressOf(log)
-	tail, err := tailMethod.Call(t, e, log.Chain.Open().Sequencer, to, timeouts.Ask)
+	to := cmp.Or(log.StandIn, log.Chain.Open())
+	tail, err := tailMethod.Call(t, e, to.Sequencer, &address{log.Name(), to.ID}, timeouts.Ask)
 	if err == nil {
-		log.Publish(to.Segment, tail.CommitPoint)
+		log.Publish(to.ID, tail.CommitPoint)
+	} else if log.StandIn == to {
+		log.StandIn = nil
 	}
 	return tail, err
 }
@@ -131,7 +134,7 @@ func (s Source) CommitPoint(t *loop.Task, log *virtuallog.Log, after loglet.Offs
 
 // AskSuccessor implements [virtuallog.Source].
 func (s Source) AskSuccessor(t *loop.Task, log *virtuallog.Log) {
-	if successor := log.Chain.Successor; successor != nil {
+	if successor := log.Successor(); successor != nil {
 		_, _ = AskProgress(t, s.Endpoint, log, successor) // If the trouble lasts, so does the asking.
 	}
 }
@@ -164,7 +167,7 @@ func (h *Host) serve() {
 	probeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*rpc.Nothing, error)) {
 		withSequencer(h, req, reply, func(s *Sequencer) {
 			switch {
-			case s.Err == nil && s.Stalled() > timeouts.Coping:
+			case s.Err == nil && s.Stalled() > s.Patience()+h.peers.Stretch(timeouts.Coping-timeouts.Stall):
 				reply(nil, fmt.Errorf("nothing has committed for %v", s.Stalled()))
 			case s.is(Open) && len(s.flights) == 0:
 				// With no append to stall, only a tail check shows whether it reaches its loglet.

@@ -15,6 +15,7 @@ const partBytes = 64 << 10
 
 // sendBegin sends the segment's first batch, which has its description.
 func (s *Sequencer) sendBegin(description []byte) {
+	s.descriptionBytes = uint64(len(description))
 	s.dedupState.encode(s.host.Loop, func(checkpoint []byte, _ virtuallog.ReadPosition) {
 		s.unwritten, s.checkpointBytes = checkpoint, uint64(len(checkpoint))
 		s.sendPart()

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -15,10 +16,10 @@ func (s *Sequencer) Full() bool { return s.fills(s.commitPoint) && s.commitPoint
 
 // A large checkpoint raises the limit, or a log with many writers and small
 // segments would write little else. A trickle of small batches reaches it sooner,
-// because each takes a whole block of a disk.
+// because each takes a whole block of a disk. And the begin alone never fills it, or an idle log would roll for ever.
 func (s *Sequencer) fills(e batch.Boundary) bool {
 	const block, minBlocks = 4 << 10, 16 << 10
-	limit := max(s.log.Chain.Layout.SegmentBytes, 4*s.checkpointBytes)
+	limit := max(s.log.Chain.Layout.SegmentBytes, 4*s.checkpointBytes, 2*(s.descriptionBytes+s.checkpointBytes))
 	if s.host.logs.Store.OverShare(s.log.Chain) {
 		limit = max(limit, chain.DefaultSegmentBytes)
 	}
@@ -31,6 +32,14 @@ func (s *Sequencer) Stalled() time.Duration {
 		return 0
 	}
 	return min(s.host.Since(s.progress), s.host.Since(s.host.peers.Resumed()))
+}
+
+// Patience is how long the loglet may commit nothing before it counts as stalled.
+//
+// It follows the disks' fsyncs. A loglet may be slow for other reasons too, so it is longer for a begin that follows
+// one which timed out, and stays so while commits are that slow.
+func (s *Sequencer) Patience() time.Duration {
+	return s.host.peers.Stretch(timeouts.Stall + s.extraPatience)
 }
 
 // Active reports whether the sequencer has batches in flight, or has committed one within some time.

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -26,6 +28,8 @@ const (
 type dedupState struct {
 	table *dedup.Table
 	at    virtuallog.ReadPosition
+	// counted is the table's part in [Host.tables].
+	counted tableSize
 	// draft is set while a sequencer lays its uncommitted decisions over the table.
 	draft *dedup.Draft
 	// undecided is set while the deduplication state includes batches that a seal has found, and
@@ -149,48 +153,94 @@ func (l *dedupState) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*dedup
 	if last != nil {
 		end = virtuallog.ReadPosition{Segment: last.Number, Offset: last.End.Offset}
 	}
-	base, ok := c.LastCheckpoint()
-	switch usable := l.table != nil && l.at.Compare(end) <= 0 && l.at.Segment >= max(base, c.First); {
-	case usable:
-	case ok:
-		table, err := readCheckpoint(t, log, base)
-		if err != nil {
+	if base, _ := c.LastCheckpoint(); l.table == nil || l.at.Compare(end) > 0 || l.at.Segment < max(base, c.First) {
+		var err error
+		if l, err = fromCheckpoint(t, log, h.limits); err != nil {
 			return nil, err
 		}
-		l = newDedupState(table, virtuallog.ReadPosition{Segment: base})
-	default:
-		l = newDedupState(dedup.NewTable(h.limits), virtuallog.ReadPosition{Segment: c.First})
 	}
 
 	if last != nil && c.LostTo <= last.Start {
 		h.fetchHeads(t, l, last)
 	}
+	var filled batch.Position
 	for page, err := range log.ReadUrgently(t, l.at, open.Number) {
 		if err != nil {
 			return nil, err
 		}
 		for _, b := range page.Batches {
-			l.reach(log, b.Start().Position)
-			l.advance(update{b.Heads(), virtuallog.ReadPosition{Segment: page.Next.Segment, Offset: b.End().Offset}, t.Now()})
+			u := update{end: virtuallog.ReadPosition{Segment: page.Next.Segment, Offset: b.End().Offset}, time: t.Now()}
+			switch {
+			case b.Kind() == batch.Filler:
+				filled = b.End().Position
+				l.skip(log.Chain, filled)
+			case b.Start().Position >= filled: // Or else it is from the hole, and a restore has found an old copy.
+				l.reach(log, b.Start().Position)
+				u.heads = b.Heads()
+			}
+			if l.advance(u); filled > 0 { // A generation may have ended in the hole.
+				for r := range u.heads.Records() {
+					if r.Verdict == batch.Landed {
+						l.table.Generation = r.GenerationAfter()
+					}
+				}
+			}
 		}
 	}
 	l.at = end
 	l.reach(log, open.Start)
+	if filled > 0 {
+		l.restoreFence(c, open.Start)
+	}
 	return l, nil
 }
 
 // reach checks that the table ends at a position, and takes it there across a gap that an operator has accepted.
 func (l *dedupState) reach(log *virtuallog.Log, p batch.Position) {
-	if l.table.Tail < p && p <= log.Chain.LostTo {
-		l.table.Skip(p)
-		l.recent, l.recentBytes, l.recentFrom = nil, 0, virtuallog.ReadPosition{Segment: l.at.Segment + 1}
+	if p <= log.Chain.LostTo {
+		l.skip(log.Chain, p)
 	}
 	if l.table.Tail != p {
 		panic(fmt.Sprintf("sequencer: the deduplication table of log %q ends at %d, and the log goes on at %d", log.Name(), l.table.Tail, p))
 	}
 }
 
-// readCheckpoint returns the table as of the start of a sealed segment, among whose first batches its parts are.
+// skip takes the table across any lost positions up to p.
+func (l *dedupState) skip(c *chain.Chain, p batch.Position) {
+	if l.table.Tail < p {
+		l.table.Skip(p)
+		l.restoreFence(c, p)
+		l.recent, l.recentBytes, l.recentFrom = nil, 0, virtuallog.ReadPosition{Segment: l.at.Segment + 1}
+	}
+}
+
+// restoreFence raises the table's fence to the last that the chain has recorded up to a position. The batch
+// that raised it may have been trimmed long ago, and the only checkpoint that had it lost with its segment.
+func (l *dedupState) restoreFence(c *chain.Chain, p batch.Position) {
+	for s := range c.Segments.All() {
+		if s.Start <= p && cmp.Or(cmp.Compare(s.Generation, l.table.Generation), cmp.Compare(s.Fence, l.table.Fence)) > 0 {
+			l.table.Fence, l.table.Generation = s.Fence, s.Generation
+		}
+	}
+}
+
+// fromCheckpoint returns the state at the start of the last sealed segment whose checkpoint is whole, or else an empty one before the first.
+func fromCheckpoint(t *loop.Task, log *virtuallog.Log, limits dedup.Limits) (*dedupState, error) {
+	c := log.Chain
+	for s := c.Segment(c.Open().Number - 1); s != nil; s = c.Segment(s.Number - 1) {
+		if !s.ReplayEnd().Checkpointed() {
+			continue
+		}
+		if table, err := readCheckpoint(t, log, s.Number); err != nil {
+			return nil, err
+		} else if table != nil {
+			return newDedupState(table, virtuallog.ReadPosition{Segment: s.Number}), nil
+		}
+	}
+	return newDedupState(dedup.NewTable(limits), virtuallog.ReadPosition{Segment: c.First}), nil
+}
+
+// readCheckpoint returns the table as of the start of a sealed segment, among whose first batches its parts are. It is nil if one may be lost.
 func readCheckpoint(t *loop.Task, log *virtuallog.Log, segment uint64) (*dedup.Table, error) {
 	var checkpoint []byte
 	for page, err := range log.ReadUrgently(t, virtuallog.ReadPosition{Segment: segment}, segment+1) {
@@ -198,7 +248,9 @@ func readCheckpoint(t *loop.Task, log *virtuallog.Log, segment uint64) (*dedup.T
 			return nil, err
 		}
 		for _, b := range page.Batches {
-			if b.Kind() != batch.Records {
+			if b.Kind() == batch.Filler {
+				return nil, nil
+			} else if b.Kind() != batch.Records {
 				checkpoint = append(checkpoint, b.Body()...)
 			}
 			if b.Kind() == batch.CheckpointEnd {

@@ -19,6 +19,9 @@ import (
 // progressTimeout is short, because whoever asks a successor can do without the answer.
 const progressTimeout = 250 * time.Millisecond
 
+// maxExtraPatience keeps a stall shorter than a write's own timeout.
+const maxExtraPatience = 2 * timeouts.Stall
+
 var (
 	closeMethod    = rpc.Method[closeRequest, delta]{Name: "sequencer.close"}
 	announceMethod = rpc.Method[announcement, rpc.Nothing]{Name: "sequencer.announce"}
@@ -101,8 +104,8 @@ func (s *Sequencer) closeIfDrained() {
 // Begin has this node's successor take over from the open segment, which the caller has ended. It
 // returns when the successor has failed. Otherwise the log gets a new open segment, which ends the task.
 //
-// Since is when appends began to wait.
-func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover, since time.Time) error {
+// Since is when appends began to wait. If there is a vote, it runs while the begin is written, and nothing commits until it has succeeded.
+func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover, since time.Time, vote func(*loop.Task) error) error {
 	r, s := h.roles[log], h.Successor(log)
 	if s == nil || s.Segment.ID != handover.Next.ID || !s.is(Invited) {
 		return errors.New("the successor has been closed or replaced")
@@ -115,10 +118,13 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 	s.commitPoint, s.next = s.Segment.Beginning(), s.Segment.Beginning()
 	undecided := handover.End != log.CommitPoint() || handover.Next.Start != handover.End.Position
 	r.dedupState.undecided, r.beginning = undecided, true
+	s.mayStandIn, s.voting = !undecided && log.Chain.Open().Restored == nil, vote != nil
 	defer func() {
 		r.beginning = false
 		if s.Started.IsZero() {
-			s.close(ErrClosed)
+			if !s.is(Failed) {
+				s.close(ErrClosed)
+			}
 			if undecided {
 				r.dedupState = new(dedupState)
 			}
@@ -131,10 +137,33 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 	}
 	r.dedupState.undecided = undecided
 	h.announce(log, handover, false)
-	for s.Err == nil && s.Stalled() < timeouts.Stall {
-		r.changed.WaitFor(t, timeouts.Stall-s.Stalled())
+	if s.voting {
+		h.Go(func(t *loop.Task) { s.endVote(vote(t)) })
 	}
-	return fmt.Errorf("the new segment's first batch did not commit: %w", errors.Join(s.Err, loop.ErrTimeout))
+	s.extraPatience = min(time.Duration(r.lateBegins)*timeouts.Stall, maxExtraPatience)
+	for s.Err == nil && s.Stalled() < s.Patience() {
+		r.changed.WaitFor(t, min(s.Patience()-s.Stalled(), timeouts.Stall))
+	}
+	err := fmt.Errorf("the new segment's first batch did not commit: %w", errors.Join(s.Err, loop.ErrTimeout))
+	if s.is(Beginning) {
+		r.lateBegins++
+		s.failBegin(ErrClosed)
+	}
+	return err
+}
+
+// endVote takes the loglet's answer, if that has waited for the vote.
+func (s *Sequencer) endVote(err error) {
+	if err != nil || s.is(Closed) {
+		s.close(err)
+		return
+	}
+	held := s.held
+	s.voting, s.held = false, nil
+	if held != nil {
+		held()
+	}
+	s.cutSoon()
 }
 
 // Invite sends appends to the open segment's successor while that segment is still being
@@ -157,17 +186,27 @@ func (h *Host) announce(log *virtuallog.Log, handover *chain.Handover, committed
 type Progress struct {
 	// Decided is set once its begin has committed.
 	Decided *chain.Handover
-	// Working is set while its node is in the middle of a handover.
+	// Working is set while its node is in the middle of a handover, and is not stuck.
 	Working bool
+	// Failed is set if its begin has failed, and it answers tail checks meanwhile.
+	Failed *chain.Handover `cbor:",omitempty"`
 }
 
-// AskProgress asks the incarnation of a log's successor how far it has got. If it has taken over, this node learns that.
-func AskProgress(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log, s *chain.Successor) (*Progress, error) {
+// AskProgress asks the incarnation of a log's successor how far it has got. If it has taken over or stands in, this node learns that.
+func AskProgress(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log, s *chain.Segment) (*Progress, error) {
 	progress, err := progressMethod.Call(t, e, s.Sequencer, &address{log.Name(), s.ID}, progressTimeout)
 	if err == nil && progress.Decided != nil {
 		log.LearnHandover(progress.Decided, true)
+	} else if err == nil && progress.Failed != nil {
+		log.LearnStandIn(progress.Failed)
 	}
 	return progress, err
+}
+
+// working reports whether a successor is getting on with its takeover. Each read of a replay has a timeout, and so has the begin.
+// Before those its node may be waiting for the metadata store, which it does without end.
+func (s *Sequencer) working() bool {
+	return s.is(Replaying, Beginning) || s.is(Invited) && s.host.Since(s.invited) < s.host.peers.Stretch(timeouts.Invitation)
 }
 
 func (h *Host) serveHandovers() {
@@ -184,10 +223,13 @@ func (h *Host) serveHandovers() {
 	})
 	progressMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Progress, error)) {
 		withSequencer(h, req, reply, func(s *Sequencer) {
-			if s.Started.IsZero() {
-				reply(&Progress{Working: s.is(Invited, Replaying, Beginning)}, nil)
-			} else {
+			switch {
+			case !s.Started.IsZero():
 				reply(&Progress{Decided: s.handover}, nil)
+			case s.is(Failed):
+				reply(&Progress{Failed: s.handover}, nil)
+			default:
+				reply(&Progress{Working: s.working()}, nil)
 			}
 		})
 	})

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"errors"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/window"
@@ -25,7 +26,10 @@ type Host struct {
 	limits      dedup.Limits
 	roles       map[*virtuallog.Log]*role
 	onChange    func(*virtuallog.Log)
+	tables      tableCount
 
+	// TableBytes, if set, is about the most that the deduplication tables on this node may take together.
+	TableBytes int
 	// OnTransition, if set, is told of each change of a sequencer's state.
 	OnTransition func(Transition)
 }
@@ -36,6 +40,8 @@ type role struct {
 	// open and successor are the sequencers of those segments, where the chain names this incarnation.
 	open, successor *Sequencer
 	changed         loop.Signal
+	// lateBegins counts this node's begins that have timed out since the open segment was opened.
+	lateBegins int
 
 	// The dedupState belongs to a sequencer that has begun, and otherwise to the task that is following one.
 	// A takeover keeps it until [Host.Begin] returns, even if its successor is closed or replaced, since it may still be replaying into it.
@@ -118,7 +124,7 @@ func (h *Host) arrange(log *virtuallog.Log) {
 // arrangeOpen closes the sequencer of the segment that has ended. If the new one is this node's, its successor is promoted.
 func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 	c, open := log.Chain, log.Chain.Open()
-	r.segment = open.ID
+	r.segment, r.lateBegins = open.ID, 0
 	r.following.Cancel()
 	r.open.retire()
 	r.open = nil
@@ -129,7 +135,10 @@ func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 	case h.isSequencerOf(open) && open.Attempt == 0: // A log's first segment was never a successor.
 		first := h.newSequencer(log, open)
 		r.open = first
-		r.following = h.Go(func(t *loop.Task) { _ = first.start(t, r, log) })
+		r.following = h.Go(func(t *loop.Task) {
+			first.AwaitSaved(t)
+			_ = first.start(t, r, log)
+		})
 	}
 	// A node that was cut off may have followed a successor that an operator has given up since, and
 	// the segment that replaced it has the same number. So no follower takes its table across a gap.
@@ -154,6 +163,8 @@ func (h *Host) arrangeSuccessor(log *virtuallog.Log, r *role) {
 		s.invite()
 	case s.is(Invited) && r.takeovers == 0:
 		s.withdraw()
+	case s.is(Failed) && (c.Open().AcceptedEnd != nil || c.Successor.AcceptedEnd != nil):
+		s.close(ErrClosed) // It can now be replaced without being ended.
 	}
 }
 
@@ -176,10 +187,29 @@ func (h *Host) arrangeFollowing(log *virtuallog.Log, r *role) {
 }
 
 func (h *Host) newSequencer(log *virtuallog.Log, s *chain.Segment) *Sequencer {
-	return &Sequencer{
+	made := &Sequencer{
 		Segment: s, host: h, log: log, inbox: inbox{streams: map[uint64]StreamSequence{}},
 		commitPoint: s.Beginning(), next: s.Beginning(),
 		window: window.Window{Spacing: batchSpacing, MinSpacing: minBatchSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
+	}
+	if store := h.logs.Store; store.Guarded() {
+		made.unsaved = true
+		h.Go(func(t *loop.Task) {
+			for backoff := (loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}); !made.is(Closed) && store.SaveMarks(t) != nil; {
+				backoff.Wait(t)
+			}
+			made.unsaved = false
+			made.saved.Broadcast()
+		})
+	}
+	return made
+}
+
+// AwaitSaved returns once the metadata store could not forget the segment unnoticed, or the sequencer has closed.
+// A standby sees to that ahead of time, so its takeover still needs no store.
+func (s *Sequencer) AwaitSaved(t *loop.Task) {
+	for s.unsaved {
+		s.saved.Wait(t)
 	}
 }
 

@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/rounds"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/flow/window"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -59,9 +61,20 @@ type Sequencer struct {
 	dedupState *dedupState
 	draft      *dedup.Draft
 
+	// unsaved is for [Sequencer.AwaitSaved].
+	unsaved bool
+	saved   loop.Signal
+
 	// handover is the one that the segment's begin makes, and since is when appends began to wait for it.
 	handover *chain.Handover
 	since    time.Time
+	// invited is when its node last began to take over.
+	invited time.Time
+	// mayStandIn is set if the old sequencer has published that handover's boundary.
+	mayStandIn bool
+	// voting is set until its guards, if it has any, have voted for it. The loglet's answer to the begin is held until then.
+	voting bool
+	held   func()
 	// drainingFor is the ID of the successor that it drains for. If that one is on this node, it gets
 	// the inbox: it is then this one's passedTo, and has this segment's ID as its passedFrom.
 	drainingFor, passedFrom uint64
@@ -81,6 +94,8 @@ type Sequencer struct {
 	window            window.Window
 	// progress is when something last committed, or work last arrived while idle.
 	progress time.Time
+	// extraPatience is added to a stall's limit. See [Sequencer.Patience].
+	extraPatience time.Duration
 	// Replayed is when it had the table, and Started when its first batch committed.
 	Replayed, Started time.Time
 	// TableFull is when it last refused an append for lack of room in the deduplication table.
@@ -89,9 +104,9 @@ type Sequencer struct {
 	committed dedup.State
 
 	// unwritten is the rest of the checkpoint, once that has been encoded. See checkpoint.go.
-	unwritten       []byte
-	partOut         bool
-	checkpointBytes uint64
+	unwritten                         []byte
+	partOut                           bool
+	checkpointBytes, descriptionBytes uint64
 
 	commitWaiters []*commitWaiter
 	// followed is set once a node with readers has asked for the commit point.
@@ -138,6 +153,9 @@ func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
 	if origin := s.Segment.Origin; !origin.Retry && origin.Kind != chain.ForSlow && origin.Kind != chain.ForFailure {
 		s.window.Open(backlogBytes) // Nothing suggests that the links are saturated.
 	}
+	if s.handover != nil { // Otherwise it is the log's first, and the chain's own.
+		s.Segment.Fence, s.Segment.Generation = l.table.Fence, l.table.Generation
+	}
 	s.begin(log.Chain.Describe(s.Segment).Encode())
 	return nil
 }
@@ -160,7 +178,8 @@ func (s *Sequencer) cutDelay() time.Duration {
 	// If the last attempt committed nothing, its batches may still be queued on a saturated
 	// link. Another window of them would make this one stall too, and so on for ever.
 	mayAppend := s.is(Open) || s.is(Beginning) && !s.Segment.Origin.Retry
-	if !mayAppend || len(s.queue) == 0 {
+	// During a vote nothing follows the begin. A loglet may store with it that the begin has committed, which a restore would believe.
+	if !mayAppend || len(s.queue) == 0 || s.voting && len(s.flights) > 0 {
 		return window.UntilAnswered
 	}
 	return s.window.Delay(s.host.Now(), s.queuedBytes)
@@ -171,11 +190,14 @@ func (s *Sequencer) cutDelay() time.Duration {
 // duplicate", to be those of a sequencer that has not been replaced.
 func (s *Sequencer) cut(description []byte) {
 	now := s.host.Now()
+	ceiling, room := s.host.ceiling(s.dedupState, now)
 	if elapsed := now.Sub(s.lastTick).Truncate(dedup.TickEvery); elapsed != 0 {
 		s.longestCommit = max(s.longestCommit, s.window.Age(now))
-		s.records = append(s.records, dedup.Tick(max(elapsed, 0), s.longestCommit, s.limits()))
+		s.records = append(s.records, room.Tell(dedup.Tick(max(elapsed, 0), s.longestCommit, s.limits())))
 		s.lastTick, s.longestCommit = s.lastTick.Add(elapsed), 0
 	}
+	s.draft.Ceiling = ceiling
+	s.draft.WeakDigests = slices.ContainsFunc(s.host.peers.All(), s.host.mayBeOlder)
 	used, whole := len(description), 0
 	for _, sub := range s.queue {
 		s.draft.Prefetch(sub.records)
@@ -199,6 +221,15 @@ func (s *Sequencer) cut(description []byte) {
 	s.records, s.queue = s.records[:0], slices.Delete(s.queue, 0, whole)
 }
 
+// mayBeOlder reports whether a node may run 0.1.0. For one that has not been heard, it goes by the node's record.
+func (h *Host) mayBeOlder(p *health.Peer) bool {
+	if p.Incarnation != 0 {
+		return !p.StrongDigests
+	}
+	record, _ := h.logs.Store.Node(p.Name)
+	return !record.StrongDigests
+}
+
 // limits are those that the deduplication table should have, by the log's policy.
 func (s *Sequencer) limits() dedup.Limits {
 	limits, policy := s.dedupState.table.Limits(), s.log.Chain.Policy
@@ -217,16 +248,27 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 	s.window.Sent(s.host.Now(), len(b))
 	heads := b.Heads() // now, while the batch is in the cache
 	s.appender.Append(b, func(err error) {
-		switch {
-		case errors.Is(err, loglet.ErrSealed), err != nil && s.is(Beginning):
-			s.close(err)
-		case s.is(Failed, Closed):
-		case err != nil:
-			s.fail(err)
-		default:
-			s.commit(b, heads)
+		if s.voting {
+			s.held = func() { s.appended(b, heads, err) }
+		} else {
+			s.appended(b, heads, err)
 		}
 	})
+}
+
+// appended takes the loglet's answer for the oldest batch in flight.
+func (s *Sequencer) appended(b batch.Batch, heads batch.Heads, err error) {
+	switch {
+	case errors.Is(err, loglet.ErrSealed):
+		s.close(err)
+	case err != nil && s.is(Beginning):
+		s.failBegin(err)
+	case s.is(Failed, Closed):
+	case err != nil:
+		s.fail(err)
+	default:
+		s.commit(b, heads)
+	}
 }
 
 // commit moves the commit point past the oldest batch in flight. Only now are its appends answered, and its entries shown.
@@ -235,7 +277,10 @@ func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
 	f := s.flights[0]
 	s.flights = slices.Delete(s.flights, 0, 1)
 	s.progress = s.host.Now()
-	s.longestCommit = max(s.longestCommit, s.window.Answered(s.progress))
+	took := s.window.Answered(s.progress)
+	if s.longestCommit = max(s.longestCommit, took); took < timeouts.Stall/2 {
+		s.extraPatience = 0
+	}
 	s.commitPoint, s.committed = b.End(), f.state
 	s.dedupState.advance(update{heads, virtuallog.ReadPosition{Segment: s.Segment.Number, Offset: s.commitPoint.Offset}, s.progress})
 	if s.is(Beginning) {

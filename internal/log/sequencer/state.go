@@ -33,6 +33,7 @@ const (
 	Draining
 	// Failed could not append, as on full disks. Its commit point stays the
 	// tail until someone seals or closes the segment, so readers are still served.
+	// A successor whose begin has failed may get here too. See [Sequencer.failBegin].
 	Failed
 	// Closed publishes and answers nothing, for good. Whatever was in flight is unknown until the chain decides it.
 	Closed
@@ -53,6 +54,9 @@ func (s *Sequencer) State() State { return s.state }
 
 // Waiting reports whether this is a successor that could still begin.
 func (s *Sequencer) Waiting() bool { return s.is(Prepared, Invited) }
+
+// Voting reports whether this is a successor that does not have its guards' votes.
+func (s *Sequencer) Voting() bool { return s.voting }
 
 func (s *Sequencer) is(states ...State) bool { return slices.Contains(states, s.state) }
 
@@ -77,6 +81,7 @@ func (s *Sequencer) assert(invariant bool, otherwise string) {
 func (s *Sequencer) invite() {
 	s.assert(len(s.queue) == 0, "it holds appends")
 	s.transition("Invite", Invited, Prepared)
+	s.invited = s.host.Now()
 }
 
 // withdraw gives back the queued appends, because the takeover has been abandoned.
@@ -120,8 +125,21 @@ func (s *Sequencer) drain() { s.transition("Drain", Draining, Open) }
 
 // fail ends appends after the loglet has failed one.
 func (s *Sequencer) fail(err error) {
-	s.transition("Fail", Failed, Open, Draining)
+	s.transition("Fail", Failed, Beginning, Open, Draining)
 	s.endAppends(err)
+}
+
+// failBegin gives up a begin that has not committed. The old segment has ended, and on full disks no other begin would
+// do better, so the successor stands in for the old sequencer and answers tail checks with its boundary. That covers
+// all that was acknowledged for as long as nobody has ended this segment, which its replacement must do first.
+//
+// The old sequencer must have published that boundary. The next successor might otherwise find a lower one.
+func (s *Sequencer) failBegin(err error) {
+	if s.mayStandIn && !s.voting {
+		s.fail(err)
+	} else {
+		s.close(err)
+	}
 }
 
 // close is final, and may be called in any state and more than once.

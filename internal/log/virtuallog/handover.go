@@ -16,15 +16,34 @@ func (l *Log) LearnHandover(h *chain.Handover, committed bool) {
 			l.recheckChain()
 		}
 	case l.Chain.Open().ID == h.From && h.Next.Attempt >= l.Chain.Attempts:
-		l.invited = &h.Next.Segment
+		l.invited, l.uninvited = &h.Next.Segment, false
 		l.logs.announce(l)
 	}
+}
+
+// LearnStandIn takes note of a handover whose begin has failed, at a boundary that the old sequencer had published.
+func (l *Log) LearnStandIn(h *chain.Handover) {
+	if l.Chain.Open().ID == h.From {
+		l.Publish(h.From, h.End)
+		l.StandIn = &h.Next.Segment
+	}
+}
+
+// Successor is the latest that this node has heard of, if any. The store may have stopped before it could tell of that one.
+func (l *Log) Successor() *chain.Segment {
+	switch {
+	case l.invited != nil && l.invited.Attempt >= l.Chain.Attempts:
+		return l.invited
+	case l.Chain.Successor != nil:
+		return &l.Chain.Successor.Segment
+	}
+	return nil
 }
 
 // Target is the segment that appends should be sent to: the open one, or a
 // successor that is taking over, and is not known to have failed or been replaced.
 func (l *Log) Target() *chain.Segment {
-	if l.invited != nil && l.invited.Attempt >= l.Chain.Attempts {
+	if l.invited != nil && !l.uninvited && l.invited.Attempt >= l.Chain.Attempts {
 		return l.invited
 	}
 	return l.Chain.Open()
@@ -33,7 +52,7 @@ func (l *Log) Target() *chain.Segment {
 // Failed notes that the sequencer of the segment with that ID has failed an append.
 func (l *Log) Failed(segment uint64) {
 	if l.invited != nil && l.invited.ID == segment {
-		l.invited = nil
+		l.uninvited = true
 	}
 	l.Trouble()
 }

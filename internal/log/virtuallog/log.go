@@ -21,14 +21,19 @@ type Log struct {
 	// Opened is when this node heard of the open segment.
 	Opened  time.Time
 	Deleted bool
+	// StandIn is a successor whose begin has failed, and which answers tail checks in place of the open segment's sequencer.
+	StandIn *chain.Segment
 
 	logs *Logs
 	// commitPoint is how much of the open segment is known to be committed.
 	commitPoint batch.Boundary
+	growth      growth
 	advanced    loop.Signal
 	poll        *loop.Task
 	// invited is a successor that is taking over, and whose begin is not known to have committed.
 	invited *chain.Segment
+	// uninvited is set once that one has failed an append.
+	uninvited bool
 	// asking is the question whether the successor has taken over.
 	asking *loop.Task
 
@@ -77,6 +82,7 @@ func (l *Log) CommitPoint() batch.Boundary { return l.commitPoint }
 func (l *Log) Publish(segment uint64, commitPoint batch.Boundary) {
 	if segment == l.Chain.Open().ID && commitPoint.Offset > l.commitPoint.Offset {
 		l.commitPoint = commitPoint
+		l.measureGrowth()
 		l.Progress()
 		l.advanced.Broadcast()
 	}

@@ -238,7 +238,11 @@ func (s *scan) plan(at batch.Position) (*span, error) {
 		if err != nil {
 			return nil, err
 		}
-		if end := s.end(segment); s.next.Offset < end.Offset {
+		end := s.end(segment)
+		if s.critical && segment.End != nil {
+			end = segment.ReplayEnd()
+		}
+		if s.next.Offset < end.Offset {
 			usual, bytes := s.shape(segment), uint64(spanBytes)
 			if !s.critical {
 				bytes = s.logs.Headroom.Portion(bytes)
@@ -261,7 +265,7 @@ func (s *scan) start(t *loop.Task, sp *span) {
 	sp.batches = loop.Spawn(t, func(t *loop.Task) ([]batch.Batch, error) {
 		batches, err := s.fetch(t, sp)
 		if err == nil {
-			sp.reservation.resize(int(batches[len(batches)-1].End().Bytes - batches[0].Start().Bytes))
+			sp.reservation.resize(batch.Size(batches))
 		}
 		return batches, err
 	})
@@ -360,8 +364,11 @@ func (l *Log) fetch(t *loop.Task, want *span) ([]batch.Batch, error) {
 		recent := l.recent(want)
 		if recent {
 			r.Class = min(r.Class, loglet.Follow) // Followers will be waiting for this read.
+		} else if want.follows {
+			r.CatchUp = l.CatchUpRate()
 		}
-		batches, err := l.logs.cache.load(t, s.ID, r, recent || want.follows, func(r loglet.Range) ([]batch.Batch, error) {
+		// What has been given up must not come back from the cache, so each new hole changes the key.
+		batches, err := l.logs.cache.load(t, s.ID+s.Holes.Batches, r, recent || want.follows, func(r loglet.Range) ([]batch.Batch, error) {
 			// This reader may have waited seconds for another's read to fail, and the segment may have moved meanwhile.
 			s, err := l.segment(want.from.Segment)
 			if err != nil {
@@ -406,7 +413,7 @@ func CheckBatches(s *chain.Segment, from loglet.Offset, raw [][]byte) (batches [
 			return nil, err
 		}
 		end := batches[i].End()
-		if i > 0 && batches[i].Start() != batches[i-1].End() || s.End != nil && end.Offset == s.End.Offset && end != *s.End {
+		if i > 0 && !batches[i].Follows(batches[i-1]) || s.End != nil && end.Offset == s.End.Offset && end != *s.End {
 			return nil, fmt.Errorf("batch %d does not match the segment's checksum", end.Offset-1)
 		}
 	}

@@ -95,7 +95,7 @@ func (l *Log) lookUp(t *loop.Task, s *chain.Segment, p batch.Position, r Reading
 	piece, unsound := batch.CheckExcerpt(e, s.ID, q)
 	if err != nil || unsound != nil {
 		b, before, err := l.search(t, s.Number, byPosition, uint64(p), q.Class)
-		if b == nil {
+		if b == nil || b.Kind() == batch.Filler {
 			return before.Offset, err
 		}
 		e = batch.Find(before.Offset, [][]byte{b}, q)

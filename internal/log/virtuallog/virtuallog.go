@@ -30,7 +30,7 @@ func (p Protocols) Store(name string) (loglet.Store, error) {
 	if store, ok := p[name]; ok {
 		return store, nil
 	}
-	return nil, api.Errorf(api.Error_NO_SUCH_PROTOCOL, "there is no protocol %q; there are %s",
+	return nil, api.Errorf(api.Error_NO_SUCH_PROTOCOL, "there is no protocol %.200q; there are %s",
 		name, strings.Join(slices.Sorted(maps.Keys(p)), ", "))
 }
 
@@ -95,9 +95,17 @@ func (ls *Logs) Find(t *loop.Task, name string) (*Log, error) {
 
 // Latest returns a log whose chain is as the store had it during the call.
 func (ls *Logs) Latest(t *loop.Task, name string) (*Log, error) {
+	if err := metastore.CheckName("log", name); err != nil {
+		return nil, err
+	}
 	log, err := loop.Within(t, storeTimeout, func(t *loop.Task) (*Log, error) {
 		ls.Store.AwaitInventoried(t)
-		err := metastore.Persist(t, func() error { _, err := ls.Store.Refresh(t, name); return err })
+		err := metastore.Persist(t, func() error {
+			if _, err := ls.Store.Refresh(t, name); err != nil {
+				return err
+			}
+			return ls.Store.CheckMarks(t)
+		})
 		return ls.logs[name], err
 	})
 	switch {
@@ -130,7 +138,7 @@ func (ls *Logs) changed(name string) {
 	}
 	if log.Chain == nil || log.Chain.Open().ID != c.Open().ID {
 		log.poll.Cancel()
-		log.commitPoint, log.Opened = c.Open().Beginning(), ls.Now()
+		log.commitPoint, log.Opened, log.StandIn = c.Open().Beginning(), ls.Now(), nil
 		log.Progress()
 	}
 	if log.invited != nil && log.invited.Number <= c.Open().Number {

@@ -1,0 +1,83 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A URL may lead to another directory on each machine. That another node reads a segment there does not rule this out,
+// since it may have written the same objects itself in an earlier attempt. So before any copy is given up for an archive,
+// every node that is up must see an object whose name has only just been drawn.
+
+// proofLasts spares a run of small segments a probe each.
+const proofLasts = 10 * time.Second
+
+// A proof is when a probe succeeded, and how often the view had changed by then.
+type proof struct {
+	at      time.Time
+	changes int
+}
+
+type probe struct {
+	Site loglet.Placement
+	ID   uint64
+}
+
+var probeMethod = rpc.Method[probe, rpc.Nothing]{Name: "repair.probe"}
+
+// errOlderNode is no fault: every segment keeps its copies meanwhile, and a rolling upgrade must be able to go on.
+var errOlderNode = errors.New("archiving waits for the upgrade of older nodes")
+
+// proveShared fails if a placement is in an archive that some node does not see.
+func (k *Repairer) proveShared(t *loop.Task, site loglet.Placement) error {
+	maps.DeleteFunc(k.probed, func(_ string, p proof) bool { return t.Since(p.at) > proofLasts || p.changes != k.view.changes })
+	archive, ok := k.logs.Protocols[site.Protocol].(chain.Archive)
+	if _, proven := k.probed[site.Location]; !ok || proven {
+		return nil
+	}
+	others, now := k.others(), proof{t.Now(), k.view.changes}
+	if len(others) == 0 && len(k.logs.Store.Nodes()) > 1 {
+		return fmt.Errorf("no other node is up to show that it sees %s", site.Location)
+	}
+	err := archive.Probe(t, site, func(id uint64) error {
+		return loop.Each(t, others, func(t *loop.Task, _ int, name string) error {
+			if _, err := probeMethod.Call(t, k.Endpoint, name, &probe{site, id}, verifyTimeout); rpc.Unknown(err) {
+				return fmt.Errorf("%w, such as %s", errOlderNode, name)
+			} else if err != nil {
+				return fmt.Errorf("%s does not see what %s writes to %s: %w", name, k.Name, site.Location, err)
+			}
+			return nil
+		})
+	})
+	if err == nil {
+		k.probed[site.Location] = now
+	}
+	return err
+}
+
+func (k *Repairer) awaitsUpgrade() bool {
+	for _, w := range k.allLogStates() {
+		for _, number := range slices.Sorted(maps.Keys(w.retryStates)) {
+			if s, b := w.Chain.Segment(number), w.retryStates[number]; s != nil && s.Version == b.version && errors.Is(b.err, errOlderNode) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (k *Repairer) serveProbe(t *loop.Task, _ string, p *probe) (*rpc.Nothing, error) {
+	archive, ok := k.logs.Protocols[p.Site.Protocol].(chain.Archive)
+	if !ok {
+		return nil, errors.New("it has no such protocol")
+	}
+	return &rpc.Nothing{}, archive.FindProbe(t, p.Site, p.ID)
+}

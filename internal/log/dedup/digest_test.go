@@ -1,0 +1,39 @@
+package dedup
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// checksummed returns a writer's first record, whose entry ends in its own CRC-32C.
+func checksummed(text string) batch.Record {
+	entry := binary.LittleEndian.AppendUint32([]byte(text), crc32.Checksum([]byte(text), crc32.MakeTable(crc32.Castagnoli)))
+	r := batch.Record{Writer: batch.WriterID{1}, Named: true, Count: 1, Entries: batch.PackEntries([][]byte{entry})}
+	r.Sign()
+	return r
+}
+
+func TestAReusedTokenIsNoticedThoughTheEntriesEndInTheirOwnChecksum(t *testing.T) {
+	r := newRig(DefaultLimits)
+	landed := r.send(checksummed("pay alice 100"))
+	require.Equal(t, api.Error_TOKEN_REUSED, r.send(checksummed("pay carol 999")).Code)
+	require.Equal(t, landed, r.send(checksummed("pay alice 100")))
+}
+
+func TestARetryOfWhatAnOlderVersionRecordedGetsItsPosition(t *testing.T) {
+	r, first := newRig(DefaultLimits), checksummed("pay alice 100")
+	r.draft.WeakDigests = true
+	r.draft.Decide(&first)
+	require.Equal(t, checksummed("pay alice 100").Digest, first.Digest, "an older sequencer would not recognize the retry")
+	r.commit(first)
+
+	r.draft.WeakDigests = false
+	require.Equal(t, Answer{}, r.send(checksummed("pay alice 100")))
+	require.Equal(t, api.Error_TOKEN_REUSED, r.send(checksummed("pay bob 1")).Code)
+}

@@ -1,0 +1,94 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+)
+
+const (
+	// Any log's table may have leastCeiling bytes, which is room for hundreds of writers, whatever the others hold.
+	leastCeiling = 128 << 10
+	recountEvery = 50 * time.Millisecond
+	// A node goes on reporting tables that it has handed over for this long, by when the next node's report has them.
+	reportedFor = 2 * time.Second
+)
+
+// A tableCount is what the deduplication tables took lately.
+type tableCount struct {
+	at time.Time
+	// here has those that this node follows as a standby too, and everywhere has each log's once.
+	here, everywhere tableSize
+	// reported is the most that those which it sequences have taken since reportedAt.
+	reported   tableSize
+	reportedAt time.Time
+}
+
+// A tableSize is the bytes of some logs' writers and fingerprints together, and those of the fingerprints alone.
+type tableSize struct{ logs, bytes, fingerprints int }
+
+func (s *tableSize) add(more tableSize) {
+	*s = tableSize{s.logs + more.logs, s.bytes + more.bytes, s.fingerprints + more.fingerprints}
+}
+
+// ReportTables tells the other nodes what the tables of the logs that this one sequences take.
+func (h *Host) ReportTables(report *health.Report) {
+	if h.TableBytes != 0 {
+		h.recount(h.Now())
+		report.TableBytes, report.FingerprintBytes = h.tables.reported.bytes, h.tables.reported.fingerprints
+	}
+}
+
+func (h *Host) recount(now time.Time) {
+	count := &h.tables
+	if now.Sub(count.at).Abs() < recountEvery {
+		return
+	}
+	count.at, count.here = now, tableSize{}
+	var sequenced tableSize
+	for _, r := range h.roles {
+		l := r.dedupState
+		l.counted = tableSize{logs: 1}
+		if l.table != nil {
+			l.counted.bytes, l.counted.fingerprints = l.table.Bytes()+l.table.FingerprintBytes(), l.table.FingerprintBytes()
+		}
+		count.here.add(l.counted)
+		if r.open != nil {
+			sequenced.add(l.counted)
+		}
+	}
+	if sequenced.bytes >= count.reported.bytes || now.Sub(count.reportedAt).Abs() > reportedFor {
+		count.reported, count.reportedAt = sequenced, now
+	}
+	count.everywhere = count.reported
+	for _, p := range h.peers.All() {
+		if p.Name != h.Name && !p.Absent() {
+			count.everywhere.add(tableSize{p.Load, p.TableBytes, p.FingerprintBytes})
+		}
+	}
+}
+
+// ceiling is how large a table may grow, or zero if there is no bound but the log's own, and what it may keep beyond the window.
+//
+// A table is part of its log, so nothing can free it, and a restart needs it again. As in package
+// quota, one may grow while it holds less than is still free, so that the next also finds room.
+// Swaps and failovers can bring all the cluster's tables to one node, so those may take only twice what a node's may.
+//
+// Idle names get half of the ceiling, or they would keep every new one out for good. Fingerprints never
+// leave, so those of all logs get half of the memory, and each log may have an equal share of that.
+// Every client that has gone leaves an unnamed writer, so those never get more than a part of an equal share.
+func (h *Host) ceiling(l *dedupState, now time.Time) (int, dedup.Room) {
+	if h.TableBytes == 0 {
+		return 0, dedup.Room{}
+	}
+	h.recount(now)
+	here, everywhere, own := h.tables.here, h.tables.everywhere, l.counted
+	free := min(h.TableBytes-here.bytes, 2*h.TableBytes-everywhere.bytes) + own.bytes
+	forFingerprints := min(h.TableBytes/2-here.fingerprints, h.TableBytes-everywhere.fingerprints) + own.fingerprints
+	ceiling, share := max(leastCeiling, free/2), min(h.TableBytes/max(here.logs, 1), 2*h.TableBytes/max(everywhere.logs, 1))
+	return ceiling, dedup.Room{
+		Named: ceiling / 2, Unnamed: max(1, min(ceiling, share)/4),
+		Fingerprints: max(leastCeiling, forFingerprints, share/2),
+	}
+}
