@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -19,14 +20,15 @@ func (b *Recorder) Admit(t *loop.Task) {
 	const attempts = 5
 	backoff := loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
 	for range attempts {
-		if b.tryAdmission(t) {
+		if b.tryAdmission(t, announceTimeout) {
 			return
 		}
 		backoff.Wait(t)
 	}
 	b.Go(func(t *loop.Task) {
-		for !b.tryAdmission(t) {
-			backoff.Wait(t)
+		for b.joining() { // The attempts overlap, so that they allow for slow disks and yet soon find a node that has returned.
+			t.Go(func(t *loop.Task) { b.tryAdmission(t, maxRecordTimeout) })
+			t.Sleep(announceTimeout)
 		}
 	})
 }
@@ -36,8 +38,10 @@ func (b *Recorder) joining() bool {
 	return self.Joining
 }
 
-func (b *Recorder) tryAdmission(t *loop.Task) (admitted bool) {
-	if b.joining() && b.recordedByMajority(t, b.admitters()) {
+func (b *Recorder) tryAdmission(t *loop.Task, timeout time.Duration) (admitted bool) {
+	if b.joining() && !slices.ContainsFunc(b.Admitters(), func(nodes []string) bool {
+		return !b.recordedBy(t, len(nodes)/2+1, nodes, flushRequest{}, timeout)
+	}) && b.logs.Store.SaveMarks(t) == nil {
 		_ = b.logs.Store.UpdateNode(t, b.Name, func(n *metastore.Node) error { // The record says whether it worked.
 			n.Joining = false
 			return nil
@@ -46,9 +50,9 @@ func (b *Recorder) tryAdmission(t *loop.Task) (admitted bool) {
 	return !b.joining()
 }
 
-// admitters names the nodes of which a majority must record a new one. It leaves out those that an operator has
-// given up, so that they can be replaced. While a cluster has fewer than three admitted nodes, the newcomers count too.
-func (b *Recorder) admitters() []string {
+// Admitters lists the groups of nodes of which a majority must record a new one. It leaves out those that an operator has given
+// up, so that they can be replaced. While fewer than three are admitted, it takes a majority that counts the newcomers as well.
+func (b *Recorder) Admitters() [][]string {
 	var admitted, all []string
 	for _, n := range b.logs.Store.Nodes() {
 		if n.Swept == 0 || n.State != metastore.Serving && !b.peers.Get(n.Name).Up {
@@ -59,20 +63,42 @@ func (b *Recorder) admitters() []string {
 			admitted = append(admitted, n.Name)
 		}
 	}
-	if len(admitted) < 3 {
-		return all
+	switch {
+	// After a restore the third of three needs only one of the others, since the second knows it from before.
+	// A newcomer needs both, or the loss of one disk could leave no trace of it.
+	case len(admitted) == 0, len(admitted) == 2 && len(b.logs.Store.Nodes()) == 3 && len(all) == 3 && b.predatesRestore():
+		return [][]string{all}
+	case len(admitted) < 3:
+		return [][]string{admitted, all}
 	}
-	return admitted
+	return [][]string{admitted}
 }
 
-// recordedByMajority has some nodes save their manifests, and reports whether more than half of them have.
-func (b *Recorder) recordedByMajority(t *loop.Task, nodes []string) bool {
+// predatesRestore reports whether this node had been admitted before the store was last restored.
+func (b *Recorder) predatesRestore() bool {
+	return slices.ContainsFunc(b.manifest.Nodes, func(n NodeRecord) bool {
+		return n.Name == b.Name && n.Since != b.logs.Store.Restoration().ID && !n.Joining
+	})
+}
+
+// oldNodes is for [metastore.Store.OldNodes]. A disk that came after an earlier restore is not old:
+// it may have taken the place of one that knew of a revocation, while the others that know were down.
+func (b *Recorder) oldNodes() int {
+	original := slices.ContainsFunc(b.manifest.Nodes, func(n NodeRecord) bool { return n.Name == b.Name && n.Since == 0 })
+	if !original || !b.predatesRestore() {
+		return 0
+	}
+	return len(slices.DeleteFunc(slices.Clone(b.manifest.Nodes), func(n NodeRecord) bool { return n.Since == b.logs.Store.Restoration().ID }))
+}
+
+// recordedBy has some nodes save their manifests, and reports whether so many of them have. It waits for no more than that.
+func (b *Recorder) recordedBy(t *loop.Task, needed int, nodes []string, request flushRequest, timeout time.Duration) bool {
 	var (
 		saved, failed int
 		answered      loop.Signal
 	)
 	for _, name := range nodes {
-		flushMethod.Go(b.Endpoint, name, &rpc.Nothing{}, announceTimeout, func(_ *rpc.Nothing, err error) {
+		flushMethod.Go(b.Endpoint, name, &request, timeout, func(_ *rpc.Nothing, err error) {
 			if err == nil {
 				saved++
 			} else {
@@ -81,8 +107,8 @@ func (b *Recorder) recordedByMajority(t *loop.Task, nodes []string) bool {
 			answered.Broadcast()
 		})
 	}
-	for saved <= len(nodes)/2 && saved+failed < len(nodes) {
+	for saved < needed && saved+failed < len(nodes) {
 		answered.Wait(t)
 	}
-	return saved > len(nodes)/2
+	return saved >= needed
 }

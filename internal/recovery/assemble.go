@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
@@ -283,6 +284,12 @@ func (e *evidence) pad(members []loglet.Member, want int, former []loglet.Member
 	}
 	for _, name := range e.silent {
 		add(loglet.Member{Node: name})
+	}
+	// A node that takes no copies just now, as while it is joining, still makes up the number.
+	for _, name := range slices.Sorted(maps.Keys(e.answered)) {
+		if !e.retired[name] {
+			add(loglet.Member{Node: name, Disk: e.answered[name].disk})
+		}
 	}
 	return members
 }

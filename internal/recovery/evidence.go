@@ -11,11 +11,14 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 // Evidence is all that one round knows, apart from the chains in the store.
 type evidence struct {
+	// restore is the ID of the one that is under way.
+	restore uint64
 	// answered has the nodes that have listed their copies, and spares names those of them that take new ones.
 	answered map[string]*inventory
 	spares   []string
@@ -53,10 +56,13 @@ type logEvidence struct {
 	known, old *chain.Chain
 	// described are its segments that have a description somewhere.
 	described []*traces
+	// disownedTo is the highest start of those that have been left out as a rehearsal's.
+	disownedTo batch.Position
 	// archives are the places that only this log is known to have used.
 	archives []chain.Destination
 	// records are oldest first.
 	records []LogRecord
+	choices []chain.Choice
 	// deletedAt is the highest [Deletion.Number] in any manifest.
 	deletedAt *uint64
 	// ours is set if it has left a trace outside the archives, which clusters can share.
@@ -68,6 +74,12 @@ type traces struct {
 	description *chain.Description
 	copies      []foundCopy
 	stored      []stored
+	// remnants are the placements without members whose first batch is damaged.
+	remnants []loglet.Placement
+}
+
+func (s *traces) onlyArchived() bool {
+	return len(s.copies) == 0 && !slices.ContainsFunc(s.stored, func(p stored) bool { return p.Protocol != api.ArchiveProtocol })
 }
 
 // A foundCopy is a file on a node.
@@ -103,7 +115,7 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 	store := r.logs.Store
 	e := &evidence{
 		answered: map[string]*inventory{}, retired: map[string]bool{}, listed: map[chain.Destination]bool{},
-		logs: map[uint64]*logEvidence{}, segments: map[uint64]*traces{},
+		logs: map[uint64]*logEvidence{}, segments: map[uint64]*traces{}, restore: store.Restoration().ID,
 	}
 	roster := map[string]NodeRecord{}
 	answering := r.answering()
@@ -115,6 +127,9 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 		}
 		for _, n := range found.manifest.Nodes {
 			if n.Since != store.Restoration().ID {
+				if other, named := roster[n.Name]; named {
+					n.Joining = n.Joining && other.Joining
+				}
 				roster[n.Name], e.remembers = n, e.remembers || found.manifest.Complete
 			}
 		}
@@ -193,6 +208,10 @@ func (e *evidence) addManifest(manifest Manifest) {
 		l := e.log(record.ID)
 		l.name, l.records, l.ours = record.Name, append(l.records, record), true
 	}
+	for _, c := range manifest.Choices {
+		l := e.log(c.Log)
+		l.choices = append(l.choices, c)
+	}
 	for _, d := range manifest.Deletions {
 		if l := e.log(d.Log); l.deletedAt == nil || *l.deletedAt < d.Number {
 			l.deletedAt = &d.Number
@@ -200,9 +219,19 @@ func (e *evidence) addManifest(manifest Manifest) {
 	}
 }
 
+// salvagedMeanwhile reports whether an accepted loss has written a copy during this restore. Only the chain says whether
+// that counts. A rebuild that took it into a placement of its own would see it deleted with the loss's placement.
+func (e *evidence) salvagedMeanwhile(c copyReport) bool {
+	var d chain.Description
+	return c.Salvages > 0 && json.Unmarshal(c.Description, &d) == nil && d.Restore == e.restore
+}
+
 func (e *evidence) addCopies(t *loop.Task, node string, copies []copyReport) {
 	for i, c := range copies {
 		t.Breathe(i)
+		if e.salvagedMeanwhile(c) {
+			continue
+		}
 		s := e.segment(c.Segment) // Those that say nothing gather under zero.
 		s.copies = append(s.copies, foundCopy{node, c})
 		if d := new(chain.Description); s.description == nil && len(c.Description) > 0 && json.Unmarshal(c.Description, d) == nil {
@@ -214,7 +243,15 @@ func (e *evidence) addCopies(t *loop.Task, node string, copies []copyReport) {
 func (e *evidence) addPlace(place chain.Destination, all []stored, complete bool) {
 	e.listed[place] = complete
 	for _, found := range all {
+		if found.description == nil {
+			s := e.segment(found.remnantOf)
+			s.remnants = append(s.remnants, found.Placement)
+			continue
+		}
 		l, s := e.describe(found.description), e.segment(found.description.Segment.ID)
+		if s.onlyArchived() && place.Protocol != api.ArchiveProtocol {
+			s.description = found.description // The one in the archive may be a rehearsal's.
+		}
 		s.stored = append(s.stored, found)
 		l.ours = l.ours || place.Protocol != api.ArchiveProtocol
 	}
@@ -259,6 +296,11 @@ func (l *logEvidence) deleted() bool {
 	return !slices.ContainsFunc(l.described, wentOn)
 }
 
+// deletedBeyond reports whether a deletion may have removed a later segment than one. It is announced anew for each segment that opens meanwhile.
+func (l *logEvidence) deletedBeyond(last *chain.Segment) bool {
+	return l.deleted() && *l.deletedAt > last.Number
+}
+
 // lastSeen is when the log last opened a segment, as far as the descriptions show.
 func (l *logEvidence) lastSeen() (last time.Time) {
 	for _, s := range l.described {
@@ -287,6 +329,7 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 	byName := map[string][]*logEvidence{}
 	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
 		l := e.logs[id]
+		l.disown()
 		// Another cluster's log in a shared archive must not come under this one's control by accident.
 		invited := slices.ContainsFunc(l.described, func(s *traces) bool {
 			return slices.ContainsFunc(s.stored, func(p stored) bool { return slices.Contains(store.Restoration().Archives, p.Location) })

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
@@ -62,6 +63,8 @@ type copyReport struct {
 	Lone loglet.Offset
 	// Description is the encoded [chain.Description], if the copy has the first batch of its segment.
 	Description []byte
+	// Salvages is as in that description.
+	Salvages int `cbor:",omitempty"`
 	// Failed is set if a read failed for another reason than damage, so that it is worth asking again.
 	Failed bool
 	// Vanished is set if the node's record has the copy, and its file was gone. Such a copy is damaged too.
@@ -134,8 +137,8 @@ func (r *Rebuilder) examine(t *loop.Task, id uint64) copyReport {
 			continue
 		}
 		report.Segment, inner, outer = b.Segment(), append(inner, at), append(outer, b.Start().Offset)
-		if _, err := chain.ReadDescription(b); err == nil {
-			report.Description = b.Description()
+		if d, err := chain.ReadDescription(b); err == nil {
+			report.Description, report.Salvages = b.Description(), d.Salvages
 		}
 	}
 	switch {
@@ -194,6 +197,8 @@ type stored struct {
 	loglet.Placement
 	loglet.Extent
 	description *chain.Description
+	// remnantOf is the segment's ID, in the place of a description that is damaged.
+	remnantOf uint64
 	// exact is unset if the placement may hold more.
 	exact bool
 }
@@ -226,11 +231,18 @@ func (r *Rebuilder) list(t *loop.Task, place chain.Destination, earlier []stored
 				found[i] = seen[p.ID]
 				return nil
 			}
-			found[i], err = inspect(t, store, p)
+			// An archived segment is sealed, so it is no log's last. Only its own log waits for it, as for any that is missing.
+			if found[i], err = inspect(t, store, p); !errors.Is(err, chain.ErrDamagedObject) && !errors.Is(err, blob.ErrNotFound) {
+				return err
+			}
+			err = nil
+			if found[i].remnantOf = seen[p.ID].remnantOf; found[i].remnantOf == 0 {
+				found[i].remnantOf, err = identify(t, store, found[i])
+			}
 			return err
 		})
 		failure = cmp.Or(failure, err)
-		all = append(all, slices.DeleteFunc(found, func(s stored) bool { return s.description == nil })...)
+		all = append(all, slices.DeleteFunc(found, func(s stored) bool { return s.description == nil && s.remnantOf == 0 })...)
 	}
 	return all, failure
 }
@@ -255,4 +267,23 @@ func inspect(t *loop.Task, store loglet.Store, p loglet.Placement) (stored, erro
 	}
 	found.exact = failure == nil && err == nil
 	return found, cmp.Or(failure, err)
+}
+
+// identify returns the segment ID that the intact batches of a placement carry, or zero if it has none.
+func identify(t *loop.Task, store loglet.Store, found stored) (segment uint64, _ error) {
+	if found.Tail == 0 {
+		return 0, nil
+	}
+	held, err := loglet.Held(t, store, found.Placement, 1)
+	if err != nil || len(held) == 0 {
+		return 0, err
+	}
+	raw, err := store.Read(t, found.Placement, loglet.Range{From: held[0].From, To: held[0].From + 1, Limit: 1})
+	if err != nil {
+		return 0, err
+	}
+	if b, err := batch.Intact(raw[0]); err == nil {
+		segment = b.Segment()
+	}
+	return segment, nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -34,18 +35,24 @@ type Manifest struct {
 	// begins with only those that have joined it, so a new or wiped node may have recorded nobody but itself.
 	Complete bool `json:"complete,omitempty"`
 	// Epoch is the highest in which a restore has set out to do without one machine. See missing.go.
-	// EpochOf is that restore's ID, and EarlierEpoch the highest of any restore before it.
-	Epoch        uint64 `json:"epoch,omitempty"`
-	EpochOf      uint64 `json:"epoch_of,omitempty"`
-	EarlierEpoch uint64 `json:"earlier_epoch,omitempty"`
+	// ChoosingEpoch is the highest of a version that records its choices, and EarlierEpoch the highest before that of one which does not.
+	Epoch         uint64 `json:"epoch,omitempty"`
+	ChoosingEpoch uint64 `json:"choosing_epoch,omitempty"`
+	EarlierEpoch  uint64 `json:"earlier_epoch,omitempty"`
+	// Choices has at most one for each log, until Logs has got beyond it. See choice.go.
+	Choices []chain.Choice `json:"choices,omitempty"`
 	// Logs are in order of ID, and Deletions oldest first.
 	Logs      []LogRecord `json:"logs,omitempty"`
 	Deletions []Deletion  `json:"deletions,omitempty"`
+	// Lone has the segments with one replica that have been announced, until Logs has got as far. See lone.go.
+	Lone []LoneSegment `json:"lone,omitempty"`
+	// Revoked is the encoding of [metastore.Revocations].
+	Revoked []byte `json:"revoked,omitempty"`
 }
 
-// EpochBefore returns the highest epoch of the restores before the one with an ID.
-func (m Manifest) EpochBefore(restore uint64) uint64 {
-	if m.EpochOf == restore {
+// unrecordedEpoch returns the highest epoch in which a restore may have chosen a begin without recording that.
+func (m Manifest) unrecordedEpoch() uint64 {
+	if m.ChoosingEpoch == m.Epoch {
 		return m.EarlierEpoch
 	}
 	return m.Epoch
@@ -58,6 +65,8 @@ type NodeRecord struct {
 	// Since is the ID of the last restore before the node was first recorded. A
 	// machine that was brought in for a restore has nothing from before it.
 	Since uint64 `json:"since,omitempty"`
+	// Joining is set until the node has been seen admitted. Until then the others may not have recorded it.
+	Joining bool `json:"joining,omitempty"`
 }
 
 // A LogRecord is a log as a node last saw it.
@@ -69,13 +78,31 @@ type LogRecord struct {
 	Open   chain.Link     `json:"open"`
 	Trim   batch.Position `json:"trim,omitempty"`
 	LostTo batch.Position `json:"lost_to,omitempty"`
+	// Fence and Generation are those at the open segment's start.
+	Fence      uint64 `json:"fence,omitempty"`
+	Generation uint64 `json:"generation,omitempty"`
 	// Resumes is where a successor may have gone on, if the open segment has been given up.
 	Resumes   batch.Position        `json:"resumes,omitempty"`
 	Layout    chain.Layout          `json:"layout"`
 	Policy    chain.Policy          `json:"policy,omitzero"`
 	Migration chain.MigrationTarget `json:"migration,omitzero"`
+	// Announced is set if it has one replica, and any node would announce its next segment.
+	Announced bool `json:"announced,omitempty"`
+	// FirstOn names the nodes of its first segment, which nobody announces, while that is open and has one replica.
+	FirstOn []string `json:"first_on,omitempty"`
+	// Restores is as in [chain.Head].
+	Restores []uint64 `json:"restores,omitempty"`
+	// Relinks correct the descriptions that an accepted loss has made untrue.
+	Relinks []Relink `json:"relinks,omitempty"`
+	// Salvages has each [chain.Segment.Salvages] that is not zero, by the segment's ID.
+	Salvages map[uint64]int `json:"salvages,omitempty"`
 	// Archives are the places, other than the nodes, that hold its segments or are about to.
 	Archives []chain.Destination `json:"archives,omitempty"`
+	// Cursors are as the store had them at CursorsRevision. Store is the ID of the restore that
+	// made that store, if one did. Revisions and versions can be compared only within one store.
+	Cursors         map[string]batch.Position `json:"cursors,omitempty"`
+	CursorsRevision metastore.Revision        `json:"cursors_revision,omitempty"`
+	Store           uint64                    `json:"store,omitempty"`
 }
 
 // compare orders two records of one log by their age, oldest first.

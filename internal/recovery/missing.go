@@ -8,6 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -18,7 +19,7 @@ import (
 // in the roster, because a node takes no copy until a majority's manifests name it (admit.go). One of the two is not M, and has answered
 // from a disk that is vouched for, and that has every file which its record names. It has not deleted that batch,
 // because a segment goes only after a later one has committed, or with its log, whose deletion two nodes have recorded.
-// So it would have shown the batch, and there is no such segment.
+// So it would have shown the batch, and there is no such segment. A log with one replica has two manifests in the place of two copies (lone.go).
 //
 // The log is then as the lost store had it, with L open, and an ordinary seal and handover end L. Unlike a rebuild that
 // has heard from everyone, this one decides no end for L itself, and shows nothing beyond L's commit point.
@@ -108,9 +109,9 @@ func (r *Rebuilder) serveEpoch(t *loop.Task, _ string, req *epochRequest) (*epoc
 	if r.witness != nil && !r.witness.Intact(req.Roster) {
 		return &epochReply{Unvouched: true}, nil
 	}
-	restore := r.logs.Store.Restoration().ID
-	r.manifest.EarlierEpoch = r.manifest.EpochBefore(restore)
-	r.manifest.Epoch, r.manifest.EpochOf = max(r.manifest.Epoch, req.Epoch), restore
+	r.manifest.EarlierEpoch = r.manifest.unrecordedEpoch()
+	r.manifest.Epoch = max(r.manifest.Epoch, req.Epoch)
+	r.manifest.ChoosingEpoch = r.manifest.Epoch
 	r.Flush(t)
 	return &epochReply{}, r.err
 }
@@ -123,11 +124,53 @@ func (w *walk) replicated(last *chain.Description) bool {
 
 // canReopen reports whether the argument above holds of a log, and an ordinary seal can end its last segment.
 func (w *walk) canReopen(last *traces) bool {
-	if w.e.epoch == 0 || last.description == nil || !w.replicated(last.description) {
+	if w.e.epoch == 0 || last.description == nil || !w.replicated(last.description) && w.mayHaveGoneOnAlone(&last.description.Segment) {
 		return false
 	}
-	placement := last.description.Segment.Placement
-	return len(w.silentPlaces()) == 0 && !w.deleted() && !w.e.moved(last, placement) && w.e.sound(placement, false)
+	return len(w.silentPlaces()) == 0 && !w.deletedBeyond(&last.description.Segment) && w.e.sound(last.description.Segment.Placement, false)
+}
+
+// neverWritten reports whether all that is known of a log is that it was made. If its first begin had
+// committed, then by the argument above some node would have shown that begin, or a later one.
+//
+// A protocol without members may have come back empty, and nothing would show it.
+func (w *walk) neverWritten(last *chain.Segment) bool {
+	written := func(record LogRecord) bool {
+		return record.Open.Number > 0 || record.Open.End.Offset > 0 || record.Resumes > 0 || record.Layout.Protocol != replicated && record.Layout.Protocol != striped
+	}
+	return len(w.described) == 0 && len(w.records) > 0 && !slices.ContainsFunc(w.records, written) &&
+		last.Number == 0 && last.Restored.Offset == 0 && w.head.LostTo == 0 && !w.deleted()
+}
+
+// endUnwritten lets a log that was never written go on from its start, if no more than one machine is missing and that cannot hide an entry.
+func (w *walk) endUnwritten() {
+	missing, _ := w.e.oneMissing()
+	alone := func(record LogRecord) bool {
+		return record.Layout.Replicas == 1 && (!record.Announced || len(record.FirstOn) == 0 || slices.Contains(record.FirstOn, missing))
+	}
+	if w.e.epoch == 0 || len(w.silentPlaces()) > 0 || slices.ContainsFunc(w.records, alone) || w.announcedOn(missing) {
+		w.ruleOutSuccessor()
+		return
+	}
+	w.enterEpoch()
+}
+
+// readyForSeal copies what this restore or an earlier one may show of the last segment to a majority of its first placement, as the seal would.
+//
+// An earlier restore may have shown all of it, from copies that it made elsewhere. And this one shows the segment before it up to the
+// boundary in its begin, which the next restore must therefore find, whichever machine that one misses.
+func (w *walk) readyForSeal(last *chain.Segment, a assembly, commit, tail loglet.Offset) error {
+	found := w.e.segment(last.ID)
+	original := found.description.Segment.Placement
+	switch moved := w.e.moved(found, original); {
+	case moved && (len(found.stored) > 0 || !a.resembles(original)):
+		return errors.New("it has been moved to another protocol")
+	case moved:
+		return w.replicate(last, original, a, commit, tail)
+	case !w.tookOver(last):
+		return w.replicate(last, original, a, commit, min(1, tail))
+	}
+	return nil
 }
 
 // reopen leaves the last segment as it was opened, with the incarnations that wrote it, for a seal to end.
@@ -137,35 +180,29 @@ func (w *walk) reopen() {
 		panic(fmt.Sprintf("recovery: log %q would go on in epoch %d, which is not above that of its attempt %#x", w.name, w.e.epoch, last.Attempt))
 	}
 	last.Placement, last.Whole, last.Restored = w.e.segment(last.ID).description.Segment.Placement, false, nil
+	w.enterEpoch()
+}
+
+// enterEpoch puts the log's next attempts above any that the missing machine can have seen.
+func (w *walk) enterEpoch() {
 	w.head.Successor, w.head.Attempts = nil, max(w.head.Attempts, w.e.epoch<<epochShift)
 }
 
-// mayHaveBeenPassedOver reports whether an earlier restore may have gone on from a rival of the last segment. That restore missed
+// mayHaveBeenPassedOver reports whether a restore by version 0.1.0, which recorded no choice, may have gone on from a rival of the last segment. It missed
 // the only machine with this segment's begin, showed the boundary that the rival's begin names, and was lost before its first handover.
 //
-// The rival's begin may in turn be only on the machine that is missing now. But whoever wrote it had first put the
-// batches below its boundary on a majority. So if it showed more entries than the last segment's begin does, some copy has them.
+// It had put the rival's begin on a majority, so that has been found. It matters only if it showed more entries than the last segment's begin does.
 func (w *walk) mayHaveBeenPassedOver(last *chain.Segment) bool {
 	var earlier uint64
 	for _, found := range w.e.answered {
-		earlier = max(earlier, found.manifest.EpochBefore(w.logs.Store.Restoration().ID))
+		earlier = max(earlier, found.manifest.unrecordedEpoch())
 	}
 	if last.Attempt>>epochShift >= earlier || w.tookOver(last) {
 		return false
 	}
 	rival := func(s *traces) bool {
 		other := &s.description.Segment
-		return other.ID != last.ID && other.Number == last.Number && other.Era() == last.Era() && other.Start != last.Start
+		return other.ID != last.ID && other.Number == last.Number && other.Era() == last.Era() && other.Start > last.Start
 	}
-	return slices.ContainsFunc(w.described, rival) || w.reopening && w.leavesOutBatches(last)
-}
-
-// leavesOutBatches reports whether some copy of the segment before s has a batch beyond the end that s gives it.
-func (w *walk) leavesOutBatches(s *chain.Segment) bool {
-	link := w.previous(s)
-	if link == nil {
-		return false
-	}
-	before := w.linked(*link)
-	return before != nil && w.locate(before, endless).tail(1) > link.End.Offset
+	return slices.ContainsFunc(w.described, rival)
 }

@@ -5,13 +5,18 @@
 // wherever the copies are by now. A backup is one more source of the same facts.
 //
 //	manifest.go, recorder.go  what each node writes down beforehand, which no copy would show
+//	cursors.go                the cursors among that, and how they come back
 //	inventory.go              what a node's disk, an archive or the etcd protocol holds
 //	compare.go                whether an inventory may be that of an older copy of a disk
 //	evidence.go               all the answers, sorted by log and by segment
+//	lineage.go                which archived segments are a rehearsal's
 //	assemble.go               the best placement for a segment, from the copies that were found
 //	walk.go                   the chain
+//	relink.go                 the links that an accepted loss has changed since they were written
+//	salvage.go                which copies of a segment count, if some have fillers
 //	tail.go                   where its last segment ends, and whether the log may go on from there
 //	missing.go, admit.go      why a log can go on without one machine
+//	choice.go                 how the next restore learns which begin such a log went on from
 //	unproven.go               what is intact, and would be given up with an accepted loss
 //	converge.go               whether it replaces the chain that another node has stored
 //
@@ -129,11 +134,20 @@ func (r *Rebuilder) run(t *loop.Task) {
 			r.failure = r.round(t)
 		}
 		t.Sleep(minPause)
-		if r.news || r.changed.WaitFor(t, backoff.Next(t.Loop)) {
+		if r.news || r.changed.WaitFor(t, r.pause(&backoff)) {
 			backoff.Reset()
 		}
 	}
 	r.nodes, r.places, r.weighed, r.failure = nil, nil, nil, nil
+}
+
+// pause is how long to wait for news. It does not outlast the wait for a late node, whose end is no event.
+func (r *Rebuilder) pause(backoff *loop.Backoff) time.Duration {
+	pause := backoff.Next(r.Loop)
+	if left := lateNodeTimeout - r.Since(r.lastAnswer); left > -minPause {
+		return min(pause, max(left, 0))
+	}
+	return pause
 }
 
 func (r *Rebuilder) up() []*health.Peer {
@@ -263,7 +277,7 @@ func (r *Rebuilder) askPlaces(t *loop.Task, e *evidence) {
 func (r *Rebuilder) enrol(t *loop.Task, e *evidence) error {
 	var records []metastore.Node
 	for _, record := range e.roster {
-		records = append(records, metastore.Node{Name: record.Name, Address: record.Address})
+		records = append(records, metastore.Node{Name: record.Name, Address: record.Address, Joining: record.Joining})
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.retired)) {
 		records = append(records, metastore.Node{Name: name, State: metastore.Retired})
@@ -271,7 +285,7 @@ func (r *Rebuilder) enrol(t *loop.Task, e *evidence) error {
 	for _, record := range records {
 		edit := func(n *metastore.Node) error {
 			if n.Name == "" {
-				n.Name, n.Address = record.Name, record.Address
+				n.Name, n.Address, n.Joining = record.Name, record.Address, record.Joining
 			}
 			if n.Swept == 0 && record.State == metastore.Retired {
 				n.State, n.Metadata, n.EtcdMember = metastore.Retired, false, false
@@ -298,8 +312,12 @@ func (r *Rebuilder) Problems() []string {
 		r.ask() // An operator who finds the repair done may rely on that at once.
 	}
 	if r.joining() {
+		var groups []string
+		for _, nodes := range r.Admitters() {
+			groups = append(groups, strings.Join(nodes, ", "))
+		}
 		problems = append(problems, fmt.Sprintf("%s takes no copies until a majority of %s have recorded it: start or retire those that are down",
-			r.Name, strings.Join(r.admitters(), ", ")))
+			r.Name, strings.Join(groups, " and of ")))
 	}
 	if r.err != nil {
 		problems = append(problems, fmt.Sprintf("%s cannot save the manifest that a restore would need: %v", r.Name, r.err))

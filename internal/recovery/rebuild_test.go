@@ -15,6 +15,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -45,6 +46,8 @@ type shelf struct {
 	commit   loglet.Offset
 	// damaged, if set, is the offset of a batch that is listed and cannot be read.
 	damaged loglet.Offset
+	// failure, if set, is what every read gives.
+	failure error
 }
 
 // An archive is a [loglet.Lister] in memory. It takes no appends, so a log that is rebuilt stays as it was rebuilt.
@@ -82,6 +85,9 @@ func (a *archive) Inspect(_ *loop.Task, p loglet.Placement) (loglet.Extent, erro
 }
 
 func (a *archive) Read(_ *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
+	if err := a.find(p).failure; err != nil {
+		return nil, err
+	}
 	if batches := a.find(p).batches; int(r.From) < len(batches) && (r.From == 0 || r.From != a.find(p).damaged) {
 		return [][]byte{batches[r.From]}, nil
 	}
@@ -222,7 +228,7 @@ func TestASuccessorThatWasDroppedIsIgnored(t *testing.T) {
 	})
 }
 
-// An earlier restore missed the machine with the later begin, and may have shown the other's boundary.
+// An earlier restore, by a version that recorded no choice, missed the machine with the later begin, and may have shown the other's boundary.
 func TestABeginThatAnEarlierRestoreMayHavePassedOverDecidesNothing(t *testing.T) {
 	tell(t, func(s *scenario) {
 		s.manifest.Epoch = 1
@@ -236,6 +242,27 @@ func TestABeginThatAnEarlierRestoreMayHavePassedOverDecidesNothing(t *testing.T)
 		s.restore()
 		s.expect("0-3", "two segments claim")
 	})
+}
+
+// The same disks, but the earlier restore would have recorded a choice before it showed a boundary.
+func TestALogGoesOnThoughAnEarlierRestoreMayHavePassedOverItsLastBegin(t *testing.T) {
+	for want, chose := range map[string]bool{"0-6 6-6": false, "0-9 9-9": true} {
+		t.Run(want, func(t *testing.T) {
+			tell(t, func(s *scenario) {
+				s.manifest.Epoch, s.manifest.ChoosingEpoch = 1, 1
+				first := s.write(chain.Description{}, 9)
+				for attempt, entries := range []int{9, 6} {
+					next := first.next(entries)
+					next.Segment.Attempt = uint64(attempt + 1)
+					if begin := s.write(next, 0); chose && attempt == 0 {
+						s.manifest.Choices = []chain.Choice{{Log: 1, Number: 1, ID: begin.description.Segment.ID, Epoch: 1}}
+					}
+				}
+				s.restore()
+				s.expect(want, "")
+			})
+		})
+	}
 }
 
 func TestTwoSuccessorsOfWhichNeitherDropsTheOtherDecideNothing(t *testing.T) {
@@ -260,6 +287,81 @@ func TestWhileANodeIsSilentTheLogEndsAtItsCommitPointAndNothingIsCollected(t *te
 		require.NoError(t, s.engine.Repairer.Retire(s.Task, "b"))
 		s.expect("4-8", "b may hold a later part") // Retiring a node is not its answer.
 	})
+}
+
+func TestSegmentsThatDidNotFitInOneRoundAreNotTakenForGivenUp(t *testing.T) {
+	tell(t, func(s *scenario) {
+		afterGap := s.write(chain.Description{}, 6).next(6)
+		afterGap.Segment.Start = 8
+		next := s.write(afterGap, 2).next(2)
+		next.LostTo = 8 // Only this segment says that the gap was accepted.
+		s.write(next, 2).location, s.archive.down = there, there
+		s.manifest.Logs[0].Archives = append(s.manifest.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
+		s.restore()
+		s.expect("8-9", "do not fit together")
+		s.archive.down = ""
+		s.expect("0-6 8-10 10-12", "")
+	})
+}
+
+// rehearse writes a live log, and the segment with which a rehearsal went on after giving up all of it.
+func (s *scenario) rehearse(restore uint64) {
+	live := s.write(chain.Description{}, 6)
+	s.manifest.Logs[0].Open = chain.Link{ID: live.description.Segment.ID, End: live.batches[3].End()}
+	s.write(chain.Description{Segment: chain.Segment{Number: 1, Start: gap}, LostTo: gap, Restore: restore}, 2)
+}
+
+func TestARehearsalsSegmentInTheArchiveIsNoPartOfTheLog(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.rehearse(7)
+		s.restore()
+		c := s.expect("0-6", "")
+		require.Equal(t, s.engine.Store.Restoration().ID, c.Describe(c.Open()).Restore)
+	})
+}
+
+func TestTheSegmentsThatFollowedAnEarlierRestoreAreTheLogsOwn(t *testing.T) {
+	tell(t, func(s *scenario) {
+		next := s.write(chain.Description{}, 6).next(6)
+		next.Restore, s.manifest.Logs[0].Restores = 7, []uint64{7, 8}
+		s.write(next, 2)
+		s.restore()
+		require.Contains(t, s.expect("0-6 6-8", "").Restores, uint64(7))
+	})
+}
+
+func TestARehearsalByAnOlderVersionDeletesNothingOfTheLiveLog(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.rehearse(0)
+		s.restore()
+		s.Sleep(12 * time.Second)
+		require.ErrorContains(t, s.engine.Store.Chain("log").Refusal(), "is in an archive")
+		require.Len(t, s.archive.shelves, 2)
+	})
+}
+
+func TestARehearsalByAnOlderVersionIsNoPartOfTheLog(t *testing.T) {
+	if knownbug.Open(t, "rehearsal-replaces-live-log") {
+		return
+	}
+	tell(t, func(s *scenario) {
+		s.rehearse(0)
+		s.restore()
+		s.expect("0-6", "")
+	})
+}
+
+func TestADamagedObjectInTheArchiveStopsNoOtherLog(t *testing.T) {
+	for why, failure := range map[string]error{"": chain.ErrDamagedObject, "may hold a later part": errors.New("it is slow")} {
+		t.Run(failure.Error(), func(t *testing.T) {
+			tell(t, func(s *scenario) {
+				s.write(chain.Description{}, 6).commit = 7
+				s.write(chain.Description{Log: 2}, 3).failure = failure
+				s.restore()
+				s.expect("0-6", why)
+			})
+		})
+	}
 }
 
 func TestADamagedBatchAtTheCommitPointCostsOnlyItself(t *testing.T) {
@@ -506,6 +608,62 @@ func TestADeletionCountsUnlessTheLogWentOn(t *testing.T) {
 				s.manifest.Deletions = []recovery.Deletion{{Log: 1, Number: number}}
 				s.restore()
 				s.expect("0-3 3-3", why)
+			})
+		})
+	}
+}
+
+// salvage adds a copy of a segment, under a placement with some ID, that has a filler for the batch at an offset.
+func (s *scenario) salvage(of segment, id uint64, lost loglet.Offset, restore uint64) {
+	d, batches := of.description, slices.Clone(of.batches)
+	d.Restore, d.Salvages = restore, 1
+	batches[0] = batches[0].Relabelled(d.Encode())
+	batches[lost] = batch.Hole{From: batches[lost].Start(), To: batches[lost].End()}.Filler(d.Segment.ID, lost, d.Encode())
+	s.archive.shelves[id] = []*shelf{{location: here, batches: batches, commit: loglet.Offset(len(batches))}}
+}
+
+func TestARehearsalsFillersDoNotTakeThePlaceOfEntries(t *testing.T) {
+	for _, lost := range []loglet.Offset{0, 3} {
+		for _, liveCopy := range []string{"first", "last", "gone"} {
+			t.Run(fmt.Sprint(lost, liveCopy), func(t *testing.T) {
+				tell(t, func(s *scenario) {
+					first := s.write(chain.Description{}, 6)
+					s.write(first.next(6), 2)
+					s.salvage(first, 2, lost, 7)
+					delete(s.archive.shelves, first.description.Segment.ID)
+					id := map[string]uint64{"first": 1, "last": 3}[liveCopy]
+					if id == 0 {
+						s.restore()
+						require.NotEqualValues(t, 2, s.expect("0-6 6-8", "from position 0").Segment(0).Placement.ID)
+						return
+					}
+					s.archive.shelves[id] = []*shelf{first.shelf}
+					s.restore()
+					require.Equal(t, id, s.expect("0-6 6-8", "").Segment(0).Placement.ID)
+				})
+			})
+		}
+	}
+}
+
+func TestACopyWithFillersCountsOnlyIfItsLossWasAccepted(t *testing.T) {
+	for _, kind := range []string{"accepted", "accepted, and only the old copy is found", "the attempt failed"} {
+		t.Run(kind, func(t *testing.T) {
+			tell(t, func(s *scenario) {
+				first := s.write(chain.Description{}, 6)
+				s.write(first.next(6), 2)
+				want := first.description.Segment.ID
+				if kind != "the attempt failed" {
+					s.manifest.Logs[0].Salvages, want = map[uint64]int{want: 1}, 1
+				}
+				if kind == "accepted, and only the old copy is found" {
+					s.restore()
+					s.expect("0?6 6-8", "from position 0")
+				} else {
+					s.salvage(first, 1, 3, 0)
+					s.restore()
+					require.Equal(t, want, s.expect("0-6 6-8", "").Segment(0).Placement.ID)
+				}
 			})
 		})
 	}

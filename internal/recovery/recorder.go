@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -19,17 +20,31 @@ import (
 )
 
 const (
-	// saveEvery is how stale a commit point or a trim point may be in the manifest. Those change all
+	// saveEvery is how stale a commit point, or a trim point that nobody was told, may be in the manifest. Those change all
 	// the time, and each save costs two fsyncs. Any other change is saved at once.
 	saveEvery = 10 * time.Second
 	// announceTimeout is how long a deletion waits for a node's disk.
 	announceTimeout = time.Second
+	// abandonedAfter is how long after its announcement a deletion that has not happened is taken to be abandoned.
+	abandonedAfter = 10 * time.Second
+	// maxRecordTimeout is as far as the timeout of [Recorder.Record] grows.
+	maxRecordTimeout = 10 * time.Second
+	// recordPatience is how long it goes on beginning rounds. Where disks refuse, a client must hear why before it turns to another node.
+	recordPatience = 2500 * time.Millisecond
 )
 
 var (
 	deletionMethod = rpc.Method[Deletion, rpc.Nothing]{Name: "rebuild.deletion"}
-	flushMethod    = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "rebuild.flush"}
+	flushMethod    = rpc.Method[flushRequest, rpc.Nothing]{Name: "rebuild.flush"}
 )
+
+// A flushRequest asks a node to save a manifest that has the store's chains and nodes as they are now, and perhaps its cursors.
+type flushRequest struct {
+	Cursors bool `cbor:",omitempty"`
+	// Lone or Choice, if it is set, is saved in their place, for which the store need not answer.
+	Lone   []LoneSegment `cbor:",omitempty"`
+	Choice *chain.Choice `cbor:",omitempty"`
+}
 
 // A File is where a node keeps its [Manifest].
 type File struct {
@@ -38,6 +53,8 @@ type File struct {
 	// Save replaces that durably and atomically. It is called away from the loop, one
 	// call at a time. If it is nil, nothing is kept.
 	Save func([]byte) error
+	// OnDisk, if it is set, is told [Manifest.Disk] whenever that has been looked into.
+	OnDisk func(disk uint64)
 }
 
 // A Recorder keeps one node's manifest up to date with its mirror of the metadata store.
@@ -55,6 +72,12 @@ type Recorder struct {
 	saved    []byte
 	// recorded are the chains that the manifest was made from, by name.
 	recorded map[string]*chain.Chain
+	cursors  mirroredCursors
+	// recording is the round that the callers of [Recorder.Record] wait for, and nextRecording the one after it.
+	recording, nextRecording *recording
+	recordingTook            time.Duration // the last round
+	// recordedCursors is the revision as of which two manifests are known to have the cursors.
+	recordedCursors metastore.Revision
 	// err says why the last save failed.
 	err error
 
@@ -70,6 +93,9 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 	if b.manifest, err = ReadManifest(file.Found); err != nil {
 		logger.Warn("this node's recovery manifest is damaged, and is being made again", "error", err)
 	}
+	logs.Store.AccessTokens.Learn(b.manifest.Revoked)
+	logs.Store.SaveRevocations = func(t *loop.Task) error { b.Flush(t); return b.err }
+	logs.Store.OldNodes = b.oldNodes
 	logs.Store.OnNodes(b.ask)
 	logs.Store.OnChain(func(name string) {
 		if urgent(b.recorded[name], logs.Store.Chain(name)) {
@@ -78,14 +104,33 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 	})
 	deletionMethod.Serve(e, func(t *loop.Task, _ string, d *Deletion) (*rpc.Nothing, error) {
 		b.manifest.Deletions = withDeletion(b.manifest.Deletions, *d)
+		b.rollIfAbandoned(*d)
 		b.Flush(t)
 		return &rpc.Nothing{}, b.err
 	})
-	flushMethod.Serve(e, func(t *loop.Task, _ string, _ *rpc.Nothing) (*rpc.Nothing, error) {
+	flushMethod.Serve(e, func(t *loop.Task, _ string, req *flushRequest) (*rpc.Nothing, error) {
+		if req.Choice != nil {
+			b.noteChoice(*req.Choice)
+		}
+		if len(req.Lone) > 0 || req.Choice != nil {
+			b.noteLone(req.Lone)
+			b.Flush(t)
+			return &rpc.Nothing{}, b.err
+		}
 		err := logs.Store.Sync(t)
-		b.Flush(t)
+		if err == nil && req.Cursors {
+			err = logs.Store.SyncCursors(t)
+		}
+		if b.Flush(t); err == nil && req.Cursors && b.cursors.behind {
+			err = metastore.ErrUnreachable
+		}
 		return &rpc.Nothing{}, cmp.Or(err, b.err)
 	})
+	for _, d := range b.manifest.Deletions {
+		if d.Number != always {
+			b.rollIfAbandoned(d)
+		}
+	}
 	e.Go(b.keep)
 	return b
 }
@@ -121,23 +166,85 @@ func (b *Recorder) FlushEverywhere(t *loop.Task) error {
 	}
 	others := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *health.Peer) bool { return !p.Up || p.Name == b.Name })
 	_ = loop.Each(t, others, func(t *loop.Task, _ int, p *health.Peer) error {
-		_, err := flushMethod.Call(t, b.Endpoint, p.Name, &rpc.Nothing{}, announceTimeout)
+		_, err := flushMethod.Call(t, b.Endpoint, p.Name, &flushRequest{}, announceTimeout)
 		if err == nil {
 			saved++
 		}
 		return err
 	})
-	if saved < 2 && len(b.logs.Store.Nodes()) >= 3 {
+	if saved < 2 && len(b.logs.Store.Nodes()) >= 3 && !b.recordOnTwo(t, flushRequest{}) { // That waits longer, if all the disks are slow.
 		return fmt.Errorf("two nodes must record why a segment is deleted, and %s found only %d that could", b.Name, saved)
 	}
 	return nil
+}
+
+// Record waits until the manifests of two nodes have what the store has now, so that a restore keeps it even without one of them.
+// The change has been made by then, so it does not fail for one round that met a slow disk or an election in the store.
+func (b *Recorder) Record(t *loop.Task) error {
+	backoff := loop.Backoff{Min: 50 * time.Millisecond, Max: 500 * time.Millisecond}
+	for began := t.Now(); !b.joinRound(t); backoff.Wait(t) {
+		if t.Since(began) >= recordPatience {
+			return api.Errorf(api.Error_UNKNOWN, "the change has been made, but a restore could undo it, since too few nodes can record it on their disks: ask again")
+		}
+	}
+	return nil
+}
+
+// joinRound reports whether the next round has succeeded. The calls that come during one round share the next.
+func (b *Recorder) joinRound(t *loop.Task) bool {
+	if b.nextRecording == nil {
+		b.nextRecording = new(recording)
+	}
+	own := b.nextRecording
+	if b.recording == nil {
+		b.recording = own
+		b.Go(func(t *loop.Task) {
+			for b.nextRecording != nil {
+				b.recording, b.nextRecording = b.nextRecording, nil
+				revision := b.logs.Store.CursorsRevision()
+				if b.recording.recorded = b.recordOnTwo(t, flushRequest{Cursors: true}); b.recording.recorded {
+					b.recordedCursors = revision
+				}
+				b.recording.done = true
+				b.recording.ended.Broadcast()
+			}
+			b.recording = nil
+		})
+	}
+	for !own.done {
+		own.ended.Wait(t)
+	}
+	return own.recorded
+}
+
+type recording struct {
+	done, recorded bool
+	ended          loop.Signal
+}
+
+func (b *Recorder) recordOnTwo(t *loop.Task, request flushRequest) bool {
+	nodes := []string{b.Name}
+	for _, p := range b.peers.All() {
+		if !p.Down && p.Name != b.Name {
+			nodes = append(nodes, p.Name)
+		}
+	}
+	needed := 2
+	if len(b.logs.Store.Nodes()) < 3 {
+		needed = len(nodes)
+	}
+	// When every disk is slow, a fixed timeout would fail every round.
+	began := t.Now()
+	recorded := b.recordedBy(t, needed, nodes, request, min(max(4*b.recordingTook, announceTimeout), maxRecordTimeout))
+	b.recordingTook = t.Since(began)
+	return recorded
 }
 
 // AnnounceDeletion has the nodes record that a log is about to be deleted. Its copies outlive
 // it for a while, and a rebuild would otherwise take them for a log that is still wanted.
 //
 // It fails unless two nodes have saved it, since a restore may do without either of them. It waits for a bad
-// disk only to make up the two: the log is sealed meanwhile, and a handover would soon undo the deletion's work.
+// disk only to make up the two: a handover meanwhile would make the announcement void.
 func (b *Recorder) AnnounceDeletion(t *loop.Task, log, open uint64) error {
 	var sound, degraded []string
 	for _, p := range b.peers.All() {
@@ -167,6 +274,28 @@ func (b *Recorder) AnnounceDeletion(t *loop.Task, log, open uint64) error {
 	return nil
 }
 
+// rollIfAbandoned has a log that outlives the announcement of its deletion open a later segment.
+// Only that shows a rebuild that the deletion never happened, and it keeps a late one from happening unannounced.
+func (b *Recorder) rollIfAbandoned(d Deletion) {
+	b.Go(func(t *loop.Task) {
+		for t.Sleep(abandonedAfter); ; t.Sleep(abandonedAfter) {
+			i, live := slices.BinarySearchFunc(b.manifest.Logs, d.Log, func(record LogRecord, id uint64) int { return cmp.Compare(record.ID, id) })
+			if !live || b.manifest.Logs[i].Open.Number > d.Number {
+				return
+			}
+			if log := b.logs.Get(b.manifest.Logs[i].Name); log != nil {
+				request := chain.SwapRequest{ID: t.NewID(), By: b.Name, Reason: "a deletion was abandoned"}
+				_ = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+					if c.ID != d.Log || c.Open().Number > d.Number || c.Recovery != nil {
+						return nil, nil
+					}
+					return c.Roll(c.Open().ID, request), nil
+				})
+			}
+		}
+	})
+}
+
 func (b *Recorder) keep(t *loop.Task) {
 	for {
 		if b.served == b.asked {
@@ -187,10 +316,11 @@ func (b *Recorder) save(t *loop.Task) {
 	if b.file.Save == nil {
 		return
 	}
-	manifest, saved := b.manifest, b.saved
+	manifest, revoked, saved := b.manifest, b.logs.Store.AccessTokens.Revocations(), b.saved
 	b.saved, b.err = loop.Await(t, func(done func([]byte, error)) {
 		var err error
 		t.Offload(func(context.Context) {
+			manifest.Revoked = revoked.Encode()
 			if text := manifest.encode(); !bytes.Equal(text, saved) {
 				if saved, err = text, b.file.Save(text); err != nil {
 					saved = nil
@@ -207,13 +337,16 @@ func (b *Recorder) recordNodes(t *loop.Task) {
 	if b.manifest.Disk != b.disk && !store.Restoring() && !b.lacksCopies(t) {
 		b.manifest.Disk = b.disk
 	}
+	if b.file.OnDisk != nil {
+		b.file.OnDisk(b.manifest.Disk)
+	}
 	nodes := slices.Clone(b.manifest.Nodes)
 	for _, n := range store.Nodes() {
 		i, found := slices.BinarySearchFunc(nodes, n.Name, func(record NodeRecord, name string) int { return cmp.Compare(record.Name, name) })
 		if !found {
-			nodes = slices.Insert(nodes, i, NodeRecord{Name: n.Name, Since: store.Restoration().ID})
+			nodes = slices.Insert(nodes, i, NodeRecord{Name: n.Name, Since: store.Restoration().ID, Joining: true})
 		}
-		nodes[i].Address = n.Address
+		nodes[i].Address, nodes[i].Joining = n.Address, nodes[i].Joining && n.Joining
 	}
 	b.manifest.Complete = b.manifest.Complete || store.Inventoried() == nil
 	if !store.Restoring() {
@@ -253,7 +386,9 @@ func (b *Recorder) recordLogs(t *loop.Task) {
 		recorded = map[string]*chain.Chain{}
 		live     = map[uint64]uint64{} // the number of each log's open segment
 	)
-	for i, c := range store.Chains() {
+	chains := store.Chains()
+	b.mirrorCursors(t, chains)
+	for i, c := range chains {
 		t.Breathe(i)
 		recorded[c.Name] = c
 		if c.Recovery != nil {
@@ -270,11 +405,21 @@ func (b *Recorder) recordLogs(t *loop.Task) {
 			continue
 		}
 		if store.Restoring() && !store.Deleted(record.Name) {
+			if c := recorded[record.Name]; c != nil && c.ID == record.ID {
+				record.Salvages = withSalvages(t, record.Salvages, c) // Those are no guesses.
+			}
 			logs = append(logs, record)
 		} else {
 			deletions = withDeletion(deletions, Deletion{record.ID, always})
 		}
 	}
+	b.manifest.Lone = slices.DeleteFunc(slices.Clone(b.manifest.Lone), func(s LoneSegment) bool {
+		open, ok := live[s.Log]
+		return ok && s.Number <= open || slices.Contains(deletions, Deletion{s.Log, always})
+	})
+	b.manifest.Choices = slices.DeleteFunc(slices.Clone(b.manifest.Choices), func(c chain.Choice) bool {
+		return c.Number < live[c.Log] || slices.Contains(deletions, Deletion{c.Log, always})
+	})
 	slices.SortFunc(logs, func(a, b LogRecord) int { return cmp.Compare(a.ID, b.ID) })
 	b.manifest.Logs, b.manifest.Deletions, b.recorded = logs, deletions, recorded
 }
@@ -283,7 +428,17 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 	open := c.Open()
 	record := LogRecord{
 		ID: c.ID, Name: c.Name, Version: c.Version, Open: chain.Link{Number: open.Number, ID: open.ID, End: open.Beginning()},
-		Trim: c.Trim, LostTo: c.LostTo, Resumes: c.Resumes(), Layout: c.Layout, Policy: c.Policy, Migration: c.Migration,
+		Trim: c.Trim, LostTo: c.LostTo, Resumes: c.Resumes(), Layout: c.Layout, Policy: c.Policy, Migration: c.Migration, Restores: c.Restores,
+	}
+	record.Announced = c.Layout.Replicas == 1 && b.logs.Store.OneVersion() // An older node may announce nothing.
+	if c.Layout.Replicas == 1 && open.Number == 0 {
+		record.FirstOn = open.Placement.Nodes()
+	}
+	record.Fence, record.Generation, record.Store = open.Fence, open.Generation, b.logs.Store.Restoration().ID
+	if !b.cursors.behind && b.cursors.revision > 0 { // Until the mirror has filled, the last incarnation's record stands.
+		record.Cursors, record.CursorsRevision = b.cursors.logs[c.ID], b.cursors.revision
+	} else if record.Cursors = old.Cursors; old.Store == record.Store {
+		record.CursorsRevision = old.CursorsRevision
 	}
 	if log := b.logs.Get(c.Name); log != nil && log.Chain.Open().ID == open.ID {
 		record.Open.End = log.CommitPoint()
@@ -292,9 +447,9 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 		record.Open = old.Open // An earlier incarnation had heard more.
 	}
 	if was := b.recorded[c.Name]; was == c {
-		record.Archives = old.Archives
+		record.Archives, record.Relinks, record.Salvages = old.Archives, old.Relinks, old.Salvages
 	} else {
-		record.Archives = archivesOf(t, c)
+		record.Archives, record.Relinks, record.Salvages = archivesOf(t, c), relinksOf(t, c), withSalvages(t, nil, c)
 	}
 	return record
 }

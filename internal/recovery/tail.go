@@ -50,7 +50,8 @@ func (w *walk) silentPlaces() (names []string) {
 func (w *walk) ruleOutSuccessor() {
 	if missing, one := w.e.oneMissing(); one && len(w.e.unvouched) > 0 {
 		w.leaveUnresolved("%s may hold a later part of it, and without that node the disk of %s cannot be told from an older copy "+
-			"(if you are sure that it is none, run 'switchyard node vouch %[2]s')", missing, w.e.unvouched[0])
+			"(if you are sure that it is none, run 'switchyard node vouch %s')",
+			missing, strings.Join(w.e.unvouched, " or "), strings.Join(w.e.unvouched, " && switchyard node vouch "))
 	}
 	if names := w.unanswered(); len(names) > 0 {
 		w.recovery.Unanswered = names
@@ -68,7 +69,7 @@ func (w *walk) ruleOutSuccessor() {
 	if len(w.e.blind) > 0 {
 		w.leaveUnresolved("%s has a damaged copy that may be a later part of it", strings.Join(w.e.blind, " or "))
 	}
-	if w.deleted() {
+	if w.deletedBeyond(w.segments[0]) {
 		w.leaveUnresolved("its deletion may have removed a later part of it")
 	}
 }
@@ -83,11 +84,18 @@ func (w *walk) endLast(last *chain.Segment) {
 		last.Restored = nil // By the operator's word it is as the lost store had it, and an ordinary seal ends it.
 		return
 	}
+	if w.reopening {
+		found.disownArchived()
+	}
 	end := w.committed(last)
 	last.End, last.Restored, last.Sealed = nil, &end, time.Time{}
 	if known != nil && w.known.Recovery.Inventoried && w.known.Recovery.Undecided == "" {
 		w.reopening = false
 		return // An earlier round has decided, and its witnesses need not answer again.
+	}
+	if w.neverWritten(last) {
+		w.endUnwritten()
+		return
 	}
 
 	original := last.Placement
@@ -98,13 +106,17 @@ func (w *walk) endLast(last *chain.Segment) {
 	if !w.reopening {
 		w.ruleOutSuccessor()
 	}
-	if w.mayHaveBeenPassedOver(last) || slices.ContainsFunc(w.described, func(s *traces) bool { return s != found && !later(last, &s.description.Segment) }) {
+	rival := func(s *traces) bool {
+		return s != found && !later(last, &s.description.Segment) && !w.passedOver(&s.description.Segment)
+	}
+	if w.mayHaveBeenPassedOver(last) || slices.ContainsFunc(w.described, rival) {
 		w.leaveUnresolved("two segments claim to be its last")
 	}
 	if a.tail(1) < end.Offset || !w.e.moved(found, original) && !w.e.sound(original, end.Offset > 0 && !w.reopening) {
 		w.leaveUnresolved("too few copies of its last segment were found")
 	}
-	if len(w.records) == 0 && a.stored != nil && a.stored.Protocol == api.ArchiveProtocol {
+	archived := a.stored != nil && a.stored.Protocol == api.ArchiveProtocol
+	if len(w.records) == 0 && archived {
 		w.leaveUnresolved("its last segment is in an archive, so it must have had a later one")
 	}
 	if w.recovery.Undecided != "" {
@@ -115,16 +127,27 @@ func (w *walk) endLast(last *chain.Segment) {
 		w.leaveUnresolved("it had reached position %d, and its copies end at %d", max(w.reached(), w.head.Trim), tail.Position)
 		return
 	}
+	if archived && slices.ContainsFunc(w.records, func(record LogRecord) bool { return record.Open.ID != 0 && record.Open.ID != last.ID }) {
+		w.leaveUnresolved("its last segment is in an archive, and the nodes remember another, so that may be a rehearsal's")
+		return
+	}
 	if w.reopening {
+		if err := w.readyForSeal(last, a, end.Offset, a.tail(1)); err != nil {
+			w.leaveUnresolved("its last segment cannot be made ready for a seal: %v", err)
+		}
 		return
 	}
 	if err == nil {
-		err = w.replicate(last, a, tail.Offset)
+		err = w.replicate(last, last.Placement, a, end.Offset, tail.Offset)
 	}
 	if err != nil {
 		w.logger.Warn("cannot settle the last segment of a restored log", "log", w.name, "error", err)
 		w.leaveUnresolved("the end of its last segment cannot be read, or cannot be copied to a majority")
 		w.forget(last.Placement)
+		return
+	}
+	if err := w.recordChoice(w.t, last); err != nil {
+		w.leaveUnresolved("%v", err)
 		return
 	}
 	last.Restored = &tail
@@ -247,13 +270,14 @@ func (w *walk) boundaryAt(s *chain.Segment, offset loglet.Offset) (batch.Boundar
 	return batches[0].End(), nil
 }
 
-// replicate puts each batch below a length on a majority, as a seal does, before anyone may read it.
-func (w *walk) replicate(s *chain.Segment, a assembly, length loglet.Offset) error {
-	members := groups(s.Placement)
-	if a.stored != nil || a.within(s.Placement).tail(len(members[0])/2+1) >= length {
+// replicate puts each batch below a length on a majority of a placement, as a seal does, before anyone may read it. Like a seal, it
+// passes on only the commit point that is known: the one machine that has the rest may be lost half way.
+func (w *walk) replicate(s *chain.Segment, to loglet.Placement, a assembly, commit, length loglet.Offset) error {
+	members := groups(to)
+	if a.stored != nil || a.within(to).tail(len(members[0])/2+1) >= length {
 		return nil
 	}
-	store, err := w.logs.Protocols.Store(s.Placement.Protocol)
+	store, err := w.logs.Protocols.Store(to.Protocol)
 	if err != nil {
 		return err
 	}
@@ -265,8 +289,10 @@ func (w *walk) replicate(s *chain.Segment, a assembly, length loglet.Offset) err
 		return raw, err
 	}
 	failures := map[string]error{}
-	err = loop.Each(w.t, s.Placement.Nodes(), func(t *loop.Task, _ int, node string) error {
-		if err := store.Fill(t, s.Placement.On(node), length, source); err != nil {
+	err = loop.Each(w.t, to.Nodes(), func(t *loop.Task, _ int, node string) error {
+		if slices.Contains(w.e.silent, node) {
+			failures[node] = fmt.Errorf("%s has not answered", node)
+		} else if err := loglet.FillUncommitted(t, store, to.On(node), commit, length, source); err != nil {
 			failures[node] = err
 		}
 		return failures[node]
@@ -301,19 +327,22 @@ func (w *walk) judge() {
 	last := w.segments[0]
 	w.recovery.Inventoried = true
 	heardEnough := len(w.unanswered()) == 0 || w.e.epoch > 0 && len(w.silentPlaces()) == 0
+	unwritten := last.Restored != nil && w.neverWritten(last)
 	switch {
 	case w.recovery.Confirmed || last.Restored == nil:
 	case w.deleted():
 		w.recovery.Disabled = "its deletion had been asked for"
 	case !w.ours || w.known != nil && w.known.Recovery.Disabled == onlyArchived:
 		w.recovery.Disabled = onlyArchived
-	case len(w.described) == 0 && len(w.unanswered()) == 0:
+	case unwritten && 2*len(w.records) > len(w.e.roster):
+		// It is not just a node that missed the log's whole life, and its deletion, that remembers it.
+	case len(w.described) == 0 && (len(w.unanswered()) == 0 || unwritten && heardEnough):
 		w.recovery.Disabled = "no copy of it was found, so it may have been deleted"
 	case len(w.records) == 0 && heardEnough && w.e.remembers:
 		// Every node records a log as soon as it hears of it. The records of its deletion may have gone with nodes that were replaced since.
 		w.recovery.Disabled = "no node remembers it, so it may have been deleted"
 	}
-	if len(w.described) == 0 && last.Restored != nil {
+	if len(w.described) == 0 && last.Restored != nil && !unwritten {
 		w.leaveUnresolved("no copy of it was found")
 	}
 	if last.Restored == nil {
@@ -328,7 +357,7 @@ func (w *walk) judge() {
 		}
 	}
 	opened := cmp.Or(last.Origin.Time, w.Now())
-	w.recovery.Beyond = max(w.recovery.Beyond, chain.Beyond(max(last.Restored.Position, w.reached()), w.Since(opened)))
+	w.recovery.Beyond = max(w.recovery.Beyond, chain.Beyond(max(last.Restored.Position, w.reached(), w.disownedTo), w.Since(opened)))
 	for _, record := range w.records {
 		w.recovery.Beyond = max(w.recovery.Beyond, record.Resumes)
 	}

@@ -37,16 +37,40 @@ func (r *Rebuilder) walkLog(t *loop.Task, e *evidence, l *logEvidence, reopening
 	w.walkBack()
 	w.judge()
 	w.recordUnproven()
+	w.recordInherited()
 	return w
+}
+
+// recordInherited names the log's archives in its head, since its segments there may be trimmed from this chain and live on in another.
+func (w *walk) recordInherited() {
+	archives := slices.Concat(w.archives, []chain.Destination{w.head.Policy.Archive})
+	for _, s := range w.segments {
+		archives = withArchive(archives, chain.DestinationOf(s.Placement))
+	}
+	locations := slices.Clone(w.head.Inherited)
+	for _, d := range archives {
+		if d.Protocol == api.ArchiveProtocol {
+			locations = append(locations, d.Location, d.Mirror)
+		}
+	}
+	slices.Sort(locations)
+	w.head.Inherited = slices.DeleteFunc(slices.Compact(locations), func(location string) bool { return location == "" })
 }
 
 // rebuild stores the best chain that the evidence allows, if that is better than the one in the store.
 func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
-	w := r.walkLog(t, e, l, true)
+	w, choosing := r.walkLog(t, e, l, true), false
 	if w.reopening {
 		// A log that is recovering for another reason stays unresolved too, since the missing machine may return meanwhile.
 		if _, err := w.chain(); err != nil || w.recovering() {
+			sealable := err == nil && w.recovery.Undecided == ""
 			w = r.walkLog(t, e, l, false)
+			w.recovery.Sealable = sealable && (w.recovery.Missing != nil || w.recovery.Disabled != "")
+		} else if choice := w.unchosen(); choice != nil { // The next round goes on.
+			w, choosing = r.walkLog(t, e, l, false), true
+			w.recovery.Chosen, w.recovery.Sealable = choice, true
+		} else if err := w.recordChoice(t, w.segments[0]); err != nil {
+			return err
 		} else {
 			w.reopen()
 		}
@@ -54,6 +78,7 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	next, err := w.chain()
 	if err != nil { // The other logs must not wait for this one.
 		w.segments, w.recovery.Undecided = w.segments[:1], "its segments do not fit together ("+err.Error()+")"
+		w.recovery.Misfit = true
 		w.segments[0].Restored = new(w.committed(w.segments[0]))
 		next, err = w.chain()
 	}
@@ -64,7 +89,7 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 		panic(fmt.Sprintf("recovery: log %q is recovering, and nothing limits how far its last segment is read", l.name))
 	}
 	view := w.view()
-	if l.old != nil {
+	if l.old != nil && !choosing {
 		if w.heardLess(next) {
 			return nil
 		}
@@ -76,6 +101,9 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	var leftovers []loglet.Placement
 	if next.Recovery == nil && len(w.unanswered()) == 0 {
 		leftovers = w.leftovers()
+	}
+	if err := r.logs.Store.RestoreCursors(t, l.old, l.name, l.id, l.recordedCursors()); err != nil {
+		return err
 	}
 	if err := r.logs.Store.Replace(t, l.old, next, leftovers); err != nil {
 		return err
@@ -99,13 +127,13 @@ func (w *walk) findLast() *chain.Segment {
 	if w.known != nil {
 		for s := range w.known.Segments.All() {
 			written := s.End != nil && !s.Empty() || s.End == nil && (s.Restored.Offset > 0 || w.known.Recovery.Inventoried || s.ID == w.known.Recovery.Last)
-			if written && !s.Unplaced() {
+			if written && !s.Unplaced() && !w.passedOver(s) {
 				last = s
 			}
 		}
 	}
 	for _, s := range w.described {
-		if !w.prepared(s) && (last == nil || later(&s.description.Segment, last)) {
+		if !w.prepared(s) && !w.passedOver(&s.description.Segment) && (last == nil || later(&s.description.Segment, last)) {
 			last = &s.description.Segment
 		}
 	}
@@ -120,7 +148,13 @@ func (w *walk) findLast() *chain.Segment {
 	case w.inKnown(last.Number, last.ID) != nil:
 		last = w.inKnown(last.Number, last.ID)
 	}
-	return new(*last)
+	last = new(*last)
+	for _, record := range w.records { // If a later segment is given up unseen, the log goes on with its fence.
+		if record.Open.Number >= last.Number && cmp.Or(cmp.Compare(record.Generation, last.Generation), cmp.Compare(record.Fence, last.Fence)) > 0 {
+			last.Fence, last.Generation = record.Fence, record.Generation
+		}
+	}
+	return last
 }
 
 // prepared reports whether a segment is the successor that the lost store had ready for the one that is last by an operator's
@@ -146,14 +180,14 @@ func (w *walk) makeHead(last *chain.Segment) {
 	h, d := &w.head, w.e.segment(last.ID).description
 	if w.known != nil {
 		*h = w.known.Head
-		w.recovery = chain.Recovery{Confirmed: h.Recovery.Confirmed, Last: h.Recovery.Last, Beyond: h.Recovery.Beyond}
+		w.recovery = chain.Recovery{Confirmed: h.Recovery.Confirmed, Last: h.Recovery.Last, Beyond: h.Recovery.Beyond, Chosen: h.Recovery.Chosen}
 	}
 	current := w.inKnown(last.Number, last.ID) != nil
 	if d != nil && !current {
 		h.Layout, h.Policy, h.Migration = d.Layout, d.Policy, d.Migration
 	}
 	if len(w.records) > 0 && !(current && w.known.Recovery.Inventoried) {
-		if record := w.records[len(w.records)-1]; record.Open.Number >= last.Number {
+		if record := w.latestSettings(); record.Open.Number >= last.Number {
 			h.Layout, h.Policy, h.Migration = record.Layout, record.Policy, record.Migration
 		}
 	}
@@ -163,6 +197,8 @@ func (w *walk) makeHead(last *chain.Segment) {
 	for _, record := range w.records {
 		h.Trim, h.LostTo = max(h.Trim, record.Trim), max(h.LostTo, record.LostTo)
 	}
+	restore := w.logs.Store.Restoration().ID
+	h.Restores = append(slices.DeleteFunc(w.restores(), func(id uint64) bool { return id == restore }), restore)
 	h.ID, h.TrimTarget, h.TrimAsked, h.Overrule = w.id, h.Trim, 0, 0
 	if w.known == nil || !w.known.Recovery.Inventoried {
 		h.Swap, h.TrimPaused = nil, true
@@ -202,6 +238,9 @@ func (w *walk) walkBack() {
 		if known := w.inKnown(s.Number, s.ID); known != nil && w.e.segment(next.ID).description == nil {
 			s.Restored = known.Restored // An end that an earlier round took from a commit point is no more exact now.
 		}
+		if _, relinked := w.relink(next); relinked {
+			s.Shortened = true // So that the next manifests have the link too.
+		}
 		w.prepend(s)
 		if !whole {
 			w.recovery.Missing = &s.Start
@@ -216,7 +255,11 @@ func (w *walk) previous(s *chain.Segment) *chain.Link {
 	if d := w.e.segment(s.ID).description; d != nil {
 		described = d.Previous
 	}
-	if w.inKnown(s.Number, s.ID) == nil {
+	relink, relinked := w.relink(s)
+	if relinked {
+		described = relink
+	}
+	if w.inKnown(s.Number, s.ID) == nil || w.known.Recovery.Misfit || relinked && relink == nil {
 		return described
 	}
 	givenUp := false
@@ -227,7 +270,11 @@ func (w *walk) previous(s *chain.Segment) *chain.Link {
 		case before.Restored != nil && described != nil && !givenUp:
 			return described // The chain has only that segment's commit point: see [walk.bridge].
 		default:
-			return &chain.Link{Number: before.Number, ID: before.ID, End: *before.End}
+			link := &chain.Link{Number: before.Number, ID: before.ID, End: *before.End}
+			if relinked && endsSooner(relink, link) {
+				return relink // The chain is from before that loss.
+			}
+			return link
 		}
 	}
 	if described != nil && described.End.Position > w.head.Trim {
@@ -254,14 +301,24 @@ func (w *walk) sealed(link chain.Link) (_ *chain.Segment, whole bool) {
 	if s == nil {
 		return nil, false
 	}
-	s.End, s.Restored, s.AcceptedEnd = &link.End, nil, nil
+	s.End, s.Restored, s.AcceptedEnd, s.FirstHole = &link.End, nil, nil, nil
+	// An operator may have had its holes filled during this restore, in copies that no inventory lists.
+	if w.known == nil || !w.known.Recovery.Inventoried {
+		s.Holes, s.Salvager = chain.Holes{}, nil
+	} else if s.Holes.Batches > 0 {
+		return s, true
+	}
+	moving := s.Moving
 	found := w.locate(s, link.End.Offset)
+	if s.Salvager != nil {
+		s.Moving = moving
+	}
 	return s, found.tail(1) >= link.End.Offset || w.awaited(s.Placement)
 }
 
 // found reports whether those that have answered hold all of a sealed segment.
 func (w *walk) found(s *chain.Segment) bool {
-	return slices.ContainsFunc(w.e.segment(s.ID).assemblies(s.End.Offset, s.Placement), func(a assembly) bool { return a.tail(1) >= s.End.Offset })
+	return s.Holes.Batches > 0 || slices.ContainsFunc(w.e.segment(s.ID).assemblies(s.End.Offset, s.Placement), func(a assembly) bool { return a.tail(1) >= s.End.Offset })
 }
 
 // locate gives a segment the best placement of those that were found. It keeps the one
@@ -272,11 +329,14 @@ func (w *walk) locate(s *chain.Segment, length loglet.Offset) assembly {
 		original = found.description.Segment.Placement
 	}
 	s.Moving = nil
+	if found = w.current(s, found, length, original); s.Salvages > 0 {
+		original = loglet.Placement{} // Its members have what was given up.
+	}
 	a, ok := best(found.assemblies(length, original), length, w.head.Layout.Replicas, s.Placement, original)
 	if !ok {
 		return assembly{stored: new(stored)}
 	}
-	if a.tail(1) >= length || length == endless || !w.awaited(s.Placement) || a.resembles(s.Placement) {
+	if a.tail(1) >= length || length == endless || s.Unplaced() || !w.awaited(s.Placement) || a.resembles(s.Placement) {
 		s.Placement, s.Whole = w.e.place(a, length, w.head.Layout.Replicas, w.NewID, s.Placement, original)
 	}
 	if a.stored != nil && s.Placement.ID == a.stored.ID {
@@ -352,6 +412,7 @@ func (w *walk) bridge(link chain.Link) {
 		}
 	}
 	if gap.Start < link.End.Position { // Or else the stretch had no entries.
+		w.findRemnant(gap)
 		w.prepend(gap)
 		w.recovery.Missing = &gap.Start
 	}
@@ -363,6 +424,27 @@ func (w *walk) bridge(link chain.Link) {
 	}
 }
 
+// findRemnant gives a stand-in the copies of its segment that have lost the description, if there are any.
+func (w *walk) findRemnant(gap *chain.Segment) {
+	found := w.e.segment(gap.ID)
+	a, ok := best(found.assemblies(gap.End.Offset, loglet.Placement{}), gap.End.Offset, w.head.Layout.Replicas, loglet.Placement{}, loglet.Placement{})
+	switch {
+	case len(found.remnants) > 0:
+		gap.Remnant = &found.remnants[0]
+	case ok && a.stored == nil:
+		// Nothing is written under this placement, so it needs no IDs of its own, and every round comes to the same.
+		p, _ := w.e.place(a, gap.End.Offset, w.head.Layout.Replicas, func() uint64 { return gap.ID })
+		gap.Remnant = &p
+	}
+	if w.known == nil || !w.known.Recovery.Inventoried {
+		return
+	}
+	// An operator may be having it copied.
+	if was := w.known.Segment(gap.Number); was != nil && was.ID == gap.ID && was.Start == gap.Start && was.Remnant != nil {
+		gap.Remnant, gap.Moving, gap.Salvager = cmp.Or(gap.Remnant, was.Remnant), was.Moving, was.Salvager
+	}
+}
+
 // prepend adds a sealed segment, and stand-ins for the empty ones between it and the next.
 func (w *walk) prepend(s *chain.Segment) {
 	next := w.segments[len(w.segments)-1]
@@ -370,7 +452,7 @@ func (w *walk) prepend(s *chain.Segment) {
 		s.Sealed = next.Origin.Time
 	}
 	for number := next.Number - 1; number > s.Number; number-- {
-		empty := &chain.Segment{Number: number, Start: s.End.Position, StartTime: s.End.Time, Sealed: s.Sealed}
+		empty := &chain.Segment{Number: number, Start: s.End.Position, StartTime: s.End.Time, Sealed: s.Sealed, Unseen: next.Unplaced()}
 		empty.End = new(empty.Beginning())
 		if w.known != nil && w.known.Segment(number) != nil && w.known.Segment(number).Empty() {
 			empty.ID, empty.Origin = w.known.Segment(number).ID, w.known.Segment(number).Origin

@@ -1,0 +1,79 @@
+package recovery
+
+import (
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A cursor that a restore lost, or brought back further on than it was, would let a trim pass its reader. So the manifests have
+// the cursors, and two of them have one that is new or has gone back before its reader is told. A move forwards is not
+// waited for: to lose one only keeps entries for longer.
+
+// maxRecordedCursors bounds a manifest. Beyond it, each log's record has only its slowest few.
+const maxRecordedCursors = 1 << 15
+
+// mirroredCursors are those of all logs, by ID, as of a revision.
+type mirroredCursors struct {
+	revision metastore.Revision
+	logs     map[uint64]map[string]batch.Position
+	// behind is set while the mirror may lack the cursors of a log that has gone on after a restore.
+	behind bool
+}
+
+// mirrorCursors brings [Recorder.cursors] up to date. The cursors' mirror may lag behind that
+// of the chains, so it is first made to catch up if a rebuilt log's record is about to be taken from it for the first time.
+func (b *Recorder) mirrorCursors(t *loop.Task, chains []*chain.Chain) {
+	store := b.logs.Store
+	for _, c := range chains {
+		if was := b.recorded[c.Name]; c.Rebuild != 0 && c.Recovery == nil && (was == nil || was.Recovery != nil) {
+			b.cursors.behind = true
+		}
+	}
+	if b.cursors.behind {
+		b.cursors.behind = t.Within(announceTimeout/2, store.SyncCursors) != nil
+	}
+	if revision := store.CursorsRevision(); revision != b.cursors.revision {
+		var logs map[uint64]map[string]batch.Position
+		store.Aside(t, func() { logs = store.Cursors.Positions(maxRecordedCursors) })
+		b.cursors.revision, b.cursors.logs = revision, logs
+	}
+}
+
+// HasCursors reports whether two manifests are known to have every cursor of the log with an ID, each no further on than it is.
+// A move back at another node may have failed to reach them, so only this node's own rounds count.
+func (b *Recorder) HasCursors(log uint64) bool {
+	return b.logs.Store.Cursors.OnlyForwardsSince(log) <= b.recordedCursors
+}
+
+// recordedCursors merges what the nodes remember of a log's cursors. Of each store the latest record counts. Nothing
+// says which of two stores was the later, so a cursor that both had is put where it holds more back.
+func (l *logEvidence) recordedCursors() map[string]batch.Position {
+	latest := map[uint64]LogRecord{}
+	for _, record := range l.records {
+		if record.CursorsRevision >= latest[record.Store].CursorsRevision {
+			latest[record.Store] = record
+		}
+	}
+	cursors := map[string]batch.Position{}
+	for _, record := range latest {
+		for name, p := range record.Cursors {
+			if other, ok := cursors[name]; !ok || p < other {
+				cursors[name] = p
+			}
+		}
+	}
+	return cursors
+}
+
+// latestSettings returns the record with the log's latest policy. The one that has heard of the highest commit point may not have it.
+func (l *logEvidence) latestSettings() LogRecord {
+	latest := l.records[len(l.records)-1]
+	for _, record := range l.records {
+		if record.Store == latest.Store && record.Version > latest.Version && record.Open.Number >= latest.Open.Number {
+			latest = record
+		}
+	}
+	return latest
+}

@@ -1,0 +1,63 @@
+package recovery
+
+import (
+	"cmp"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// An accepted loss ends a sealed segment sooner, or empties it. But the next segment's description was written long before, and
+// still says where it ended then. A restore would look for what has been given up, and lose its way to the segments before that.
+// So the manifests have the link that such a description would have now.
+
+// A Relink replaces [chain.Description.Previous] of the segment with an ID.
+type Relink struct {
+	ID       uint64      `json:"id"`
+	Previous *chain.Link `json:"previous,omitempty"`
+}
+
+// relinksOf has one for each segment of a chain that follows a gap, or a segment that was cut.
+func relinksOf(t *loop.Task, c *chain.Chain) (all []Relink) {
+	var (
+		previous  *chain.Segment
+		shortened bool
+	)
+	reached := c.Trim
+	for s := range c.Segments.All() {
+		t.Breathe(int(s.Number-c.First) + 1)
+		if s.Empty() {
+			shortened = shortened || s.Shortened
+			continue
+		}
+		if shortened || reached < s.Start {
+			relink := Relink{ID: s.ID}
+			if previous != nil {
+				relink.Previous = &chain.Link{Number: previous.Number, ID: previous.ID, End: *previous.End}
+			}
+			all = append(all, relink)
+		}
+		if s.End != nil {
+			previous, shortened, reached = s, s.Shortened, s.End.Position
+		}
+	}
+	return all
+}
+
+// relink returns the earliest link that any manifest has for a segment, since losses and trims only take away.
+// A stand-in has none: it has the ID of the last of the segments that it covers, and another start.
+func (l *logEvidence) relink(s *chain.Segment) (link *chain.Link, found bool) {
+	for _, record := range l.records {
+		for _, r := range record.Relinks {
+			if r.ID == s.ID && !s.Unplaced() && (!found || endsSooner(r.Previous, link)) {
+				link, found = r.Previous, true
+			}
+		}
+	}
+	return link, found
+}
+
+// endsSooner reports whether link a keeps less of a log than b. A nil link keeps nothing.
+func endsSooner(a, b *chain.Link) bool {
+	return b != nil && (a == nil || cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.End.Offset, b.End.Offset)) < 0)
+}
