@@ -58,6 +58,10 @@ type Config struct {
 
 	// Certs is a directory with ca.crt, tls.crt and tls.key, from `switchyard certs`. It turns on
 	// TLS and access control. Without it a node listens only on loopback, unless it is Insecure.
+	//
+	// Both are off: certificates must be made first, and without them whoever reaches a port owns the cluster. Set Certs for any
+	// cluster that is not on loopback, and Insecure only for a trial on a closed network. At 150,000 appends a second, TLS took
+	// 3.42 cores for 2.22. See journal/security.md.
 	Certs    string
 	Insecure bool
 	// MetadataCerts is such a directory for calling an operator's own etcd.
@@ -73,7 +77,12 @@ type Config struct {
 	ScrubArchiveEvery time.Duration
 
 	// ClockError is added to the node's wall clock. It is for fault tests.
+	// It spares them root, and is off because it falsifies entries' times. See journal/clocks.md.
 	ClockError time.Duration
+	// LeastSilence is how long a peer that keeps its connections may always be silent before it is suspected.
+	// It is for tests that are not about failover, in which a busy machine would otherwise cause one.
+	// How many it spares was not measured. It is off because it delays real failovers. See journal/runs/suite.md.
+	LeastSilence time.Duration
 
 	// Loglets adds protocols, by name. Every node of a cluster needs the same ones.
 	Loglets map[string]func(*loop.Loop) loglet.Loglet

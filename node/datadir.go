@@ -18,6 +18,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 )
@@ -52,6 +53,11 @@ type dataDir struct {
 
 	counterFile *vouch.File
 	lastCounter []byte
+
+	// waiting is set while the segments' volume is missing, and nothing has been done about that. See volume.go.
+	waiting atomic.Bool
+	// wholeAs is the last identity under which the directory has been found to hold all its copies.
+	wholeAs atomic.Uint64
 }
 
 // A memory says whose data a directory holds, and how to find the rest of its cluster
@@ -70,10 +76,17 @@ type memory struct {
 	InitialMembers string `json:"initial_members,omitempty"`
 	// Secure is set for good once the node has served with a certificate.
 	Secure bool `json:"secure,omitempty"`
+	// Retired names the nodes whose certificates are refused, so that they are before the metadata store answers.
+	Retired []string `json:"retired,omitempty"`
 	// Zone is the one that the node last had. It outlives a restore, so that settings which have lost it are noticed.
 	Zone string `json:"zone,omitempty"`
 	charter
 	Members members.State `json:"members,omitzero"`
+	// Served is the cluster that the directory was of before its last restore, and that one's ancestors. A restore
+	// that is repeated starts from these, since the backup that it replaces may have been the wrong one.
+	Served []string `json:"served,omitempty"`
+	// Marks are the latest writes to the metadata store that the node has seen.
+	Marks etcd.Marks `json:"marks,omitempty"`
 	// Etcd is about the etcd protocol's cluster. It outlives a restore, as the segments do.
 	Etcd etcdcluster.State `json:"etcd,omitzero"`
 }
@@ -84,11 +97,21 @@ type charter struct {
 	// Backup is the ID of the one that its store began as, if any. A directory that has
 	// been restored has this before it has a cluster.
 	Backup string `json:"backup,omitempty"`
+	// Ancestors are the clusters that the backup and the restored directories were of, and their ancestors.
+	Ancestors []string `json:"ancestors,omitempty"`
 	// Tickets are those of the directories that founded it.
 	Tickets map[string]uint64 `json:"tickets,omitempty"`
 	// Nodes has the address of each node, by name.
 	Nodes    map[string]string `json:"nodes,omitempty"`
 	Metadata []string          `json:"metadata,omitempty"`
+}
+
+// ancestry is the ancestors as in a backup. A restore from nothing but an archive knows none.
+func (c charter) ancestry() []string {
+	if c.Backup != "" && len(c.Ancestors) == 0 {
+		return []string{""}
+	}
+	return c.Ancestors
 }
 
 func newID() uint64 { return rand.Uint64() | 1 }
@@ -112,17 +135,29 @@ func openDataDir(dir, node, initialMembers string) (_ *dataDir, err error) {
 	if err := f.load(node, initialMembers); err != nil {
 		return nil, err
 	}
-	m := f.memory.Load()
-	cluster, err := f.checkSegments()
-	if err != nil {
-		return nil, err
-	}
 	if f.counterFile, f.lastCounter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
 		return nil, err
 	}
+	if f.volumeMissing() {
+		f.waiting.Store(true)
+		return f, nil
+	}
+	if err := f.takeSegments(); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// takeSegments gives the data directory a new identity, unless its segments and its memory are those of the one that it has.
+func (f *dataDir) takeSegments() error {
+	m := f.get()
+	cluster, err := f.checkSegments()
+	if err != nil {
+		return err
+	}
 	recorded, err := vouch.Parse(f.lastCounter)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	label, err := os.ReadFile(f.path(labelFile))
 	switch older := m.Version < recorded.Parts[memoryFile][m.Disk]; {
@@ -132,9 +167,10 @@ func openDataDir(dir, node, initialMembers string) (_ *dataDir, err error) {
 		err = f.renew()
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return f, errors.Join(f.update(func(*memory) {}), disk.SyncDir(f.dir))
+	f.waiting.Store(false)
+	return errors.Join(os.RemoveAll(f.path(newVolumeFile)), f.update(func(*memory) {}), disk.SyncDir(f.dir))
 }
 
 // load reads the directory's identity, or draws one if it has none. It fails if that is another node's or another cluster's.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/switchyard-log/switchyard/internal/engine"
+	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
 	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
@@ -20,7 +21,7 @@ func (r *incarnation) startEtcdProtocol() error {
 	config := etcdcluster.Config{
 		Members: members.Config{
 			Member: etcd.MemberConfig{
-				Name: c.Name, Dir: r.dataDir.path(etcdDir), Identity: r.identity, Logger: c.Logger.With("protocol", "etcd"),
+				Name: c.Name, Dir: r.dataDir.path(etcdDir), Identity: r.identity, Slowdown: &r.slowdown, Logger: c.Logger.With("protocol", "etcd"),
 				ListenPeer: shift(c.Listen, etcdPeerPort), AdvertisePeer: shift(c.Advertise, etcdPeerPort),
 				ListenClient: shift(c.Listen, etcdClientPort), AdvertiseClient: shift(c.Advertise, etcdClientPort),
 			},
@@ -28,6 +29,7 @@ func (r *incarnation) startEtcdProtocol() error {
 			Endpoint:     func(peer string) string { return shift(peer, etcdClientPort-etcdPeerPort) },
 			Address:      r.addressOf,
 			ReplaceAfter: c.RepairAfter,
+			Check:        etcdloglet.Check, ScrubEvery: c.ScrubEvery,
 
 			Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Logger: c.Logger,
 		},

@@ -28,14 +28,15 @@ func (r *incarnation) serveGRPC() error {
 		leader = r.kv.Leader
 	}
 	r.server = grpcapi.New(grpcapi.Config{
-		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.dataDir.get().Cluster, Connections: r.connections,
-		Gate: &r.gate, Ready: r.isReady,
+		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.dataDir.get().Cluster, Ancestors: r.dataDir.get().ancestry(),
+		Connections: r.connections,
+		Gate:        &r.gate, Ready: r.isReady,
 	})
 	handshake, options, guards := r.guardClients(r.connections, &r.gate)
 	guards.Ready = r.admit
 	lines := r.server.DirectServer(guards)
 	r.onClose(lines.Stop)
-	r.grpc = r.server.GRPC(append(options, grpc.Creds(lines.Beside(handshake)),
+	r.grpc = r.server.GRPC(append(options, grpc.Creds(r.connections.Screen(lines.Beside(handshake))),
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 			if err := r.admit(ctx, call.FullMethod); err != nil {
 				return nil, err

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"net"
 
 	"github.com/switchyard-log/switchyard/internal/serve/httpapi"
@@ -16,6 +17,9 @@ func (r *incarnation) serveHTTP() error {
 		return err
 	}
 	r.connections = overload.New()
+	if r.identity != nil {
+		r.connections.ExpectCredentials(math.MaxInt) // The memory guard bounds them.
+	}
 	advertised, _, _ := net.SplitHostPort(r.config.Advertise)
 	r.site = httpapi.New(httpapi.Config{
 		Hosts: append([]string{advertised}, r.config.HTTPHosts...), Logger: r.config.Logger,

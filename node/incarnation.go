@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/engine"
@@ -20,8 +22,10 @@ import (
 	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
 	"github.com/switchyard-log/switchyard/internal/loglets/striped"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/process/heap"
 	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
 	"github.com/switchyard-log/switchyard/internal/serve/httpapi"
@@ -61,6 +65,7 @@ type incarnation struct {
 
 	etcdCluster *etcdcluster.Part
 	book        addressBook
+	slowdown    etcd.Slowdown
 
 	ctx     context.Context // ends with the reason why the incarnation did
 	cancel  context.CancelCauseFunc
@@ -90,7 +95,7 @@ func openIncarnation(ctx context.Context, config Config, dataDir *dataDir) (*inc
 // before the metadata store is up, since its members need their word to start.
 func (r *incarnation) join() error {
 	for _, step := range []func() error{
-		r.checkOldCluster, r.meet, r.dataDir.adoptSegments, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
+		r.awaitVolume, r.checkOldCluster, r.meet, r.dataDir.adoptSegments, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
 		r.finishRestore, r.register, r.rememberSecurity, r.attachHTTP,
 	} {
 		if err := step(); err != nil {
@@ -146,13 +151,22 @@ func (r *incarnation) listen(distance int) (net.Listener, error) {
 	return listener, err
 }
 
+// memoryLimit is the runtime's, or zero in a program that has not set one.
+func memoryLimit() int {
+	if limit := heap.Use().Limit; limit < math.MaxInt {
+		return int(limit)
+	}
+	return 0
+}
+
 func (r *incarnation) startEngine() error {
 	c, self := &r.config, r.dataDir.get()
 	files, err := disk.OS(r.dataDir.path(segmentsDir))
 	if err != nil {
 		return err
 	}
-	store, err := loop.Run(r.ctx, r.loop, func(t *loop.Task) (*disk.Store, error) { return disk.Open(t.Loop, files, disk.Options{}) })
+	options := disk.Options{OpenFiles: min(disk.MaxOpenFiles, overload.OwnFiles()/2)} // The other half is for peers and members.
+	store, err := loop.Run(r.ctx, r.loop, func(t *loop.Task) (*disk.Store, error) { return disk.Open(t.Loop, files, options) })
 	if err != nil {
 		return err
 	}
@@ -181,21 +195,34 @@ func (r *incarnation) startEngine() error {
 		Broken:  func(node string) { r.loop.Post(func() { r.engine.Broken(node) }) },
 	})
 	r.onClose(transport.Close)
+	memory := memoryLimit()
 	err = r.loop.Do(context.Background(), func(t *loop.Task) error {
 		r.engine = engine.New(engine.Config{
 			Self: metastore.Node{
 				Name: c.Name, Address: c.Advertise, Zone: c.Zone, Version: c.Version, Disk: self.Disk, Metadata: self.Members.Founding,
 			},
 			Endpoint: rpc.NewEndpoint(t.Loop, c.Name, transport),
-			KV:       &r.kv, Disk: store, Manifest: manifest, SaveUnproven: r.dataDir.saveUnproven, Witness: r, Limits: dedup.DefaultLimits, Logger: c.Logger,
+			KV:       &r.kv, Marks: r.marksToShare(), Disk: store, Manifest: manifest, SaveUnproven: r.dataDir.saveUnproven, Witness: r, Limits: dedup.DefaultLimits, Logger: c.Logger,
+			Members: func(report *health.Report) {
+				r.slowdown.Set(r.engine.Peers.Stretch(time.Second))
+				report.Crowded = r.etcdCluster.Host().Crowded(report.Free)
+				report.Swamped = r.etcdCluster.Host().Swamped(memory)
+				report.Damaged = slices.Concat(r.members.Damaged(), r.etcdCluster.Host().Damaged())
+			},
+			Memory:  memory,
 			Offload: func(work, done func()) { r.loop.Offload(func(context.Context) { work() }, done) },
 			Upkeep:  repair.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery, ScrubArchiveEvery: c.ScrubArchiveEvery},
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {
-				r.replica = &quorum.Replica{Incarnation: e.Incarnation, Disk: self.Disk, Store: store, Headroom: e.Headroom, Vouched: r.vouched, Writing: r.writing, Appending: r.appending}
+				r.replica = &quorum.Replica{
+					Incarnation: e.Incarnation, Disk: self.Disk, Store: store, Headroom: e.Headroom,
+					Vouched: r.vouched, Unrefuted: r.unrefuted, Writing: r.writing, WhenWitnessed: r.whenWitnessed,
+				}
 				r.replica.Serve(e.Endpoint)
 				fast := quorum.New(e.Endpoint, e.Peers)
+				archives := archive.New(t.Loop, self.Cluster)
+				archives.Inherited = e.Store.MayHaveInherited
 				protocols := virtuallog.Protocols{
-					"quorum": fast, "striped": striped.New(t.Loop, "quorum", fast), "etcd": etcdLoglet, api.ArchiveProtocol: archive.New(t.Loop, self.Cluster),
+					"quorum": fast, "striped": striped.New(t.Loop, "quorum", fast), "etcd": etcdLoglet, api.ArchiveProtocol: archives,
 				}
 				for name, build := range c.Loglets {
 					protocols[name] = build(t.Loop)
@@ -203,9 +230,12 @@ func (r *incarnation) startEngine() error {
 				return protocols
 			},
 		})
+		r.engine.Peers.LeastSilence = c.LeastSilence
 		r.followNodes(transport)
+		members.Prepare(r.engine.Endpoint)
 		if r.identity != nil {
 			r.loop.Go(r.watchExpiries)
+			r.loop.Go(r.refuseRetired)
 		}
 		return r.startWitness(t, store)
 	})

@@ -43,12 +43,16 @@ type nodeInfo struct {
 	Memberships []etcd.Membership `json:"memberships,omitempty"`
 	// Moved has the nodes that have been found at other addresses than the charter's.
 	Moved map[string]string `json:"moved,omitempty"`
+	// Waiting is set while the node lacks its segments' volume, and Lacking until the copies of any that it has lost have been made again.
+	Waiting bool `json:"waiting,omitempty"`
+	Lacking bool `json:"lacking,omitempty"`
 }
 
 func (r *incarnation) serveNodeInfo(w http.ResponseWriter, _ *http.Request) {
 	self := r.dataDir.get()
 	w.Header().Set("Content-Type", "application/json")
-	c := nodeInfo{self.Node, self.Ticket, r.dataDir.process, r.config.Advertise, self.charter, self.Members.Size, self.Members.Memberships, nil}
+	c := nodeInfo{self.Node, self.Ticket, r.dataDir.process, r.config.Advertise, self.charter, self.Members.Size, self.Members.Memberships, nil, false, false}
+	c.Waiting, c.Lacking = r.dataDir.waiting.Load(), r.dataDir.wholeAs.Load() != self.Disk
 	if moved := r.book.shared.Load(); moved != nil {
 		c.Moved = *moved
 	}
@@ -102,6 +106,8 @@ func (r *incarnation) meet() error {
 	}
 	if err == nil && len(r.dataDir.get().Metadata) > 0 {
 		err = r.readCharter()
+	} else if err == nil {
+		r.expectStore(metastore.Pair{})
 	}
 	if err != nil {
 		return err
@@ -128,7 +134,7 @@ func (r *incarnation) findCluster() error {
 		if i := slices.IndexFunc(nodeInfos, r.suits); i >= 0 {
 			return r.adopt(nodeInfos[i])
 		}
-		var silent []string
+		var silent, ancestors []string
 		tickets := map[string]uint64{}
 		for i, nodeInfo := range nodeInfos {
 			if errs[i] != nil {
@@ -136,11 +142,13 @@ func (r *incarnation) findCluster() error {
 			} else if nodeInfo.Backup != backup {
 				errs[i] = fmt.Errorf("%s and this node were not restored alike: give both the same backup, or none, and the same flags", nodeInfo.Node)
 			} else {
-				tickets[nodeInfo.Node] = nodeInfo.Ticket
+				tickets[nodeInfo.Node], ancestors = nodeInfo.Ticket, append(ancestors, nodeInfo.Ancestors...)
 			}
 		}
 		if _, initialMember := c.InitialMembers[c.Name]; initialMember && len(tickets) == len(c.InitialMembers) {
-			return r.adopt(found(c.InitialMembers, tickets, backup))
+			founded := found(c.InitialMembers, tickets, backup)
+			founded.Ancestors = slices.Compact(slices.Sorted(slices.Values(ancestors)))
+			return r.adopt(founded)
 		}
 		if time.Since(complained) > complainEvery {
 			complained, pause = time.Now(), 10*meetPause
@@ -206,13 +214,11 @@ func (r *incarnation) adopt(c nodeInfo) error {
 // readCharter asks an operator's own store which cluster it holds.
 func (r *incarnation) readCharter() error {
 	var (
-		cluster string
-		nodes   []metastore.Node
+		cluster  string
+		identity metastore.Pair
 	)
 	err := r.loop.Do(r.ctx, func(t *loop.Task) (err error) {
-		if cluster, err = metastore.ClusterID(t, r.kv.KV); err == nil {
-			nodes, err = metastore.ReadNodes(t, r.kv.KV)
-		}
+		cluster, identity, err = metastore.ClusterID(t, r.kv.KV)
 		return err
 	})
 	if err != nil {
@@ -221,8 +227,16 @@ func (r *incarnation) readCharter() error {
 	if own := r.dataDir.get().Cluster; own != "" && own != cluster {
 		return fmt.Errorf("the data directory %s belongs to another cluster: %s, and this is %s", r.config.Dir, own, cluster)
 	}
+	if err := r.dataDir.update(func(m *memory) { m.Cluster = cluster }); err != nil { // Before any mark of that cluster.
+		return err
+	}
+	r.expectStore(identity)
+	nodes, err := loop.Run(r.ctx, r.loop, func(t *loop.Task) ([]metastore.Node, error) { return metastore.ReadNodes(t, r.kv.KV) })
+	if err != nil {
+		return err
+	}
 	return r.dataDir.update(func(m *memory) {
-		m.Cluster, m.Nodes = cluster, map[string]string{}
+		m.Nodes = map[string]string{}
 		for _, n := range nodes {
 			if n.State != metastore.Retired {
 				m.Nodes[n.Name] = n.Address

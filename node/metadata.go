@@ -14,6 +14,9 @@ import (
 // searchEvery is how often a node that finds no metadata store asks the others where it is.
 const searchEvery = time.Second
 
+// storePrefix begins every key of the metadata store.
+const storePrefix = "switchyard/"
+
 func peerOf(address string) string { return shift(address, metadataPeerPort) }
 
 func endpointOf(peer string) string { return shift(peer, metadataClientPort-metadataPeerPort) }
@@ -23,7 +26,12 @@ func (r *incarnation) dialMetadata() (err error) {
 	self := r.dataDir.get()
 	endpoints := slices.Concat(self.Metadata, members.Endpoints(self.Members.Memberships, endpointOf))
 	r.kv.shut = self.Backup != ""
-	if r.kv.KV, err = etcd.NewKV(nil, endpoints, "switchyard/", r.metadata); err == nil {
+	var identity *etcd.Identity
+	if len(self.Metadata) == 0 {
+		identity = etcd.IdentityOf(self.Cluster, r.identity != nil, self.Members.Memberships)
+	}
+	if r.kv.KV, err = etcd.NewKVOf(identity, nil, endpoints, storePrefix, r.metadata); err == nil {
+		r.kv.Client().Slowdown = &r.slowdown
 		r.onClose(r.kv.Close)
 	}
 	return err
@@ -44,10 +52,11 @@ func (r *incarnation) startMembers() error {
 			Kind: members.MetadataStore,
 			Member: etcd.MemberConfig{
 				Name: c.Name, Dir: r.dataDir.path(metadataDir), Token: self.Cluster, Peers: initialMembers, Profile: etcd.Metadata, Logger: c.Logger,
-				Identity: r.identity, ListenPeer: peerOf(c.Listen), AdvertisePeer: peerOf(c.Advertise),
+				Identity: r.identity, Slowdown: &r.slowdown, ListenPeer: peerOf(c.Listen), AdvertisePeer: peerOf(c.Advertise),
 				ListenClient: shift(c.Listen, metadataClientPort), AdvertiseClient: shift(c.Advertise, metadataClientPort),
 			},
 			Peer: peerOf, Endpoint: endpointOf, Address: r.addressOf, ReplaceAfter: c.RepairAfter,
+			Check: etcd.CheckMetadata, ScrubEvery: c.ScrubEvery,
 			State: self.Members,
 			Save:  func(state members.State) error { return r.dataDir.saveMembers(self.Disk, state) },
 

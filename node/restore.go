@@ -39,6 +39,8 @@ type RestoreOptions struct {
 	// Backup is nil if there is none. The logs are rebuilt from their copies either way.
 	Backup io.Reader
 	// StoreLost gives the caller's word that the store has not had a majority since the backup found it without one.
+	// The logs that worked then go on as they were. It is off because only the operator can know that. Nothing was measured. See
+	// journal/restore.md.
 	StoreLost bool
 	// Archives are URLs at which to look for segments, besides those that the nodes remember.
 	Archives []string
@@ -78,6 +80,9 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 		return err
 	}
 	defer f.close()
+	if f.waiting.Load() {
+		return f.errNoVolume()
+	}
 	if f.foreignTo(backup) {
 		return fmt.Errorf("the backup is of another cluster than the data directory %s, and has none of its logs: give this cluster's own backup, or none", dir)
 	}
@@ -97,8 +102,15 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 		return err
 	}
 	return f.update(func(m *memory) {
-		m.Ticket, m.Members = newID(), members.State{}
-		m.charter = charter{Backup: backupID(backup)}
+		m.Ticket, m.Members, m.Marks = newID(), members.State{}, nil
+		if m.Cluster != "" {
+			m.Served = slices.Concat(m.ancestry(), []string{m.Cluster})
+		}
+		ancestors := m.Served
+		if backup.Cluster != "" {
+			ancestors = slices.Concat(ancestors, backup.Ancestors, []string{backup.Cluster})
+		}
+		m.charter = charter{Backup: backupID(backup), Ancestors: slices.Compact(slices.Sorted(slices.Values(ancestors)))}
 	})
 }
 
@@ -111,7 +123,7 @@ func (f *dataDir) servedBeyond(b *metastore.Backup) bool {
 }
 
 // foreignTo reports whether the data directory and the backup are of unrelated clusters. A restore gives a cluster
-// a new ID, and its earlier backups stay good. So the two must also have logs, and none in common.
+// a new ID, and its earlier backups stay good. So the backup must be of no ancestor, and the two must have logs, and none in common.
 func (f *dataDir) foreignTo(b *metastore.Backup) bool {
 	file, _ := f.manifest()
 	manifest, _ := recovery.ReadManifest(file.Found) // A directory that remembers nothing takes any backup.
@@ -122,7 +134,8 @@ func (f *dataDir) foreignTo(b *metastore.Backup) bool {
 	for _, deletion := range manifest.Deletions {
 		known[deletion.Log] = true
 	}
-	return f.get().Cluster != b.Cluster && len(manifest.Logs) > 0 && len(b.Logs) > 0 &&
+	self := f.get()
+	return self.Cluster != b.Cluster && !slices.Contains(self.Ancestors, b.Cluster) && len(manifest.Logs) > 0 && len(b.Logs) > 0 &&
 		!slices.ContainsFunc(b.Logs, func(log metastore.BackedUpLog) bool { return known[log.Chain.ID] })
 }
 
@@ -213,7 +226,7 @@ func (f *dataDir) manifest() (recovery.File, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return recovery.File{Found: found, Save: func(manifest []byte) error {
+	return recovery.File{Found: found, OnDisk: f.wholeAs.Store, Save: func(manifest []byte) error {
 		return errors.Join(renameio.WriteFile(f.path(manifestFile), manifest, 0o600), disk.SyncDir(f.dir))
 	}}, err
 }

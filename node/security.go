@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -15,12 +17,14 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // security is how a node guards its ports and calls others. In the clear, all of it is nil.
@@ -47,6 +51,7 @@ func loadSecurity(c *Config, dataDir *dataDir) (s security, err error) {
 		return s, err
 	}
 	if s.identity != nil {
+		s.identity.SetRetired(dataDir.get().Retired)
 		s.keyring, s.metadata, s.etcdProtocol = new(auth.Keyring), s.identity.DialNode, s.identity.DialNode
 	}
 	if identity, err := certs.Load(c.MetadataCerts, c.Logger); err != nil {
@@ -62,6 +67,33 @@ func (r *incarnation) rememberSecurity() error {
 	return r.dataDir.update(func(m *memory) { m.Secure = r.identity != nil })
 }
 
+// retirementGrace lets a node that still runs hear that it has retired, and tell whoever asked for that through it.
+const retirementGrace = 5 * time.Second
+
+// refuseRetired withdraws the certificates of the other nodes that retire.
+func (r *incarnation) refuseRetired(t *loop.Task) {
+	var changed loop.Signal
+	store := r.engine.Store
+	store.OnNodes(changed.Broadcast)
+	store.AwaitLoaded(t)
+	for {
+		// After a restore, the store may not know of a retirement. Only its word that the node serves undoes one.
+		refused := r.dataDir.get().Retired
+		retired := slices.DeleteFunc(slices.Concat(refused, store.Retired()), func(name string) bool {
+			n, known := store.Node(name)
+			return known && n.State != metastore.Retired || name == r.config.Name
+		})
+		slices.Sort(retired)
+		if retired = slices.Compact(retired); slices.Equal(retired, refused) {
+			changed.Wait(t)
+			continue
+		}
+		t.Sleep(retirementGrace)
+		r.identity.SetRetired(retired)
+		r.remember(t, func(m *memory) { m.Retired = retired })
+	}
+}
+
 // guardClients returns what guards the clients' port: the handshake, and the options for each transport.
 func (s security) guardClients(connections *overload.Connections, gate *admission.Gate) (credentials.TransportCredentials, []grpc.ServerOption, direct.Guards) {
 	var (
@@ -71,7 +103,7 @@ func (s security) guardClients(connections *overload.Connections, gate *admissio
 		guards    direct.Guards
 	)
 	if s.identity != nil {
-		authorizer := &auth.Authorizer{Identity: s.identity, Keyring: s.keyring, Rules: grpcapi.Rules, Unverified: api.Admin_Status_FullMethodName}
+		authorizer := &auth.Authorizer{Identity: s.identity, Keyring: s.keyring, Rules: grpcapi.Rules, Unverified: api.Admin_Status_FullMethodName, Recognized: overload.Recognize}
 		handshake, guards.Unary, guards.Stream = s.identity.ForGRPC(), authorizer.Unary, authorizer.Stream
 		identify = func(ctx context.Context, call *tap.Info) (context.Context, error) {
 			ctx, err := authorizer.Authenticate(ctx, call)
@@ -83,7 +115,7 @@ func (s security) guardClients(connections *overload.Connections, gate *admissio
 		// Through TLS gRPC keeps a read buffer for each connection for life, and TLS has one of its own.
 		options = append(options, grpc.ReadBufferSize(1<<10))
 	}
-	guards.Admit = gate.Tap(grpcapi.ClassOf, identify)
+	guards.Admit = connections.Tap(gate.Tap(grpcapi.ClassOf, identify))
 	guards.Unary, guards.Stream, guards.Reserve = overload.Unary(guards.Unary), overload.Stream(guards.Stream), overload.Reserve
 	guards.Poll = func(call context.Context, hangUp func()) direct.Meter { return overload.From(call).Poll(hangUp) }
 	return handshake, append(options, grpc.InTapHandle(guards.Admit)), guards

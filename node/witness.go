@@ -32,6 +32,7 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 			}
 			return r.engine.Witnesses()
 		},
+		Informed:    r.engine.Store.Loaded,
 		SealExposed: func() []uint64 { return r.replica.SealOwn(r.engine.ExposedCopies()) },
 		Stranded: func() {
 			r.config.Logger.Warn("most of this node's witnesses were replaced while it was out of touch, so it starts again")
@@ -71,8 +72,12 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 	return nil
 }
 
-func (r *incarnation) vouched(incarnation, copyID uint64, nodes []string, majority int) bool {
-	return r.witness != nil && r.witness.Vouched(incarnation, copyID, nodes, majority)
+func (r *incarnation) vouched(incarnation, copyID uint64) bool {
+	return r.witness != nil && r.witness.Vouched(incarnation, copyID)
+}
+
+func (r *incarnation) unrefuted(incarnation uint64, nodes []string, majority int) bool {
+	return r.witness != nil && r.witness.Unrefuted(incarnation, nodes, majority)
 }
 
 // Compared and Intact implement [recovery.Witness]. The engine starts before the witness does.
@@ -88,9 +93,5 @@ func (r *incarnation) writing() {
 	}
 }
 
-func (r *incarnation) appending() func(func()) {
-	if r.witness == nil {
-		return func(acknowledge func()) { acknowledge() } // No record of this incarnation names a witness yet.
-	}
-	return r.witness.Appending()
-}
+// whenWitnessed needs no guard, since the node takes no message until its witness has started.
+func (r *incarnation) whenWitnessed(acknowledge func()) { r.witness.WhenWitnessed(acknowledge) }

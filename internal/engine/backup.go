@@ -43,6 +43,9 @@ func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error)
 	if err := e.Store.AddCursorsAndAccessTokens(t, backup, storeLost); err != nil {
 		return nil, err
 	}
+	if !storeLost {
+		_ = e.Recorder.Record(t) // A restore prefers the manifests' cursors, so those should be no older.
+	}
 	return backup, loop.Each(t, backup.Logs, func(t *loop.Task, i int, backedUp metastore.BackedUpLog) error {
 		c := backedUp.Chain
 		if commitPoint := commitPoints[c.Open().ID]; commitPoint.Offset > 0 {
@@ -50,6 +53,7 @@ func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error)
 		}
 		if log := e.Logs.Get(c.Name); storeLost && log != nil {
 			backup.Logs[i].Last = e.works(t, log) && log.Chain.Open().ID == c.Open().ID
+			backup.Logs[i].Whole = backup.Logs[i].Last && e.Repairer.HistoryInReach(t, c)
 		}
 		return nil
 	})

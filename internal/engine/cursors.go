@@ -18,7 +18,11 @@ func (e *Engine) SetCursor(t *loop.Task, ref Ref, name string, p batch.Position)
 	case p < c.Trim:
 		return c.Trimmed(p)
 	}
-	return e.Store.SetCursor(t, c, name, p)
+	advanced, err := e.Store.MoveCursor(t, c, name, p)
+	if err != nil || advanced && e.Recorder.HasCursors(c.ID) {
+		return err
+	}
+	return e.Recorder.Record(t)
 }
 
 // DeleteCursor removes a cursor, if it exists.
@@ -27,7 +31,10 @@ func (e *Engine) DeleteCursor(t *loop.Task, ref Ref, name string) error {
 	if err != nil {
 		return err
 	}
-	return e.Store.DeleteCursor(t, c, name)
+	if err := e.Store.DeleteCursor(t, c, name); err != nil {
+		return err
+	}
+	return e.Recorder.Record(t) // A restore would otherwise bring it back, to hold the log for a reader that is gone.
 }
 
 func (e *Engine) chainOfCursor(t *loop.Task, ref Ref, name string) (*chain.Chain, error) {

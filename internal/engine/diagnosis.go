@@ -59,7 +59,10 @@ func (e *Engine) diagnose(t *loop.Task, s *ClusterStatus, down []*health.Peer, s
 			"start them, or if they are gone for good see \"A lost majority\" in docs/restore.md", strings.Join(names, ", ")))
 		s.Consequences = slices.Concat(outages, faults, symptoms)
 	case !storeAnswers:
-		const silent = "the metadata store does not answer, so no log can be swapped or repaired: check its members and the network between them"
+		silent := "the metadata store does not answer, so no log can be swapped or repaired: check its members and the network between them"
+		if len(down) > 0 { // One may be half of the voters, which a node that has restarted since does not know.
+			silent += `, or if half of its voters are gone for good see "A lost majority" in docs/restore.md`
+		}
 		s.Problems, s.Consequences = slices.Concat(causes, outages, faults, []string{silent}), symptoms
 	case len(outages) > 0:
 		s.Problems, s.Consequences = slices.Concat(causes, outages, faults), symptoms

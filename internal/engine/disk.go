@@ -46,6 +46,9 @@ type diskJudge struct {
 	// slowSince is when the fsyncs that are now above the limit began to be, or zero.
 	slowSince time.Time
 
+	// hungAfter, if longer, replaces the constant: a disk that is as slow as most is not hung.
+	hungAfter time.Duration
+
 	state health.DiskState
 	// failedAt is when the disk became slow, hung or dead, or zero if it is none of those.
 	failedAt time.Time
@@ -97,7 +100,7 @@ func (j *diskJudge) judge(r *health.Report, now time.Time, status disk.Health, n
 
 	var noticedAfter time.Duration
 	switch {
-	case stalled > hungAfter:
+	case stalled > max(hungAfter, j.hungAfter):
 		r.DiskState, r.Degraded, noticedAfter = health.DiskFailed, "an fsync has hung", stalled
 	case j.err != nil && !noSpace(j.err):
 		r.DiskState, r.Degraded = health.DiskFailed, j.err.Error()

@@ -39,14 +39,20 @@ type Config struct {
 	Limits   dedup.Limits
 	Upkeep   repair.Options
 	Logger   *slog.Logger
+	// Memory, if set, is how many bytes the process may use.
+	Memory int
 	// Offload, if set, takes the work on cursors and access tokens off the loop.
 	Offload func(work, done func())
+	// Marks is set if the metadata store is an operator's own.
+	Marks metastore.Marks
 	// Manifest is where the node keeps what it must know if the metadata store is lost.
 	Manifest recovery.File
 	// SaveUnproven is for [repair.Repairer].
 	SaveUnproven func(name string, lines []byte) (path string, _ error)
 	// Witness, if set, tells a restore whether the disk may be an older copy.
 	Witness recovery.Witness
+	// Members, if set, adds what the node's report says of its embedded etcd members.
+	Members func(*health.Report)
 	// Protocols makes the loglets. It may use the engine's Incarnation, Peers and Headroom.
 	Protocols func(*Engine) virtuallog.Protocols
 }
@@ -56,6 +62,8 @@ type Engine struct {
 	*rpc.Endpoint
 	// Incarnation tells this process from every other that has had its name.
 	Incarnation uint64
+	// Memory is that of the [Config].
+	Memory int
 
 	Peers      *health.Table
 	Headroom   *headroom.Limiter
@@ -77,6 +85,7 @@ type Engine struct {
 	// problems and warnings are the sources of what this node has to say in a status report.
 	problems [depths][]func() []string
 	warnings []func() []string
+	creating int // logs that this node is making
 	passing  []func() string
 	margins  []func(*loop.Task) error
 	// storeAnswered is when the metadata store last passed a status report's check, and checked
@@ -97,17 +106,24 @@ func New(config Config) *Engine {
 	e.Logs.Headroom = e.Headroom
 	// Each of these hears of a change to a chain after those above it.
 	e.Sequencers = sequencer.NewHost(endpoint, e.Incarnation, e.Logs, e.Peers, config.Limits)
+	e.Memory, e.Sequencers.TableBytes = config.Memory, config.Memory/4
 	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers, e.Headroom)
 	e.Placer = placement.New(endpoint, e.Logs, e.Peers)
 	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Placer, e.Sequencers, config.Logger)
 	e.Controller.Witnesses = func() int { return min(len(e.Witnesses()), vouch.Holders) }
 	e.Repairer = repair.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Placer, e.Controller.Handovers, config.Disk, config.Upkeep, config.Logger)
 	e.Recorder = recovery.OpenRecorder(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Manifest, config.Logger)
+	if config.Marks != nil {
+		e.Store.Guard(config.Marks, e.Recorder.Admitters)
+	}
 	e.Controller.BeforeDelete, e.Repairer.BeforeDelete = e.Recorder.AnnounceDeletion, e.Recorder.Flush
 	e.Repairer.BeforeSharedDelete, e.Repairer.SaveUnproven = e.Recorder.FlushEverywhere, config.SaveUnproven
+	e.Controller.Handovers.BeforeEnd = e.Recorder.AnnounceSuccessor
 	e.sweepCursors()
 	e.sweepAccessTokens()
 	e.AddWarnings(e.Repairer.Warnings)
+	e.AddProblems(Fault, e.Repairer.ScrubProblems)
+	e.AddPassingProblem(e.Repairer.Unchecked)
 	e.AddProblems(Fault, recovery.Start(e.Recorder, config.Disk, config.Witness).Problems)
 
 	e.Store.OnNodes(func() {
@@ -151,7 +167,7 @@ func (e *Engine) Join(t *loop.Task) (err error) {
 			n.Metadata = self.Metadata // From now on, package members keeps it true.
 			n.Joining = true
 		}
-		n.Swept = cmp.Or(n.Swept, self.Disk)
+		n.Swept, n.StrongDigests = cmp.Or(n.Swept, self.Disk), true
 		n.Name, n.Address, n.Zone, n.Disk, n.Version = self.Name, self.Address, self.Zone, self.Disk, self.Version
 		return nil
 	})
@@ -213,8 +229,13 @@ func (e *Engine) report() health.Report {
 	status := e.config.Disk.Health()
 	report := health.Report{
 		Incarnation: e.Incarnation, Disk: e.config.Self.Disk, Free: status.Free, Used: status.Used,
-		Load: e.Sequencers.Load(), Draining: e.draining,
+		Load: e.Sequencers.Load(), Draining: e.draining, StrongDigests: true,
 	}
+	e.Sequencers.ReportTables(&report)
+	if e.config.Members != nil {
+		e.config.Members(&report)
+	}
+	e.disk.hungAfter = e.Peers.Stretch(hungAfter)
 	e.disk.judge(&report, e.Now(), status, e.Peers.All())
 	return report
 }

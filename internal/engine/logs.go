@@ -17,6 +17,13 @@ func (e *Engine) CreateLog(t *loop.Task, name string, request chain.SwapRequest)
 	if e.Store.NearlyFull() && e.Logs.Get(name) == nil {
 		return e.Store.OverShareError()
 	}
+	if e.Logs.Get(name) == nil {
+		if err := e.roomForLog(name); err != nil {
+			return err
+		}
+		e.creating++
+		defer func() { e.creating-- }()
+	}
 	log, err := e.Controller.Create(t, name, request)
 	if err == nil {
 		_, err = e.Gateway.Tail(t, log)
@@ -24,10 +31,39 @@ func (e *Engine) CreateLog(t *loop.Task, name string, request chain.SwapRequest)
 	return err
 }
 
+// Every node knows every log, and the name of every log that has been deleted. The logs may
+// take a third of its memory at the size of the largest, which has 16 stripes, and the names an eighth.
+const (
+	logBytes  = 150 << 10
+	nameBytes = 400
+	// maxNames keeps the tombstones within about a tenth of the metadata store's quota.
+	maxNames = 1_000_000
+)
+
+func (e *Engine) roomForLog(name string) error {
+	if e.Memory == 0 {
+		return nil
+	}
+	logs, names := e.Store.Counts()
+	mostLogs, mostNames := e.Memory/3/logBytes, min(e.Memory/8/nameBytes, maxNames)
+	switch {
+	case logs >= mostLogs:
+		return api.Errorf(api.Error_INVALID, "there are %d logs, and node %s has memory for %d: delete some, or give the nodes more --memory", logs, e.Name, mostLogs)
+	case names >= mostNames && !e.Store.Deleted(name):
+		return api.Errorf(api.Error_INVALID, "logs have had %d names, which is all that node %s can remember: use the name of one that has been deleted", names, e.Name)
+	case logs+e.creating >= mostLogs:
+		return api.Errorf(api.Error_REFUSED, "the logs that are being made may be all that node %s has memory for; try again", e.Name)
+	}
+	return nil
+}
+
 // DeleteLog deletes a log, unless the request with that ID has deleted an earlier one of the name.
 func (e *Engine) DeleteLog(t *loop.Task, name string, request uint64) error {
 	log, err := e.Logs.Latest(t, name)
 	if err != nil || slices.Contains(log.Chain.Deletions, request) {
+		return err
+	}
+	if err := e.Store.CheckAttempt(t); err != nil { // The log is sealed before anything is committed.
 		return err
 	}
 	return e.Controller.Delete(t, log, request)
@@ -86,12 +122,15 @@ func (e *Engine) Trim(t *loop.Task, ref Ref, before batch.Position) (batch.Posit
 		floor, err = e.Store.RaiseFloor(t, log.Chain)
 	}
 	if err == nil {
-		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(min(floor, c.TrimTarget)), nil })
+		err = e.Store.CarryOut(t, func() error {
+			return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(min(floor, c.TrimTarget)), nil })
+		})
 	}
 	if err != nil {
 		return 0, err
 	}
-	return log.Chain.Trim, nil
+	trim := log.Chain.Trim // It may move on while this much is being recorded.
+	return trim, e.Recorder.Record(t)
 }
 
 // CancelTrim withdraws the part of all earlier trims that has not happened yet, and returns the trim point.
@@ -123,6 +162,6 @@ func (e *Engine) Chain(t *loop.Task, name string) (_ *virtuallog.Log, confirmed 
 	if err != nil || log.Chain.Successor == nil {
 		return log, true, err
 	}
-	_, err = sequencer.AskProgress(t, e.Endpoint, log, log.Chain.Successor)
+	_, err = sequencer.AskProgress(t, e.Endpoint, log, &log.Chain.Successor.Segment)
 	return log, err == nil, nil
 }

@@ -36,7 +36,7 @@ type nodeReport struct {
 }
 
 type logReport struct {
-	Name string
+	Name, Node string
 	// Tail is set by the sequencer.
 	Tail *batch.Position
 	// Fault says why the log does not serve here, if it does not.
@@ -108,7 +108,7 @@ func (e *Engine) reportOnLog(t *loop.Task, name string) logReport {
 	if log == nil {
 		return logReport{}
 	}
-	l := logReport{Name: name, Load: e.Gateway.LoadOf(log)}
+	l := logReport{Name: name, Node: e.Name, Load: e.Gateway.LoadOf(log)}
 	if own := e.Sequencers.Sequencer(log); own != nil {
 		l.Tail = new(max(own.CommitPoint().Position, own.Segment.Start))
 		l.Fault = e.sequencerFault(t, own, log.Opened)

@@ -68,12 +68,18 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 		return nil
 	})
 	storeAnswers, _ := store.Wait(t)
+	if storeAnswers && e.Store.Guarded() {
+		if t.Within(stuckAfter, e.Store.CheckMarks) != nil {
+			s.found.say(Cause, "no log can be changed until a majority of the nodes confirm that etcd has lost no write: "+
+				"start or retire those that are down, unless their logs say that it has gone back")
+		}
+	}
 
 	if err := e.Store.Inventoried(); err != nil {
 		s.found.say(Fault, "%v: wait for that", err)
 	}
 	if disabled := len(e.Store.DisabledAccessTokens(t)); disabled > 0 {
-		s.found.say(Fault, "%d access tokens come from a backup, and are disabled: revoke those that were revoked after it, and run 'switchyard access confirm'", disabled)
+		s.found.say(Fault, "%d access tokens come from a backup, and are disabled: if most nodes have new disks, revoke those that were revoked after it; then run 'switchyard access confirm'", disabled)
 	}
 	down := e.describeNodes(s, nodes, heard)
 	for i, h := range heard {
@@ -151,7 +157,7 @@ func (e *Engine) describeLogs(s *ClusterStatus, heard []*nodeReport) {
 	for _, c := range e.Store.Chains() {
 		s.Logs[c.Name] = new(LogStatus)
 	}
-	faults, commits := map[string]string{}, map[string]bool{}
+	faults, commits, unserved := map[string]string{}, map[string]bool{}, map[string][]string{}
 	for _, h := range heard {
 		for _, part := range h.Logs {
 			l := s.Logs[part.Name]
@@ -169,15 +175,19 @@ func (e *Engine) describeLogs(s *ClusterStatus, heard []*nodeReport) {
 			if part.Fault != "" && (part.SequencerFault || faults[part.Name] == "") { // The sequencer knows best.
 				faults[part.Name] = part.Fault
 			}
+			if part.Fault != "" && !part.SequencerFault {
+				unserved[part.Name] = append(unserved[part.Name], part.Node)
+			}
 		}
 	}
 	for _, c := range e.Store.Chains() {
-		e.diagnoseLog(s, c, faults[c.Name], commits[c.Name])
+		e.diagnoseLog(s, c, faults[c.Name], commits[c.Name], unserved[c.Name])
 	}
 }
 
-// diagnoseLog adds a log's findings, given the fault that the nodes report of it, if any, and whether its sequencer commits.
-func (e *Engine) diagnoseLog(s *ClusterStatus, c *chain.Chain, fault string, commits bool) {
+// diagnoseLog adds a log's findings, given the fault that the nodes report of it, if any, whether its sequencer commits,
+// and the nodes whose clients it does not answer.
+func (e *Engine) diagnoseLog(s *ClusterStatus, c *chain.Chain, fault string, commits bool, unserved []string) {
 	l, open, log := s.Logs[c.Name], c.Open(), e.Logs.Get(c.Name)
 	l.Stopped = true
 	if c.Recovering() {
@@ -188,6 +198,10 @@ func (e *Engine) diagnoseLog(s *ClusterStatus, c *chain.Chain, fault string, com
 		s.found.say(Symptom, "log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet; if that lasts, bring back the nodes that are down", c.Name, open.Sequencer)
 	} else if err := e.Gateway.NoRoom(log); err != nil {
 		s.found.say(Fault, "%v", err)
+	} else if commits && len(unserved) > 0 {
+		l.Stopped = slices.Contains(unserved, e.Name)
+		s.found.say(Symptom, "log %q takes no appends at %s, though its sequencer on %s is working: check the links between them, and the load",
+			c.Name, strings.Join(unserved, ", "), open.Sequencer)
 	} else if fault != "" {
 		s.found.say(Symptom, "log %q does not serve, as %s: mend the nodes that are named here, or swap it to other nodes or another protocol", c.Name, fault)
 	} else {
@@ -212,7 +226,8 @@ func (e *Engine) diagnoseLog(s *ClusterStatus, c *chain.Chain, fault string, com
 // TableFull is the problem of a log whose deduplication table refuses appends.
 func TableFull(log string) string {
 	return fmt.Sprintf("log %q refuses appends, because its deduplication table is full: have its clients reuse their writers and settle their answers, "+
-		"or run 'switchyard log policy %[1]s' with more --dedup-bytes or a shorter --dedup-window", log)
+		"or run 'switchyard log policy %[1]s' with more --dedup-bytes or a shorter --dedup-window; "+
+		"if many logs' tables are large, give the nodes more --memory", log)
 }
 
 func (e *Engine) describeCopies(t *loop.Task, s *ClusterStatus) {

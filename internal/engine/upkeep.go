@@ -15,24 +15,26 @@ import (
 // A log that answers no tail check for this long is not working.
 const lossTimeout = 2 * time.Second
 
+// resumeTimeout allows a sequencer to give up a replay that had come to a hole, and to begin again.
+const resumeTimeout = 15 * time.Second
+
 func (e *Engine) works(t *loop.Task, log *virtuallog.Log) bool {
 	_, err := loop.Within(t, lossTimeout, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) })
 	return err == nil
 }
 
-// MoveSegments has the segments before a position moved to a destination, and
-// returns where the first of the others starts. With no position it takes the whole
+// MoveSegments has the segments before a position moved to a destination. With no position it takes the whole
 // log, which swaps too if it can. The zero destination cancels.
-func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, before *batch.Position, by string) (batch.Position, error) {
+func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, before *batch.Position, by string) (none repair.Order, _ error) {
 	log, err := e.Logs.Latest(t, name)
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	if to == (chain.Destination{}) {
-		return 0, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetMigration(chain.MigrationTarget{}), nil })
+		return none, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetMigration(chain.MigrationTarget{}), nil })
 	}
 	if err := e.Repairer.Check(log, to); err != nil {
-		return 0, err
+		return none, err
 	}
 	if before != nil && *before <= log.Chain.Open().Start {
 		return e.Repairer.Send(t, log, to, *before)
@@ -46,21 +48,36 @@ func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, b
 	} else {
 		checked, err := e.Gateway.Tail(t, log)
 		if err != nil {
-			return 0, err
+			return none, err
 		}
 		tail := checked.CommitPoint.Position
 		if before != nil && *before > tail {
-			return 0, gateway.PastTail(log, *before, tail)
+			return none, gateway.PastTail(log, *before, tail)
 		}
 		seal = tail > log.Chain.Open().Start && (before == nil || *before == tail)
 	}
 	open := log.Chain.Open()
 	if seal && !to.Holds(open.Placement) {
-		if open, err = e.Controller.Swap(t, log, request); err != nil {
-			return 0, err
+		err := e.Store.Prepare(t, func() (err error) {
+			open, err = e.Controller.Swap(t, log, request)
+			return err
+		})
+		if err != nil {
+			return none, err
 		}
 	}
-	return e.Repairer.Send(t, log, to, *cmp.Or(before, &open.Start))
+	order, err := e.Repairer.Send(t, log, to, *cmp.Or(before, &open.Start))
+	order.Swapped = request.Layout.Protocol != ""
+	return order, err
+}
+
+// Moving says what is left of an order of [Engine.MoveSegments].
+func (e *Engine) Moving(t *loop.Task, name string, order repair.Order) (repair.Progress, error) {
+	log, err := e.latest(t, Ref{Name: name, ID: order.LogID})
+	if err != nil {
+		return repair.Progress{}, err
+	}
+	return e.Repairer.Following(t, log, order)
 }
 
 // SetPolicy replaces a log's policy.
@@ -73,12 +90,15 @@ func (e *Engine) SetPolicy(t *loop.Task, ref Ref, policy chain.Policy) error {
 		return err
 	}
 	e.Repairer.Reserve(log.Chain, policy.Archive)
-	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetPolicy(policy), nil })
+	if err := log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetPolicy(policy), nil }); err != nil {
+		return err
+	}
+	return e.Recorder.Record(t)
 }
 
-// decided reports whether a rebuild has found where a restored log's last segment ends.
+// decided reports whether a rebuild has found where a restored log's last segment ends, or that a seal will.
 func decided(c *chain.Chain) bool {
-	return c.Recovery != nil && c.Readable() == nil && c.Recovery.Undecided == ""
+	return c.Recovery != nil && c.Readable() == nil && (c.Recovery.Undecided == "" || c.Recovery.Sealable)
 }
 
 // ConfirmLog takes an operator's word for a restored log. See [chain.Chain.Confirm].
@@ -97,15 +117,39 @@ func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.
 	if err != nil {
 		return lost, err
 	}
+	sealed := number < log.Chain.Open().Number
 	works := number == log.Chain.Open().Number && (!log.Chain.Recovering() && e.works(t, log) || decided(log.Chain))
 	if s := log.Chain.Segment(number); s != nil && !works {
 		if lost, err = e.Repairer.AcceptLoss(t, log, s, giveUp); err == nil && giveUp != nil && s.End == nil {
 			e.works(t, log) // It may need more nodes first, which is for status to say.
+			e.fillHoles(t, log, number, giveUp)
 		}
 	}
 	if err == nil && !lost.Any() && giveUp != nil {
 		// An earlier attempt, whose answer the caller never got, may have given positions up. "Nothing is lost" would be false.
-		lost.From, lost.To = log.Chain.GapAfter(number)
+		lost.From, lost.To = log.Chain.GivenUp(number)
+	}
+	if err == nil && giveUp != nil && lost.Any() && sealed && log.Chain.Recovery == nil {
+		err = e.Recorder.Record(t) // No description says that a sealed segment has been cut.
 	}
 	return lost, err
+}
+
+// fillHoles finishes the loss of an open segment with holes, which can be filled only once the log has gone on. It outlives the caller.
+// If it fails, repair says that it cannot read the segment, and the operator gives the command again.
+func (e *Engine) fillHoles(t *loop.Task, log *virtuallog.Log, number uint64, giveUp *batch.Position) {
+	if s := log.Chain.Segment(number); s == nil || s.FirstHole == nil {
+		return
+	}
+	_ = t.Wait(func(done func(error)) {
+		t.Go(func(t *loop.Task) {
+			for began := t.Now(); log.Chain.Open().Number == number && t.Since(began) < resumeTimeout; {
+				log.Changed.WaitFor(t, time.Second)
+			}
+			if s := log.Chain.Segment(number); s != nil && s.End != nil {
+				_, _ = e.Repairer.AcceptLoss(t, log, s, giveUp)
+			}
+			done(nil)
+		})
+	})
 }

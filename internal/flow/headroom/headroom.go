@@ -10,7 +10,7 @@
 // Reads must finish too, so there are shares that are sent whatever the limit is: for history and for followers, to the node's own clients
 // and to other nodes. The last has a little more than the log's own rate besides, which is what all its stripe servers need together.
 // Followers have the larger shares. On a machine that is short of processor time frames queue whatever it sends, so the limit stays at its
-// least, and a follower that gets less than the log's rate falls behind for good.
+// least, and a follower that gets less than the log's rate falls behind for good. One that is far behind reads history, but has a [Claim].
 package headroom
 
 import (
@@ -89,11 +89,17 @@ type Limiter struct {
 	queued time.Duration
 	// Of the appends that the node has taken, ended are those that it sent no further.
 	sent, taken, ended meter
+	// queuedLong is when frames last queued for longer than longQueue.
+	queuedLong time.Time
+	// due has the time from which each claim is good for another read.
+	due map[Claimant]time.Time
+	// claimants take turns at one place among the followingClients, so that they cannot crowd out those at the tail.
+	claimants list.List
 }
 
 // New returns a limiter that has seen no append. Link says whether any log is in use, and if so how long frames wait on the node's link.
 func New(l *loop.Loop, link func() (queued time.Duration, inUse bool)) *Limiter {
-	return &Limiter{MinShare: DefaultMinShare, FollowShare: DefaultFollowShare, loop: l, link: link, limit: math.Inf(1)}
+	return &Limiter{MinShare: DefaultMinShare, FollowShare: DefaultFollowShare, loop: l, link: link, limit: math.Inf(1), due: map[Claimant]time.Time{}}
 }
 
 // Appended takes note of an append, and of how long its segment's appends have lately queued on the
@@ -132,6 +138,9 @@ func (l *Limiter) adjust(now time.Time) {
 	if l.takesAppends() {
 		queued = max(queued, l.queued)
 	}
+	if queued > longQueue {
+		l.queuedLong = now
+	}
 	if queued > target {
 		l.limit = max(decrease*min(l.limit, l.sent.rate), l.share())
 	} else if l.limit < maxUnused*l.sent.rate || !l.sendsHistory() {
@@ -163,23 +172,31 @@ func (l *Limiter) Allow(class loglet.Class, bytes int) bool {
 
 // Wait returns when so many bytes may be sent to a client. Those of a class take turns.
 func (l *Limiter) Wait(t *loop.Task, class loglet.Class, bytes int) {
-	clients, turn := &l.historyClients, new(loop.Signal)
+	clients := &l.historyClients
 	if class == loglet.Follow {
 		clients = &l.followingClients
 	}
-	place := clients.waiting.PushBack(turn)
+	inTurn(t, &clients.waiting, func() {
+		for !l.take(&clients.share, class, bytes) {
+			t.Sleep(interval / 16)
+		}
+	})
+}
+
+// inTurn calls f once the tasks that were waiting before this one have left.
+func inTurn(t *loop.Task, waiting *list.List, f func()) {
+	turn := new(loop.Signal)
+	place := waiting.PushBack(turn)
 	defer func() {
-		clients.waiting.Remove(place)
-		if next := clients.waiting.Front(); next != nil {
+		waiting.Remove(place)
+		if next := waiting.Front(); next != nil {
 			next.Value.(*loop.Signal).Broadcast()
 		}
 	}()
-	for clients.waiting.Front() != place {
+	for waiting.Front() != place {
 		turn.Wait(t)
 	}
-	for !l.take(&clients.share, class, bytes) {
-		t.Sleep(interval / 16)
-	}
+	f()
 }
 
 // limits reports whether a class of reads is subject to the limit now.

@@ -152,3 +152,113 @@ func TestFollowersKeepUpOnAMachineThatIsShortOfProcessorTime(t *testing.T) {
 		require.InEpsilon(t, DefaultMinShare, sent[loglet.History], 0.2)
 	})
 }
+
+// Frames queue whatever is sent, and other readers of history are in line too.
+func TestAFollowerThatIsFarBehindGetsWhatItClaimsAndLittleMore(t *testing.T) {
+	for _, rate := range []float64{8 * mb, 4 * DefaultFollowShare} {
+		looptest.Run(t, func(task *loop.Task) {
+			l := New(task.Loop, func() (time.Duration, bool) { return 2 * target, true })
+			sent := map[string]float64{}
+			reader := func(name string, rate float64, read func(*loop.Task, Claim) bool) *loop.Task {
+				return task.Go(func(t *loop.Task) {
+					for ; ; t.Sleep(100 * time.Microsecond) {
+						if read(t, Claim{Claimant{Name: name}, rate}) {
+							sent[name] += minPortion
+						}
+					}
+				})
+			}
+			client := func(t *loop.Task, c Claim) bool { l.WaitFor(t, c, minPortion); return true }
+			node := func(_ *loop.Task, c Claim) bool { return l.AllowFor(c, loglet.History, minPortion) }
+			defer reader("client", rate, client).Cancel()
+			defer reader("node", rate, node).Cancel()
+			for range 8 {
+				defer reader("scans", 0, client).Cancel()
+			}
+			task.Sleep(3 * time.Second)
+			clear(sent)
+			task.Sleep(time.Second)
+			for _, name := range []string{"client", "node"} {
+				require.Greater(t, sent[name], 0.95*rate, name)
+				require.Less(t, sent[name], 1.05*rate+2*DefaultMinShare, name)
+			}
+			require.Greater(t, sent["scans"], 0.5*DefaultMinShare)
+		})
+	}
+}
+
+// The follower at the tail may be another log's.
+func TestFollowersThatAreFarBehindDoNotStarveOneAtTheTail(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l := New(task.Loop, func() (time.Duration, bool) { return 2 * target, true })
+		var atTail, behind float64
+		repeat := func(f func(*loop.Task)) *loop.Task {
+			return task.Go(func(t *loop.Task) {
+				for ; ; t.Sleep(100 * time.Microsecond) {
+					f(t)
+				}
+			})
+		}
+		defer repeat(func(*loop.Task) { l.Appended(1<<10, true, 2*target) }).Cancel()
+		defer repeat(func(t *loop.Task) { l.Wait(t, loglet.Follow, minPortion); atTail += minPortion }).Cancel()
+		for i := range uint64(12) {
+			defer repeat(func(t *loop.Task) { l.WaitFor(t, Claim{Claimant{Log: i}, 12 * mb}, minPortion); behind += minPortion }).Cancel()
+		}
+		task.Sleep(3 * time.Second)
+		atTail, behind = 0, 0
+		task.Sleep(time.Second)
+		require.Greater(t, atTail, 0.45*DefaultFollowShare)
+		require.Greater(t, behind, 0.45*DefaultFollowShare)
+	})
+}
+
+// Together their claims are more than the link carries. Either the heartbeats or the appends may be the ones to show it.
+func TestFollowersThatAreFarBehindYieldToAppendsOnAFullLink(t *testing.T) {
+	for _, queued := range []struct{ heartbeats, appends time.Duration }{{heartbeats: time.Second}, {appends: time.Second}} {
+		looptest.Run(t, func(task *loop.Task) {
+			l := New(task.Loop, func() (time.Duration, bool) { return queued.heartbeats, true })
+			var toClients, toNodes float64
+			repeat := func(f func(*loop.Task)) *loop.Task {
+				return task.Go(func(t *loop.Task) {
+					for ; ; t.Sleep(time.Millisecond) {
+						f(t)
+					}
+				})
+			}
+			defer repeat(func(*loop.Task) { l.Appended(4<<10, true, queued.appends) }).Cancel()
+			for i := range uint64(24) {
+				defer repeat(func(t *loop.Task) {
+					l.WaitFor(t, Claim{Claimant{"client", i}, 6 * mb}, minPortion)
+					toClients += minPortion
+				}).Cancel()
+				defer repeat(func(*loop.Task) {
+					if l.AllowFor(Claim{Claimant{"node", i}, 6 * mb}, loglet.History, minPortion) {
+						toNodes += minPortion
+					}
+				}).Cancel()
+			}
+			task.Sleep(3 * time.Second)
+			toClients, toNodes = 0, 0
+			task.Sleep(time.Second)
+			require.InEpsilon(t, DefaultMinShare, toClients, 0.2)
+			require.InEpsilon(t, DefaultMinShare, toNodes, 0.2)
+
+			queued.heartbeats, queued.appends = 2*target, 2*target
+			task.Sleep(7 * time.Second)
+			toClients = 0
+			task.Sleep(time.Second)
+			require.Greater(t, toClients, 0.9*DefaultFollowShare, "once the queue has drained")
+		})
+	}
+}
+
+// A machine that is very busy has long queues, whatever it sends.
+func TestALoneFollowerKeepsItsClaimHoweverLongFramesQueue(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l, began := New(task.Loop, func() (time.Duration, bool) { return time.Second, true }), task.Now()
+		for range 36 * mb / minPortion {
+			l.WaitFor(task, Claim{Rate: 12 * mb}, minPortion)
+		}
+		require.Less(t, task.Since(began), 4*time.Second)
+	})
+}

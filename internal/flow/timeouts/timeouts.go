@@ -17,6 +17,10 @@ const (
 	Stall = 1500 * time.Millisecond
 )
 
+// Fsync is the slowest fsync that this table allows for. A commit takes three in series, each of which may queue behind another.
+// While most disks are slower, package health stretches the timeouts that wait for them in proportion, which keeps their order.
+const Fsync = Stall / 8
+
 // A handover that is under way.
 const (
 	// Drain is how long a sequencer that is asked to close waits for its batches in flight.
@@ -31,6 +35,8 @@ const (
 	Abandoned = 2 * Stall / 3
 	// Delegation is how long a sequencer waits for the node that it has asked to take over.
 	Delegation = Write
+	// Invitation is how long other nodes wait for a successor to end the open segment, which may take a seal and its repair.
+	Invitation = 2 * Write
 )
 
 // An append that is not answered, in the order in which they strike.

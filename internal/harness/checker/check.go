@@ -86,6 +86,8 @@ type Report struct {
 	// and Undecided those on which it ran out of time.
 	CrossChecked int `json:"cross_checked"`
 	Undecided    int `json:"undecided,omitempty"`
+	// Probed has the promises of service that were put to the test. Only some faults do that.
+	Probed []Promise `json:"probed,omitempty"`
 }
 
 // Verdict says in a few words what became of a promise. It is "ok" only if the check was made.
@@ -97,6 +99,16 @@ func (r *Report) Verdict(p Promise) string {
 		return "NOT CHECKED: porcupine ran out of time"
 	case p == Linearizable && r.CrossChecked == 0:
 		return "NOT CHECKED: no call had a condition"
+	case p == ServiceResumes || p == NoOutage || p == TrueStatus || p == NoneStopsAnother:
+		if !slices.Contains(r.Probed, p) {
+			return "NOT CHECKED: no fault of this run tests it"
+		}
+	case r.Appends == 0:
+		return "NOT CHECKED: no append was acknowledged"
+	case (p == ConditionsHold || p == PipelineStops) && r.FailedConditions == 0:
+		return "NOT CHECKED: no condition failed"
+	case p == NoGhost && r.Seals == 0:
+		return "NOT CHECKED: no segment was sealed"
 	}
 	return "ok"
 }
@@ -112,7 +124,7 @@ func (r *Report) count(p Promise) (wantsExample bool) {
 func (h *History) Check() *Report {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	r := &Report{Broken: map[Promise]int{}}
+	r := &Report{Broken: map[Promise]int{}, Probed: slices.Clone(h.probed)}
 	for _, v := range h.reported {
 		if r.count(v.Promise) {
 			r.Examples = append(r.Examples, v)

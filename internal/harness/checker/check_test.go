@@ -451,3 +451,22 @@ func TestOnlyALossExplainsAFenceThatNoEntryHas(t *testing.T) {
 		}
 	}
 }
+
+func TestAPromiseThatNothingTestedIsNotOK(t *testing.T) {
+	h := new(History)
+	h.Probe(NoOutage)
+	var file bytes.Buffer
+	if err := h.Save(&file); err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := Load(&file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := loaded.Check()
+	for _, p := range Promises {
+		if got := report.Verdict(p); (got == "ok") != (p == NoOutage) {
+			t.Errorf("%s: %s", p, got)
+		}
+	}
+}

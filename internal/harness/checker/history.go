@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
@@ -27,6 +28,7 @@ type History struct {
 	logs     []*Log
 	events   []Event
 	reported []Violation
+	probed   []Promise
 }
 
 // An Event is something done to the cluster. It explains a history, and is not checked.
@@ -71,6 +73,15 @@ func (h *History) Violate(p Promise, at time.Duration, format string, args ...an
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.reported = append(h.reported, Violation{Promise: p, At: at, Detail: fmt.Sprintf(format, args...)})
+}
+
+// Probe records that a promise which no log's record can show has been put to the test.
+func (h *History) Probe(p Promise) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !slices.Contains(h.probed, p) {
+		h.probed = append(h.probed, p)
+	}
 }
 
 // Waits calls f with the send time and the wait of every append that has ended.

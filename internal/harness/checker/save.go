@@ -16,13 +16,14 @@ type header struct {
 	Logs     []string
 	Events   []Event
 	Reported []Violation
+	Probed   []Promise
 }
 
 // Save writes the history in the form that Load reads.
 func (h *History) Save(w io.Writer) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	head := header{Format: format, Events: h.events, Reported: h.reported}
+	head := header{Format: format, Events: h.events, Reported: h.reported, Probed: h.probed}
 	for _, l := range h.logs {
 		head.Logs = append(head.Logs, l.name)
 	}
@@ -43,7 +44,7 @@ func Load(r io.Reader) (*History, error) {
 	if err := dec.Decode(&head); err != nil || head.Format != format {
 		return nil, fmt.Errorf("not a history in the format %q", format)
 	}
-	h := &History{events: head.Events, reported: head.Reported}
+	h := &History{events: head.Events, reported: head.Reported, probed: head.Probed}
 	for _, name := range head.Logs {
 		l := h.Log(name)
 		if err := errors.Join(dec.Decode(&l.sparse), l.appends.load(dec), l.chunks.load(dec), l.firstSeen.load(dec), l.times.load(dec)); err != nil {

@@ -31,3 +31,6 @@ func (s Fixed) Client(uint64) (*etcd.Client, error) { return s.client, nil }
 
 // Holders names no nodes.
 func (Fixed) Holders(uint64) loglet.Holders { return loglet.Holders{Majority: true} }
+
+// Swamped is never so.
+func (Fixed) Swamped() bool { return false }

@@ -27,7 +27,10 @@ const cursor = "verify"
 // A trim destroys evidence, so each range is read once more before it goes. That
 // read comes after the trim has been asked for, while a cursor holds it back.
 func (w *workload) trim(t *target, rng *rand.Rand) {
-	if !w.insist(w.gateways[0].client.Log(t.name).SetCursor(w.waiting, cursor, 0), "setting a cursor on %s", t.name) {
+	hold := func(g *gateway, position uint64) error {
+		return w.acrossRestores(func() error { return g.client.Log(t.name).SetCursor(w.waiting, cursor, position) })
+	}
+	if !w.insist(hold(w.gateways[0], 0), "setting a cursor on %s", t.name) {
 		return
 	}
 	var tails []uint64
@@ -41,8 +44,11 @@ func (w *workload) trim(t *target, rng *rand.Rand) {
 			continue
 		}
 		g := oneOf(rng, w.gateways)
-		log := g.client.Log(t.name)
-		point, err := log.Trim(w.waiting, before)
+		var point uint64
+		err := w.acrossRestores(func() (err error) {
+			point, err = g.client.Log(t.name).Trim(w.waiting, before)
+			return err
+		})
 		if !w.insist(err, "trimming %s", t.name) {
 			return
 		}
@@ -54,7 +60,7 @@ func (w *workload) trim(t *target, rng *rand.Rand) {
 		}
 		t.BeginTrim(w.now(), before)
 		t.trimmed.Store(before)
-		if !w.insist(log.SetCursor(w.waiting, cursor, before), "moving a cursor on %s", t.name) {
+		if !w.insist(hold(g, before), "moving a cursor on %s", t.name) {
 			return
 		}
 	}

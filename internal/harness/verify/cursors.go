@@ -31,7 +31,8 @@ func (w *workload) holdCursor(ctx context.Context, t *target, rng *rand.Rand) {
 	name, g := fmt.Sprintf("storm.%x", rng.Uint64()), oneOf(rng, w.gateways)
 	// The deletion outlasts the storm, since the cluster may not be working when that ends.
 	defer w.clients.Go(func() {
-		w.insist(g.client.Log(t.name).DeleteCursor(w.waiting, name), "deleting a cursor of %s", t.name)
+		err := w.acrossRestores(func() error { return g.client.Log(t.name).DeleteCursor(w.waiting, name) })
+		w.insist(err, "deleting a cursor of %s", t.name)
 	})
 	for position, moves := t.trimmed.Load(), rng.IntN(100); moves >= 0 && ctx.Err() == nil; moves-- {
 		call, cancel := context.WithTimeout(ctx, time.Second)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -16,8 +17,10 @@ import (
 // The promises allow for the loss of one disk at a time. So these faults only ever
 // open a round, on a cluster that is whole, and the round ends once it is whole again.
 
-// rollBackBy is well over the last moments of a disk, whose loss no witness may notice.
-const rollBackBy = 1500 * time.Millisecond
+// rollBackBy draws how far a disk goes back. Half of the time that is so little that the others may have heard no later count from it.
+func rollBackBy(rng *rand.Rand) time.Duration {
+	return between(rng, time.Millisecond, oneOf(rng, []time.Duration{250 * time.Millisecond, 3 * time.Second}))
+}
 
 func (n *nemesis) wipe(rng *rand.Rand) (string, func()) {
 	return n.corrupt(rng, func(p *localcluster.Process) (func() error, error) { return p.Wipe, nil })
@@ -25,14 +28,63 @@ func (n *nemesis) wipe(rng *rand.Rand) (string, func()) {
 
 func (n *nemesis) rollBack(rng *rand.Rand) (string, func()) {
 	return n.corrupt(rng, func(p *localcluster.Process) (func() error, error) {
-		defer time.Sleep(between(rng, rollBackBy, 2*rollBackBy))
-		parts := oneOf(rng, [][]string{nil, nil, nil, {"segments"}, {"metadata"}, {"counter.0", "counter.1"}})
+		parts := oneOf(rng, [][]string{nil, nil, nil, {"segments"}, {"metadata"}, {"counter.0", "counter.1"}, {"segments", "counter.0", "counter.1"}})
+		defer time.Sleep(rollBackBy(rng))
 		if _, err := os.Stat(filepath.Join(p.Dir, "metadata")); err != nil && slices.Contains(parts, "metadata") {
 			parts = nil // It has no member.
 		}
 		return p.Snapshot(parts...)
 	})
 }
+
+// rollBackUnheard copies a node's directory while the most that may be are down, and lets the rest go on. Then all are killed.
+// The node returns on that copy with those that were down, and the only ones that know better come late.
+//
+// Three nodes would shrink to two voters meanwhile, and the loss of either one's disk then takes a restore.
+func (n *nemesis) rollBackUnheard(rng *rand.Rand) (string, func()) {
+	if n.inForce > 0 || n.guest != nil || len(n.cluster.Nodes()) <= initialMembers || !n.workload.awaitRedundancy() {
+		return "", nil
+	}
+	chosen, rest := n.split(rng, 1)
+	victim, away := chosen[0], min(len(rest)/2, manyNodes/2)
+	down, late := rest[:away], rest[away:]
+
+	startDown := n.kill(down)
+	putBack, err := victim.Snapshot()
+	if err != nil {
+		n.sayf("cannot change the directory of %s: %v", victim.Name, err)
+		return names(down) + " killed", startDown
+	}
+	time.Sleep(rollBackBy(rng))
+	startVictim, startLate := n.kill(chosen), n.kill(late)
+	if err := putBack(); err != nil {
+		n.sayf("changed only part of the directory of %s: %v", victim.Name, err)
+	}
+	n.diskLost = true
+	startVictim()
+	startDown()
+	time.Sleep(etcdStart)
+	return fmt.Sprintf("%s, to when %s was down, with %s late", victim.Name, names(down), names(late)), startLate
+}
+
+// vouchAsTold does what an operator would who knows that every disk is intact: it gives their word for each node that a status names.
+func (n *nemesis) vouchAsTold(ctx context.Context) {
+	named := map[string]bool{}
+	for _, status := range n.workload.status(statusTime) {
+		for _, finding := range slices.Concat(status.GetProblems(), status.GetConsequences()) {
+			for _, advice := range vouchAdvice.FindAllStringSubmatch(finding, -1) {
+				named[advice[1]] = true
+			}
+		}
+	}
+	for name := range named {
+		if n.workload.gateways[0].client.VouchNode(ctx, name) == nil {
+			n.sayf("  vouched for %s, as the status advised", name)
+		}
+	}
+}
+
+var vouchAdvice = regexp.MustCompile(`switchyard node vouch ([\w-]+)`)
 
 // corrupt kills a node and changes its directory, in a way that is prepared while it runs.
 func (n *nemesis) corrupt(rng *rand.Rand, prepare func(*localcluster.Process) (change func() error, err error)) (string, func()) {

@@ -61,7 +61,7 @@ func (n *nemesis) corruptEtcdMember(rng *rand.Rand, prepare func(*localcluster.P
 		n.sayf("cannot change the directory of %s: %v", victim.Name, err)
 		return "", nil
 	}
-	time.Sleep(between(rng, rollBackBy, 2*rollBackBy))
+	time.Sleep(rollBackBy(rng))
 
 	// etcd itself refuses a second founding, but only if it can ask another member as it starts.
 	healAhead, healVictim := n.cutEtcd(ahead), n.cutEtcd([]*localcluster.Process{victim})

@@ -119,6 +119,7 @@ var faultKinds = []faultKind{
 	{name: "retire", weight: 2, inject: (*nemesis).retire},
 	{name: "wipe", weight: 2, survivable: true, inject: (*nemesis).wipe},
 	{name: "roll-back", weight: 2, survivable: true, inject: (*nemesis).rollBack},
+	{name: "roll-back-unheard", weight: 2, inject: (*nemesis).rollBackUnheard},
 	{name: "zone-loss", weight: 3, survivable: true, inject: (*nemesis).loseZone},
 	{name: "disk-hang", weight: 2, survivable: true, inject: onDisk((*localcluster.Disk).Hang)},
 	{name: "disk-dead", weight: 2, survivable: true, inject: (*nemesis).killDisk},

@@ -31,6 +31,7 @@ func (w *workload) promptly(p checker.Promise, what string, do func(context.Cont
 // mustFinish runs something that must finish. If it does not, that is a violation.
 // If it takes long, what the nodes have to say for themselves is shown.
 func (w *workload) mustFinish(p checker.Promise, what string, do func(context.Context) error) bool {
+	w.history.Probe(p)
 	ctx, cancel := context.WithTimeout(context.Background(), w.Timeout)
 	defer cancel()
 	defer time.AfterFunc(min(w.MaxOutage, w.Timeout/4), func() {
@@ -60,7 +61,7 @@ func retry(ctx context.Context, f func() error) error {
 	}
 }
 
-// probe reports whether an ordinary client can append to each log, and check its tail.
+// probe reports whether an ordinary client can append to each log, check its tail, and read the entry back.
 func (w *workload) probe(promise checker.Promise, when string) bool {
 	what := "no service " + when
 	served := w.promptly(promise, what, func(ctx context.Context) error {
@@ -82,7 +83,9 @@ func (w *workload) probe(promise checker.Promise, when string) bool {
 }
 
 func (w *workload) probeLog(ctx context.Context, t *target) error {
-	if err := w.probeAppend(ctx, t); err != nil && !failedCondition(err) {
+	position, err := w.probeAppend(ctx, t)
+	landed := err == nil
+	if !landed && !failedCondition(err) {
 		return fmt.Errorf("appending to %s: %w", t.name, err)
 	}
 	check := t.BeginTail(w.now())
@@ -91,18 +94,25 @@ func (w *workload) probeLog(ctx context.Context, t *target) error {
 	if err != nil {
 		return fmt.Errorf("checking the tail of %s: %w", t.name, err)
 	}
+	if !landed { // An earlier entry may be in a sealed segment, whose majority a fault may have taken.
+		return nil
+	}
+	own := &api.ReadRequest{From: &position, To: new(position + 1)}
+	if err := w.read(ctx, t, w.gateways[0].readAnywhere, own, new(atomic.Uint64)); api.AsError(err).Retryable() { // It may have been trimmed by now.
+		return fmt.Errorf("reading %s: %w", t.name, err)
+	}
 	return nil
 }
 
 // probeAppend tries again if it went unanswered for so long that it may expire, and did.
-func (w *workload) probeAppend(ctx context.Context, t *target) error {
+func (w *workload) probeAppend(ctx context.Context, t *target) (uint64, error) {
 	for {
 		began := w.now()
 		id := t.BeginAppend(began, checker.Batch{Entries: 1})
 		position, err := w.gateways[0].client.Log(t.name).Append(ctx, t.Entries(id, 1, 0)...)
 		t.EndAppend(id, w.now(), position, err)
 		if !t.mayHaveExpired(err, w.now()-began) {
-			return err
+			return position, err
 		}
 	}
 }

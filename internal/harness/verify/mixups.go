@@ -118,7 +118,7 @@ func (n *nemesis) rehearse(rng *rand.Rand) (string, func()) {
 		})
 	}
 	if err != nil {
-		n.sayf("the rehearsal ends early: %v", err)
+		n.violate(checker.ServiceResumes, "the rehearsal ends early: %v", err)
 	}
 	return fmt.Sprintf("with the volume of %s and the archive of %s", namesake.Name, t.name), nil
 }

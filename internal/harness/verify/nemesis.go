@@ -24,6 +24,8 @@ type nemesis struct {
 	// guest is the node that has joined in this round, to be retired, and guests counts them.
 	guest  *localcluster.Process
 	guests int
+	// injected counts the faults that have found something to hit.
+	injected int
 	// inForce counts the faults that are yet to be undone, and diskLost is set if this round has cost a disk.
 	inForce  int
 	diskLost bool
@@ -55,8 +57,7 @@ func (n *nemesis) torment(ctx context.Context) {
 		} else {
 			n.pileUp(ctx, kind, rng)
 		}
-		n.reviveCrashed()
-		if !n.finishRestore() || !n.dismissGuest(fork(rng)) || !n.mend() {
+		if !n.endRound(rng) {
 			return
 		}
 		// Some rounds hit a cluster that is still recovering, but if all did it
@@ -65,6 +66,35 @@ func (n *nemesis) torment(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// takeTurns is torment with one round for each kind. A kind that finds nothing to hit is tried again.
+func (n *nemesis) takeTurns(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, n.Duration)
+	defer cancel()
+	rounds := n.random(1)
+	for _, kind := range n.kinds {
+		for before := n.injected; n.injected == before && ctx.Err() == nil; {
+			rng, began := fork(rounds), n.now()
+			if !kind.survivable {
+				undo := n.inject(kind, fork(rng))
+				sleep.For(ctx, between(rng, time.Second, 3*time.Second))
+				undo()
+			} else if !n.outlast(kind, rng) {
+				return
+			}
+			stuck := n.injected == before && n.now()-began > n.Timeout // It waited in vain for a cluster that is whole.
+			if stuck || !n.endRound(rng) || !n.workload.probe(checker.ServiceResumes, "with every fault undone") {
+				return
+			}
+		}
+	}
+}
+
+// endRound sees through what a round's faults have begun, and reports whether it finished.
+func (n *nemesis) endRound(rng *rand.Rand) bool {
+	n.reviveCrashed()
+	return n.finishRestore() && n.dismissGuest(fork(rng)) && n.mend()
 }
 
 func (n *nemesis) draw(rng *rand.Rand) faultKind {
@@ -114,6 +144,7 @@ func (n *nemesis) inject(kind faultKind, rng *rand.Rand) (undo func()) {
 	if what == "" {
 		return func() {}
 	}
+	n.injected++
 	n.sayf("%s: %s", kind.name, what)
 	note := func() { n.history.Note(checker.Event{Kind: kind.name, Text: what, Began: began, Ended: n.now()}) }
 	if undoFault == nil {

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
@@ -29,7 +31,7 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	if n.backup == "" || oneIn(rng, 2) || n.Secure {
 		file := filepath.Join(n.Dir, "backup.json.gz")
 		if err := n.operate("metadata", "backup", file); err != nil {
-			n.sayf("cannot back up the metadata: %v", err)
+			n.violate(checker.ServiceResumes, "a whole cluster cannot back up its metadata: %v", err)
 			n.workload.betweenLives.Unlock()
 			return "", nil
 		}
@@ -42,6 +44,7 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	})
 	time.Sleep(between(rng, 1500*time.Millisecond, 3*time.Second))
 	n.lost = n.now()
+	n.workload.restores.Add(1)
 	n.kill(n.cluster.Nodes())
 	stop()
 
@@ -73,6 +76,12 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	}
 	if oneMissing {
 		what += ", and without " + names(late)
+		if len(nodes) < manyNodes { // There are no witnesses to vouch for the disks in its place.
+			defer repeat(rng, 1, func(ctx context.Context, _ *rand.Rand) {
+				n.vouchAsTold(ctx)
+				sleep.For(ctx, time.Second)
+			})()
+		}
 		n.workload.mustFinish(checker.ServiceResumes, "the restored logs did not go on without "+names(late), n.checkTails)
 	} else if len(late) > 0 {
 		what += ", and " + names(late) + " late"
@@ -115,6 +124,7 @@ func (n *nemesis) finishRestore() bool {
 			t.Restored(n.lost, n.now())
 		}
 		n.lost = 0
+		n.workload.restores.Add(1)
 		n.workload.betweenLives.Unlock()
 	}()
 	return n.workload.mustFinish(checker.ServiceResumes, "the restored logs did not go on", func(ctx context.Context) error {
@@ -131,9 +141,6 @@ func (n *nemesis) finishRestore() bool {
 		}
 		for _, t := range n.workload.targets() {
 			log := n.workload.gateways[0].client.Log(t.name)
-			if err := log.SetCursor(ctx, cursor, t.trimmed.Load()); err != nil {
-				return fmt.Errorf("setting the cursor of %s again: %w", t.name, err)
-			}
 			if err := log.Confirm(ctx); err != nil {
 				return fmt.Errorf("confirming %s: %w", t.name, err)
 			}
@@ -159,4 +166,16 @@ func (n *nemesis) command(args ...string) error {
 		return fmt.Errorf("%w: %s", err, output)
 	}
 	return nil
+}
+
+// acrossRestores repeats a change whose outcome is unknown, but only if it overlapped a restore.
+// The new store cannot say what became of an attempt that went to the old one.
+func (w *workload) acrossRestores(change func() error) error {
+	for {
+		before := w.restores.Load()
+		err := change()
+		if overlapped := before%2 == 1 || w.restores.Load() != before; !overlapped || !errors.Is(err, client.ErrUnknown) || w.gaveUp() {
+			return err
+		}
+	}
 }

@@ -23,7 +23,7 @@ import (
 // DefaultMaxOutage is what the sixth promise allows, here as in the simulator.
 const DefaultMaxOutage = 10 * time.Second
 
-// Config describes a run. Every field but Seed, Faults and DiskRig must be set.
+// Config describes a run. Every field but Seed, Faults, InTurn and DiskRig must be set.
 type Config struct {
 	// Binary is the path of the switchyard binary, and Dir an empty directory for the cluster.
 	Binary, Dir string
@@ -44,6 +44,8 @@ type Config struct {
 	Protocols []string
 	// Faults names the kinds to inject, of those in FaultKinds. It may be empty.
 	Faults []string
+	// InTurn gives each of Faults one round, alone and held if it is survivable, and then ends the faults.
+	InTurn bool
 	// Secure turns on TLS and access control.
 	Secure bool
 	// DiskRig is the path of tools/diskrig, without which the faults of disks are left out.
@@ -102,7 +104,11 @@ func Run(ctx context.Context, config Config) (*checker.History, error) {
 	r.sayf("seed %d: %d nodes in %s", r.Seed, r.Nodes, r.Dir)
 
 	n := &nemesis{run: r, workload: w, kinds: kinds, killed: map[*localcluster.Process]bool{}, diskDied: map[*localcluster.Process]bool{}}
-	n.torment(ctx)
+	if r.InTurn {
+		n.takeTurns(ctx)
+	} else {
+		n.torment(ctx)
+	}
 	r.sayf("healed; everything must now finish")
 	if w.finish() && slices.Contains(r.Faults, killAll.name) {
 		// What was just read back may have come from memory.

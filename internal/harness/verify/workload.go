@@ -31,7 +31,7 @@ type workload struct {
 	// there are few enough calls to search for a linearization. audit is
 	// mostly idle, so that no failing append tells its sequencer of a successor.
 	// churn has a small deduplication table, and more writers than that holds.
-	// idle has a short deduplication window, which its writers outwait.
+	// idle has a short deduplication window, which its writers outwait, and no room to keep them longer.
 	orders, leaders, audit, idle, churn *target
 	// lives is the record of the log that is deleted and made again.
 	// betweenLives is held to keep that log from being made.
@@ -40,6 +40,8 @@ type workload struct {
 	betweenLives sync.Mutex
 	links        []*partition.Flaky
 	clientLinks  partition.ClientLinks
+	// restores rises as a restore begins and again as it ends.
+	restores atomic.Int64
 
 	// Clients begin calls until loading ends, and wait for them until waiting does.
 	loading, waiting         context.Context
@@ -119,7 +121,10 @@ func startWorkload(ctx context.Context, r *run) (*workload, error) {
 		w.every(10*time.Millisecond, w.writeOnce)
 	}
 	// This keeps the probes' writer in the full table, or each probe would wait seconds for room.
-	w.every(churnWindow/10, func(*rand.Rand) { w.insist(w.probeAppend(w.waiting, w.churn), "appending to %s", w.churn.name) })
+	w.every(churnWindow/10, func(*rand.Rand) {
+		_, err := w.probeAppend(w.waiting, w.churn)
+		w.insist(err, "appending to %s", w.churn.name)
+	})
 	for _, g := range w.gateways {
 		w.every(10*time.Millisecond, func(rng *rand.Rand) { w.appendTokenless(g, w.orders, rng) })
 		w.every(5*time.Millisecond, func(rng *rand.Rand) { w.checkTailAt(g, w.orders, rng) })
@@ -192,7 +197,7 @@ func (w *workload) createLogs(ctx context.Context) error {
 			return fmt.Errorf("setting the policy of log %s: %w", t.name, err)
 		}
 	}
-	if err := w.gateways[0].client.Log(w.idle.name).SetPolicy(ctx, &api.Policy{DedupWindow: durationpb.New(idleWindow)}); err != nil {
+	if err := w.gateways[0].client.Log(w.idle.name).SetPolicy(ctx, &api.Policy{DedupWindow: durationpb.New(idleWindow), DedupBytes: 64 << 10}); err != nil {
 		return err
 	}
 	return w.gateways[0].client.Log(w.churn.name).SetPolicy(ctx, &api.Policy{DedupWindow: durationpb.New(churnWindow), DedupBytes: 16 << 10})

@@ -10,10 +10,9 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 )
-
-const maxHeaderBytes = 16 << 10
 
 // An Authorizer guards every method of a gRPC server.
 type Authorizer struct {
@@ -27,15 +26,15 @@ type Authorizer struct {
 	Unverified string
 	// Certified gives the grants of callers who show a client certificate and no token, by its common name.
 	Certified map[string]Grants
+	// Recognized, if set, is told of each call or request that shows a valid credential, whatever that grants.
+	Recognized func(ctx context.Context, principal string)
 
 	behindGateway bool
 }
 
-// Options puts TLS and the authorizer on a server.
-func (a *Authorizer) Options() []grpc.ServerOption {
-	return []grpc.ServerOption{
-		grpc.Creds(a.Identity.ForGRPC()), grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.InTapHandle(a.Authenticate), grpc.ChainUnaryInterceptor(a.Unary), grpc.ChainStreamInterceptor(a.Stream),
+func (a *Authorizer) recognize(ctx context.Context, principal string) {
+	if a.Recognized != nil {
+		a.Recognized(ctx, principal)
 	}
 }
 
@@ -45,12 +44,19 @@ func (a *Authorizer) Options() []grpc.ServerOption {
 func (a *Authorizer) Authenticate(ctx context.Context, call *tap.Info) (context.Context, error) {
 	// etcd's clients use the second.
 	text := cmp.Or(strings.Join(call.Header["authorization"], ","), strings.Join(call.Header["token"], ","))
-	if node := nodeOf(ctx); node != "" && text == "" {
+	if node := nodeOf(ctx); node != "" && text == "" && a.Log == "" { // Only a node knows which have retired.
+		standing, err := a.Identity.Standing(node)
+		if err != nil {
+			return nil, api.Errorf(api.Error_UNAUTHENTICATED, "%v", err)
+		}
+		a.recognize(ctx, "node:"+node)
 		// A node can write to the metadata store, so this gives it nothing new. It is how the first token is made.
-		return context.WithValue(ctx, callerKey{}, &Caller{"node:" + node, Grants{"cluster"}, context.Background()}), nil
+		return (&Caller{"node:" + node, Grants{"cluster"}, standing}).Bind(ctx), nil
 	}
 	caller, err := a.identify(text, a.certificateOf(ctx, call))
-	if err == error(errBehind) && call.FullMethodName == a.Unverified && a.Keyring.Cluster() == "" {
+	if err == nil {
+		a.recognize(ctx, caller.Principal())
+	} else if err == error(errBehind) && call.FullMethodName == a.Unverified && a.Keyring.Cluster() == "" {
 		caller, err = &Caller{valid: context.Background()}, nil
 	}
 	if err != nil {

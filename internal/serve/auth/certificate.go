@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,17 +21,44 @@ import (
 // Some of etcd's clients, such as kube-apiserver, cannot send an access token. The
 // config database lets them in by the common name of a client certificate.
 
-// identify finds the caller by its access token, or if it sent none by its certificate.
+// identify finds the caller by its access token, or if it sent none by its certificate. A node's does not count, since it may have retired.
 func (a *Authorizer) identify(token string, certificate *x509.Certificate) (*Caller, error) {
-	if token != "" || certificate == nil || a.Certified[certificate.Subject.CommonName] == nil {
+	if token != "" || certificate == nil || certs.IsNode(certificate) || a.Certified[certificate.Subject.CommonName] == nil {
 		return a.Keyring.Authenticate(token)
 	}
 	// The handshake checked the date, but a connection can last longer than a certificate.
 	name := certificate.Subject.CommonName
 	if time.Now().After(certificate.NotAfter) {
-		return nil, api.Errorf(api.Error_UNAUTHENTICATED, "the certificate of %s has expired", name)
+		return nil, certificateExpired(name)
 	}
-	return &Caller{name, a.Certified[name], context.Background()}, nil
+	return &Caller{name, a.Certified[name], validity{name, certificate.NotAfter.Unix()}.context()}, nil
+}
+
+func certificateExpired(name string) error {
+	return api.Errorf(api.Error_UNAUTHENTICATED, "the certificate of %s has expired", name)
+}
+
+// A validity is a certificate's holder and its end, in seconds since 1970.
+type validity struct {
+	name string
+	end  int64
+}
+
+// validities has a context for each certificate that has been shown and has not expired, so that all its calls share one timer.
+var validities sync.Map
+
+// context ends when the certificate expires.
+func (v validity) context() context.Context {
+	if known, ok := validities.Load(v); ok {
+		return known.(context.Context)
+	}
+	valid, lapse := context.WithCancelCause(context.Background())
+	validities.Store(v, valid)
+	time.AfterFunc(time.Until(time.Unix(v.end, 0)), func() {
+		lapse(certificateExpired(v.name))
+		validities.Delete(v)
+	})
+	return valid
 }
 
 // certificateHeader carries a verified certificate from a gateway to the server behind it.
@@ -63,7 +91,11 @@ func (a *Authorizer) BehindGateway() []grpc.ServerOption {
 // from the open paths, and pass each caller's certificate on to the authorizer behind it.
 func (a *Authorizer) GuardGateway(server *http.Server, open ...string) {
 	type connKey struct{}
+	attach := server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if attach != nil {
+			ctx = attach(ctx, conn)
+		}
 		return context.WithValue(ctx, connKey{}, conn)
 	}
 	next, guarded := server.Handler, http.NewServeMux()
@@ -77,6 +109,7 @@ func (a *Authorizer) GuardGateway(server *http.Server, open ...string) {
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 			return
 		}
+		a.recognize(req.Context(), caller.Principal())
 		if err := caller.Require(DBRead, a.Log); err != nil {
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -51,13 +52,21 @@ var DatabaseRules = map[string]Need{
 	"/grpc.health.v1.Health/Watch": Known,
 }
 
+// refreshPatience outlasts a node's wait for news, and a change to another node.
+const refreshPatience = 10 * time.Second
+
 // Refresh takes in the tokens that bear on a log, for a process that is not a
-// node. If there is no news, it waits a moment for some.
+// node. If there is no news, it waits a moment for some. While no node answers, the keyring is suspended.
 func (k *Keyring) Refresh(ctx context.Context, cluster *client.Client, log string) error {
 	k.mu.RLock()
 	known, reached := k.cluster, k.revision
 	k.mu.RUnlock()
-	return cluster.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+	suspended := make(chan struct{})
+	overdue := time.AfterFunc(refreshPatience, func() {
+		k.Suspend(true)
+		close(suspended)
+	})
+	err := cluster.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		news, err := fetchTokens(ctx, conn, log, reached)
 		// A restore makes another cluster, whose revisions start again. And a
 		// process that has been away may have missed a revocation for good.
@@ -77,6 +86,13 @@ func (k *Keyring) Refresh(ctx context.Context, cluster *client.Client, log strin
 		k.dropLapsed()
 		return nil
 	})
+	if !overdue.Stop() {
+		<-suspended
+	}
+	if err == nil {
+		k.Suspend(false)
+	}
+	return err
 }
 
 // fetchTokens returns all the pages after a revision as one.

@@ -40,6 +40,8 @@ var (
 	errOtherCluster = api.Errorf(api.Error_UNAUTHENTICATED, "the access token is for another cluster")
 	errWrong        = api.Errorf(api.Error_UNAUTHENTICATED, "the access token is not known here; one that has expired or been revoked is deleted a minute later")
 	errBehind       = api.Errorf(api.Error_REFUSED, "this node has not yet heard of the access token from the metadata store; try again")
+	errSuspended    = api.Errorf(api.Error_REFUSED, "this process is out of touch with the metadata store and with most nodes, and so would not hear of a revocation: "+
+		"ask another, or run 'switchyard status --as-node CERTS'")
 )
 
 // A Keyring is what one process knows of a cluster's access tokens. The zero
@@ -54,7 +56,8 @@ type Keyring struct {
 	// clockError is how far this machine's clock is ahead of the cluster's, if that is far.
 	clockError atomic.Int64
 	// kept is how many keys there were when the lapsed ones were last dropped.
-	kept int
+	kept      int
+	suspended bool
 }
 
 type key struct {
@@ -75,6 +78,34 @@ func (k *Keyring) Update(cluster string, revision int64, tokens []*api.AccessTok
 	k.update(cluster, revision, tokens)
 	for _, digest := range deleted {
 		k.drop(digest)
+	}
+}
+
+// Withdraw revokes some tokens, which are given by their digests.
+func (k *Keyring) Withdraw(digests []string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, digest := range digests {
+		if found, ok := k.keys[digest]; ok {
+			found.revoked, found.disabled = true, false
+			found.end(api.Errorf(api.Error_UNAUTHENTICATED, "access token %.*s has been revoked", IDLength, digest))
+			k.keys[digest] = found
+		}
+	}
+}
+
+// Suspend says whether the keyring may be missing revocations. While it may, it refuses every token, and no stream stays open.
+func (k *Keyring) Suspend(suspended bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.suspended = suspended; !suspended {
+		return
+	}
+	for digest, old := range k.keys {
+		if old.valid.Err() == nil {
+			old.end(errSuspended)
+			k.keys[digest] = k.newKey(old.principal, old.grants, old.expires)
+		}
 	}
 }
 
@@ -249,6 +280,8 @@ func (k *Keyring) Authenticate(text string) (*Caller, error) {
 		return nil, context.Cause(found.valid)
 	case !found.expires.IsZero() && k.Now().After(found.expires): // A timer does not follow the wall clock.
 		return nil, expired(found.expires)
+	case k.suspended:
+		return nil, errSuspended
 	}
 	return found.Caller, nil
 }

@@ -2,6 +2,7 @@ package grpcapi
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -17,6 +18,9 @@ const mirrorWait = 500 * time.Millisecond
 
 var errUnguarded = api.Errorf(api.Error_INVALID, "this cluster has no access control: its nodes were started without --certs")
 
+var errUnlisted = api.Errorf(api.Error_INVALID, "the backup was taken before the end of an upgrade, and 0.1.0 kept no record of the access tokens that it revoked: "+
+	"see 'switchyard access list', revoke those again, and confirm the others by their IDs")
+
 // maxTokenBytes is how much of the metadata store the access tokens may take. That is about 400,000 of them.
 const maxTokenBytes = 128 << 20
 
@@ -28,13 +32,17 @@ func (s *Server) fillKeyring() {
 	// An empty mirror may be waiting for a restore, whose tokens name the old cluster.
 	// Until the keyring is first updated, it calls no token wrong.
 	s.Engine.Store.AccessTokens.Observe(func(news metastore.AccessTokenNews) {
-		if tokens := describeAccessTokens(news.Changed...); news.Whole {
+		if tokens := describeAccessTokens(news.Changed...); len(news.Withdrawn) > 0 {
+			s.Keyring.Withdraw(news.Withdrawn)
+		} else if news.Whole {
 			s.Keyring.Replace(s.Cluster, int64(news.Revision), tokens)
 		} else {
 			s.Keyring.Update(s.Cluster, int64(news.Revision), tokens, news.Deleted...)
 		}
 	})
 	s.Loop.Post(func() {
+		s.Engine.Store.OnCutOff = s.Keyring.Suspend
+		s.Loop.Go(s.Engine.Store.FollowRevocations)
 		tell := func() {
 			now := s.Engine.Peers.Now()
 			s.Loop.Offload(func(context.Context) { s.Keyring.SetTime(now) }, func() {})
@@ -68,6 +76,9 @@ func (s *Server) CreateAccessToken(ctx context.Context, req *api.CreateAccessTok
 	}
 	return call(ctx, s, func(t *loop.Task) (*api.CreateAccessTokenResponse, error) {
 		revision, err := s.Engine.Store.PutAccessToken(t, token)
+		if err == nil {
+			err = s.Engine.Store.SaveMarks(t)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -94,7 +105,7 @@ func (s *Server) RevokeAccessToken(ctx context.Context, req *api.RevokeAccessTok
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
 	defer cancel()
 	store := s.Engine.Store
-	// The store refuses the revocation of a token that has been confirmed meanwhile, so it looks again.
+	// The store refuses the revocation of a token that has been written meanwhile, so it looks again.
 	for {
 		if err := s.Loop.Do(ctx, store.SyncAccessTokens); err != nil {
 			return nil, public(err)
@@ -106,11 +117,14 @@ func (s *Server) RevokeAccessToken(ctx context.Context, req *api.RevokeAccessTok
 		response, err := call(ctx, s, func(t *loop.Task) (*api.RevokeAccessTokenResponse, error) {
 			if token := found[0]; token.Revoked.IsZero() {
 				token.Revoked = s.Engine.Peers.Now().UTC()
-				if _, err := store.PutAccessToken(t, token); err != nil || token.Disabled {
-					return nil, err
-				}
+				_, err := store.PutAccessToken(t, token)
+				return nil, err
 			}
-			return &api.RevokeAccessTokenResponse{Unconfirmed: store.Spread(t)}, nil
+			unconfirmed, err := store.Spread(t)
+			if err == nil {
+				err = store.SaveMarks(t)
+			}
+			return &api.RevokeAccessTokenResponse{Unconfirmed: unconfirmed}, err
 		})
 		if response != nil || err != nil {
 			return response, err
@@ -126,8 +140,14 @@ func (s *Server) ConfirmAccessTokens(ctx context.Context, req *api.ConfirmAccess
 	}
 	chosen := func(token *metastore.AccessToken) bool { return req.All || named[token.Digest[:auth.IDLength]] }
 	err := s.Loop.Do(ctx, func(t *loop.Task) error {
+		if err := store.GatherRevocations(t); err != nil {
+			return err
+		}
+		if req.All && slices.ContainsFunc(store.DisabledAccessTokens(t), func(token metastore.AccessToken) bool { return token.Unlisted }) {
+			return errUnlisted
+		}
 		err := store.ConfirmAccessTokens(t, chosen)
-		store.Spread(t) // A node that does not answer enables them when it next hears from the store.
+		_, _ = store.Spread(t) // A node that does not answer enables them when it next hears from the store.
 		return err
 	})
 	if err != nil {
@@ -148,6 +168,9 @@ func (s *Server) MirrorAccessTokens(ctx context.Context, req *api.MirrorAccessTo
 	waiting, cancel := context.WithTimeout(ctx, mirrorWait)
 	defer cancel()
 	s.Keyring.Await(waiting, req.After)
+	if s.Engine.Store.AccessTokens.Behind() {
+		return nil, api.Errorf(api.Error_UNKNOWN, "this node knows of a revocation that the metadata store has not told it of; ask another")
+	}
 	page := s.Engine.Store.AccessTokens.Page(metastore.Revision(req.After))
 	response := &api.MirrorAccessTokensResponse{
 		Cluster: s.Cluster, Revision: int64(page.Revision), More: page.More, Purged: int64(page.Purged), Now: timestamppb.New(s.Keyring.Now()),

@@ -18,7 +18,7 @@ import (
 
 // CreateLog implements [api.AdminServer].
 func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api.CreateLogResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.CreateLogResponse, error) {
+	return change(ctx, s, metastore.Creation, req.Log, req.Attempt, func(t *loop.Task) (*api.CreateLogResponse, error) {
 		if err := warnOfReplicas(req.Log, req.Layout); err != nil && !req.Confirmed {
 			return nil, err
 		}
@@ -28,7 +28,7 @@ func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api
 
 // DeleteLog implements [api.AdminServer].
 func (s *Server) DeleteLog(ctx context.Context, req *api.DeleteLogRequest) (*api.DeleteLogResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.DeleteLogResponse, error) {
+	return change(ctx, s, metastore.Deletion, req.Log, req.Attempt, func(t *loop.Task) (*api.DeleteLogResponse, error) {
 		if !req.Confirmed {
 			return nil, s.warnOfDeletion(t, req.Log)
 		}
@@ -40,13 +40,16 @@ func (s *Server) DeleteLog(ctx context.Context, req *api.DeleteLogRequest) (*api
 func (s *Server) ListLogs(ctx context.Context, _ *api.ListLogsRequest) (*api.ListLogsResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.ListLogsResponse, error) {
 		err := s.Engine.Store.Sync(t)
+		if err == nil {
+			err = s.Engine.Store.CheckMarks(t)
+		}
 		return &api.ListLogsResponse{Logs: visibleLogs(ctx, s.summaries())}, err
 	})
 }
 
 // Swap implements [api.AdminServer].
 func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.SwapResponse, error) {
+	return change(ctx, s, metastore.SwapChange, req.Log, req.Attempt, func(t *loop.Task) (*api.SwapResponse, error) {
 		if !req.Confirmed {
 			if err := s.warnOfCapacity(t, req.Log, req.Layout.GetProtocol(), false); err != nil {
 				return nil, err
@@ -80,12 +83,12 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 		}
 		openBytes := log.CommitPoint().Bytes
 		s.Engine.Store.Aside(t, func() { s.listCursors(c.ID, req.CursorPrefix, response) })
-		for segment := range c.Segments.All() {
-			t.Breathe(len(response.Segments))
-			response.Segments = append(response.Segments, s.describe(segment))
+		if err := s.listSegments(t, c, req.PageToken, response); err != nil {
+			return nil, err
 		}
-		open := response.Segments[len(response.Segments)-1]
-		open.Bytes, open.Unconfirmed = openBytes, !confirmed
+		if open := response.Segments[len(response.Segments)-1]; open.End == nil {
+			open.Bytes, open.Unconfirmed = openBytes, !confirmed
+		}
 		if c.Successor != nil {
 			response.Successor = &api.Segment{
 				Number: c.Successor.Number, Protocol: c.Successor.Placement.Protocol, Sequencer: c.Successor.Sequencer, Nodes: c.Successor.Placement.Nodes(),

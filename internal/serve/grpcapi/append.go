@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"context"
 	"errors"
+	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -32,7 +33,9 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 		return nil, err
 	}
 	position, err := s.appendRecord(ctx, log, req, record, share)
-	if err != nil {
+	if req.NextAsPosition && record.Sequence == math.MaxUint64 && api.AsError(err).GetCode() == api.Error_OUT_OF_SEQUENCE {
+		position = api.AsError(err).Value
+	} else if err != nil {
 		return nil, err
 	}
 	return &api.AppendResponse{Position: position}, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -48,7 +49,7 @@ func (s *Server) warnOfArchivePolicy(t *loop.Task, name string, to chain.Destina
 
 // TakeArchives implements [api.AdminServer].
 func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest) (*api.TakeArchivesResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.TakeArchivesResponse, error) {
+	return change(ctx, s, metastore.ArchiveChange, "", req.Attempt, func(t *loop.Task) (*api.TakeArchivesResponse, error) {
 		claims, err := s.Engine.Repairer.ClaimArchives(t, "")
 		owned := map[string][]repair.Claim{}
 		for _, c := range claims {
@@ -63,7 +64,9 @@ func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest)
 		case len(owners) == 1 && !req.Confirmed:
 			return nil, unconfirmed("%s; if that cluster still runs, as it does during a rehearsal, this one will delete entries that it needs", describeOwners(owned))
 		case len(owners) == 1:
-			_, err = s.Engine.Repairer.ClaimArchives(t, owners[0])
+			if err = s.Engine.Store.CheckAttempt(t); err == nil {
+				_, err = s.Engine.Repairer.ClaimArchives(t, owners[0])
+			}
 		}
 		return &api.TakeArchivesResponse{}, err
 	})

@@ -23,8 +23,8 @@ const (
 	maxWaiting = 96 << 20
 	maxWait    = time.Second
 	// To refuse a stream is to end it, and its writer then sends everything again. So a stream
-	// goes on waiting for as long as others of the log are being answered, up to maxStreamWait.
-	maxStreamWait = 30 * time.Second
+	// goes on waiting for as long as others of the log are being answered, up to maxStreamWait for a request.
+	maxStreamWait = 6 * time.Second
 	// requestOverhead is what an append costs beyond its bytes.
 	requestOverhead = 256
 )
@@ -59,6 +59,7 @@ type waiter struct {
 	granted chan struct{} // nil unless it has had to wait
 	// An unread request takes no memory while it waits. See [turn].
 	unread, stream bool
+	waited         time.Duration // for a turn that it could not use
 }
 
 func (w *waiter) memory() int {
@@ -122,7 +123,7 @@ func (b *budget) acquireAs(ctx context.Context, log logKey, client quota.Client,
 
 func (b *budget) await(ctx context.Context, log logKey, client quota.Client, w *waiter) error {
 	b.mu.Lock()
-	q, began := b.queue(log), time.Now()
+	q, began := b.queue(log), time.Now().Add(-w.waited)
 	if q == nil && b.take(log, w.bytes) {
 		b.mu.Unlock()
 		return nil

@@ -95,3 +95,45 @@ func TestRequestsThatAreYetToBeReadAllWaitAndTakeTurns(t *testing.T) {
 		require.Zero(t, b.inUse.InUse()+b.waiting.InUse())
 	})
 }
+
+// The guarantees say that appends beyond the queue's bounds are refused, and that a log answers within seconds.
+func TestAStreamsRequestIsAdmittedOrRefusedWithinSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, began := newBudget("appends", 1, 1000, maxWait), time.Now()
+		for range 100 {
+			go b.await(t.Context(), 1, "", &waiter{bytes: 1, unread: true, stream: true})
+		}
+		synctest.Wait()
+		go func() {
+			for sleep.For(t.Context(), maxWait/2) {
+				b.release(1, 1)
+			}
+		}()
+		_ = b.await(t.Context(), 1, "", &waiter{bytes: 1, unread: true, stream: true})
+		require.Less(t, time.Since(began), 10*time.Second)
+	})
+}
+
+func TestARequestThatCouldNotUseItsTurnDoesNotWaitAsLongAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, began := newBudget("appends", 2, 1000, maxWait), time.Now()
+		join := func(n int) {
+			for range n {
+				go b.await(t.Context(), 1, "", &waiter{bytes: 2, unread: true, stream: true})
+			}
+			synctest.Wait()
+		}
+		join(10)
+		go func() {
+			for sleep.For(t.Context(), maxWait/2) {
+				b.release(1, 2)
+			}
+		}()
+		turn, err := b.awaitTurn(t.Context(), 1, 1)
+		require.NoError(t, err)
+		join(100)
+		require.False(t, turn.use(3))
+		require.Error(t, b.await(t.Context(), 1, "", &waiter{bytes: 2, stream: true, waited: turn.waited}))
+		require.LessOrEqual(t, time.Since(began), maxStreamWait+maxWait)
+	})
+}

@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
@@ -151,6 +152,7 @@ type appendRequest struct {
 	// invalid is why the batch after the last record was refused.
 	invalid error
 	size    int
+	waited  time.Duration // for its turn, before it was read
 }
 
 // EncodedSize is for package overload.

@@ -4,22 +4,19 @@ import (
 	"context"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/control/controller"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 // Identify implements [api.LogServer].
 func (s *Server) Identify(ctx context.Context, req *api.IdentifyRequest) (*api.IdentifyResponse, error) {
-	if controller.CheckName("log", req.Log) != nil {
-		return nil, api.Errorf(api.Error_NO_SUCH_LOG, "there is no log %.200q", req.Log)
-	}
 	return call(ctx, s, func(t *loop.Task) (*api.IdentifyResponse, error) {
 		log, err := s.Engine.Logs.Latest(t, req.Log)
 		if err != nil {
 			return nil, err
 		}
-		return &api.IdentifyResponse{LogId: log.Chain.ID}, nil
+		return &api.IdentifyResponse{LogId: log.Chain.ID, Revision: uint64(s.Engine.Store.LastRead())}, nil
 	})
 }
 
@@ -28,7 +25,7 @@ func (s *Server) SetCursor(ctx context.Context, req *api.SetCursorRequest) (*api
 	if err := ownCursor(ctx, req.Log, req.Name); err != nil {
 		return nil, err
 	}
-	return call(ctx, s, func(t *loop.Task) (*api.SetCursorResponse, error) {
+	return change(ctx, s, metastore.CursorChange, req.Log, req.Attempt, func(t *loop.Task) (*api.SetCursorResponse, error) {
 		return &api.SetCursorResponse{}, s.Engine.SetCursor(t, ref(req), req.Name, batch.Position(req.Position))
 	})
 }
@@ -38,7 +35,7 @@ func (s *Server) DeleteCursor(ctx context.Context, req *api.DeleteCursorRequest)
 	if err := ownCursor(ctx, req.Log, req.Name); err != nil {
 		return nil, err
 	}
-	return call(ctx, s, func(t *loop.Task) (*api.DeleteCursorResponse, error) {
+	return change(ctx, s, metastore.CursorChange, req.Log, req.Attempt, func(t *loop.Task) (*api.DeleteCursorResponse, error) {
 		return &api.DeleteCursorResponse{}, s.Engine.DeleteCursor(t, ref(req), req.Name)
 	})
 }

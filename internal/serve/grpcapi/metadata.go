@@ -18,6 +18,10 @@ func (s *Server) VouchNode(ctx context.Context, req *api.VouchNodeRequest) (*api
 		if !slices.ContainsFunc(s.Engine.Peers.All(), func(p *health.Peer) bool { return p.Name == req.Node }) {
 			return nil, api.Errorf(api.Error_NO_SUCH_NODE, "there is no node %q", req.Node)
 		}
+		if req.Run != nil {
+			run, err := vouch.ByHandInRun(t, s.Engine.Endpoint, req.Node, *req.Run)
+			return &api.VouchNodeResponse{Run: run}, err
+		}
 		return &api.VouchNodeResponse{}, vouch.ByHand(t, s.Engine.Endpoint, req.Node)
 	})
 }
@@ -28,7 +32,7 @@ func (s *Server) BackupMetadata(req *api.BackupMetadataRequest, stream api.Admin
 	if err != nil {
 		return err
 	}
-	backup.Cluster = s.Cluster
+	backup.Cluster, backup.Ancestors = s.Cluster, s.Ancestors
 	var file bytes.Buffer
 	if err := backup.Write(&file); err != nil {
 		return public(err)

@@ -2,13 +2,13 @@ package grpcapi
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/flow/quota"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -86,9 +86,12 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	})
 	defer s.Loop.Post(func() { task.Cancel() })
 
-	heartbeat := time.NewTimer(math.MaxInt64) // There is none before the first response.
+	heartbeat := time.NewTimer(api.Keepalive)
 	defer heartbeat.Stop()
-	var next batch.Position
+	var (
+		next  batch.Position
+		began bool
+	)
 	for ; ; heartbeat.Reset(api.Keepalive) {
 		var (
 			chunk gateway.Chunk
@@ -96,12 +99,18 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 		)
 		select {
 		case o := <-offers:
-			chunk, taken = o.chunk, o.taken
+			chunk, taken, began = o.chunk, o.taken, true
 			if chunk.Count == 0 { // It holds nothing, so the task need not wait.
 				s.Loop.Post(func() { o.taken(nil) })
 			}
 			next = chunk.Position + batch.Position(chunk.Count)
 		case <-heartbeat.C:
+			if !began { // No heartbeat goes before the first response, so the read fails where one would say to leave.
+				if err := s.cutFrom(req.Log); err != nil {
+					return public(err)
+				}
+				continue
+			}
 			chunk.Position = next
 		case err := <-ended:
 			if api.AsError(err).GetCode() == api.Error_REFUSED {
@@ -173,6 +182,7 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 			return &api.TailResponse{
 				Tail: uint64(tail.CommitPoint.Position), TrimPoint: uint64(trim), Fence: tail.Fence, Generation: tail.Generation,
 				Epoch: tail.Epoch, LogId: log.Chain.ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
+				AncestorIds: s.Ancestors, LostTo: uint64(log.Chain.LostTo),
 			}, nil
 		}
 	})
@@ -180,7 +190,7 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 
 // Trim implements [api.LogServer].
 func (s *Server) Trim(ctx context.Context, req *api.TrimRequest) (*api.TrimResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.TrimResponse, error) {
+	return change(ctx, s, metastore.TrimChange, req.Log, req.Attempt, func(t *loop.Task) (*api.TrimResponse, error) {
 		var (
 			point batch.Position
 			err   error

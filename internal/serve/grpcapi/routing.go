@@ -129,16 +129,24 @@ func (s *Server) route(log string, keepalive bool, told **api.Routing) *api.Rout
 	return now
 }
 
+// cutFrom fails if this node has lost only a log's sequencer, and knows of others that hear it.
+func (s *Server) cutFrom(log string) error {
+	if r := s.routing.Load(); r != nil && r.otherwise == nil && r.leave[log] != nil {
+		return api.Errorf(api.Error_UNKNOWN, "this node cannot reach the sequencer of log %q, and another can", log)
+	}
+	return nil
+}
+
 // tailUnlessCutFrom makes a tail check. A single call has no keepalive that could say to leave, so it fails when one
-// would, if this node has lost only the log's sequencer and knows of others that hear it. A writer's first append waits for such a call.
+// would. A writer's first append waits for such a call.
 func (s *Server) tailUnlessCutFrom(t *loop.Task, log *virtuallog.Log) (*sequencer.Tail, error) {
 	stop := func() {}
 	defer func() { stop() }()
 	return loop.Await(t, func(done func(*sequencer.Tail, error)) {
 		var review func()
 		review = func() {
-			if r := s.routing.Load(); r != nil && r.otherwise == nil && r.leave[log.Name()] != nil {
-				done(nil, api.Errorf(api.Error_UNKNOWN, "this node cannot reach the sequencer of log %q, and another can", log.Name()))
+			if err := s.cutFrom(log.Name()); err != nil {
+				done(nil, err)
 				return
 			}
 			stop = t.After(api.Keepalive, review)

@@ -23,6 +23,7 @@ var Rules = map[string]auth.Need{
 	api.Log_Read_FullMethodName:         auth.Read,
 	api.Log_Tail_FullMethodName:         auth.Look,
 	api.Log_Identify_FullMethodName:     auth.Look,
+	api.Log_GetRevision_FullMethodName:  auth.Known,
 	api.Log_ResetFence_FullMethodName:   auth.Admin,
 	api.Log_Trim_FullMethodName:         auth.Admin,
 	api.Log_SetCursor_FullMethodName:    auth.Read, // and see ownCursor
@@ -59,7 +60,7 @@ func ClassOf(method string) admission.Class {
 		return admission.Data
 	case grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName, grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName:
 		return admission.Local
-	case api.Log_Identify_FullMethodName, api.Log_SetCursor_FullMethodName, api.Log_DeleteCursor_FullMethodName,
+	case api.Log_Identify_FullMethodName, api.Log_GetRevision_FullMethodName, api.Log_SetCursor_FullMethodName, api.Log_DeleteCursor_FullMethodName,
 		api.Log_Trim_FullMethodName, api.Log_ResetFence_FullMethodName,
 		api.Admin_CreateLog_FullMethodName, api.Admin_DeleteLog_FullMethodName,
 		api.Access_MirrorAccessTokens_FullMethodName:

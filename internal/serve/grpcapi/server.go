@@ -21,6 +21,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
+	"github.com/switchyard-log/switchyard/internal/transport/uncompressed"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -33,6 +34,8 @@ type Config struct {
 	// Keyring, if there is access control, is kept filled with the tokens of the cluster that has this identity.
 	Keyring *auth.Keyring
 	Cluster string
+	// Ancestors are as in a [metastore.Backup].
+	Ancestors []string
 	// Connections are the clients'.
 	Connections *overload.Connections
 	// Gate is the one that calls have passed.
@@ -90,6 +93,7 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 		grpc.ReadBufferSize(64 << 10),
 		grpc.WriteBufferSize(32 << 10),
 		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
+		uncompressed.Only(),
 		grpc.MaxConcurrentStreams(4096),
 		grpc.MaxHeaderListSize(16 << 10),
 		grpc.ConnectionTimeout(10 * time.Second),

@@ -185,7 +185,7 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 	small := isSmall(req, pending)
 	overtook := a.overtake(req, small)
 	if !overtook {
-		w := &waiter{bytes: req.cost(), stream: true}
+		w := &waiter{bytes: req.cost(), stream: true, waited: req.waited}
 		if err := a.budget.await(ctx, a.logKey, "", w); err != nil {
 			return err
 		}
@@ -241,12 +241,12 @@ func isSmall(req *appendRequest, pending int) bool {
 	return pending == 0 && req.cost() <= api.SmallRequestBytes
 }
 
-// cost is what the request counts against the budget.
+// cost is what the request counts against the budget. Its entries point into the message, and so keep all of that, padding too.
 func (req *appendRequest) cost() (bytes int) {
 	for i := range req.records {
 		bytes += len(req.records[i].Entries) + requestOverhead
 	}
-	return bytes
+	return max(bytes, req.size)
 }
 
 // accept takes a request that has its share of the budget, behind so many unanswered batches. It returns the work for the loop.

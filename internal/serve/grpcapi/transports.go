@@ -114,6 +114,9 @@ func (p *polledStream) Receive(message []byte) (work func(), wait func(context.C
 	} else if err := p.caller.Require(auth.Known, ""); err != nil {
 		p.ReceiveEnd(err)
 	} else if work = p.trySubmit(req, turn); work == nil {
+		if turn != nil {
+			req.waited = turn.waited
+		}
 		wait = p.await(req)
 	}
 	return work, wait

@@ -19,6 +19,7 @@ type turn struct {
 	budget *budget
 	log    logKey
 	bytes  int
+	waited time.Duration
 	expiry *time.Timer
 	over   atomic.Bool
 }
@@ -32,10 +33,11 @@ func (b *budget) hasQueue(log logKey) bool {
 
 // awaitTurn is given the size of a message. What its batches will cost is not known yet, so the turn has room to spare.
 func (b *budget) awaitTurn(ctx context.Context, log logKey, size int) (*turn, error) {
-	t := &turn{budget: b, log: log, bytes: 2 * size}
+	t, began := &turn{budget: b, log: log, bytes: 2 * size}, time.Now()
 	if err := b.await(ctx, log, "", &waiter{bytes: t.bytes, unread: true, stream: true}); err != nil {
 		return nil, err
 	}
+	t.waited = time.Since(began)
 	t.expiry = time.AfterFunc(turnLimit, func() { t.keep(0) })
 	return t, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -16,7 +17,7 @@ import (
 
 // RetireNode implements [api.AdminServer].
 func (s *Server) RetireNode(ctx context.Context, req *api.RetireNodeRequest) (*api.RetireNodeResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.RetireNodeResponse, error) {
+	return change(ctx, s, metastore.Retirement, req.Node, req.Attempt, func(t *loop.Task) (*api.RetireNodeResponse, error) {
 		if req.Cancel {
 			return &api.RetireNodeResponse{}, s.Engine.Repairer.CancelRetirement(t, req.Node)
 		}
@@ -26,7 +27,7 @@ func (s *Server) RetireNode(ctx context.Context, req *api.RetireNodeRequest) (*a
 
 // MoveSegments implements [api.AdminServer].
 func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest) (*api.MoveSegmentsResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.MoveSegmentsResponse, error) {
+	return change(ctx, s, metastore.MoveChange, req.Log, req.Attempt, func(t *loop.Task) (*api.MoveSegmentsResponse, error) {
 		if err := s.mayArchive(ctx, t, req.Log, req.Location, req.Mirror); err != nil {
 			return nil, err
 		}
@@ -39,8 +40,13 @@ func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest)
 				return nil, err
 			}
 		}
-		before, err := s.Engine.MoveSegments(t, req.Log, to, (*batch.Position)(req.Before), caller(ctx))
-		return &api.MoveSegmentsResponse{Before: uint64(before)}, err
+		order, err := s.Engine.MoveSegments(t, req.Log, to, (*batch.Position)(req.Before), caller(ctx))
+		if err != nil || order.Protocol == "" {
+			return &api.MoveSegmentsResponse{}, err
+		}
+		return &api.MoveSegmentsResponse{Before: uint64(order.Before), Move: &api.Move{
+			LogId: order.LogID, Protocol: order.Protocol, Location: order.Location, Mirror: order.Mirror, Below: order.Below, Swapped: order.Swapped,
+		}}, nil
 	})
 }
 
@@ -49,6 +55,11 @@ func (s *Server) GetProgress(ctx context.Context, req *api.GetProgressRequest) (
 	p, err := call(ctx, s, func(t *loop.Task) (repair.Progress, error) {
 		if node := req.GetNode(); node != "" {
 			return s.Engine.Retirement(t, node)
+		}
+		if m := req.Move; m != nil {
+			order := repair.Order{LogID: m.LogId, Swapped: m.Swapped}
+			order.Destination, order.Below = chain.Destination{Protocol: m.Protocol, Location: m.Location, Mirror: m.Mirror}, m.Below
+			return s.Engine.Moving(t, req.GetLog(), order)
 		}
 		log, err := s.Engine.Logs.Latest(t, req.GetLog())
 		if err != nil {
@@ -88,7 +99,7 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 		policy.Archive = chain.Destination{Protocol: api.ArchiveProtocol, Location: p.ArchiveTo, Mirror: p.ArchiveMirror}
 		policy.ArchiveAfter = p.ArchiveAfter.AsDuration()
 	}
-	return call(ctx, s, func(t *loop.Task) (*api.SetPolicyResponse, error) {
+	return change(ctx, s, metastore.PolicyChange, req.Log, req.Attempt, func(t *loop.Task) (*api.SetPolicyResponse, error) {
 		if err := s.mayArchive(ctx, t, req.Log, p.GetArchiveTo(), p.GetArchiveMirror()); err != nil {
 			return nil, err
 		}
@@ -122,8 +133,10 @@ func (s *Server) ConfirmLog(ctx context.Context, req *api.ConfirmLogRequest) (*a
 
 // AcceptLoss implements [api.AdminServer].
 func (s *Server) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.AcceptLossResponse, error) {
+	return change(ctx, s, metastore.LossChange, req.Log, req.Attempt, func(t *loop.Task) (*api.AcceptLossResponse, error) {
 		lost, err := s.Engine.AcceptLoss(t, ref(req), req.Segment, (*batch.Position)(req.GiveUpFrom))
-		return &api.AcceptLossResponse{From: uint64(lost.From), To: uint64(lost.To), Batches: lost.Batches, SavedEntries: lost.Saved, SavedTo: lost.File}, err
+		return &api.AcceptLossResponse{
+			From: uint64(lost.From), To: uint64(lost.To), Batches: lost.Batches, KeptEntries: lost.Kept, SavedEntries: lost.Saved, SavedTo: lost.File,
+		}, err
 	})
 }

@@ -20,6 +20,7 @@ type appendBody struct {
 	Fence      uint64  `json:"fence"`
 	Generation *uint64 `json:"generation"`
 	Settled    uint64  `json:"settled"`
+	LogID      uint64  `json:"log_id"`
 }
 
 // ifRoom refuses an append to a log that has used up its share of the node, before the body is kept or parsed.
@@ -52,14 +53,18 @@ func appendEntries(c *call) (any, error) {
 		return nil, api.Errorf(api.Error_INVALID, `an append needs "entries"`)
 	case key == "" && c.Header.Values("Idempotency-Key") != nil: // Its sender would retry, and land twice.
 		return nil, api.Errorf(api.Error_INVALID, "the Idempotency-Key is empty")
-	case named != (body.Sequence != nil) || (body.Epoch != nil || body.Settled > 0) && !named:
+	case named != (body.Sequence != nil) || body.Settled > 0 && !named:
 		return nil, api.Errorf(api.Error_INVALID, `a token needs both "writer" and "sequence"`)
 	case named && key != "":
 		return nil, api.Errorf(api.Error_INVALID, "an append takes a writer or an Idempotency-Key, not both")
+	case !named && key == "" && (body.LogID != 0 || body.Epoch != nil):
+		return nil, api.Errorf(api.Error_INVALID, `"epoch" and "log_id" go with a writer or an Idempotency-Key`)
+	case len(c.Header.Values("Idempotency-Key")) > 1:
+		return nil, api.Errorf(api.Error_INVALID, "an append takes one Idempotency-Key")
 	case named:
-		req.Writer, req.Batch.Sequence = &api.Writer{Name: body.Writer, Epoch: body.Epoch, Replays: true}, *body.Sequence
+		req.Writer, req.Batch.Sequence = &api.Writer{Name: body.Writer, Epoch: body.Epoch, LogId: body.LogID, Replays: true}, *body.Sequence
 	case key != "":
-		req.Writer = &api.Writer{Name: "key/" + key} // a writer that appends once
+		req.Writer = &api.Writer{Name: "key/" + key, Epoch: body.Epoch, LogId: body.LogID, Replays: true} // a writer that appends once
 	}
 	return c.Append(c.ctx, req)
 }

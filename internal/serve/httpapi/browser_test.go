@@ -195,7 +195,7 @@ func (p page) evaluate(body string) string {
 }
 
 func TestAFailoverIsShownAsItWas(t *testing.T) {
-	_, sites := start(t, switchyardtest.Nodes(3))
+	_, sites := start(t, switchyardtest.Nodes(3), noFalseFailovers)
 	sites["n1"].ok(t, "PUT /v1/logs/orders", `{}`)
 	p := open(t, string(sites["n1"]))
 	p.shows("#history tr", "created")

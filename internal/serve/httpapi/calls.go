@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -12,8 +13,18 @@ func activity(c *call) (any, error) { return c.monitor.Activity(c.ctx, c.log()) 
 
 func listLogs(c *call) (any, error) { return c.ListLogs(c.ctx, &api.ListLogsRequest{}) }
 
+func revision(c *call) (any, error) { return c.GetRevision(c.ctx, &api.GetRevisionRequest{}) }
+
+// attempt is nil for a change without a revision.
+func (c *call) attempt() *api.Attempt {
+	if !c.query.Has("revision") {
+		return nil
+	}
+	return &api.Attempt{Revision: c.number("revision")}
+}
+
 func createLog(c *call) (any, error) {
-	req := &api.CreateLogRequest{Log: c.log(), Confirmed: c.confirmed(), Layout: new(api.Layout)}
+	req := &api.CreateLogRequest{Log: c.log(), Attempt: c.attempt(), Confirmed: c.confirmed(), Layout: new(api.Layout)}
 	if err := c.decode(req.Layout); err != nil {
 		return nil, err
 	}
@@ -21,13 +32,13 @@ func createLog(c *call) (any, error) {
 }
 
 func deleteLog(c *call) (any, error) {
-	return c.DeleteLog(c.ctx, &api.DeleteLogRequest{Log: c.log(), Confirmed: c.confirmed()})
+	return c.DeleteLog(c.ctx, &api.DeleteLogRequest{Log: c.log(), Attempt: c.attempt(), Confirmed: c.confirmed()})
 }
 
 func chain(c *call) (any, error) { return c.GetChain(c.ctx, &api.GetChainRequest{Log: c.log()}) }
 
 func swap(c *call) (any, error) {
-	req := &api.SwapRequest{Log: c.log(), Confirmed: c.confirmed(), Layout: new(api.Layout)}
+	req := &api.SwapRequest{Log: c.log(), Attempt: c.attempt(), Confirmed: c.confirmed(), Layout: new(api.Layout)}
 	if err := c.decode(req.Layout); err != nil {
 		return nil, err
 	}
@@ -41,7 +52,7 @@ func trim(c *call) (any, error) {
 	if err := c.decode(req); err != nil {
 		return nil, err
 	}
-	req.Log = c.log()
+	req.Log, req.Attempt = c.log(), cmp.Or(c.attempt(), req.Attempt)
 	return c.Trim(c.ctx, req)
 }
 
@@ -59,19 +70,16 @@ func setCursor(c *call) (any, error) {
 	if err := c.decode(req); err != nil {
 		return nil, err
 	}
-	req.Log, req.Name = c.log(), c.PathValue("cursor")
+	req.Log, req.Name, req.Attempt = c.log(), c.PathValue("cursor"), cmp.Or(c.attempt(), req.Attempt)
 	return c.SetCursor(c.ctx, req)
 }
 
 func deleteCursor(c *call) (any, error) {
-	return c.DeleteCursor(c.ctx, &api.DeleteCursorRequest{Log: c.log(), Name: c.PathValue("cursor")})
+	return c.DeleteCursor(c.ctx, &api.DeleteCursorRequest{Log: c.log(), Attempt: c.attempt(), LogId: c.number("log_id"), Name: c.PathValue("cursor")})
 }
 
 func retire(c *call) (any, error) {
-	if len(c.body) > 0 { // It might ask for the opposite.
-		return nil, api.Errorf(api.Error_INVALID, "this call takes no body")
-	}
-	return c.RetireNode(c.ctx, &api.RetireNodeRequest{Node: c.PathValue("node"), Cancel: c.Method == http.MethodDelete})
+	return c.RetireNode(c.ctx, &api.RetireNodeRequest{Node: c.PathValue("node"), Cancel: c.Method == http.MethodDelete, Attempt: c.attempt()})
 }
 
 func retirement(c *call) (any, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/internal/serve/overload"
 )
 
 // A route is one endpoint. Unless it is public, it needs what it says, and by default [access.Cluster].
@@ -36,13 +37,18 @@ func (s *Site) admit(mux *http.ServeMux, classes map[string]admission.Class) htt
 			principal = caller.Principal()
 			if err != nil { // It gets a public page, or a refusal.
 				class = admission.Local
+			} else {
+				overload.Recognize(r.Context(), principal)
 			}
 		}
 		ticket, err := s.config.Gate.Enter(principal, class, func() string { return r.RemoteAddr })
 		if err != nil {
 			s.config.Gate.Refuse(principal)
 			fail(w, err)
-		} else if ticket.Wait(r.Context()) == nil {
+		} else if ticket.Wait(r.Context()) != nil {
+			// A client that has only closed its own side still listens, and would take silence for 200 OK.
+			fail(w, api.Errorf(api.Error_REFUSED, "the connection was closed while the request waited for its turn; send it again, and keep the connection open"))
+		} else {
 			mux.ServeHTTP(w, r)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"sync"
 	"unicode/utf8"
@@ -19,20 +20,20 @@ import (
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 )
 
-// maxBodyBytes bounds the bodies of all requests in hand together. One log's have at most half.
+// maxBodyBytes bounds the bodies of all requests in hand together. One principal's have at most half, and one log's half of that.
+// Without access control, one log's have half.
 const maxBodyBytes = 96 << 20
 
 // A call is one request to the API, with its whole body.
 type call struct {
 	*node
 	*http.Request
-	ctx  context.Context
-	body []byte
+	ctx   context.Context
+	body  []byte
+	query url.Values
 }
 
 func (c *call) log() string { return c.PathValue("log") }
-
-func (c *call) confirmed() bool { return c.URL.Query().Get("confirmed") == "true" }
 
 // decode takes an empty body for an empty message.
 func (c *call) decode(message proto.Message) error {
@@ -57,7 +58,8 @@ func (s *Site) call(handle func(*call) (any, error)) http.HandlerFunc {
 			fail(w, errStarting)
 			return
 		}
-		charged := &chargedReader{Reader: http.MaxBytesReader(w, r.Body, api.MaxMessageBytes), all: &s.bodies, log: maphash.String(logSeed, r.PathValue("log"))}
+		charged := &chargedReader{Reader: http.MaxBytesReader(w, r.Body, api.MaxMessageBytes), all: &s.bodies}
+		charged.principal, charged.log = accounts(auth.From(r.Context()).Principal(), r.PathValue("log"))
 		defer charged.refund()
 		body, err := readBody(charged)
 		if err == nil {
@@ -69,7 +71,12 @@ func (s *Site) call(handle func(*call) (any, error)) http.HandlerFunc {
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 		defer cancel()
-		result, err := handle(&call{n, r, ctx, body})
+		c := &call{node: n, Request: r, ctx: ctx, body: body}
+		if err := c.checkRequest(); err != nil {
+			fail(w, err)
+			return
+		}
+		result, err := handle(c)
 		if err != nil {
 			fail(w, auth.Explain(ctx, err))
 			return
@@ -99,24 +106,42 @@ func readBody(r io.Reader) ([]byte, error) {
 // so that a client cannot take up the node's room without sending anything.
 type chargedReader struct {
 	io.Reader
-	all *bodies
-	log uint64
-	own int
+	all            *bodies
+	principal, log uint64
+	own            int
 }
 
-// bodies counts the bytes of the requests in hand, by log.
+// bodies counts the bytes of the requests in hand. It shares them out by principal, since a caller chooses
+// the log's name and could have any number of shares by that. Within a principal's, a log that is stuck leaves room for the others.
 type bodies struct {
 	sync.Mutex
-	quota.Quota
+	byPrincipal, byLog quota.Quota
 }
 
-var logSeed = maphash.MakeSeed()
+var accountSeed = maphash.MakeSeed()
+
+// accounts are the same if there is no access control.
+func accounts(principal, log string) (ofPrincipal, ofLog uint64) {
+	ofLog = maphash.Comparable(accountSeed, [2]string{principal, log})
+	if principal == "" {
+		return ofLog, ofLog
+	}
+	return maphash.String(accountSeed, principal), ofLog
+}
+
+func (b *bodies) take(principal, log uint64, n int) bool {
+	if log != principal && b.byLog.Of(log) >= b.byPrincipal.Room(principal) || !b.byPrincipal.Take(principal, n) {
+		return false
+	}
+	b.byLog.Add(log, n)
+	return true
+}
 
 func (r *chargedReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	r.all.Lock()
 	defer r.all.Unlock()
-	if n > 0 && !r.all.Take(r.log, n) {
+	if n > 0 && !r.all.take(r.principal, r.log, n) {
 		return n, api.Errorf(api.Error_REFUSED, "this node is overloaded; try again")
 	}
 	r.own += n
@@ -126,7 +151,8 @@ func (r *chargedReader) Read(p []byte) (int, error) {
 func (r *chargedReader) refund() {
 	r.all.Lock()
 	defer r.all.Unlock()
-	r.all.Add(r.log, -r.own)
+	r.all.byPrincipal.Add(r.principal, -r.own)
+	r.all.byLog.Add(r.log, -r.own)
 }
 
 func reply(w http.ResponseWriter, status int, value any) {

@@ -40,7 +40,7 @@ func (s site) follow(t *testing.T, log string) (stop func() error) {
 }
 
 func TestMetricsCountWhatHappened(t *testing.T) {
-	cluster, sites := start(t, switchyardtest.Nodes(4))
+	cluster, sites := start(t, switchyardtest.Nodes(4), noFalseFailovers)
 	s := sites["n1"]
 	s.ok(t, "PUT /v1/logs/a", `{"nodes": ["n1", "n2", "n4"]}`)
 	stop := s.follow(t, "a")

@@ -72,15 +72,18 @@ func operations(s apijson.Schemas) []operation {
 		return s.Request(m.ProtoReflect().Descriptor(), fields...)
 	}
 	s["LayoutRequest"] = body(&api.Layout{})
-	confirmed := []object{parameter("query", "confirmed", object{"type": "boolean", "description": "Go ahead with what would otherwise fail as UNCONFIRMED."})}
-	key := []object{parameter("header", "Idempotency-Key", object{"type": "string", "description": "A retry with the same key gets the first answer, and lands no second time."})}
+	change := []object{parameter("query", "revision", s.Field(new(api.GetRevisionResponse).ProtoReflect().Descriptor(), "revision"))}
+	confirmed := []object{change[0], parameter("query", "confirmed", object{"type": "boolean", "description": "Go ahead with what would otherwise fail as UNCONFIRMED."})}
+	key := []object{parameter("header", "Idempotency-Key", object{"type": "string", "description": "A retry with the same key gets the first answer, or EXPIRED if that is forgotten, and never lands a second time."})}
+	logID := []object{change[0], parameter("query", "log_id", s.Field(new(api.DeleteCursorRequest).ProtoReflect().Descriptor(), "log_id"))}
 	var read []object
-	for _, name := range []protoreflect.Name{"from", "since", "last", "to", "limit", "follow"} {
+	for _, name := range []protoreflect.Name{"from", "since", "last", "to", "limit", "follow", "log_id"} {
 		read = append(read, parameter("query", string(name), s.Field(new(api.ReadRequest).ProtoReflect().Descriptor(), name)))
 	}
 	return []operation{
 		{"GET /v1/status", "getStatus", "Show the nodes, the logs, and what is stuck and why", nil, nil, answer(&api.StatusResponse{})},
 		{"GET /v1/logs", "listLogs", "List the logs", nil, nil, answer(&api.ListLogsResponse{})},
+		{"GET /v1/revision", "getRevision", "Get the revision that keeps a change from being made late", nil, nil, answer(&api.GetRevisionResponse{})},
 		{"PUT /v1/logs/{log}", "createLog", "Create a log", confirmed, apijson.Ref("LayoutRequest"), answer(&api.CreateLogResponse{})},
 		{"DELETE /v1/logs/{log}", "deleteLog", "Delete a log and all its entries", confirmed, nil, answer(&api.DeleteLogResponse{})},
 		{"GET /v1/logs/{log}/chain", "getChain", "Show a log's segments, layout, cursors and policy", nil, nil, answer(&api.GetChainResponse{})},
@@ -89,11 +92,11 @@ func operations(s apijson.Schemas) []operation {
 		{"GET /v1/logs/{log}/entries", "read", "Read entries, one to a line", read, nil, nil},
 		{"GET /v1/logs/{log}/tail", "getTail", "Check the tail, which covers every append that has been acknowledged", nil, nil, answer(&api.TailResponse{})},
 		{"POST /v1/logs/{log}/reset-fence", "resetFence", "Begin a new generation of the fence", nil, body(&api.ResetFenceRequest{}, "generation", "fence", "log_id"), answer(&api.ResetFenceResponse{})},
-		{"POST /v1/logs/{log}/trim", "trim", "Discard the entries before a position, as far as cursors allow", nil, body(&api.TrimRequest{}, "before", "log_id"), answer(&api.TrimResponse{})},
-		{"PUT /v1/logs/{log}/cursors/{cursor}", "setCursor", "Create or move a cursor, which holds trimming back", nil, body(&api.SetCursorRequest{}, "position", "log_id"), answer(&api.SetCursorResponse{})},
-		{"DELETE /v1/logs/{log}/cursors/{cursor}", "deleteCursor", "Delete a cursor, if it exists", nil, nil, answer(&api.DeleteCursorResponse{})},
-		{"POST /v1/nodes/{node}/retire", "retireNode", "Have everything moved off a node, and the node removed", nil, nil, answer(&api.RetireNodeResponse{})},
-		{"DELETE /v1/nodes/{node}/retire", "cancelRetirement", "Put a node that is still retiring back into service", nil, nil, answer(&api.RetireNodeResponse{})},
+		{"POST /v1/logs/{log}/trim", "trim", "Discard the entries before a position, as far as cursors allow", change, body(&api.TrimRequest{}, "before", "log_id"), answer(&api.TrimResponse{})},
+		{"PUT /v1/logs/{log}/cursors/{cursor}", "setCursor", "Create or move a cursor, which holds trimming back", change, body(&api.SetCursorRequest{}, "position", "log_id"), answer(&api.SetCursorResponse{})},
+		{"DELETE /v1/logs/{log}/cursors/{cursor}", "deleteCursor", "Delete a cursor, if it exists", logID, nil, answer(&api.DeleteCursorResponse{})},
+		{"POST /v1/nodes/{node}/retire", "retireNode", "Have everything moved off a node, and the node removed", change, nil, answer(&api.RetireNodeResponse{})},
+		{"DELETE /v1/nodes/{node}/retire", "cancelRetirement", "Put a node that is still retiring back into service", change, nil, answer(&api.RetireNodeResponse{})},
 		{"GET /v1/nodes/{node}/retire", "getRetirement", "Say what is left of a retirement", nil, nil, answer(&api.Progress{})},
 	}
 }
@@ -124,7 +127,7 @@ func handwrittenSchemas() apijson.Schemas {
 		},
 		"writer": field(&api.Writer{}, "name"), "epoch": field(&api.Writer{}, "epoch"), "sequence": field(&api.Batch{}, "sequence"),
 		"settled": field(&api.AppendStreamRequest{}, "settled"), "expect_tail": field(&api.Batch{}, "expect_tail"),
-		"fence": field(&api.Batch{}, "fence"), "generation": field(&api.Batch{}, "generation"),
+		"fence": field(&api.Batch{}, "fence"), "generation": field(&api.Batch{}, "generation"), "log_id": field(&api.Writer{}, "log_id"),
 	}}
 	s["Entry"] = object{"type": "object", "required": []string{"position", "time", "fence", "generation", "batch_start", "batch_end"}, "properties": object{
 		"position": number(""), "text": text("", "The entry, if it is UTF-8."), "base64": text("byte", "The entry, if it is not."),
@@ -166,6 +169,7 @@ func (op operation) describe() object {
 		// OpenAPI 3.0 cannot describe the items of a stream, and a generated client would take the first for the whole.
 		success = object{
 			"description": "Lines, each of which is an Entry or empty. If the read fails part of the way, the last is a Failure, and the connection is cut.",
+			"headers":     object{logIDHeader: object{"description": "The log_id with which to resume.", "schema": object{"type": "string"}}},
 			"content":     content("application/x-ndjson", object{"type": "string", "format": "binary"}),
 		}
 	}

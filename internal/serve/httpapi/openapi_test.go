@@ -82,33 +82,38 @@ func TestTheOpenAPIDescriptionFitsARunningNode(t *testing.T) {
 		}), request)
 		return answer
 	}
+	revision := func() string {
+		var answer struct{ Revision json.Number }
+		require.NoError(t, json.Unmarshal([]byte(call(200, "GET /v1/revision", "")), &answer))
+		return "revision=" + answer.Revision.String()
+	}
 	const layout = `{"protocol": "striped", "replicas": 3, "stripes": 2, "nodes": ["n1"], "segment_bytes": 8000000, "pin": false}`
-	call(200, "PUT /v1/logs/a?confirmed=true", layout)
+	call(200, "PUT /v1/logs/a?confirmed=true&"+revision(), layout)
 	var tail struct {
 		LogID json.Number `json:"log_id"`
 	}
 	require.NoError(t, json.Unmarshal([]byte(call(200, "GET /v1/logs/a/tail", "")), &tail))
 	logID := `, "log_id": ` + tail.LogID.String() + "}"
-	call(200, "POST /v1/logs/a/entries", `{"entries": ["text", {"base64": "/w=="}]}`, "Idempotency-Key", "k")
+	call(200, "POST /v1/logs/a/entries", `{"entries": ["text", {"base64": "/w=="}]`+logID, "Idempotency-Key", "k")
 	call(200, "POST /v1/logs/a/entries", `{"entries": ["x"], "writer": "w", "sequence": 0, "epoch": 0, "settled": 0, "expect_tail": 2, "fence": 1, "generation": 0}`)
 	call(409, "POST /v1/logs/a/entries", `{"entries": []}`)
-	call(200, "GET /v1/logs/a/entries?from=0&to=3&follow=true", "")
+	call(200, "GET /v1/logs/a/entries?from=0&to=3&follow=true&log_id="+tail.LogID.String(), "")
 	require.Contains(t, call(200, "GET /v1/logs/a/entries?last=2&limit=1", ""), `"position":1,"base64":"/w=="`)
 	require.Contains(t, call(200, "GET /v1/logs/a/entries?since=1970-01-01T02:00:00%2B02:00", ""), `"position":0`)
 	call(400, "GET /v1/logs/a/entries?from=1&last=1", "")
-	call(200, "POST /v1/logs/a/swap?confirmed=true", layout)
+	call(200, "POST /v1/logs/a/swap?confirmed=true&"+revision(), layout)
 	call(200, "POST /v1/logs/a/reset-fence", `{"generation": 0, "fence": 0`+logID)
-	call(200, "PUT /v1/logs/a/cursors/c", `{"position": 1`+logID)
-	call(200, "POST /v1/logs/a/trim", `{"before": 2`+logID)
+	call(200, "PUT /v1/logs/a/cursors/c?"+revision(), `{"position": 1`+logID)
+	call(200, "POST /v1/logs/a/trim?"+revision(), `{"before": 2`+logID)
 	call(200, "GET /v1/logs/a/chain", "")
-	call(200, "DELETE /v1/logs/a/cursors/c", "")
+	call(200, "DELETE /v1/logs/a/cursors/c?"+revision()+"&log_id="+tail.LogID.String(), "")
 	call(200, "GET /v1/logs", "")
 	call(200, "GET /v1/status", "")
-	call(200, "DELETE /v1/nodes/n4/retire", "")
-	call(200, "POST /v1/nodes/n4/retire", "")
+	call(200, "DELETE /v1/nodes/n4/retire?"+revision(), "")
+	call(200, "POST /v1/nodes/n4/retire?"+revision(), "")
 	call(200, "GET /v1/nodes/n4/retire", "")
 	call(409, "DELETE /v1/logs/a", "")
-	call(200, "DELETE /v1/logs/a?confirmed=true", "")
+	call(200, "DELETE /v1/logs/a?confirmed=true&"+revision(), "")
 	call(404, "GET /v1/logs/a/tail", "")
 	require.Empty(t, unused, "the description has these, and this test does not try them")
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -21,12 +20,15 @@ import (
 // keepAlive is how often an idle follower gets an empty line, so that proxies keep its connection.
 const keepAlive = 5 * time.Second
 
+// logIDHeader tells a reader which log it reads, for the log_id with which it resumes.
+const logIDHeader = "Log-Id"
+
 // readEntries answers with one line of JSON for each entry. An error after the
 // first is the last line, and the connection is then cut, so that a client which
 // ignores the line still cannot take part of a range for all of it.
 func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 	n := s.node.Load()
-	req, err := readRequest(r.PathValue("log"), r.URL.Query())
+	req, err := readRequest(r)
 	if n == nil {
 		err = errStarting
 	}
@@ -40,6 +42,9 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 	err = n.ReadChunks(r.Context(), req, func(chunk *gateway.Chunk) error {
 		if err := cmp.Or(r.Context().Err(), controller.SetWriteDeadline(time.Now().Add(writeTimeout))); err != nil {
 			return err
+		}
+		if chunk.LogID != 0 {
+			w.Header().Set(logIDHeader, strconv.FormatUint(chunk.LogID, 10))
 		}
 		if chunk.Count == 0 && !wrote.IsZero() {
 			if time.Since(wrote) < keepAlive {
@@ -86,8 +91,15 @@ func encodeChunk(encoder *json.Encoder, chunk *gateway.Chunk) error {
 	return nil
 }
 
-func readRequest(log string, query url.Values) (*api.ReadRequest, error) {
-	req := &api.ReadRequest{Log: log}
+func readRequest(r *http.Request) (*api.ReadRequest, error) {
+	if !r.ProtoAtLeast(1, 1) { // Without chunks, the close of the connection is all that ends an answer.
+		return nil, api.Errorf(api.Error_INVALID, "a read needs HTTP/1.1, since over 1.0 one that is cut short looks whole; in nginx, set proxy_http_version 1.1")
+	}
+	query, err := parseQuery(r)
+	if err != nil {
+		return nil, err
+	}
+	req := &api.ReadRequest{Log: r.PathValue("log")}
 	for name := range query {
 		value := query.Get(name)
 		number, err := strconv.ParseUint(value, 10, 64)
@@ -100,6 +112,8 @@ func readRequest(log string, query url.Values) (*api.ReadRequest, error) {
 			req.Last = &number
 		case "limit":
 			req.Limit = &number
+		case "log_id":
+			req.LogId = number
 		case "since":
 			// The plus of a time zone becomes a space unless it is escaped, and no time has a space of its own.
 			var since time.Time
@@ -109,8 +123,6 @@ func readRequest(log string, query url.Values) (*api.ReadRequest, error) {
 			req.Since = timestamppb.New(since)
 		case "follow":
 			req.Follow, err = strconv.ParseBool(value)
-		default:
-			return nil, api.Errorf(api.Error_INVALID, "a read takes from, since, last, to, limit and follow, not %.50q", name)
 		}
 		if err != nil {
 			return nil, api.Errorf(api.Error_INVALID, "%s cannot be %.50q", name, value)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/node"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -32,6 +33,9 @@ func start(t *testing.T, options ...switchyardtest.Option) (*switchyardtest.Clus
 	}
 	return cluster, sites
 }
+
+// noFalseFailovers is for a test that counts segments or needs a node to stay the sequencer.
+var noFalseFailovers = switchyardtest.Configure(func(c *node.Config) { c.LeastSilence = 5 * time.Second })
 
 // do sends a request such as "GET /v1/status". Headers are names and values in turn.
 func (s site) do(t require.TestingT, request, body string, headers ...string) (status int, answer string) {

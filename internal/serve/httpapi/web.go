@@ -72,7 +72,7 @@ type node struct {
 // New returns the site of a node that is starting.
 func New(config Config) *Site {
 	s := &Site{config: config, registry: prometheus.NewRegistry()}
-	s.bodies.Size = maxBodyBytes
+	s.bodies.byPrincipal.Size = maxBodyBytes
 	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.registry.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "switchyard_serving", Help: "0 while the node is starting or stopping."},
@@ -144,6 +144,7 @@ func (s *Site) routes() []route {
 		{"GET /v1/openapi.json", public, admission.Local, serveOpenAPI},
 		{"GET /v1/status", auth.Known, admission.Report, s.call(status)},
 		{"GET /v1/logs", auth.Known, admission.Report, s.call(listLogs)},
+		{"GET /v1/revision", auth.Known, admission.Metadata, s.call(revision)},
 		{"PUT /v1/logs/{log}", auth.Admin, admission.Metadata, s.call(createLog)},
 		{"DELETE /v1/logs/{log}", auth.Admin, admission.Metadata, s.call(deleteLog)},
 		{"GET /v1/logs/{log}/activity", auth.Read, admission.Report, s.call(activity)},

@@ -20,6 +20,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/transport/lobby"
 	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
@@ -39,6 +40,9 @@ type Connections struct {
 	// See files.go.
 	spares               map[*Conn]struct{}
 	most, mostWithSpares int
+	// See strangers.go.
+	strangers    lobby.Lobby[*Conn]
+	maxStrangers int
 }
 
 // New returns a node's connections, none so far.
@@ -67,6 +71,18 @@ type Conn struct {
 	calls   atomic.Int64
 	// reserved is the buffer that a direct connection has made for a message that is arriving.
 	reserved atomic.Int64
+	// tapped is how many calls have got as far as [Connections.Tap], and were well formed.
+	tapped atomic.Int64
+	// json is set once a request has come through [HTTP].
+	json atomic.Bool
+	// hungUp is set once this package has closed it.
+	hungUp atomic.Bool
+
+	// These change only under the lock of all. See strangers.go.
+	stranger  atomic.Bool
+	place     *lobby.Seat[*Conn]
+	dismissal *time.Timer
+	principal string // the first that it has shown
 
 	mu sync.Mutex
 	// A connection has either its socket or, once it is polled, the way to hang that up.
@@ -114,12 +130,17 @@ func (c *Connections) add(conn *Conn) bool {
 	if len(c.open) > c.sweepAt || len(c.open) >= c.mostWithSpares && time.Since(c.swept) > lookEvery {
 		c.sweep()
 	}
-	spare, ok := c.makeRoom()
+	stranger, spare, ok := c.makeRoom(conn.conn.RemoteAddr())
 	if ok {
+		if closed := c.open[conn.ends]; closed != nil {
+			closed.unseat()
+		}
+		conn.seat()
 		c.accepted++
 		conn.number, c.open[conn.ends] = c.accepted, conn
 	}
 	c.mu.Unlock()
+	stranger.dismiss()
 	spare.Evict()
 	return ok
 }
@@ -127,6 +148,7 @@ func (c *Connections) add(conn *Conn) bool {
 func (c *Connections) sweep() {
 	for key, conn := range c.open {
 		if conn.isClosed() {
+			conn.unseat()
 			delete(c.open, key)
 		}
 	}
@@ -158,9 +180,13 @@ func (c *Connections) Evictions() uint64 { return c.closed.Load() }
 
 // Attach returns a context that names the connection between two addresses. See [From].
 func (c *Connections) Attach(ctx context.Context, local, remote net.Addr) context.Context {
+	return context.WithValue(ctx, connKey{}, c.between(local, remote))
+}
+
+func (c *Connections) between(local, remote net.Addr) *Conn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return context.WithValue(ctx, connKey{}, c.open[endsOf(local, remote)])
+	return c.open[endsOf(local, remote)]
 }
 
 type connKey struct{}
@@ -174,22 +200,27 @@ func From(ctx context.Context) *Conn {
 // Evict closes the connection, which ends all its calls. Nothing less makes gRPC let go of
 // what it has queued for a client that does not read.
 func (c *Conn) Evict() {
-	if c == nil {
-		return
+	if c != nil && c.close() {
+		c.all.closed.Add(1)
 	}
+}
+
+// close reports whether the connection was open.
+func (c *Conn) close() bool {
+	c.hungUp.Store(true)
 	c.mu.Lock()
 	conn, hangUp := c.conn, c.hangUp
 	c.hangUp = nil
 	c.mu.Unlock()
 	if hangUp != nil {
-		c.all.closed.Add(1)
 		hangUp()
-	} else if conn != nil {
-		_ = conn.SetLinger(0) // Otherwise the kernel would keep what is unsent.
-		if conn.Close() == nil {
-			c.all.closed.Add(1)
-		}
+		return true
 	}
+	if conn == nil {
+		return false
+	}
+	_ = conn.SetLinger(0) // Otherwise the kernel would keep what is unsent.
+	return conn.Close() == nil
 }
 
 const (
@@ -202,10 +233,14 @@ const (
 	checkEvery = 1 << 20
 )
 
-// note counts the bytes of messages that have been consumed and queued.
+// note counts the bytes of messages that have been consumed and queued. The client
+// acknowledges what is queued with window updates, which no call will consume.
 func (c *Conn) note(consumed, queued int) {
 	if c == nil {
 		return
+	}
+	if queued > 0 {
+		consumed += queued/64 + framingBytes
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -225,13 +260,20 @@ func (c *Conn) backlog() int64 {
 	if c.socket == nil {
 		return c.unsent
 	}
+	in, out := c.settle()
+	return in + out
+}
+
+// settle corrects the counts by the socket's, and returns the two parts of the backlog. The lock is held.
+func (c *Conn) settle() (in, out int64) {
 	read, written, known := tcp.Traffic(c.socket)
 	c.unchecked = 0
 	if !known {
-		return 0
+		return 0, 0
 	}
-	c.consumed, c.queued = min(c.consumed, read), max(c.queued, written)
-	return read - c.consumed + c.queued - written
+	answered := max(0, written-c.queued) // No call sees a ping, but its answer is just as long.
+	c.consumed, c.queued = min(c.consumed+answered, read), max(c.queued, written)
+	return read - c.consumed, c.queued - written
 }
 
 // hoard estimates the memory that the connection holds beyond that of an ordinary one.

@@ -1,7 +1,9 @@
 package overload
 
 import (
+	"cmp"
 	"context"
+	"net"
 
 	"github.com/switchyard-log/switchyard/internal/process/files"
 )
@@ -13,22 +15,79 @@ import (
 
 // fileLimits returns how many connections a node takes, and how many it may have and still take a spare one.
 func fileLimits() (most, mostWithSpares int) {
-	limit := files.Limit()
-	own := max(limit/20, min(limit/4, 512))
+	limit, own := files.Limit(), OwnFiles()
 	return limit - own, limit - 2*own
 }
 
-// makeRoom reports whether there is room for one more connection. The lock is held, and the caller must close the spare, if there is one.
-func (c *Connections) makeRoom() (spare *Conn, ok bool) {
-	if len(c.open) < c.most {
-		return nil, true
+// OwnFiles returns how many descriptors are kept for the node itself.
+func OwnFiles() int {
+	limit := files.Limit()
+	return max(limit/20, min(limit/4, 512))
+}
+
+// makeRoom reports whether there is room for one more connection. The lock is held, and the caller must close the stranger or the spare, if there is one.
+func (c *Connections) makeRoom(newcomer net.Addr) (stranger, spare *Conn, ok bool) {
+	crowded := c.maxStrangers > 0 && c.strangers.Len() >= c.maxStrangers
+	if len(c.open) < c.most && !crowded {
+		return nil, nil, true
 	}
+	if stranger, ok := c.strangers.Expel(newcomer); ok {
+		stranger.unseat()
+		delete(c.open, stranger.ends)
+		return stranger, nil, true
+	}
+	if crowded {
+		return nil, nil, false
+	}
+	spare = c.takeSpare()
+	return nil, spare, spare != nil
+}
+
+// A node cannot tell whose a connection is until it has let it in. So the last few places are
+// kept for strangers, or one principal could take them all and keep out the others and the probes.
+const placesForStrangers = 16
+
+// surplus returns the connection to close, if any, now that a newcomer is no stranger: a spare, or else one of a
+// principal that has far more than the newcomer's, or else the newcomer. The lock is held.
+func (c *Connections) surplus(newcomer *Conn) *Conn {
+	if len(c.open)-c.strangers.Len() <= c.most-placesForStrangers {
+		return nil
+	}
+	surplus := cmp.Or(c.takeSpare(), c.greediest(newcomer))
+	delete(c.open, surplus.ends)
+	return surplus
+}
+
+// greediest goes by a sample. Its margin keeps principals that have about as many from closing each other's connections in turn.
+func (c *Connections) greediest(newcomer *Conn) *Conn {
+	const sample, margin = 64, 8
+	counts, seen, greediest := map[string]int{}, 0, newcomer
+	for _, conn := range c.open {
+		if conn.stranger.Load() {
+			continue
+		}
+		if counts[conn.principal]++; counts[conn.principal] > counts[greediest.principal] {
+			greediest = conn
+		}
+		if seen++; seen == sample {
+			break
+		}
+	}
+	if counts[greediest.principal] > 2*counts[newcomer.principal]+margin {
+		return greediest
+	}
+	return newcomer
+}
+
+func (c *Connections) takeSpare() *Conn {
 	for spare := range c.spares {
 		delete(c.spares, spare)
-		delete(c.open, spare.ends)
-		return spare, true
+		if c.open[spare.ends] == spare { // Otherwise it has been closed, and a new connection may have its ends.
+			delete(c.open, spare.ends)
+			return spare
+		}
 	}
-	return nil, false
+	return nil
 }
 
 // Spare notes that a call's connection is only a spare, until release is called. It fails if the node has no room for spares.

@@ -16,12 +16,12 @@ const (
 	framingBytes = 64
 )
 
+const hpackTableBytes = 4 << 10
+
 // Admit counts a call against its connection until it ends. It is a tap handle, since an
 // interceptor does not see a unary call whose request is still arriving.
 func (c *Connections) Admit(ctx context.Context, _ *tap.Info) (context.Context, error) {
-	if p, ok := peer.FromContext(ctx); ok {
-		ctx = c.Attach(ctx, p.LocalAddr, p.Addr)
-	}
+	ctx = c.attachPeer(ctx)
 	if conn := From(ctx); conn != nil {
 		c.allocations.take(callBytes)
 		conn.calls.Add(1)
@@ -29,6 +29,13 @@ func (c *Connections) Admit(ctx context.Context, _ *tap.Info) (context.Context, 
 		context.AfterFunc(ctx, func() { conn.calls.Add(-1) })
 	}
 	return ctx, nil
+}
+
+func (c *Connections) attachPeer(call context.Context) context.Context {
+	if p, ok := peer.FromContext(call); ok && From(call) == nil {
+		return c.Attach(call, p.LocalAddr, p.Addr)
+	}
+	return call
 }
 
 // Unary meters the messages of the calls that [Connections.Admit] has seen, around another interceptor if there is one.
@@ -40,7 +47,7 @@ func Unary(inner grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 		} else {
 			response, err = inner(ctx, request, call, handle)
 		}
-		From(ctx).note(received, size(response))
+		From(ctx).note(received, size(response)+errorSize(err))
 		return response, err
 	}
 }
@@ -50,10 +57,14 @@ func Stream(inner grpc.StreamServerInterceptor) grpc.StreamServerInterceptor {
 	return func(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 		metered := &meteredStream{ServerStream: stream, conn: From(stream.Context())}
 		defer metered.consume()
+		var err error
 		if inner == nil {
-			return handle(service, metered)
+			err = handle(service, metered)
+		} else {
+			err = inner(service, metered, call, handle)
 		}
-		return inner(service, metered, call, handle)
+		metered.conn.note(0, errorSize(err))
+		return err
 	}
 }
 
@@ -86,6 +97,18 @@ func size(message any) int {
 		return m.EncodedSize()
 	case proto.Message:
 		return proto.Size(m)
+	}
+	return 0
+}
+
+// errorSize errs low, as the counts must: an error is held like a response until its caller reads it.
+func errorSize(err error) int {
+	if err == nil {
+		return 0
+	}
+	// HPACK sends a short one that it has sent before as a byte or two, and a long one in 5 bits a byte at best.
+	if n := len(err.Error()); n > hpackTableBytes {
+		return n / 2
 	}
 	return 0
 }

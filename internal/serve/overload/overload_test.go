@@ -130,3 +130,23 @@ func TestAPolledLineCountsItsOwnMemoryAndIsEvictedThroughItsOwner(t *testing.T) 
 	require.Zero(t, all.Count())
 	require.EqualValues(t, 1, all.Evictions())
 }
+
+func TestMemoryThatNoEstimateSeesIsStillWonBack(t *testing.T) {
+	var g guard
+	closed := func(live, collections uint64) (numbers []uint64) {
+		var suspects []suspect
+		for number := range uint64(3) {
+			suspects = append(suspects, suspect{Conn: &Conn{number: number}})
+		}
+		suspects[1].stranger.Store(true)
+		for _, s := range g.choose(suspects, heap.Usage{Live: live * mib, Limit: 1000 * mib, Collections: collections}) {
+			numbers = append(numbers, s.number)
+		}
+		return numbers
+	}
+	require.Empty(t, closed(790, 0))
+	require.Equal(t, []uint64{1}, closed(850, 2), "only the stranger")
+	require.Equal(t, []uint64{1, 2, 0}, closed(910, 4))
+	require.Equal(t, []uint64{1}, closed(920, 6), "that did not help, so the memory is the node's own")
+	require.Len(t, closed(970, 8), 3)
+}

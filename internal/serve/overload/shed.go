@@ -5,13 +5,14 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/process/heap"
 )
 
-// Two rules close connections, and neither applies until the memory in use, garbage
+// Three rules close connections, and none applies until the memory in use, garbage
 // included, is above safePercent of the runtime's limit.
 //
 // One client can send gigabytes in a second, which is sooner than a collection can say that
@@ -20,12 +21,18 @@ import (
 //
 // No estimate can tell whether 15,000 ordinary connections fit beside whatever else the
 // node holds. So when a collection finds more than highPercent live, enough are closed to
-// come down to lowPercent.
+// come down to lowPercent, strangers first.
+//
+// And a client may hold memory in a way that no estimate sees. So when more than criticalPercent is live
+// and nobody seems to be to blame, all are closed. If the memory was the node's own, that
+// does not help, and is not done again until it has grown by another stepPercent.
 const (
-	hoardPercent = 30
-	safePercent  = 40
-	lowPercent   = 72
-	highPercent  = 80
+	hoardPercent    = 30
+	safePercent     = 40
+	lowPercent      = 72
+	highPercent     = 80
+	criticalPercent = 90
+	stepPercent     = 5
 	// Clients that cost this little together are not why memory is short, and are left alone.
 	blamelessBytes = 32 << 20
 
@@ -52,8 +59,15 @@ func (c *Connections) Guard(ctx context.Context, logger *slog.Logger) {
 			return
 		}
 		use := heap.Use()
+		g.purged = min(g.purged, use.Live)
 		if use.Now < percent(use, safePercent) || !nudged && use.Live <= percent(use, highPercent) {
 			continue // To ask thousands of sockets takes time.
+		}
+		if g.critical(use) {
+			// A collection counts as live all that was made while it ran, and the calls of closed connections that had not ended yet.
+			// During this one nobody can take much.
+			runtime.GC()
+			use = heap.Use()
 		}
 		var suspects []suspect
 		for _, conn := range c.list() {
@@ -88,9 +102,16 @@ func (s suspect) blame() int64 {
 type guard struct {
 	// trustFrom is the first collection that began after connections were last closed. An earlier one counts their memory again.
 	trustFrom uint64
+	// purged is the least that has been live since all were last closed.
+	purged uint64
 }
 
-// choose returns the connections to close: those that hold most, then those that have no call, and then the newest.
+// critical reports whether memory is so short that all connections may be closed.
+func (g *guard) critical(use heap.Usage) bool {
+	return use.Collections >= g.trustFrom && use.Live > max(percent(use, criticalPercent), g.purged+percent(use, stepPercent))
+}
+
+// choose returns the connections to close: strangers, then those that hold most, then those that have no call, and then the newest.
 func (g *guard) choose(suspects []suspect, use heap.Usage) []suspect {
 	var hoarded, excess int64
 	for _, s := range suspects {
@@ -99,7 +120,8 @@ func (g *guard) choose(suspects []suspect, use heap.Usage) []suspect {
 	if allowed := int64(percent(use, hoardPercent)); hoarded > allowed {
 		excess = hoarded - allowed/2
 	}
-	if use.Live > percent(use, highPercent) && use.Collections >= g.trustFrom {
+	short := use.Live > percent(use, highPercent) && use.Collections >= g.trustFrom
+	if short {
 		excess = max(excess, int64(use.Live-percent(use, lowPercent)))
 	}
 	if excess == 0 {
@@ -108,11 +130,33 @@ func (g *guard) choose(suspects []suspect, use heap.Usage) []suspect {
 	slices.SortFunc(suspects, func(a, b suspect) int {
 		return cmp.Or(cmp.Compare(b.blame(), a.blame()), cmp.Compare(b.number, a.number))
 	})
+	strangers := 0
+	if short {
+		strangers = strangersFirst(suspects)
+	}
 	n := 0
-	for total := hoarded + int64(len(suspects))*ordinaryBytes; excess > 0 && total > blamelessBytes; n++ {
+	for total := hoarded + int64(len(suspects))*ordinaryBytes; excess > 0 && (total > blamelessBytes || n < strangers); n++ {
 		cost := ordinaryBytes + suspects[n].hoard
 		excess, total = excess-cost, total-cost
 	}
+	if excess > 0 && g.critical(use) {
+		n, g.purged = len(suspects), use.Live
+	}
 	g.trustFrom = use.Collections + 2
 	return suspects[:n]
+}
+
+// strangersFirst moves the strangers to the front, the oldest first, and returns how many there are.
+func strangersFirst(suspects []suspect) int {
+	var strangers, known []suspect
+	for _, s := range suspects {
+		if s.stranger.Load() {
+			strangers = append(strangers, s)
+		} else {
+			known = append(known, s)
+		}
+	}
+	slices.SortFunc(strangers, func(a, b suspect) int { return cmp.Compare(a.number, b.number) })
+	copy(suspects, slices.Concat(strangers, known))
+	return len(strangers)
 }

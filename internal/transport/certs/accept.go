@@ -22,7 +22,7 @@ var errClear = errors.New("it does not use TLS")
 
 // ForNodes returns a listener whose connections carry nothing unless the other end is a node.
 func (id *Identity) ForNodes(l net.Listener) net.Listener {
-	return id.listen(l, func(c *tls.Config) {
+	return id.listen(l, true, func(c *tls.Config) {
 		admitOnlyNodes(c)
 		c.NextProtos = []string{"http/1.1", "h2"} // Only gRPC offers h2 alone.
 	})
@@ -35,7 +35,7 @@ func admitOnlyNodes(c *tls.Config) {
 // ForHTTP returns a listener for anyone. It asks for a certificate only if the caller
 // says that it is a node, since a browser would pass the question on to its user.
 func (id *Identity) ForHTTP(l net.Listener) net.Listener {
-	return id.listen(l, func(c *tls.Config) {
+	return id.listen(l, false, func(c *tls.Config) {
 		c.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			if slices.Contains(hello.SupportedProtos, nodeUnit) {
 				admitOnlyNodes(c)
@@ -58,24 +58,25 @@ type grpcServer struct {
 func (s grpcServer) Clone() credentials.TransportCredentials { return s }
 
 func (s grpcServer) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	c, err := s.id.accept(raw, true, func(c *tls.Config) { c.ClientAuth, c.NextProtos = tls.VerifyClientCertIfGiven, []string{"h2"} })
+	c, err := s.id.accept(raw, true, nil, func(c *tls.Config) { c.ClientAuth, c.NextProtos = tls.VerifyClientCertIfGiven, []string{"h2"} })
 	if err != nil {
 		return nil, nil, err
 	}
 	return c, credentials.TLSInfo{State: c.ConnectionState(), CommonAuthInfo: credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity}}, nil
 }
 
-func (id *Identity) listen(l net.Listener, adjust func(*tls.Config)) net.Listener {
+func (id *Identity) listen(l net.Listener, forNodes bool, adjust func(*tls.Config)) net.Listener {
 	if id == nil {
 		return l
 	}
-	return listener{l, id, adjust}
+	return listener{l, id, forNodes, adjust}
 }
 
 type listener struct {
 	net.Listener
-	id     *Identity
-	adjust func(*tls.Config)
+	id       *Identity
+	forNodes bool
+	adjust   func(*tls.Config)
 }
 
 // Accept leaves the handshake to the connection's first use, so that a slow one holds up no other.
@@ -84,18 +85,24 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: raw, id: l.id, secured: sync.OnceValues(func() (*tls.Conn, error) { return l.id.accept(raw, false, l.adjust) })}, nil
+	var caller *stranger
+	if l.forNodes { // The clients' ports count their own.
+		caller = l.id.strangers.add(raw)
+	}
+	return &conn{Conn: raw, id: l.id, secured: sync.OnceValues(func() (*tls.Conn, error) { return l.id.accept(raw, false, caller, l.adjust) })}, nil
 }
 
 // accept makes the server's half of a handshake, and logs why if it fails.
 // Clients come in tens of thousands, so theirs take turns and may be resumed.
-func (id *Identity) accept(raw net.Conn, ofClient bool, adjust func(*tls.Config)) (_ *tls.Conn, err error) {
+func (id *Identity) accept(raw net.Conn, ofClient bool, caller *stranger, adjust func(*tls.Config)) (_ *tls.Conn, err error) {
+	defer caller.leave()
 	timer := time.AfterFunc(handshakeTimeout, func() { raw.Close() })
 	first, whole, err := tcp.Peek(raw)
 	if err != nil {
 		timer.Stop()
 		return nil, err // Probes of the port say nothing, and are not worth a line.
 	}
+	caller.spoke()
 	defer func() {
 		if !timer.Stop() && !errors.Is(err, errClear) {
 			err = os.ErrDeadlineExceeded
@@ -122,8 +129,35 @@ func (id *Identity) accept(raw net.Conn, ofClient bool, adjust func(*tls.Config)
 		config.SetSessionTicketKeys([][32]byte{files.ticketKey})
 	}
 	adjust(config)
-	c := tls.Server(whole, config)
-	return c, c.Handshake()
+	input := &rationed{Conn: whole, left: maxHandshakeBytes}
+	c := tls.Server(input, config)
+	err = c.Handshake()
+	input.free = true
+	return c, err
+}
+
+// maxHandshakeBytes keeps an unfinished handshake to about the memory that the node reckons for any connection.
+// A ClientHello takes about 2 KiB, and each certificate that follows it one or two.
+const maxHandshakeBytes = 16 << 10
+
+var errLongHandshake = errors.New("its handshake is longer than 16 KiB")
+
+// A rationed connection gives only so many bytes until it is set free.
+type rationed struct {
+	net.Conn
+	left int
+	free bool
+}
+
+func (r *rationed) Read(p []byte) (int, error) {
+	if r.free {
+		return r.Conn.Read(p)
+	} else if r.left == 0 {
+		return 0, errLongHandshake
+	}
+	n, err := r.Conn.Read(p[:min(len(p), r.left)])
+	r.left -= n
+	return n, err
 }
 
 // linger closes a connection once the other end has had time to read why. To

@@ -15,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -82,6 +83,7 @@ func (a *Authority) Issue(r Request) (string, error) {
 	}
 	if r.Node {
 		template.Subject.OrganizationalUnit = []string{nodeUnit}
+		template.DNSNames = []string{NodeHost}
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
 	}
 	if r.Client {
@@ -92,6 +94,8 @@ func (a *Authority) Issue(r Request) (string, error) {
 			template.IPAddresses = append(template.IPAddresses, ip)
 		} else if _, _, err := net.SplitHostPort(host); err == nil || host == "" {
 			return "", fmt.Errorf("%q is not a host name or an IP address, without a port", host)
+		} else if strings.EqualFold(strings.TrimSuffix(host, "."), NodeHost) {
+			return "", fmt.Errorf("%q marks a node's certificate, and cannot be given as a host", host)
 		} else {
 			template.DNSNames = append(template.DNSNames, host)
 		}

@@ -244,3 +244,29 @@ func TestAnIdentityKnowsWhenItsAuthorityExpires(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, identity.AuthorityExpires())
 }
+
+func TestOnlyANodesCertificateHasTheNameThatEtcdDemands(t *testing.T) {
+	t.Parallel()
+	dir, database := t.TempDir(), node("db")
+	database.Node = false
+	require.True(t, load(t, issue(t, dir, node("a"))).Covers(certs.NodeHost))
+	require.False(t, load(t, issue(t, dir, database)).Covers(certs.NodeHost))
+
+	authority, err := certs.OpenAuthority(dir)
+	require.NoError(t, err)
+	database.Hosts = []string{"Switchyard-Node"}
+	_, err = authority.Issue(database)
+	require.ErrorContains(t, err, "marks a node's certificate")
+}
+
+func TestALongHandshakeIsRefusedAtOnce(t *testing.T) {
+	t.Parallel()
+	b := load(t, issue(t, t.TempDir(), node("b")))
+	conn, err := net.Dial("tcp", b.echo(t))
+	require.NoError(t, err)
+	defer conn.Close()
+	// The first record of a ClientHello of 64 KiB.
+	_, err = conn.Write(append([]byte{22, 3, 1, 0x40, 0, 1, 1, 0, 0}, make([]byte, 1<<14-4)...))
+	require.NoError(t, err)
+	b.requireLogged(t, "longer than 16 KiB")
+}

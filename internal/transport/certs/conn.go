@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 
 	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
@@ -48,6 +49,9 @@ type conn struct {
 	net.Conn
 	id      *Identity
 	secured func() (*tls.Conn, error)
+
+	identify sync.Once
+	node     string // at the other end, if it is one
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -56,6 +60,9 @@ func (c *conn) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := secured.Read(p)
+	if err := c.checkStanding(); err != nil {
+		return 0, err
+	}
 	// In TLS 1.3 the caller has finished its handshake before it hears that it was refused.
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
 		c.id.complaints.add("the other end refused this certificate", c.RemoteAddr().String(), alert.Err)
@@ -66,6 +73,9 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) Write(p []byte) (int, error) {
 	secured, err := c.secured()
 	if err != nil {
+		return 0, err
+	}
+	if err := c.checkStanding(); err != nil {
 		return 0, err
 	}
 	return secured.Write(p)

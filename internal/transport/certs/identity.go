@@ -6,8 +6,8 @@
 //	tls.crt   the holder's certificate
 //	tls.key   its private key
 //
-// A node's certificate has the node's name as its common name, and the
-// organizational unit "switchyard-node". Nothing else passes for a node, even if
+// A node's certificate has the node's name as its common name, and "switchyard-node"
+// both as its organizational unit and among its DNS names. Nothing else passes for a node, even if
 // the same authority signed it.
 package certs
 
@@ -34,6 +34,9 @@ const (
 	keyFile         = "tls.key"
 
 	nodeUnit = "switchyard-node"
+	// NodeHost is a DNS name that every node's certificate has, and no other. It is for
+	// etcd, which can be told to demand a name of the peers that it calls, but not a unit.
+	NodeHost = nodeUnit
 
 	// rereadAfter is how old the files in memory may be at a handshake.
 	rereadAfter = time.Second
@@ -49,7 +52,9 @@ type Identity struct {
 	files  *files
 	readAt time.Time
 
-	handshakes pacer // of clients
+	retirements retirements
+	handshakes  pacer // of clients
+	strangers   strangers
 }
 
 type files struct {
@@ -96,6 +101,9 @@ func (f *files) checkNode(name, host string) error {
 		if _, err := f.pair.Leaf.Verify(options); err != nil {
 			return err
 		}
+	}
+	if f.pair.Leaf.VerifyHostname(NodeHost) != nil {
+		return fmt.Errorf("it lacks the DNS name %s: issue it again, with 'switchyard certs' or your own authority", NodeHost)
 	}
 	return nil
 }
@@ -209,8 +217,11 @@ func NodeOf(state tls.ConnectionState) (string, error) {
 	return nodeName(state.VerifiedChains[0][0])
 }
 
+// IsNode reports whether a certificate is a node's.
+func IsNode(c *x509.Certificate) bool { return slices.Contains(c.Subject.OrganizationalUnit, nodeUnit) }
+
 func nodeName(c *x509.Certificate) (string, error) {
-	if !slices.Contains(c.Subject.OrganizationalUnit, nodeUnit) {
+	if !IsNode(c) {
 		return "", fmt.Errorf("the certificate of %q is not a node's: it lacks OU=%s", c.Subject.CommonName, nodeUnit)
 	}
 	return c.Subject.CommonName, nil

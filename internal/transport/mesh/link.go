@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -10,13 +11,17 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
 const (
-	// maxQueued bounds what waits for one lane. A peer that lets it fill is cut off.
+	// maxQueued bounds what waits for one lane, besides its largest frame. A peer that lets it fill is cut off.
 	maxQueued   = 96 << 20
 	dialTimeout = time.Second
 	redialPause = 5 * time.Millisecond
+	// Suppose that a firewall drops what this node sends to a peer, while the peer's own connections still arrive. The
+	// peer is not silent, so nothing resets the link, and once the port is open TCP's backoff outlasts the cut by as long again.
+	deafLimit = 5 * time.Second
 )
 
 // A link is one lane to one peer: a queue, and the goroutine that writes it.
@@ -31,7 +36,9 @@ type link struct {
 	mu     sync.Mutex
 	queue  []rpc.Frame
 	queued int
-	hangUp context.CancelFunc // ends the current connection
+	// largest is the size of the largest frame in the queue.
+	largest int
+	hangUp  context.CancelFunc // ends the current connection
 	// idle is the connection while all that was sent has been written to it, if it
 	// can be written to without blocking. unwritten is what such a write left over.
 	idle      syscall.RawConn
@@ -44,14 +51,14 @@ func (l *link) send(f rpc.Frame) {
 	l.mu.Lock()
 	if l.idle == nil || size >= minGathered || !l.mesh.mayWriteDirectly() {
 		l.queue = append(l.queue, f)
-		l.queued += size
+		l.queued, l.largest = l.queued+size, max(l.largest, size)
 		l.backlog.Add(int64(size))
 	} else if l.writeDirectly(f) {
 		l.mu.Unlock()
 		return
 	}
 	l.idle = nil
-	full := l.queued > l.limit
+	full := l.queued-l.largest > l.limit
 	l.mu.Unlock()
 	if full {
 		l.reset()
@@ -96,7 +103,7 @@ func (l *link) take(e *encoder, conn syscall.RawConn) bool {
 	frames, some := l.queue, len(l.queue)+len(l.unwritten) > 0
 	l.backlog.Store(int64(l.queued))
 	e.scratch = append(e.scratch, l.unwritten...)
-	l.queue, l.queued, l.unwritten = nil, 0, nil
+	l.queue, l.queued, l.largest, l.unwritten = nil, 0, 0, nil
 	if !some {
 		l.idle = conn
 	}
@@ -112,7 +119,7 @@ func (l *link) run() {
 		connected := l.connect()
 		l.mu.Lock()
 		lost := connected || len(l.queue) > 0
-		l.queue, l.queued, l.unwritten, l.idle = nil, 0, nil, nil
+		l.queue, l.queued, l.largest, l.unwritten, l.idle = nil, 0, 0, nil, nil
 		l.backlog.Store(0)
 		l.mu.Unlock()
 		if connected && l.leads() {
@@ -155,6 +162,11 @@ func (l *link) connect() bool {
 		return false
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
+	socket := conn
+	if secure, ok := conn.(*tls.Conn); ok {
+		socket = secure.NetConn()
+	}
+	tcp.GiveUpAfter(socket, l.mesh.deafLimit)
 	l.mesh.workers.Go(func() {
 		// Nothing comes this way, so a read returns only when the peer has gone.
 		_, _ = conn.Read(make([]byte, 1))

@@ -51,6 +51,8 @@ type Mesh struct {
 	workers sync.WaitGroup
 	// process tells this one from every other that has had its name.
 	process uint64
+	// deafLimit is the constant, but for tests.
+	deafLimit time.Duration
 
 	mu    sync.Mutex
 	peers map[string]*peer
@@ -74,7 +76,7 @@ type peer struct {
 
 // New returns a mesh that sends at once, and receives after [Mesh.Serve].
 func New(config Config) *Mesh {
-	m := &Mesh{config: config, process: rand.Uint64(), peers: map[string]*peer{}}
+	m := &Mesh{config: config, process: rand.Uint64(), deafLimit: deafLimit, peers: map[string]*peer{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m
 }

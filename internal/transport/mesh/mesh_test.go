@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 )
 
@@ -131,6 +132,7 @@ func TestSmallFramesSurviveAFullSocket(t *testing.T) {
 	t.Parallel()
 	const frames = 3000 // more than the sockets hold
 	a, b := start(t, "c", "a"), start(t, "c", "b")
+	a.deafLimit = time.Hour // On a busy machine the socket stays full for so long that a would rightly take b for deaf.
 	a.SetAddress("b", b.address)
 	b.SetAddress("a", a.address)
 	frame := func(i int) rpc.Frame { return rpc.Frame{Head: bytes.Repeat([]byte{byte(i), byte(i >> 8), 0}, 1300)} }
@@ -324,5 +326,21 @@ func TestAConnectionThatOutlivesASilenceIsNotReportedAgain(t *testing.T) {
 	}
 	if len(a.broken) > 0 {
 		t.Fatal("b was reported twice")
+	}
+}
+
+// A standby fetches a deduplication table in one frame.
+func TestTheLargestCheckpointFitsAFrame(t *testing.T) {
+	a, b := start(t, "c", "a"), start(t, "c", "b")
+	a.SetAddress("b", b.address)
+	a.Send("b", rpc.Frame{Lane: rpc.Bulk, Head: []byte("table"), Blobs: [][]byte{make([]byte, dedup.MaxCheckpoint)}})
+	select {
+	case <-b.frames:
+	case <-a.broken:
+		t.Fatal("the frame broke the connection")
+	case <-b.broken:
+		t.Fatal("the frame broke the connection")
+	case <-time.After(testTimeout):
+		t.Fatal("nothing came")
 	}
 }

@@ -19,8 +19,9 @@ import (
 const (
 	magic = "switchyard mesh 3\n"
 
-	maxParts      = 1 << 17
-	maxFrameBytes = 64 << 20
+	maxParts = 1 << 17
+	// maxFrameBytes has room for the largest checkpoint of a deduplication table, which a standby fetches in one frame.
+	maxFrameBytes = 160 << 20
 	maxHelloBytes = 4 << 10
 	// Smaller parts are cheaper to copy than to give an entry in a gathered write.
 	minGathered = 4 << 10

@@ -47,6 +47,10 @@ func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 	return cluster
 }
 
+// NoFalseFailovers are arguments for the nodes of a test that counts segments, and injects no fault but kills.
+// By default a node that a busy machine holds up for some milliseconds loses its logs.
+var NoFalseFailovers = []string{"--least-silence", "5s"}
+
 // Ports reserves a range of ports until the test ends, and returns the first.
 func Ports(t testing.TB) int {
 	t.Helper()

@@ -25,7 +25,11 @@ async function request(method, path, body) {
 
 export const get = async (path) => (await request("GET", path)).json();
 
-export const post = async (path, body) => (await request("POST", path, body)).json();
+// With a revision, a request that lay in a paused node does not undo what the operator has done since.
+export async function post(path, body) {
+  const { revision } = await get("revision");
+  return (await request("POST", `${path}?revision=${revision}`, body)).json();
+}
 
 export async function read(log, query) {
   const text = await (await request("GET", logPath(log, `entries?${new URLSearchParams(query)}`))).text();

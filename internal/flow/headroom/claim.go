@@ -1,0 +1,96 @@
+package headroom
+
+import (
+	"maps"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// A reader that was kept waiting may make up for so much of that time.
+	maxArrears = 250 * time.Millisecond
+	// More claims than fewClaims are suspended for suspendFor once frames have queued for longer than longQueue. On a full
+	// link their many connections would crowd out the appends. A few are met even then, since a busy machine has such queues too.
+	fewClaims  = 8
+	longQueue  = 100 * time.Millisecond
+	suspendFor = 5 * time.Second
+)
+
+// A Claim is what a follower that is far behind needs to gain on its log. It is met from the followers' share, which
+// the reader would draw on anyway if it were at the tail. Whatever it gets beyond that, it gets as a reader of history.
+type Claim struct {
+	Claimant
+	// Rate is in bytes a second. It is zero for any other reader.
+	Rate float64
+}
+
+// A Claimant is a client, or another node, that reads a log.
+type Claimant struct {
+	Name string
+	Log  uint64
+}
+
+// WaitFor is [Limiter.Wait] for a reader of history that may have a claim.
+func (l *Limiter) WaitFor(t *loop.Task, c Claim, bytes int) {
+	asHistory := func(t *loop.Task) error {
+		l.Wait(t, loglet.History, bytes)
+		return nil
+	}
+	if c.Rate == 0 || l.suspends(c) {
+		_ = asHistory(t)
+	} else if early := l.untilDue(c); early <= 0 || t.Within(early, asHistory) != nil {
+		l.meet(c, bytes)
+		inTurn(t, &l.claimants, func() { l.Wait(t, loglet.Follow, l.cost(c, bytes)) })
+	}
+}
+
+// AllowFor is [Limiter.Allow] for a read that may have a claim.
+func (l *Limiter) AllowFor(c Claim, class loglet.Class, bytes int) bool {
+	if l != nil && c.Rate > 0 && !l.suspends(c) && l.untilDue(c) <= 0 && l.Allow(loglet.Follow, l.cost(c, bytes)) {
+		l.meet(c, bytes)
+		return true
+	}
+	return l.Allow(class, bytes)
+}
+
+// suspends reports whether a claim must yield to the appends now. One that must still counts as a claim.
+func (l *Limiter) suspends(c Claim) bool {
+	if len(l.due) <= fewClaims || l.loop.Since(l.queuedLong) > suspendFor {
+		return false
+	}
+	if l.forgetClaims(); len(l.due) <= fewClaims {
+		return false
+	}
+	l.due[c.Claimant] = l.loop.Now()
+	return true
+}
+
+// forgetClaims drops the claims that have not been made for a while.
+func (l *Limiter) forgetClaims() {
+	maps.DeleteFunc(l.due, func(_ Claimant, due time.Time) bool { return l.loop.Since(due) > restartAfter })
+}
+
+// untilDue is how long it is until a claim is good for another read.
+func (l *Limiter) untilDue(c Claim) time.Duration {
+	if due, ok := l.due[c.Claimant]; ok {
+		return -l.loop.Since(due)
+	}
+	return 0
+}
+
+// meet charges a read to a claim.
+func (l *Limiter) meet(c Claim, bytes int) {
+	if _, ok := l.due[c.Claimant]; !ok {
+		l.forgetClaims()
+	}
+	// The rate is an estimate, so one that was too low must not put the next read off for long.
+	lasts := time.Duration(min(float64(bytes)/c.Rate, restartAfter.Seconds()) * float64(time.Second))
+	l.due[c.Claimant] = l.loop.Now().Add(max(l.untilDue(c), -maxArrears) + lasts)
+}
+
+// cost is what a read counts for in the followers' share. That is less than its size if the log outruns the share.
+func (l *Limiter) cost(c Claim, bytes int) int {
+	return int(float64(bytes) * min(l.FollowShare/c.Rate, 1))
+}

@@ -1,0 +1,115 @@
+package grpcapi_test
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// losingAnswer returns a client that loses the first answer of a method, and is paused meanwhile.
+func (d *bareConn) losingAnswer(method string, meanwhile func()) *client.Client {
+	lost := false
+	lose := func(ctx context.Context, called string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		err := invoke(ctx, called, req, reply, conn, opts...)
+		if err != nil && api.AsError(err).Retryable() || !strings.HasSuffix(called, "/"+method) || lost {
+			return err
+		}
+		lost = true
+		meanwhile()
+		return io.ErrUnexpectedEOF
+	}
+	c, err := client.Dial(d.cluster.Endpoints(), client.WithDialOptions(grpc.WithUnaryInterceptor(lose)))
+	require.NoError(d.t, err)
+	d.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// Each change is made and its answer lost: once while nothing else happens, and once while another caller undoes it.
+func TestAChangeWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
+	d := start(t)
+	ctx, other := d.ctx, d.cluster.Client()
+	type step func(c *client.Client, log string) error
+	var (
+		create  step = func(c *client.Client, log string) error { return c.CreateLog(ctx, log, nil) }
+		remove  step = func(c *client.Client, log string) error { return c.DeleteLog(ctx, log) }
+		fill    step = func(c *client.Client, log string) error { return second(c.Log(log).Append(ctx, []byte("a"))) }
+		hold    step = func(c *client.Client, log string) error { return c.Log(log).SetCursor(ctx, "reader", 0) }
+		release step = func(c *client.Client, log string) error { return c.Log(log).DeleteCursor(ctx, "reader") }
+		trim    step = func(c *client.Client, log string) error { return second(c.Log(log).Trim(ctx, 1)) }
+		untrim  step = func(c *client.Client, log string) error { return second(c.Log(log).CancelTrim(ctx)) }
+		migrate step = func(c *client.Client, log string) error { return c.Log(log).Migrate(ctx, "striped", client.Confirmed) }
+		stay    step = func(c *client.Client, log string) error { return c.Log(log).CancelMove(ctx) }
+	)
+	retain := func(bytes uint64) step {
+		return func(c *client.Client, log string) error {
+			return c.Log(log).SetPolicy(ctx, &api.Policy{RetainBytes: bytes})
+		}
+	}
+	swap := func(protocol string) step {
+		return func(c *client.Client, log string) error {
+			return second(c.Log(log).Swap(ctx, &api.Layout{Protocol: protocol}))
+		}
+	}
+	remake := []step{create}
+	for range 16 { // A chain remembers no more deletions.
+		remake = append(remake, remove, create)
+	}
+	for method, c := range map[string]struct {
+		before []step
+		change step
+		undo   []step
+	}{
+		"CreateLog":    {nil, create, []step{remove}},
+		"DeleteLog":    {[]step{create}, remove, remake},
+		"SetCursor":    {[]step{create}, hold, []step{release}},
+		"DeleteCursor": {[]step{create, hold}, release, []step{hold}},
+		"Trim":         {[]step{create, fill, hold}, trim, []step{untrim}},
+		"SetPolicy":    {[]step{create}, retain(1 << 30), []step{retain(0)}},
+		"MoveSegments": {[]step{create, fill}, migrate, []step{stay}},
+		"Swap":         {[]step{create}, swap("striped"), []step{fill, swap("quorum"), fill, d.dropFirstSegments}},
+	} {
+		all := func(log string, steps []step) {
+			for _, step := range steps {
+				require.NoError(t, step(other, log), log)
+			}
+		}
+		all(method, c.before)
+		require.NoError(t, c.change(d.losingAnswer(method, func() {}), method), method)
+
+		log := method + "-undone"
+		all(log, c.before)
+		require.ErrorIs(t, c.change(d.losingAnswer(method, func() { all(log, c.undo) }), log), client.ErrUnknown, log)
+	}
+	require.NoError(t, second(other.Log("DeleteLog-undone").Tail(ctx)))
+	require.ErrorIs(t, second(other.Log("CreateLog-undone").Tail(ctx)), client.ErrNoSuchLog)
+
+	// A handover does not hide that a migration has been asked for.
+	require.NoError(t, migrate(d.losingAnswer("MoveSegments", func() {
+		require.NoError(t, fill(other, "log"))
+		require.NoError(t, swap("striped")(other, "log"))
+	}), "log"))
+
+	// Of two that race to make a log, the loser is told so.
+	loser := d.losingAnswer("CreateLog", func() { require.ErrorIs(t, create(d.losingAnswer("CreateLog", func() {}), "log"), client.ErrLogExists) })
+	require.ErrorIs(t, create(loser, "log"), client.ErrLogExists)
+}
+
+// dropFirstSegments trims a log of two entries until its chain has only the open segment.
+func (d *bareConn) dropFirstSegments(c *client.Client, log string) error {
+	for {
+		if _, err := c.Log(log).Trim(d.ctx, 2); err != nil {
+			return err
+		} else if chain, err := c.Log(log).Chain(d.ctx); err != nil || len(chain.Segments) == 1 {
+			return err
+		}
+	}
+}
+
+func second[T any](_ T, err error) error { return err }

@@ -1,0 +1,86 @@
+package certs
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// A retired node's name is never used again, but its certificate is good until it expires, wherever the machine has gone.
+type retirements struct {
+	names atomic.Pointer[[]string] // nil if there are none
+
+	mu       sync.Mutex
+	standing map[string]standing
+}
+
+type standing struct {
+	context.Context
+	end context.CancelFunc
+}
+
+// SetRetired names the nodes whose certificates no longer pass, on new connections or on those that are open.
+func (id *Identity) SetRetired(names []string) {
+	r := &id.retirements
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(names) == 0 {
+		r.names.Store(nil)
+		return
+	}
+	r.names.Store(new(slices.Sorted(slices.Values(names))))
+	for _, name := range names {
+		if s, ok := r.standing[name]; ok {
+			s.end()
+			delete(r.standing, name)
+		}
+	}
+}
+
+// Standing returns a context that ends when a node is retired, or fails if it has been.
+func (id *Identity) Standing(node string) (context.Context, error) {
+	r := &id.retirements
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.check(node); err != nil {
+		return nil, err
+	}
+	if r.standing == nil {
+		r.standing = map[string]standing{}
+	}
+	s, ok := r.standing[node]
+	if !ok {
+		s.Context, s.end = context.WithCancel(context.Background())
+		r.standing[node] = s
+	}
+	return s.Context, nil
+}
+
+func (r *retirements) check(node string) error {
+	if names := r.names.Load(); names != nil {
+		if _, found := slices.BinarySearch(*names, node); found {
+			return fmt.Errorf("node %s has been retired, and its certificate with it", node)
+		}
+	}
+	return nil
+}
+
+// checkStanding closes a connection to a node that has been retired.
+func (c *conn) checkStanding() error {
+	if c.id.retirements.names.Load() == nil {
+		return nil
+	}
+	c.identify.Do(func() {
+		if secured, err := c.secured(); err == nil {
+			c.node, _ = NodeOf(secured.ConnectionState())
+		}
+	})
+	err := c.id.retirements.check(c.node)
+	if err != nil {
+		c.id.complaints.add("closed a connection", c.node, err)
+		c.Close()
+	}
+	return err
+}

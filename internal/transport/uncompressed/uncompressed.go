@@ -1,0 +1,24 @@
+// Package uncompressed keeps a gRPC server's callers from sending more than they seem to.
+package uncompressed
+
+import (
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+)
+
+// Only has a gRPC server refuse compressed requests. One of 4 KiB could become 4 MiB that no socket has
+// counted. Switchyard asks for no compressor, but gzip is registered with gRPC by a package that etcd imports.
+func Only() grpc.ServerOption {
+	//lint:ignore SA1019 Nothing else applies to only one server.
+	return grpc.RPCDecompressor(noGzip{})
+}
+
+type noGzip struct{}
+
+func (noGzip) Type() string { return "gzip" }
+
+func (noGzip) Do(io.Reader) ([]byte, error) {
+	return nil, errors.New("this server takes no compressed requests: turn compression off")
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+)
+
+func TestABackupOfAnAncestorIsNotForeignThoughAllItsLogsAreGone(t *testing.T) {
+	f, err := openDataDir(t.TempDir(), "n6", "")
+	require.NoError(t, err)
+	defer f.close()
+	require.NoError(t, f.update(func(m *memory) { m.Cluster, m.Ancestors = "now", []string{"before"} }))
+	require.NoError(t, os.WriteFile(f.path(manifestFile), []byte(`{"format": 2, "logs": [{"id": 7}]}`), 0o600))
+
+	logs := []metastore.BackedUpLog{{Chain: new(chain.Chain)}}
+	require.True(t, f.foreignTo(&metastore.Backup{Cluster: "another", Logs: logs}))
+	require.False(t, f.foreignTo(&metastore.Backup{Cluster: "before", Logs: logs}))
+}
+
+func TestARestoreThatIsRepeatedForgetsTheFirstBackup(t *testing.T) {
+	dir := t.TempDir()
+	for _, cluster := range []string{"wrong", "right"} {
+		backup := metastore.NoBackup()
+		backup.Cluster = cluster
+		var file bytes.Buffer
+		require.NoError(t, backup.Write(&file))
+		require.NoError(t, Restore("n1", dir, RestoreOptions{Backup: &file}))
+	}
+	f, err := openDataDir(dir, "n1", "")
+	require.NoError(t, err)
+	defer f.close()
+	require.Equal(t, []string{"right"}, f.get().Ancestors)
+}
