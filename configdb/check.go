@@ -7,13 +7,21 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // This file refuses the requests that etcd refuses whatever its state, with the
-// same errors. Those never reach the log.
+// same errors, and those that would take every replica too long. Those never reach the log.
 
 // maxTxnOps bounds each list in a transaction, and is shared with those nested in it.
 const maxTxnOps = 128
+
+// maxScans bounds the ranges of keys that one transaction may go through, at what one without nesting can
+// ask for. Nesting would otherwise allow tens of thousands, each of which may cover the whole database.
+const maxScans = 2 * maxTxnOps
+
+var errTooManyScans = status.Errorf(codes.InvalidArgument, "the transaction, with those nested in it, has more than %d comparisons and operations on ranges of keys; split it", maxScans)
 
 func checkKey(key []byte) error {
 	if len(key) == 0 {
@@ -48,7 +56,31 @@ func checkTxn(req *pb.TxnRequest) error {
 	if _, ok := writesOfTxn(req); !ok {
 		return rpctypes.ErrGRPCDuplicateKey
 	}
+	if scansOf(req) > maxScans {
+		return errTooManyScans
+	}
 	return nil
+}
+
+// scansOf is the most ranges that a transaction can go through, whichever way its comparisons come out.
+func scansOf(req *pb.TxnRequest) (scans int) {
+	for _, ops := range [][]*pb.RequestOp{req.Success, req.Failure} {
+		branch := 0
+		for _, op := range ops {
+			if txn := op.GetRequestTxn(); txn != nil {
+				branch += scansOf(txn)
+			} else if len(op.GetRequestRange().GetRangeEnd())+len(op.GetRequestDeleteRange().GetRangeEnd()) > 0 {
+				branch++
+			}
+		}
+		scans = max(scans, branch)
+	}
+	for _, c := range req.Compare {
+		if len(c.RangeEnd) > 0 {
+			scans++
+		}
+	}
+	return scans
 }
 
 func checkOps(req *pb.TxnRequest, allowed int) (err error) {

@@ -19,19 +19,22 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb/internal/mvcc"
+	"github.com/switchyard-log/switchyard/internal/transport/ping"
+	"github.com/switchyard-log/switchyard/internal/transport/uncompressed"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -56,6 +59,9 @@ type Config struct {
 	HistoryBytes int64
 	// HistoryAge keeps revisions for that long even beyond HistoryBytes, unless history
 	// outgrows QuotaBytes. It does not hold back a client's own compaction.
+	//
+	// At 150,000 puts a second, history by size alone lasted about three seconds. This is off because it can double the memory. Set
+	// it for watchers that cannot cheaply list again. See journal/configdb.md.
 	HistoryAge time.Duration
 	// QuotaBytes is about how much memory live keys and leases may take. Beyond it the
 	// replica refuses puts and new leases.
@@ -69,6 +75,8 @@ type Config struct {
 	// LogTimeout is how long the replica may fail to reach the log's tail before it
 	// counts as cut off, which to etcd's clients is having no leader.
 	LogTimeout time.Duration
+	// Principal, if set, names whom a call is from. Each has a share of the memory for watches, and of that for unread answers.
+	Principal func(call context.Context) string
 }
 
 // A DB is one running replica of the database.
@@ -79,10 +87,15 @@ type DB struct {
 	clusterID, memberID uint64
 	contact             atomic.Pointer[contact]
 	quota               quota
+	watchRoom           room
+	answerRoom          room
 	requests            requestMetrics
+	// building has the bytes of the answers that are being built. See [inTurn].
+	building *semaphore.Weighted
 	// large holds a value for each large request that is on its way.
 	large chan struct{}
-	local *clientv3.Client
+	// joining does the same for the keys of callers of Lock and Campaign.
+	joining chan struct{}
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -104,7 +117,10 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 		db.memberID = xxhash.Sum64String(config.ClientURL) | 1
 	}
 	db.quota.limit = config.QuotaBytes
-	db.large = make(chan struct{}, maxLarge)
+	db.large, db.joining = make(chan struct{}, maxLarge), make(chan struct{}, maxJoining)
+	db.watchRoom.quota.Size = int(max(minRoom, config.QuotaBytes/8))
+	db.answerRoom.quota.Size = db.watchRoom.quota.Size
+	db.building = semaphore.NewWeighted(int64(db.answerRoom.quota.Size))
 	db.contact.Store(newContact(true))
 
 	var background context.Context
@@ -119,7 +135,6 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	db.running.Go(func() { db.compact(background) })
 	db.running.Go(func() { db.expire(background) })
 	db.running.Go(func() { db.probe(background) })
-	db.local = db.newLocalClient()
 	db.measure()
 	db.running.Go(func() { every(background, upkeepInterval, db.measure) })
 	if config.ClientURL != "" {
@@ -139,7 +154,6 @@ func (db *DB) Close() error {
 	if db.config.ClientURL != "" {
 		db.leave()
 	}
-	defer db.local.Close()
 	return db.replica.Close()
 }
 
@@ -153,13 +167,15 @@ func (db *DB) Err() error { return db.replica.Err() }
 func (db *DB) Status() replica.Status { return db.replica.Status() }
 
 // NewServer returns a gRPC server for etcd's API. It lets in whoever reaches it:
-// TLS and access control go in opts, as credentials and interceptors.
+// TLS and access control go in opts, as [Creds] and interceptors.
 func (db *DB) NewServer(opts ...grpc.ServerOption) *grpc.Server {
 	db.requests.init()
 	server := grpc.NewServer(append([]grpc.ServerOption{
 		// A request that is only a little too large gets etcd's error rather than gRPC's.
 		grpc.MaxRecvMsgSize(db.config.MaxRequestBytes + 512<<10),
 		grpc.MaxSendMsgSize(math.MaxInt32),
+		uncompressed.Only(),
+		Creds(insecure.NewCredentials()),
 		// Without static windows, gRPC pings the client after every request to size them.
 		grpc.StaticStreamWindowSize(1 << 20),
 		grpc.StaticConnWindowSize(4 << 20),
@@ -167,19 +183,27 @@ func (db *DB) NewServer(opts ...grpc.ServerOption) *grpc.Server {
 		grpc.NumStreamWorkers(512),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
-		grpc.ChainUnaryInterceptor(db.requests.unary, db.requests.grpc.UnaryServerInterceptor()),
-		grpc.ChainStreamInterceptor(db.requests.stream, db.requests.grpc.StreamServerInterceptor()),
+		grpc.ForceServerCodecV2(answerCodec{encoding.GetCodecV2("proto")}),
+		grpc.StatsHandler(connectionLives{}),
+		grpc.ChainUnaryInterceptor(db.boundUnary, db.requests.unary, db.requests.grpc.UnaryServerInterceptor()),
+		grpc.ChainStreamInterceptor(db.boundStream, db.requests.stream, db.requests.grpc.StreamServerInterceptor()),
 	}, opts...)...)
 	pb.RegisterKVServer(server, kvServer{db: db})
 	pb.RegisterWatchServer(server, watchServer{db: db})
 	pb.RegisterLeaseServer(server, leaseServer{db: db})
 	pb.RegisterMaintenanceServer(server, maintenanceServer{db: db})
 	pb.RegisterClusterServer(server, clusterServer{db: db})
-	v3lockpb.RegisterLockServer(server, v3lock.NewLockServer(db.local))
-	v3electionpb.RegisterElectionServer(server, v3election.NewElectionServer(db.local))
+	v3lockpb.RegisterLockServer(server, lockServer{db: db})
+	v3electionpb.RegisterElectionServer(server, electionServer{db: db})
 	grpc_health_v1.RegisterHealthServer(server, healthServer{db: db})
 	db.requests.grpc.InitializeMetrics(server)
 	return server
+}
+
+// Creds takes the place of [grpc.Creds] for [DB.NewServer]. With the latter a replica cannot
+// ask a caller whether it still waits, and an unlock that the network has held up may free a later lock.
+func Creds(handshake credentials.TransportCredentials) grpc.ServerOption {
+	return grpc.Creds(ping.Credentials(handshake))
 }
 
 type response interface{ GetHeader() *pb.ResponseHeader }

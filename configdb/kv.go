@@ -18,13 +18,18 @@ func (s kvServer) Range(ctx context.Context, req *pb.RangeRequest) (*pb.RangeRes
 	if err := checkRange(req); err != nil {
 		return nil, err
 	}
-	return read(ctx, s.db, req.Serializable, func() (*pb.RangeResponse, error) { return s.db.store.Range(req) })
+	return read(ctx, s.db, req.Serializable, inTurn(ctx, s.db, s.db.store.Breadth(req), func() (*pb.RangeResponse, error) { return s.db.store.Range(req) }))
 }
 
 // RangeStream sends what Range would, in pieces. The last has the header and the count.
 func (s kvServer) RangeStream(req *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
 	if err := checkRange(req); err != nil {
 		return err
+	}
+	account := s.db.newWatchAccount(stream.Context()) // The stream keeps a pointer to each key.
+	defer account.close()
+	if !account.take(16 * int(s.db.store.Breadth(req))) {
+		return errNoRoomForAnswer
 	}
 	var pieces iter.Seq[[]*mvccpb.KeyValue]
 	last, err := read(stream.Context(), s.db, req.Serializable, func() (resp *pb.RangeResponse, err error) {
@@ -56,23 +61,34 @@ func (s kvServer) DeleteRange(ctx context.Context, req *pb.DeleteRangeRequest) (
 	if err := checkKey(req.Key); err != nil {
 		return nil, err
 	}
-	return propose[*pb.DeleteRangeResponse](ctx, s.db, opDeleteRange, req)
+	return s.db.deleteRange(ctx, req)
 }
 
 func (s kvServer) Txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if err := checkTxn(req); err != nil {
 		return nil, err
 	}
-	serializable := true
+	if key := takenKey(req); key != nil {
+		return s.db.take(ctx, key, req)
+	}
+	if len(req.Success) == 1 {
+		deletion := req.Success[0].GetRequestDeleteRange()
+		if revision, err := s.db.lockKeyAt(ctx, deletion); err != nil {
+			return nil, err
+		} else if revision != 0 {
+			return s.db.resign(ctx, deletion.Key, revision, req)
+		}
+	}
+	serializable, keys := true, int64(0)
 	for _, op := range slices.Concat(req.Success, req.Failure) {
 		if op.GetRequestRange() == nil {
 			return propose[*pb.TxnResponse](ctx, s.db, opTxn, req)
 		}
-		serializable = serializable && op.GetRequestRange().Serializable
+		serializable, keys = serializable && op.GetRequestRange().Serializable, keys+s.db.store.Breadth(op.GetRequestRange())
 	}
 	// A transaction that only compares has not asked for stale answers.
 	serializable = serializable && len(req.Success)+len(req.Failure) > 0
-	return read(ctx, s.db, serializable, func() (*pb.TxnResponse, error) { return s.db.store.ReadTxn(req) })
+	return read(ctx, s.db, serializable, inTurn(ctx, s.db, keys, func() (*pb.TxnResponse, error) { return s.db.store.ReadTxn(req) }))
 }
 
 func (s kvServer) Compact(ctx context.Context, req *pb.CompactionRequest) (*pb.CompactionResponse, error) {

@@ -21,8 +21,8 @@ import (
 )
 
 // Snapshots fall between the parts of a request, and new replicas start from them.
+// It does not run beside other tests: under the race detector it takes a quarter of its minute even alone.
 func TestLargeRequestsAreAtomicOnEveryReplica(t *testing.T) {
-	t.Parallel()
 	ctx, log := testContext(t), newLog(t, startCluster(t))
 	config := configdb.Config{HistoryBytes: 1 << 20, Replica: replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1, ReportInterval: 100 * time.Millisecond}}
 	clients := []*clientv3.Client{connect(t, serve(t, log, config)), connect(t, serve(t, log, config))}

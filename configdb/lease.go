@@ -92,9 +92,13 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 }
 
 func (s leaseServer) LeaseTimeToLive(ctx context.Context, req *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
-	return read(ctx, s.db, false, func() (*pb.LeaseTimeToLiveResponse, error) { return s.db.store.TimeToLive(req), nil })
+	var keys int64
+	if req.Keys {
+		keys = s.db.store.Attached(req.ID)
+	}
+	return read(ctx, s.db, false, inTurn(ctx, s.db, keys, func() (*pb.LeaseTimeToLiveResponse, error) { return s.db.store.TimeToLive(req), nil }))
 }
 
 func (s leaseServer) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
-	return read(ctx, s.db, false, func() (*pb.LeaseLeasesResponse, error) { return s.db.store.Leases(), nil })
+	return read(ctx, s.db, false, inTurn(ctx, s.db, s.db.store.Stats().Leases, func() (*pb.LeaseLeasesResponse, error) { return s.db.store.Leases(), nil }))
 }

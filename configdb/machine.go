@@ -78,9 +78,10 @@ func (m *machine) Reset() error {
 func (m *machine) Apply(batch *replica.Batch[result]) error {
 	// Clients have seen revisions of entries that are now left out, and nobody knows
 	// how many. But no entry takes more than maxExpiries revisions, so none that came
-	// before the correction can have reached this one.
+	// before the correction can have reached this one. An import starts from another
+	// database's revision, and may be left out too. No database has outrun the microseconds.
 	if batch.Correction != 0 {
-		m.store.Leap(1 + maxExpiries*int64(batch.Correction+1))
+		m.store.Leap(max(0, batch.CorrectionTime.UnixMicro()), 1+maxExpiries*int64(batch.Correction+1))
 	}
 	defer m.writes.End()
 	for c := range batch.Commands() {
@@ -111,13 +112,13 @@ func (m *machine) apply(c *replica.Command[result]) result {
 		return run(body, decode, func(req *pb.CompactionRequest) (response, error) { return m.store.Compact(req.Revision) })
 	case opGrant:
 		return run(body, decode, func(req *pb.LeaseGrantRequest) (response, error) {
-			return m.store.Grant(mvcc.Term{Lease: req.ID, Since: c.Position}, req.TTL)
+			return m.store.Grant(mvcc.Term{Lease: req.ID, Since: c.Position}, c.Time, req.TTL)
 		})
 	case opRevoke:
 		return run(body, decode, func(req *pb.LeaseRevokeRequest) (response, error) { return m.store.Revoke(req.ID) })
 	case opRenew:
 		return run(body, decode, func(req *pb.LeaseKeepAliveRequest) (response, error) {
-			return m.store.Renew(mvcc.Term{Lease: req.ID, Since: c.Position}), nil
+			return m.store.Renew(mvcc.Term{Lease: req.ID, Since: c.Position}, c.Time), nil
 		})
 	case opExpire:
 		for body = body[:min(len(body), 16*maxExpiries)]; len(body) >= 16; body = body[16:] {
@@ -131,12 +132,12 @@ func (m *machine) apply(c *replica.Command[result]) result {
 		}
 	case opRun:
 		if request, ok := m.assemble(body); ok {
-			return m.apply(&replica.Command[result]{Position: c.Position, Data: request, Awaited: c.Awaited})
+			return m.apply(&replica.Command[result]{Position: c.Position, Time: c.Time, Data: request, Awaited: c.Awaited})
 		}
 		return result{err: errPartsMissing}
 	case opImport:
 		if encoded, ok := m.assemble(body); ok {
-			err := m.store.Import(bytes.NewReader(encoded))
+			err := m.store.Import(bytes.NewReader(encoded), c.Time)
 			return result{&pb.PutResponse{Header: &pb.ResponseHeader{Revision: m.store.Stats().Revision}}, err}
 		}
 		return result{err: errors.New("another import was under way")}
@@ -182,22 +183,12 @@ func propose[Response response](ctx context.Context, db *DB, op op, req proto.Me
 	}
 	command := commands.Get().(*[]byte)
 	defer commands.Put(command)
-	if *command, err = (proto.MarshalOptions{}).MarshalAppend(append((*command)[:0], byte(op)), req); err != nil {
+	if *command, err = db.admit((*command)[:0], op, req); err != nil {
 		return resp, err
-	}
-	switch size := len(*command); {
-	case size > db.config.MaxRequestBytes:
-		return resp, rpctypes.ErrGRPCRequestTooLarge
-	case grows(req) && !db.quota.admit(int64(size)):
-		return resp, rpctypes.ErrGRPCNoSpace
 	}
 	var result result
 	err = db.withLog(ctx, writeTimeout, rpctypes.ErrGRPCTimeoutDueToConnectionLost, func(ctx context.Context) (err error) {
-		if len(*command) > replica.MaxCommand {
-			result, err = db.proposeLarge(ctx, bytes.NewReader(*command))
-		} else {
-			result, err = db.replica.Propose(ctx, *command)
-		}
+		result, err = db.submit(ctx, *command)
 		return err
 	})
 	if err = cmp.Or(err, result.err); err != nil {
@@ -205,4 +196,24 @@ func propose[Response response](ctx context.Context, db *DB, op op, req proto.Me
 	}
 	db.sign(result.response)
 	return result.response.(Response), nil
+}
+
+// admit appends a request's command to a buffer, unless there is no room for the request.
+func (db *DB) admit(buffer []byte, op op, req proto.Message) ([]byte, error) {
+	command, err := proto.MarshalOptions{}.MarshalAppend(append(buffer, byte(op)), req)
+	switch size := len(command); {
+	case err != nil:
+	case size > db.config.MaxRequestBytes:
+		err = rpctypes.ErrGRPCRequestTooLarge
+	case grows(req) && !db.quota.admit(int64(size)):
+		err = rpctypes.ErrGRPCNoSpace
+	}
+	return command, err
+}
+
+func (db *DB) submit(ctx context.Context, command []byte) (result, error) {
+	if len(command) > replica.MaxCommand {
+		return db.proposeLarge(ctx, bytes.NewReader(command))
+	}
+	return db.replica.Propose(ctx, command)
 }

@@ -53,16 +53,28 @@ func TestTheLockAndElectionServices(t *testing.T) {
 
 	lockA, lockB := v3lockpb.NewLockClient(a.ActiveConnection()), v3lockpb.NewLockClient(b.ActiveConnection())
 	held := must(lockA.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("door"), Lease: first}))(t)
-	soon, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
-	defer cancel()
-	_, err := lockB.Lock(soon, &v3lockpb.LockRequest{Name: []byte("door"), Lease: lease(b)})
-	require.Error(t, err)
-	taken := make(chan error)
-	go func() {
-		_, err := lockB.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("door"), Lease: second})
-		taken <- err
-	}()
-	require.Eventually(t, func() bool { return must(a.Get(ctx, fmt.Sprintf("door/%x", second)))(t).Count == 1 }, testTimeout, time.Millisecond)
+	taken := make(chan error, 1)
+	awaitKeys := func(lease, want int64) {
+		require.Eventually(t, func() bool {
+			return must(a.Get(ctx, fmt.Sprintf("door/%x#", lease), clientv3.WithPrefix()))(t).Count == want
+		}, testTimeout, time.Millisecond)
+	}
+	wait := func(ctx context.Context, lease int64) {
+		go func() {
+			_, err := lockB.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("door"), Lease: lease})
+			taken <- err
+		}()
+		awaitKeys(lease, 1)
+	}
+	attempt, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	impatient := lease(b)
+	wait(attempt, impatient)
+	time.Sleep(200 * time.Millisecond)
+	giveUp()
+	require.Error(t, <-taken)
+	awaitKeys(impatient, 0)
+	wait(ctx, second)
 	must(lockA.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key}))(t)
 	require.NoError(t, <-taken)
 

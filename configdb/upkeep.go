@@ -17,10 +17,13 @@ const (
 	// maxExpiries is how many leases expire in one command. Each takes a revision, and
 	// any other command takes at most one.
 	maxExpiries = 100
-	// After a tail check as slow as outage, holders may have been unable to renew,
+	// After a round trip through the log as slow as outage, holders may have been unable to renew,
 	// so they get a grace in which to.
 	outage = 500 * time.Millisecond
-	grace  = minTTL * time.Second
+	// The holder may see the log again a little later than the replica does.
+	grace = minTTL*time.Second + upkeepInterval
+	// After an outage that has cut the replicas off, one may need so long to end an attempt to connect, and to make the next.
+	reconnecting = 11 * time.Second
 )
 
 func every(ctx context.Context, interval time.Duration, f func()) {
@@ -69,21 +72,55 @@ func (db *DB) compact(ctx context.Context) {
 
 // expire proposes the end of the lease terms that have run out. The log decides:
 // a renewal that lands first has begun a new term, and the proposal does nothing.
+//
+// A lease must not end because the log kept its holder from renewing. So from shortly before a
+// lease falls due, the replica keeps sending an empty command the way that a renewal would go.
+// A tail check would not do: it passes while full disks hold the appends up.
 func (db *DB) expire(ctx context.Context) {
-	var graceEnds time.Time
+	var outages graces
+	began, ended := time.Now(), time.Now() // of the last round that succeeded
 	every(ctx, upkeepInterval, func() {
-		began := time.Now()
-		if began.Before(graceEnds) || len(db.store.Due(1)) == 0 {
-			return
+		now, contact := time.Now(), db.contact.Load()
+		if len(db.store.Due(now.Add(outage+upkeepInterval), 1)) > 0 {
+			if _, err := db.replica.Propose(ctx, expiryOf(nil)); err != nil {
+				return
+			}
 		}
-		if err := db.replica.Sync(ctx); err != nil || time.Since(began) >= outage {
-			graceEnds = time.Now().Add(grace)
-			return
-		}
-		for terms := range slices.Chunk(db.store.Due(10*maxExpiries), maxExpiries) {
+		outages.pass(began, time.Since(ended), !contact.inTouch || contact.Err() != nil)
+		began, ended = now, time.Now()
+		for terms := range slices.Chunk(db.store.Due(outages.spareFrom(now), 10*maxExpiries), maxExpiries) {
 			if _, err := db.replica.Propose(ctx, expiryOf(terms)); err != nil {
 				return
 			}
 		}
 	})
+}
+
+// graces are those of the recent outages, oldest first. Each spares only the leases that fell due once its own outage
+// had begun, so leases still end while one outage follows another, as when every round is slow.
+type graces []gracePeriod
+
+type gracePeriod struct {
+	since time.Time
+	left  time.Duration
+}
+
+// pass counts a round, before which the log was last known to be in reach at since.
+func (gs *graces) pass(since time.Time, took time.Duration, cutOff bool) {
+	for i := range *gs {
+		(*gs)[i].left -= min(took, outage)
+	}
+	*gs = slices.DeleteFunc(*gs, func(g gracePeriod) bool { return g.left <= 0 })
+	if cutOff && took >= outage {
+		*gs = append(*gs, gracePeriod{since, grace + reconnecting})
+	} else if took >= outage {
+		*gs = append(*gs, gracePeriod{since, grace})
+	}
+}
+
+func (gs graces) spareFrom(now time.Time) time.Time {
+	if len(gs) > 0 {
+		return gs[0].since
+	}
+	return now
 }

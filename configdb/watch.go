@@ -34,14 +34,18 @@ type session struct {
 	// trust ends if the store may be wrong, and nothing is sent from then on.
 	trust   context.Context
 	watches map[int64]*watchOptions
+	account watchAccount
 	ticks   <-chan time.Time // nil until a watch asks for progress
 
 	// progressAsked holds until a poll leaves no watch behind.
 	progressAsked bool
+	// pollAgain is set while that waits for a watch that starts in the future, which no write to other keys wakes.
+	pollAgain <-chan time.Time
 }
 
 type watchOptions struct {
 	start              int64
+	cost               int
 	progress, fragment bool
 	quiet              bool // no event since the last tick
 }
@@ -53,6 +57,10 @@ func (s watchServer) Watch(client pb.Watch_WatchServer) error {
 	}
 	ss := &session{db: s.db, client: client, trust: s.db.replica.Trust(), stream: s.db.store.NewStream(), watches: map[int64]*watchOptions{}}
 	defer ss.stream.Close()
+	if ss.account = s.db.newWatchAccount(client.Context()); !ss.account.take(streamBytes) {
+		return errNoRoomForWatches
+	}
+	defer ss.account.close()
 	if err := ss.reasonToEnd(); err != nil {
 		return err
 	}
@@ -64,6 +72,8 @@ func (s watchServer) Watch(client pb.Watch_WatchServer) error {
 			_, err = ss.poll()
 		case req := <-requests:
 			err = ss.handle(req)
+		case <-ss.pollAgain:
+			_, err = ss.poll()
 		case <-ss.ticks:
 			err = ss.notify(false)
 		case err = <-ended:
@@ -114,12 +124,21 @@ func (ss *session) handle(req *pb.WatchRequest) error {
 	switch req := req.RequestUnion.(type) {
 	case *pb.WatchRequest_CreateRequest:
 		create := req.CreateRequest
-		responses := ss.stream.Watch(create)
-		if refusal := responses[0]; refusal.Canceled { // Its ID may be that of another watch.
+		cost := watchCost(create)
+		if !ss.account.take(cost) {
+			refusal := &pb.WatchResponse{
+				Header: &pb.ResponseHeader{Revision: ss.db.store.Stats().Revision}, WatchId: mvcc.NoWatch, Created: true, Canceled: true, CancelReason: noRoomForWatches,
+			}
 			ss.db.sign(refusal)
 			return ss.client.Send(refusal)
 		}
-		ss.watches[responses[0].WatchId] = &watchOptions{start: create.StartRevision, progress: create.ProgressNotify, fragment: create.Fragment, quiet: true}
+		responses := ss.stream.Watch(create)
+		if refusal := responses[0]; refusal.Canceled { // Its ID may be that of another watch.
+			ss.account.give(cost)
+			ss.db.sign(refusal)
+			return ss.client.Send(refusal)
+		}
+		ss.watches[responses[0].WatchId] = &watchOptions{start: create.StartRevision, cost: cost, progress: create.ProgressNotify, fragment: create.Fragment, quiet: true}
 		if create.ProgressNotify && ss.ticks == nil {
 			ss.ticks = time.Tick(ss.db.config.ProgressInterval)
 		}
@@ -146,6 +165,7 @@ func (ss *session) poll() (reached int64, err error) {
 	}
 	for _, w := range ss.watches {
 		if w.start > reached+1 {
+			ss.pollAgain = time.After(upkeepInterval)
 			return reached, nil
 		}
 	}
@@ -190,6 +210,9 @@ func (ss *session) send(responses ...*pb.WatchResponse) error {
 	for _, resp := range responses {
 		ss.db.sign(resp)
 		if resp.Canceled {
+			if w := ss.watches[resp.WatchId]; w != nil {
+				ss.account.give(w.cost)
+			}
 			delete(ss.watches, resp.WatchId)
 		} else if len(resp.Events) > 0 {
 			w := ss.watches[resp.WatchId]

@@ -49,11 +49,12 @@ type appliedPosition struct {
 	SnapshotSize int64 `json:",omitempty"`
 	// SinceSnapshot is the bytes of commands since then. Without it, replicas that restart
 	// more often than a snapshot falls due would never take one, and never trim.
-	SinceSnapshot int64 `json:",omitempty"`
+	SinceSnapshot int64  `json:",omitempty"`
+	Recent        recent `json:",omitempty"`
 }
 
 func (b *appliedPosition) encode() []byte {
-	encoded, _ := json.Marshal(appliedPosition{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot})
+	encoded, _ := json.Marshal(appliedPosition{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot, b.Recent.last(durableBytes)})
 	return encoded
 }
 

@@ -10,20 +10,41 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 // follow applies the log until the replica stops or cannot go on. It is the only
 // goroutine that changes the state.
 func (r *Replica[R]) follow() error {
-	for {
-		obstacle := r.replay()
-		if r.ctx.Err() != nil {
-			return nil
+	for obstacle := r.skippedLately(); r.ctx.Err() == nil; obstacle = r.replay() {
+		if obstacle == nil {
+			continue
 		}
 		if err := r.overcome(obstacle); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// lockedOut reports whether the cluster refuses the replica's credentials.
+func lockedOut(err error) bool {
+	return errors.Is(err, client.ErrUnauthenticated) || errors.Is(err, client.ErrForbidden)
+}
+
+// awaitAccess keeps the state until the cluster lets the replica in again. A restore of the
+// metadata can void its access token, just when its memory has the only copy of what the log has lost.
+func (r *Replica[R]) awaitAccess(refusal error) error {
+	for tries := 0; lockedOut(refusal); tries++ {
+		if tries%60 == 0 {
+			r.config.Logger.Error("the cluster refuses this replica, which keeps its state and answers nothing; put a valid access token in its token file", "error", refusal)
+		}
+		if !sleep.For(r.ctx, time.Second) {
+			return r.Err()
+		}
+		_, refusal = r.bounds(r.ctx)
+	}
+	return refusal
 }
 
 // overcome deals with whatever ended a replay, or returns why the replica must stop.
@@ -33,7 +54,7 @@ func (r *Replica[R]) overcome(obstacle error) error {
 	var step func() error
 	switch {
 	case failed:
-		step = func() error { return r.lookForSkip(failure) }
+		step = func() error { return r.afterFailure(failure) }
 	case errors.Is(obstacle, errUnplanned):
 		step = r.obeyCorrection
 	case errors.Is(obstacle, client.ErrLost):
@@ -41,6 +62,8 @@ func (r *Replica[R]) overcome(obstacle error) error {
 	case errors.Is(obstacle, client.ErrTrimmed):
 		r.config.Logger.Info("the log is trimmed past this replica", "position", r.Position, "trim_point", boundary.Value)
 		step = func() error { return r.rebuild(max(boundary.Value, r.Position+1)) }
+	case lockedOut(obstacle):
+		step = func() error { return obstacle }
 	default:
 		return obstacle
 	}
@@ -50,6 +73,9 @@ func (r *Replica[R]) overcome(obstacle error) error {
 	r.mu.Unlock()
 
 	err := step()
+	if lockedOut(err) && r.corrupt == nil {
+		err = r.awaitAccess(err)
+	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -85,12 +111,12 @@ func (r *Replica[R]) applyAll(chunk client.Chunk) error {
 		if k != kindCorrection && r.Plan.omits(r.Position) {
 			k = kindForeign
 		}
-		if k != kindForeign && k != kindCommand && k != kindReport {
+		if k != kindForeign && k != kindCommand && k != kindReport || r.singly.From <= r.Position && r.Position <= r.singly.To {
 			if err := r.flush(); err != nil {
 				return err
 			}
 		}
-		err := r.step(k, body, xxhash.Sum64(entry.Data), entry.Time)
+		err := r.step(k, body, entry)
 		if err == nil && k == kindClaim { // The log may soon be trimmed to here.
 			err = r.saveAppliedPosition()
 		}
@@ -102,25 +128,33 @@ func (r *Replica[R]) applyAll(chunk client.Chunk) error {
 }
 
 // step moves past one entry.
-func (r *Replica[R]) step(k kind, body []byte, hash uint64, at time.Time) error {
-	position := r.Position
+func (r *Replica[R]) step(k kind, body []byte, entry client.Entry) error {
+	position, hash := r.Position, xxhash.Sum64(entry.Data)
 	switch {
 	case k == kindCorrection:
-		return r.passCorrection(body, hash)
+		return r.passCorrection(body, hash, entry.Time)
 	case k > kindBehind:
 		return &EntryError{position, position + 1, fmt.Errorf("it is of kind %d, which needs a newer version", k)}
 	}
 	r.Position, r.LastEntry = position+1, hash
 	if k == kindCommand {
-		proposer, sequence, data := parseCommand(body)
-		awaited := proposer == r.proposals.proposer && len(r.Plan) == 0 && r.proposals.awaited(sequence)
-		r.batch.commands = append(r.batch.commands, Command[R]{Position: position, Time: at, Data: data, Awaited: awaited, sequence: sequence})
-		r.History, r.unchecked = fold(r.History, hash), true
-		r.turn.bytes += int64(len(body))
-	} else if len(r.Plan) == 0 { // The messages before a correction are about states that it has replaced.
+		r.gather(entry, hash, len(r.Plan) == 0)
+	} else if len(r.Plan) == 0 && position >= r.singly.To {
+		// The messages before a correction are about states that it has replaced, and those before a failed batch have been heard.
 		r.hear(k, body)
 	}
 	return nil
+}
+
+// gather adds a command to the batch. Its proposer gets a result only if that is final.
+func (r *Replica[R]) gather(entry client.Entry, hash uint64, final bool) {
+	_, body := parseEntry(entry.Data)
+	proposer, sequence, data := parseCommand(body)
+	awaited := final && proposer == r.proposals.proposer && r.proposals.awaited(sequence)
+	r.batch.commands = append(r.batch.commands, Command[R]{Position: entry.Position, Time: entry.Time, Data: data, Awaited: awaited, sequence: sequence})
+	r.Recent = r.Recent.with(entry, r.History)
+	r.History, r.unchecked = fold(r.History, hash), true
+	r.turn.bytes += int64(len(body))
 }
 
 // hear acts on a message from a replica, which may be this one.
@@ -137,8 +171,8 @@ func (r *Replica[R]) hear(k kind, body []byte) {
 			r.hearClaim(message)
 		}
 	case kindSaved:
-		if message, ok := parseMessage[saved](body); ok && message.Size > 0 {
-			r.SnapshotSize = message.Size
+		if message, ok := parseMessage[saved](body); ok {
+			r.hearSaved(message)
 		}
 	case kindBehind:
 		if message, ok := parseMessage[behind](body); ok {

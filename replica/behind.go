@@ -19,6 +19,9 @@ type behind struct {
 }
 
 const (
+	// slowStart is how long a replica catches up before it asks, and how often it asks again. Were it
+	// less, replicas that merely restart in turn would have the snapshots put off all the time.
+	slowStart = 5 * time.Second
 	// behindFor is how long a request lasts unless it is repeated, since its replica may die.
 	behindFor = time.Minute
 	// mostPutOff bounds the log for a replica that never catches up: a snapshot is due
@@ -30,7 +33,7 @@ const (
 // until it has applied the log as far as its own last request.
 func (r *Replica[R]) askForTime() {
 	var asked uint64 // the position after that request, or zero
-	for sleep.For(r.ctx, min(r.config.ReportInterval, DefaultReportInterval)) {
+	for sleep.For(r.ctx, slowStart) {
 		caughtUp := r.catchingUp.Load() == 0 && r.progress.position.Load() >= asked
 		if caughtUp && asked == 0 {
 			continue

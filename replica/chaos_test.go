@@ -276,7 +276,12 @@ func (c *chaos) awaitService(slots ...*slot) {
 // awaitTrimmed waits until all that is in the log now has been trimmed, which takes two snapshots.
 func (c *chaos) awaitTrimmed() {
 	c.Helper()
-	tail := c.tail()
+	tail, began := c.tail(), time.Now()
+	defer func() { // If none came, this tells a lack of snapshots from a trim that was not asked for, or not carried out.
+		chain, _ := c.config.Log.Chain(c.ctx)
+		c.Logf("waited %v for a trim past %d; the trim point is %d, the pending trim %d, and the cursors are %v",
+			time.Since(began).Round(time.Millisecond), tail, chain.GetTrimPoint(), chain.GetPendingTrim(), chain.GetCursors())
+	}()
 	c.expect("service resumes", "a trim", func() bool {
 		bounds, _ := c.config.Log.Bounds(c.ctx)
 		return bounds.GetTrimPoint() > tail
@@ -453,7 +458,23 @@ func (c *chaos) loseEntries(s *slot, atTail bool) {
 	resume()
 	c.secure()
 	c.nodes.Restart(c.doomed...)
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	c.running.Go(func() { c.vouch(ctx) })
 	c.awaitTrimmed()
+}
+
+// vouch plays the operator. If the only two replicas that hold lost entries restart at different
+// positions, they may no longer have the commands between them, and then they must wait for one.
+func (c *chaos) vouch(ctx context.Context) {
+	for sleep.For(ctx, testTimeout/4) {
+		for _, s := range c.slots {
+			if replica.Vouch(ctx, c.config.Log, s.name) == nil { // It refuses a replica that is not waiting.
+				c.Log("vouched for", s.name)
+				break
+			}
+		}
+	}
 }
 
 func (c *chaos) migrate(*slot) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -20,6 +21,8 @@ type correction struct {
 	// MadeAt is how far the author had read the log. The correction is void if another
 	// has landed since, so of several replicas that decide at once, the first wins.
 	MadeAt uint64
+	// Dated passes the entry's time on to the machine. What a correction without it does to a state must stay as it is.
+	Dated bool `json:",omitempty"`
 	// Position is the entry's own. The log does not hold it, but an applied position does.
 	Position uint64 `json:",omitempty"`
 }
@@ -54,6 +57,18 @@ func (p plan) omitted(position uint64) (span, bool) {
 func (p plan) omits(position uint64) bool {
 	_, ok := p.omitted(position)
 	return ok
+}
+
+// maxOmit is how many spans fit a correction's entry, with room to spare.
+const maxOmit = 1 << 13
+
+// nextToOmit returns those of some gaps that one more correction is to leave out. A
+// segment that has lost a stripe may have too many for one, and then takes several.
+func (p plan) nextToOmit(gaps []span) []span {
+	if len(gaps) > maxOmit {
+		gaps = slices.DeleteFunc(slices.Clone(gaps), func(s span) bool { return p.omits(s.From) && p.omits(s.To-1) })
+	}
+	return gaps[:min(len(gaps), maxOmit)]
 }
 
 func (p plan) has(c correction) bool {
@@ -148,7 +163,7 @@ func (r *Replica[R]) adopt(p plan) (changed bool, err error) {
 var errUnplanned = errors.New("the log has a correction")
 
 // passCorrection moves past a correction's entry. The lock is held for writing.
-func (r *Replica[R]) passCorrection(body []byte, hash uint64) error {
+func (r *Replica[R]) passCorrection(body []byte, hash uint64, at time.Time) error {
 	c, valid := parseCorrection(body, r.Position, r.AfterCorrection)
 	planned := r.Plan.has(c)
 	if valid && !planned && !r.Plan.omits(c.Position) {
@@ -160,9 +175,13 @@ func (r *Replica[R]) passCorrection(body []byte, hash uint64) error {
 	}
 	r.config.Logger.Warn("entries have been left out of the database", "omitted", fmt.Sprint(c.Omit), "correction", c.Position)
 	r.Plan, r.History = r.Plan.from(r.Position), fold(r.History, hash)
-	r.unchecked, r.turn.urgent = true, true
+	r.unchecked, r.turn.urgent, r.Recent = true, true, nil
+	clear(r.damaged)
 	r.proposals.skipTo(r.Position, errCorrected)
 	r.batch.Correction = c.Position
+	if c.Dated {
+		r.batch.CorrectionTime = at
+	}
 	return r.applyBatch()
 }
 
@@ -174,6 +193,46 @@ func (r *Replica[R]) obeyCorrection() error {
 	}
 	_, err := r.adopt(ahead.plan())
 	return err
+}
+
+// lately is how many entries at the log's end a replica looks at before it applies any.
+const lately = 256
+
+// skippedLately returns errUnplanned if the log ends with a correction that the replica has yet to pass. An entry
+// that makes Apply hang, or run out of memory, gives the replica no failure after which to look for one.
+func (r *Replica[R]) skippedLately() error {
+	end := lookahead{next: max(r.Position, r.startTail-min(r.startTail, lately))}
+	if end.next < r.startTail && end.extend(r.ctx, r.config.Log, nil) == nil && len(end.corrections) > 0 {
+		return errUnplanned
+	}
+	return nil
+}
+
+// afterFailure goes on if the entry has been skipped, or is yet to be found. A machine that runs a batch as
+// a whole does not say which command failed, and to skip them all would take acknowledged ones away.
+// So the replica goes back, and applies them one at a time.
+func (r *Replica[R]) afterFailure(failure *EntryError) error {
+	err := r.lookForSkip(failure)
+	if err != failure || failure.To-failure.From == 1 || r.singly == (span{failure.From, failure.To}) { // It is that very value.
+		return err
+	}
+	r.config.Logger.Error("a batch has failed; applying its commands again one at a time, to find which", "error", failure)
+	r.mu.Lock()
+	r.singly = span{failure.From, failure.To}
+	checks := r.Checks
+	r.mu.Unlock()
+	reopened, err := r.reopen(r.ctx)
+	if reopened { // A verdict since the last batch stands.
+		r.mu.Lock()
+		r.Checks = checks
+		r.mu.Unlock()
+	} else if err == nil {
+		err = r.rebuild(0)
+	}
+	if err != nil {
+		return errors.Join(failure, err)
+	}
+	return nil
 }
 
 // lookForSkip goes on after a failure if the log has a correction that is new to

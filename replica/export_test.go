@@ -4,12 +4,15 @@ package replica
 func (r *Replica[R]) Supporters() int {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	if len(r.Checks) == 0 {
+		return 0
+	}
 	return r.Checks[len(r.Checks)-1].For
 }
 
 // PretendRestored makes the replica take its log for one whose cluster has been restored from a backup.
 func (r *Replica[R]) PretendRestored() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.cluster++
+	l := *r.lineage.Load()
+	l.own, l.ancestors = l.own+1, []uint64{l.own}
+	r.lineage.Store(&l)
 }

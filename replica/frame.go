@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 )
@@ -117,10 +118,17 @@ func (r *frameReader) next() ([]byte, error) {
 }
 
 // fill never returns io.EOF, which a state machine could take for the snapshot's end.
+// A transfer that breaks says nothing of the snapshot, so it is not damage.
 func (r *frameReader) fill(p []byte) error {
-	_, err := io.ReadFull(r.from, p)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return errDamaged
+	for len(p) > 0 {
+		n, err := r.from.Read(p)
+		switch p = p[n:]; {
+		case err == nil || len(p) == 0:
+		case err == io.EOF:
+			return errDamaged
+		default:
+			return fmt.Errorf("the transfer broke: %v", err) // It may wrap io.EOF.
+		}
 	}
-	return err
+	return nil
 }

@@ -1,12 +1,16 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -19,7 +23,8 @@ import (
 //
 //  1. A replica that comes to the gap says that it is stuck, and gives its checksum.
 //  2. Replicas that hold lost entries write a snapshot, if another confirms their
-//     state. They keep saying so, and the stuck replicas wait for them.
+//     state. They keep saying so, and the stuck replicas wait for them. Those that have
+//     stopped apart first pass each other their [recent] commands. Failing that, they wait for [Vouch].
 //  3. After RecoveryDelay with nothing to wait for, a stuck replica appends a
 //     correction that leaves out what is lost after the newest snapshot.
 //
@@ -32,6 +37,13 @@ type stuck struct {
 	report
 	// Since is the log's tail when the replica came to the gap.
 	Since uint64
+	// Unusable is the furthest snapshot that the replica has tried in vain.
+	Unusable uint64 `json:",omitempty"`
+	// Asks says that another holds lost entries, and that it wants any commands that follow History.
+	Asks    bool   `json:",omitempty"`
+	History uint64 `json:",omitempty"`
+	// Waits says that it keeps all from going on, until it is confirmed or there is a [Vouch].
+	Waits bool `json:",omitempty"`
 }
 
 // saved says that a replica has written a confirmed snapshot, or is writing it.
@@ -39,6 +51,24 @@ type saved struct {
 	Position uint64
 	// Size is the snapshot's, files included, once it is written.
 	Size int64 `json:",omitempty"`
+	// Intended says that nobody has begun it, though there are replicas to confirm it.
+	Intended bool `json:",omitempty"`
+	// Part and Vouched come alone. They have no kinds of their own, on which an older version would stop.
+	Part    *part  `json:",omitempty"`
+	Vouched string `json:",omitempty"`
+}
+
+type announcement struct {
+	position uint64
+	heard    time.Time
+}
+
+// hearSaved needs the lock held for writing.
+func (r *Replica[R]) hearSaved(s saved) {
+	r.SnapshotSize = cmp.Or(max(s.Size, 0), r.SnapshotSize)
+	if !s.Intended && s.Position > 0 && r.Position > r.startTail && s.Position >= r.announced.position {
+		r.announced = announcement{s.Position, time.Now()}
+	}
 }
 
 // recoveryRounds divides RecoveryDelay. The delay is counted in round trips through
@@ -47,12 +77,29 @@ const recoveryRounds = 10
 
 // help answers a stuck replica from beyond the gap. The lock is held for writing.
 func (r *Replica[R]) help(other stuck) {
-	if position := r.saved.Load(); position > other.Position {
+	if r.config.Snapshots == nil {
+		return
+	}
+	r.passOn(other)
+	useless := max(other.Position, other.Unusable)
+	if position := r.saved.Load(); position > useless {
 		r.tell(kindSaved, saved{Position: position})
-	} else if r.turn.began <= other.Since {
+		return
+	}
+	// A claim may have come to nothing: its replica died, or the store failed. So the stuck replica's
+	// every word calls for another, unless one is being written, and it waits as long as two are here to try.
+	written := r.announced.position > useless && time.Since(r.announced.heard) < r.config.RecoveryDelay/2
+	if r.turn.began <= other.Since || !written && len(r.snapshotting) == 0 {
 		r.turn.urgent = true
 	}
+	confirmed := func(c *check) bool { return c.Position > other.Since && (c.For > 1 || r.config.SingleReplica) }
+	if slices.ContainsFunc(r.Checks[max(0, len(r.Checks)-recentChecks):], confirmed) && r.Checks.dispute() == nil {
+		r.tell(kindSaved, saved{Position: r.Position, Intended: true})
+	}
 }
+
+// recentChecks covers the claims whose reports may still be on their way.
+const recentChecks = 4
 
 // A crossing is one replica's attempt to get past a gap.
 type crossing[R any] struct {
@@ -67,6 +114,15 @@ type crossing[R any] struct {
 	lost []span
 	// agrees says, by name, whether each stuck replica at this position has this checksum.
 	agrees map[string]bool
+	// parts has the commands that others have passed on so far, by sender.
+	parts map[uint64]*part
+	// others has the position of each other replica that has been heard, but for those that are outvoted.
+	others map[string]uint64
+	// quiet counts the rounds since there was last anything to wait for.
+	quiet    int
+	unusable uint64
+	// vouched says that an operator has confirmed the replica's state.
+	vouched bool
 	// promised is the furthest snapshot that was announced in this round.
 	promised uint64
 	// saving is the replica's position from when it begins a snapshot, unless that fails.
@@ -85,7 +141,7 @@ func (r *Replica[R]) crossGap() error {
 		r.Position = min(omitted.To, next)
 		return nil
 	}
-	c := &crossing[R]{Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}}
+	c := &crossing[R]{Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}, others: map[string]uint64{}, parts: map[uint64]*part{}}
 	if err := c.ahead.extend(r.ctx, r.config.Log, nil); err != nil {
 		return unlessTrimmed(err)
 	}
@@ -96,22 +152,24 @@ func (r *Replica[R]) crossGap() error {
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	defer cancel()
-	for round, quiet := 1, 0; ; round++ {
+	for round := 1; ; round++ {
 		if moved, err := r.adopt(c.ahead.plan()); moved {
 			return err
 		}
+		if moved, err := c.applyPassed(); moved {
+			return err
+		}
 		moved, err := c.lookAtStore()
-		if moved || errors.Is(err, ErrNoSnapshot) || errors.Is(err, ErrWrongSnapshot) {
+		if moved || errors.Is(err, ErrNoSnapshot) {
 			return unlessTrimmed(err)
 		}
-		if err == nil {
-			// Half the delay passes first, so that replicas which disagree are heard.
-			if (round > recoveryRounds/2 || r.config.SingleReplica) && c.worthSaving() {
-				c.save(ctx, &writing)
-			}
-			err = c.exchange(quiet >= recoveryRounds || quiet > 0 && r.config.SingleReplica)
+		// Half the delay passes first, so that replicas which disagree are heard.
+		holding := (round > recoveryRounds/2 || r.config.SingleReplica) && c.holds() && c.confirmed()
+		if holding && err == nil {
+			c.save(ctx, &writing)
 		}
-		quiet++
+		err = cmp.Or(err, c.exchange(holding, err == nil && (c.quiet >= recoveryRounds || c.quiet > 0 && r.config.SingleReplica)))
+		c.quiet++
 		switch {
 		case errors.Is(err, client.ErrTrimmed), r.ctx.Err() != nil:
 			return nil
@@ -119,10 +177,15 @@ func (r *Replica[R]) crossGap() error {
 			if _, err := r.config.Log.Tail(r.ctx); err != nil { // It is the log, not the store, that has failed.
 				return err
 			}
-			quiet = 0
+			c.quiet = 0
 			r.config.Logger.Warn("cannot get past the lost entries yet; trying again", "error", err)
+		case c.waits():
+			if c.quiet = 0; round%recoveryRounds == 0 {
+				r.config.Logger.Error("replicas hold lost entries, but cannot confirm each other's states; start any others, or choose one, usually the furthest",
+					"position", c.Position, "others", c.others, "to_choose_this_one", fmt.Sprintf("switchyard db vouch %s %s", r.config.Log.Name(), r.config.Name))
+			}
 		case c.promised > c.lost[0].From:
-			quiet = 0
+			c.quiet = 0
 			r.config.Logger.Info("waiting for a snapshot that holds lost entries; if replicas do not share a store, copy it here",
 				"snapshot", fmt.Sprintf(snapshotName, c.promised))
 		}
@@ -147,7 +210,19 @@ func (r *Replica[R]) endOfGap() (uint64, error) {
 // lookAtStore restores a snapshot that is further on than the replica, if there is
 // one. Otherwise it works out what would be lost if the replica decided now.
 func (c *crossing[R]) lookAtStore() (moved bool, err error) {
-	err = c.restore(c.ctx, c.Position+1)
+	bounds, err := c.bounds(c.ctx)
+	if err != nil {
+		return false, err
+	}
+	held, err := c.takeStock(c.ctx)
+	if err != nil {
+		return false, err
+	}
+	least := c.Position + 1
+	if !c.confirmed() && slices.Contains(slices.Collect(maps.Values(c.agrees)), false) {
+		least = c.Position // A snapshot of this very position is confirmed, and the replica's own state is contradicted.
+	}
+	c.unusable, err = c.restoreAmong(c.ctx, held, least, c.restoreIfIntact)
 	switch {
 	case err == nil:
 		return true, nil
@@ -160,17 +235,12 @@ func (c *crossing[R]) lookAtStore() (moved bool, err error) {
 		return false, fmt.Errorf("%w: after a loss the other replicas went on from %s; give this replica that snapshot or a later one",
 			ErrNoSnapshot, fmt.Sprintf(snapshotName, chosen.From))
 	}
-	positions, err := c.snapshots(c.ctx)
-	if err != nil {
-		return false, err
-	}
-	bounds, err := c.config.Log.Bounds(c.ctx)
-	if err != nil {
-		return false, err
-	}
-	base := uint64(0)
+	base, positions := uint64(0), held.usable()
 	if i := slices.IndexFunc(positions, func(p uint64) bool { return p <= c.Position && c.Plan.fits(p) }); i >= 0 {
 		base = positions[i]
+	}
+	if len(held.unreadable) > 0 && held.unreadable[0] > base { // It may hold what a correction would give up.
+		return false, held.failure
 	}
 	if base < bounds.TrimPoint { // Nobody could rebuild any other state than this replica's.
 		base = c.Position
@@ -189,9 +259,36 @@ func (c *crossing[R]) lookAtStore() (moved bool, err error) {
 	return false, nil
 }
 
-// worthSaving reports whether the replica holds lost entries that no snapshot has,
-// in a state that is confirmed.
-func (c *crossing[R]) worthSaving() bool {
+// restoreIfIntact reads a snapshot through before a machine in memory drops its state for it,
+// since that state may hold lost entries. It tries a damaged one only once.
+func (c *crossing[R]) restoreIfIntact(ctx context.Context, name string) (err error) {
+	if c.damaged[name] {
+		return errDamaged
+	}
+	defer func() { c.damaged[name] = errors.Is(err, errDamaged) }()
+	if _, durable := c.machine.(Durable); !durable && !c.misfits[name] {
+		_, source, err := c.open(ctx, name)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(io.Discard, source)
+		if source.body.Close(); err != nil {
+			return err
+		}
+	}
+	return c.restoreFrom(ctx, name)
+}
+
+// holds reports whether the replica has lost entries that no snapshot has, in a state that it could save.
+func (c *crossing[R]) holds() bool {
+	return c.canSave() && c.Position > c.lost[0].From
+}
+
+func (c *crossing[R]) canSave() bool {
+	return c.config.Snapshots != nil && c.lost != nil && len(c.Plan) == 0 && c.Checks.dispute() == nil
+}
+
+func (c *crossing[R]) confirmed() bool {
 	tally := check{For: 1}
 	for _, agrees := range c.agrees {
 		if agrees {
@@ -200,8 +297,20 @@ func (c *crossing[R]) worthSaving() bool {
 			tally.Against++
 		}
 	}
-	confirmed := tally.For > tally.Against && (tally.For > 1 || c.config.SingleReplica)
-	return c.config.Snapshots != nil && c.Position > c.lost[0].From && confirmed && len(c.Plan) == 0 && c.Checks.dispute() == nil
+	return c.vouched || tally.For > tally.Against && (tally.For > 1 || c.config.SingleReplica)
+}
+
+// waits reports whether the replica keeps all from going on. To give its lost entries
+// up would lose acknowledged commands, and to take its word might give all a wrong state.
+func (c *crossing[R]) waits() bool { return c.holds() && c.anotherHolds() && !c.confirmed() }
+
+// asks reports whether the replica wants the others' commands. It still does once a snapshot has its own, for a further replica may come late.
+func (c *crossing[R]) asks() bool {
+	return (c.holds() || c.canSave() && c.base > 0 && c.base == c.Position) && c.anotherHolds()
+}
+
+func (c *crossing[R]) anotherHolds() bool {
+	return slices.Max(append(slices.Collect(maps.Values(c.others)), 0)) > c.lost[0].From
 }
 
 // save starts to write a snapshot of the state, unless that is under way.
@@ -223,11 +332,14 @@ func (c *crossing[R]) save(ctx context.Context, writing *sync.WaitGroup) {
 }
 
 // exchange is one round trip through the log: the replica has its say, and hears the others.
-func (c *crossing[R]) exchange(decide bool) error {
-	own, newest := c.ownReport(), max(c.base, c.saving.Load())
-	messages := [][]byte{encodeMessage(kindStuck, stuck{own, c.since}), encodeMessage(kindSaved, saved{Position: newest})}
+func (c *crossing[R]) exchange(holding, decide bool) error {
+	own, newest, waits := c.ownReport(), max(c.base, c.saving.Load()), c.waits()
+	if holding || waits { // The others wait even while the store fails.
+		newest = c.Position
+	}
+	messages := [][]byte{encodeMessage(kindStuck, stuck{own, c.since, c.unusable, c.asks(), c.History, waits}), encodeMessage(kindSaved, saved{Position: newest, Intended: waits})}
 	if decide && newest <= c.lost[0].From {
-		messages = [][]byte{encodeMessage(kindCorrection, correction{Omit: c.lost, MadeAt: c.ahead.next})}
+		messages = [][]byte{encodeMessage(kindCorrection, correction{Omit: c.Plan.nextToOmit(c.lost), MadeAt: c.ahead.next, Dated: true})}
 	}
 	if _, err := c.messages.Append(c.ctx, client.Batch{Entries: messages}); err != nil {
 		return err
@@ -237,13 +349,24 @@ func (c *crossing[R]) exchange(decide bool) error {
 		switch k {
 		case kindSaved:
 			if other, ok := parseMessage[saved](body); ok {
-				c.promised = max(c.promised, other.Position)
+				c.promised, c.vouched = max(c.promised, other.Position), c.vouched || other.Vouched == own.Name
+				if other.Part != nil {
+					c.hearPart(other.Part)
+				}
 			}
-		case kindStuck:
+		case kindStuck, kindReport: // A report comes from beyond the gap.
 			other, ok := parseMessage[stuck](body)
-			if ok && other.Position == own.Position && other.Version == own.Version && other.Name != own.Name && !other.Outvoted {
+			if !ok || other.Name == own.Name || other.Outvoted {
+				return
+			}
+			if other.Position == own.Position && other.Version == own.Version {
 				c.agrees[other.Name] = other.Checksum == own.Checksum
 			}
+			c.passOn(other)
+			if _, known := c.others[other.Name]; !known && c.lost != nil && other.Position > c.lost[0].From {
+				c.quiet = 0 // It holds lost entries, and needs time to save them.
+			}
+			c.others[other.Name] = other.Position
 		}
 	})
 }

@@ -20,11 +20,24 @@ import (
 // A fragile database can have its log put on some nodes, which are then lost.
 type fragile struct {
 	*database
-	nodes *switchyardtest.Cluster
+	nodes operated
 	// The log has a replica on each node that is safe, or on each that is doomed.
 	safe, doomed []string
 	// segmentBytes is the size at which secure segments roll.
 	segmentBytes uint64
+}
+
+// An operated cluster has an operator, who vouches for the disks that it restarts. A log's only replica waits for that while a node is down.
+type operated struct {
+	*switchyardtest.Cluster
+	t *testing.T
+}
+
+func (c operated) Restart(names ...string) {
+	c.Cluster.Restart(names...)
+	for _, name := range names {
+		require.Eventually(c.t, func() bool { return c.Client().VouchNode(c.t.Context(), name) == nil }, time.Minute, 10*time.Millisecond)
+	}
 }
 
 // newFragile makes a log with one replica, so that a loss takes only one node.
@@ -39,7 +52,7 @@ func newFragileOn(t *testing.T, config replica.Config, safe, doomed []string, op
 		config.RecoveryDelay = 200 * time.Millisecond
 	}
 	layout := &api.Layout{Replicas: uint32(len(safe)), Nodes: safe}
-	return &fragile{database: newDatabaseWith(t, nodes.Client(), config, layout), nodes: nodes, safe: safe, doomed: doomed}
+	return &fragile{database: newDatabaseWith(t, nodes.Client(), config, layout), nodes: operated{nodes, t}, safe: safe, doomed: doomed}
 }
 
 func isOn(segment *api.Segment, nodes []string) bool {
@@ -110,6 +123,33 @@ func TestWithNoSnapshotsReplicasGoOnFromWhatTheLogStillHas(t *testing.T) {
 	require.Equal(t, 1, fresh.tally.corrections)
 }
 
+func TestReplicasApplyWhatIsLeftBetweenTheHolesOfASegment(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{})
+	first := db.start(new(tally))
+	both := []string{"n1", "n4"}
+	db.swap(&api.Layout{Protocol: "striped", Stripes: 2, Nodes: both, Pin: new(true)})
+	first.add(40)
+	first.Close()
+	db.swap(&api.Layout{Protocol: "quorum", Nodes: db.safe, Pin: new(false)})
+	db.nodes.Kill(db.doomed...)
+	chain, err := db.config.Log.Chain(db.ctx)
+	require.NoError(t, err)
+	for _, segment := range chain.Segments {
+		db.await("the loss is accepted", func() bool {
+			if segment.End != nil {
+				_, err = db.config.Log.AcceptLoss(db.ctx, segment.Number, 0)
+			}
+			return err == nil
+		})
+	}
+
+	a, b := db.start(new(tally)), db.start(new(tally))
+	require.Greater(t, a.count(), 2, "only the commands before the first hole are left")
+	require.Less(t, a.count(), 40)
+	db.requireAlike(a.count(), a, b)
+}
+
 func TestReplicasSaveWhatTheLogHasLost(t *testing.T) {
 	t.Parallel()
 	db := newFragile(t, replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true, RecoveryDelay: 2 * time.Second})
@@ -128,7 +168,11 @@ func TestReplicasSaveWhatTheLogHasLost(t *testing.T) {
 	fresh := db.start(new(tally))
 	db.awaitServing(a, b)
 	db.requireAlike(7, a, b, fresh, db.startDisk("d", d))
-	require.Equal(t, 1, a.tally.corrections)
+	// Any one of them may restore a snapshot from after the correction, in place of applying that.
+	require.Equal(t, 1, max(a.tally.corrections, b.tally.corrections, fresh.tally.corrections))
+	for _, m := range []member{a, b} {
+		require.True(t, m.tally.corrections == 1 || m.tally.restored == 7, "%d corrections, and a snapshot of %d", m.tally.corrections, m.tally.restored)
+	}
 }
 
 func TestAStateThatNobodyConfirmsIsNotChosen(t *testing.T) {

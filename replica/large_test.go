@@ -90,6 +90,25 @@ func TestSnapshotsWaitForAReplicaThatIsFetchingOneAndCommandsDoNot(t *testing.T)
 	require.Eventually(t, func() bool { return db.snapshotCount() == 2 }, testTimeout*3/4, 10*time.Millisecond, "the request was not taken back")
 }
 
+func TestAReplicaThatCatchesUpInUnderFiveSecondsPutsNoSnapshotOff(t *testing.T) {
+	t.Parallel()
+	store := &slowStore{Store: blob.Directory(t.TempDir()), onPiece: func() error { time.Sleep(time.Second); return nil }}
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, SingleReplica: true})
+	files, old := db.startCabinet("old")
+	files.file(t, "table", []byte("rows"))
+	old.snapshot()
+
+	began := time.Now()
+	db.startCabinet("fresh")
+	if took := time.Since(began); took >= 5*time.Second {
+		t.Skip("the machine is so busy that the start took", took)
+	}
+	for entry, err := range db.config.Log.Read(db.ctx) {
+		require.NoError(t, err)
+		require.NotContains(t, string(entry.Data), "\xffSR\x08"+`{"Name":"fresh"`)
+	}
+}
+
 func TestAFetchOutlastsBrokenTransfersAndBlocksNoCaller(t *testing.T) {
 	t.Parallel()
 	var gets atomic.Int64

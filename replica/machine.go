@@ -67,6 +67,8 @@ type Batch[R any] struct {
 	// states that no longer lead to this one, so a machine that gives out numbers,
 	// such as revisions, moves them beyond any that earlier positions can have given.
 	Correction uint64
+	// CorrectionTime is that entry's, for numbers that positions do not bound. It is zero if the correction's author did not ask for it.
+	CorrectionTime time.Time
 
 	commands []Command[R]
 	// finished counts the commands that the machine has moved on from.
@@ -103,7 +105,7 @@ func (b *Batch[R]) Commands() iter.Seq[*Command[R]] {
 }
 
 // AppliedPosition says how far the state has come once the batch is applied, with the
-// checksum of the commands so far. It is a few hundred bytes, for a [Durable]
+// checksum of the commands so far and the last few of them. It is about 3 KiB, for a [Durable]
 // machine to save.
 func (b *Batch[R]) AppliedPosition() []byte { return b.applied.encode() }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -52,14 +51,9 @@ func (r *Replica[R]) reachTail(ctx context.Context) error {
 	if err := r.Err(); err != nil {
 		return err
 	}
-	bounds, err := r.config.Log.Bounds(ctx)
+	bounds, err := r.bounds(ctx)
 	if err != nil {
 		return err
-	}
-	// A replica that was cut off may hear the new log's short tail before it hears of the deletion.
-	if bounds.LogId != r.logID {
-		r.stop(fmt.Errorf("%w: %w: the log has been deleted, and another has its name", ErrStopped, client.ErrNoSuchLog))
-		return r.Err()
 	}
 	return r.await(ctx, bounds.Tail)
 }

@@ -24,8 +24,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
@@ -41,6 +39,9 @@ type Config struct {
 	Name string
 	// SingleReplica says that the database has no other replica, so that this one
 	// writes snapshots and trims with nobody to confirm its state.
+	//
+	// It is off because a state that has gone wrong would then be saved with nobody to contradict it. Set it only if there will be
+	// no second replica. No gain in speed was measured. See journal/outvoting.md.
 	SingleReplica bool
 
 	// Snapshots is where snapshots are kept, apart from any other database's.
@@ -48,7 +49,8 @@ type Config struct {
 	// replays the whole log when it starts.
 	Snapshots blob.Store
 	// Cursor names the cursor that guards those snapshots, by default "snapshots".
-	// Replicas must have the same one if they share a store, and only then.
+	// Replicas must have the same one if they share a store, and only then. Begin any
+	// other name with "snapshots.", or a policy that limits cursors will overrule it.
 	Cursor string
 	// A snapshot is due after SnapshotBytes of commands, or after SnapshotInterval if
 	// there were any, by default five minutes. Without SnapshotBytes both go by the
@@ -57,6 +59,9 @@ type Config struct {
 	SnapshotBytes    int64
 	SnapshotInterval time.Duration
 	// Trim trims the log behind the snapshots. A new replica then needs them to start.
+	//
+	// That bounds the log's size; nothing was measured. It is off because the snapshots become the only copy of what is trimmed.
+	// Set it once they are in a durable store that every replica reaches. See journal/replica.md.
 	Trim bool
 
 	// ReportInterval is how often the replicas compare their checksums, while
@@ -93,7 +98,7 @@ type Replica[R any] struct {
 	// startTail is the log's tail when the replica started.
 	startTail uint64
 	logID     uint64
-	cluster   uint64 // as in a snapshot's header
+	lineage   atomic.Pointer[lineage]
 	// saved is the position of the newest snapshot that the replica knows its store to
 	// have, or that it is writing.
 	saved atomic.Uint64
@@ -132,6 +137,12 @@ type Replica[R any] struct {
 	restores int
 	// misfits names the snapshots that have restored to the wrong digest.
 	misfits map[string]bool
+	// damaged names those that have failed their checksums since the last correction.
+	damaged map[string]bool
+	// announced is the last that another replica has said it has written, or is writing.
+	announced announcement
+	// singly is the entries of a batch that has failed as a whole, which are applied one at a time.
+	singly span
 }
 
 // Start brings machine up to the log's tail, and then keeps it there. Unless it is
@@ -148,7 +159,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 		return nil, errors.New("a durable replica needs a name, or it would take its own earlier reports for another's")
 	}
 	config.Name = cmp.Or(config.Name, rand.Text()[:8])
-	config.Cursor = cmp.Or(config.Cursor, "snapshots")
+	config.Cursor = cmp.Or(config.Cursor, api.SnapshotsCursor)
 	config.SnapshotInterval = cmp.Or(config.SnapshotInterval, 5*time.Minute)
 	config.ReportInterval = cmp.Or(config.ReportInterval, DefaultReportInterval)
 	config.RecoveryDelay = cmp.Or(config.RecoveryDelay, DefaultRecoveryDelay)
@@ -158,12 +169,11 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	if err != nil {
 		return nil, err
 	}
-	// A later log of the same name is another database, which must get none of this one's commands.
-	own := []client.WriterOption{client.Independent(), client.OnlyLog(bounds.LogId)}
+	config.Log = config.Log.Only(bounds.LogId) // A later log of the same name is another database.
 	r := &Replica[R]{
-		config: config, machine: machine, writer: config.Log.NewWriter(own...), messages: config.Log.NewWriter(own...),
+		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
 		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
-		behind: map[string]time.Time{},
+		behind: map[string]time.Time{}, damaged: map[string]bool{},
 	}
 	r.proposals.init()
 	r.judge()
@@ -176,13 +186,14 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	r.running.Go(r.callChecks)
 	if config.Snapshots != nil {
 		r.running.Go(r.takeTurns)
+		r.running.Go(r.watchSnapshots)
 	}
 	return r, nil
 }
 
 func (r *Replica[R]) catchUp(ctx context.Context, bounds *api.TailResponse) error {
 	r.startTail, r.logID, r.LogID = bounds.Tail, bounds.LogId, bounds.LogId
-	r.cluster = xxhash.Sum64String(bounds.ClusterId)
+	r.learnLineage(bounds)
 	r.catchingUp.Add(1)
 	defer r.catchingUp.Add(-1)
 	if r.config.Snapshots != nil {

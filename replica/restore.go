@@ -57,23 +57,30 @@ func (r *Replica[R]) guardSnapshots(ctx context.Context) error {
 	}
 	positions := held.own
 	if len(positions) == 0 {
-		positions = held.foreign
+		positions = held.inherited
 	}
 	if len(positions) > 0 {
 		r.saved.Store(positions[0])
 	}
-	return r.setCursor(ctx, min(r.Position, oldestKept(positions)))
+	// It is usually in place. To set it all the same would have every start wait for the nodes' disks.
+	wanted := min(r.Status().Position, oldestKept(positions))
+	cursors, _ := r.config.Log.Cursors(ctx, r.config.Cursor)
+	if at, exists := cursors[r.config.Cursor]; exists && at == wanted {
+		return nil
+	}
+	return r.setCursor(ctx, wanted)
 }
 
 // rebuild replaces the state with one at or after least from which the plan can be
 // carried out. It waits for a store that is down.
 func (r *Replica[R]) rebuild(least uint64) error {
 	for {
-		bounds, err := r.config.Log.Bounds(r.ctx)
-		if err != nil {
+		bounds, err := r.bounds(r.ctx)
+		if err == nil {
+			err = r.restoreOrReset(r.ctx, max(least, bounds.TrimPoint))
+		} else if !lockedOut(err) {
 			return err
 		}
-		err = r.restoreOrReset(r.ctx, max(least, bounds.TrimPoint))
 		if err == nil || errors.Is(err, ErrNoSnapshot) || errors.Is(err, ErrWrongSnapshot) {
 			return err
 		}
@@ -112,28 +119,50 @@ func (r *Replica[R]) restore(ctx context.Context, least uint64) error {
 	if err != nil {
 		return err
 	}
-	positions := slices.Concat(held.own, held.foreign)
+	_, err = r.restoreAmong(ctx, held, least, r.restoreFrom)
+	return err
+}
+
+// restoreAmong also returns the furthest snapshot that it has failed to use.
+func (r *Replica[R]) restoreAmong(ctx context.Context, held holdings, least uint64, from func(context.Context, string) error) (failed uint64, err error) {
 	err = fmt.Errorf("%w, %d: give this replica the snapshots that the log was trimmed behind", ErrNoSnapshot, least)
-	for _, position := range positions {
-		if position < least || !r.Plan.fits(position) {
+	if held.stranger != "" {
+		err = held.errStranger()
+	} else if len(held.foreign) > len(held.inherited) {
+		err = fmt.Errorf("%w; the store has some of a cluster that this one is not known to be restored from: delete those of any rehearsal", err)
+	}
+	wanted := func(position uint64) bool { return position >= least && r.Plan.fits(position) }
+	var passing error // A failure that may pass outweighs the others, on which a replica gives up.
+	if i := slices.IndexFunc(held.unreadable, wanted); i >= 0 {
+		failed, passing = held.unreadable[i], held.failure
+	}
+	for _, position := range slices.Concat(held.own, held.inherited) {
+		if !wanted(position) {
 			continue
 		}
 		name := fmt.Sprintf(snapshotName, position)
-		if err = r.restoreFrom(ctx, name); err == nil {
+		failure := from(ctx, name)
+		if failure == nil {
 			r.config.Logger.Info("restored a snapshot", "position", position)
-			return nil
+			return 0, nil
 		}
-		if errors.Is(err, blob.ErrNotFound) {
-			if now, _ := r.snapshots(ctx); !slices.Contains(now, position) { // Newer ones have replaced it.
-				return r.restore(ctx, least)
+		if errors.Is(failure, blob.ErrNotFound) {
+			if now, err := r.takeStock(ctx); err == nil && !slices.Contains(now.usable(), position) { // Newer ones have replaced it.
+				return r.restoreAmong(ctx, now, least, from)
 			}
 		}
-		if err = fmt.Errorf("restore %s: %w", name, err); errors.Is(err, ErrWrongSnapshot) && !errors.Is(err, errWrongDigest) && !slices.Contains(held.foreign, position) {
-			break
+		failed, failure = max(failed, position), fmt.Errorf("restore %s: %w", name, failure)
+		switch {
+		case errors.Is(failure, errDamaged), errors.Is(failure, errWrongDigest):
+			err = failure
+		case !errors.Is(failure, ErrWrongSnapshot):
+			passing = failure
+		case slices.Contains(held.own, position):
+			return failed, failure
 		}
-		r.config.Logger.Warn("cannot use a snapshot", "error", err)
+		r.config.Logger.Warn("cannot use a snapshot", "error", failure)
 	}
-	return err
+	return failed, cmp.Or(passing, err)
 }
 
 // open reads a snapshot up to the state machine's bytes. The caller closes the source's body.

@@ -43,7 +43,7 @@ func Skip(ctx context.Context, log *client.Log, from, to uint64) (position uint6
 		case to > bounds.Tail:
 			return 0, fmt.Errorf("position %d is not written yet: the tail is %d", to-1, bounds.Tail)
 		}
-		position, err := log.Append(ctx, encodeMessage(kindCorrection, correction{Omit: []span{{from, to}}, MadeAt: bounds.Tail}))
+		position, err := log.Only(bounds.LogId).Append(ctx, encodeMessage(kindCorrection, correction{Omit: []span{{from, to}}, MadeAt: bounds.Tail, Dated: true}))
 		if err != nil {
 			return 0, err
 		}

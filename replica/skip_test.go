@@ -147,3 +147,17 @@ func TestNoForgedMessageEndsADatabase(t *testing.T) {
 	db.skip(position, db.tail())
 	require.Equal(t, 6, m.count())
 }
+
+// An entry that makes Apply hang gives no error, so the operator kills the replicas and skips it.
+func TestAReplicaThatStartsAfterASkipNeverTriesTheEntry(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
+	endless := db.append(command("add"), command("endless"), command("add")) + 1
+	db.skip(endless, endless+1)
+	db.requireAlike(2, db.start(&tally{refuse: func(command string) error {
+		if command == "endless" {
+			t.Error("the replica has tried the entry")
+		}
+		return nil
+	}}))
+}

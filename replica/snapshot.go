@@ -23,7 +23,7 @@ const snapshotFormat = 5
 // bytes, all in frames.
 type header struct {
 	Format uint64
-	// Cluster is a hash of the ID of the cluster whose log it is of. See [holdings].
+	// Cluster is a hash of the ID of the cluster whose log it is of. See [lineage].
 	Cluster uint64
 	Point   point
 	Digest  Digest
@@ -50,7 +50,7 @@ func (r *Replica[R]) capture() capture {
 		release = sync.OnceFunc(image.Release)
 	}
 	image.Release = release
-	return capture{header{Format: snapshotFormat, Cluster: r.cluster, Point: r.point, Digest: r.digest}, image, err}
+	return capture{header{Format: snapshotFormat, Cluster: r.lineage.Load().own, Point: r.point, Digest: r.digest}, image, err}
 }
 
 // An attempt is filled in when the replica comes to its own claim, and that has won.
@@ -158,8 +158,8 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 	}
 	if held, err := r.ownSnapshots(ctx); err != nil {
 		return err
-	} else if slices.Contains(held.foreign, c.Point.Position) {
-		return fmt.Errorf("another cluster has a snapshot at position %d in the same store", c.Point.Position)
+	} else if slices.Contains(slices.Concat(held.foreign, held.unreadable), c.Point.Position) {
+		return fmt.Errorf("the store has a snapshot at position %d that may be another cluster's", c.Point.Position)
 	}
 	began := time.Now()
 	u, err := r.upload(ctx, c.image.Dir, c.Point.Position)
@@ -180,7 +180,13 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 		}
 		to.CloseWithError(err)
 	}()
-	err = r.config.Snapshots.Put(ctx, fmt.Sprintf(snapshotName, c.Point.Position), from)
+	putting, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	stall := time.AfterFunc(storePatience, func() { giveUp(fmt.Errorf("the store has taken nothing for %v", storePatience)) })
+	defer stall.Stop()
+	if err = r.config.Snapshots.Put(putting, fmt.Sprintf(snapshotName, c.Point.Position), watchedReader{from, stall}); err != nil {
+		err = cmp.Or(context.Cause(putting), err)
+	}
 	from.Close()
 	<-written
 	if err != nil {
@@ -192,9 +198,21 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 			size += p.Size
 		}
 	}
-	r.tell(kindSaved, saved{c.Point.Position, size})
+	r.tell(kindSaved, saved{Position: c.Point.Position, Size: size})
 	r.config.Logger.Info("wrote a snapshot", "position", c.Point.Position, "bytes", size, "took", time.Since(began))
 	return nil
+}
+
+// A watchedReader runs a timer between its reads.
+type watchedReader struct {
+	io.Reader
+	stall *time.Timer
+}
+
+func (w watchedReader) Read(p []byte) (int, error) {
+	w.stall.Stop()
+	defer w.stall.Reset(storePatience)
+	return w.Reader.Read(p)
 }
 
 func (c capture) writeTo(w io.Writer, files []file) error {

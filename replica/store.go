@@ -1,13 +1,18 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 // A store holds only snapshots that were confirmed before they were written. So any
@@ -28,6 +33,13 @@ func (r *Replica[R]) release(ctx context.Context) error {
 	}
 	positions := held.own
 	oldest := oldestKept(positions)
+	// The trim is asked for at once, since the cursor may take seconds to move. If this replica stops
+	// meanwhile, the next one to start moves the cursor, and the log carries the trim out.
+	if r.config.Trim && len(positions) >= kept {
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		asking.Go(func() { _, _ = r.config.Log.Trim(ctx, oldest) }) // It is asked for again below.
+	}
 	if err := r.setCursor(ctx, oldest); err != nil {
 		return err
 	}
@@ -35,10 +47,17 @@ func (r *Replica[R]) release(ctx context.Context) error {
 		return nil
 	}
 	if r.config.Trim {
-		_, err = r.config.Log.Trim(ctx, oldest)
+		err = insist(ctx, func() error {
+			_, err := r.config.Log.Trim(ctx, oldest)
+			return err
+		})
 	}
 	for _, position := range positions[kept:] {
 		err = errors.Join(err, r.config.Snapshots.Delete(ctx, fmt.Sprintf(snapshotName, position)))
+	}
+	if held.failure != nil {
+		r.config.Logger.Warn("the store has a snapshot that cannot be read, so no files are deleted from it; if that lasts, delete the snapshot", "error", held.failure)
+		return err
 	}
 	if len(held.foreign) > 0 { // Their cluster may be in the middle of writing another.
 		r.config.Logger.Warn("the store has snapshots of another cluster, so no files are deleted from it; if that cluster is gone, delete its snapshots",
@@ -48,13 +67,25 @@ func (r *Replica[R]) release(ctx context.Context) error {
 	return errors.Join(err, r.collect(ctx, positions[:kept]))
 }
 
-// setCursor may race with another replica's and set the cursor back, which only
-// holds the trim a little longer.
+// setCursor may race with another replica's and set the cursor back, which only holds the trim a little longer.
+// If the position is trimmed, the cursor may not exist yet, so it goes to the trim point and guards what is left.
 func (r *Replica[R]) setCursor(ctx context.Context, position uint64) error {
-	if err := r.config.Log.SetCursor(ctx, r.config.Cursor, position); err != nil && !errors.Is(err, client.ErrTrimmed) {
+	err := insist(ctx, func() error { return r.config.Log.SetCursor(ctx, r.config.Cursor, position) })
+	if trimmed, _ := errors.AsType[*api.Error](err); errors.Is(err, client.ErrTrimmed) && trimmed.Value > position {
+		return r.setCursor(ctx, trimmed.Value)
+	} else if err != nil {
 		return fmt.Errorf("set the cursor: %w", err)
 	}
 	return nil
+}
+
+// insist repeats a change that had no answer, and that another replica's has overtaken.
+func insist(ctx context.Context, change func() error) error {
+	for {
+		if err := change(); !errors.Is(err, client.ErrUnknown) || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 func oldestKept(positions []uint64) uint64 {
@@ -66,17 +97,34 @@ func oldestKept(positions []uint64) uint64 {
 
 // holdings are the positions of a store's snapshots, newest first.
 //
-// A restore of the metadata keeps a log's ID, so the restored database starts from the snapshots of the
-// cluster before. But the restore may be a rehearsal, beside a live cluster that needs them. So a replica
-// deletes, trims behind and builds on only its own cluster's snapshots, and restores from those first.
+// Another cluster may be a live one that needs its snapshots: see [lineage]. So a replica deletes,
+// trims behind and builds on only its own cluster's, and restores from those first.
 type holdings struct {
 	own, foreign []uint64
+	// inherited are those of foreign that the replica may restore.
+	inherited []uint64
+	// unreadable may be anybody's, and may be intact. They are neither relied on nor deleted. failure says why for one of them.
+	unreadable []uint64
+	failure    error
 	// stranger is the name of a snapshot of another log, if there is one.
 	stranger string
 }
 
+// usable returns the snapshots that may be this database's, as far as their headers show.
+func (h holdings) usable() []uint64 {
+	return slices.SortedFunc(slices.Values(slices.Concat(h.own, h.inherited)), func(a, b uint64) int { return cmp.Compare(b, a) })
+}
+
+func (h holdings) newest() uint64 { return slices.Max(append(h.usable(), 0)) }
+
+// storePatience is how long a store may take over a listing and a few headers, or stand still in a write, before it counts as down.
+const storePatience = 2 * time.Minute
+
 func (r *Replica[R]) takeStock(ctx context.Context) (held holdings, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
 	positions, err := r.snapshots(ctx)
+	lineage, others := r.lineage.Load(), map[uint64]bool{}
 	for _, position := range positions {
 		name := fmt.Sprintf(snapshotName, position)
 		h, source, err := r.open(ctx, name)
@@ -85,19 +133,61 @@ func (r *Replica[R]) takeStock(ctx context.Context) (held holdings, _ error) {
 			held.own = append(held.own, position) // No database can restore it.
 			continue
 		case err != nil:
-			return held, fmt.Errorf("look at %s: %w", name, err)
+			held.unreadable, held.failure = append(held.unreadable, position), fmt.Errorf("look at %s: %w", name, err)
+			if ctx.Err() != nil {
+				return held, held.failure
+			}
+			continue
 		}
 		source.body.Close()
 		if h.Point.LogID != r.logID {
 			held.stranger = name
 		}
-		if h.Cluster == r.cluster {
+		if h.Cluster == lineage.own {
 			held.own = append(held.own, position)
-		} else {
-			held.foreign = append(held.foreign, position)
+			continue
+		}
+		held.foreign, others[h.Cluster] = append(held.foreign, position), true
+		if slices.Contains(lineage.ancestors, h.Cluster) {
+			held.inherited = append(held.inherited, position)
 		}
 	}
+	if lineage.incomplete && len(others) == 1 && len(held.usable()) == 0 { // There is no choice to get wrong.
+		held.inherited = held.foreign
+	}
 	return held, err
+}
+
+// watchSnapshots makes a snapshot urgent while no replica could start from those in the store, because the
+// log after them has been lost or trimmed. The running replicas then hold the only copies, and nothing else shows it.
+func (r *Replica[R]) watchSnapshots() {
+	var newest uint64
+	for cluster := r.lineage.Load().id; sleep.For(r.ctx, max(r.config.RecoveryDelay/recoveryRounds, time.Second)); {
+		bounds, err := r.bounds(r.ctx)
+		if err != nil {
+			continue
+		}
+		if cluster != bounds.ClusterId && r.guardSnapshots(r.ctx) == nil { // A restore may have lost the cursor.
+			cluster = bounds.ClusterId
+		}
+		needed := max(bounds.TrimPoint, bounds.LostTo)
+		if newest >= needed || r.progress.position.Load() < needed {
+			continue
+		}
+		held, err := r.takeStock(r.ctx)
+		if newest = held.newest(); err != nil || newest >= needed {
+			continue
+		}
+		r.mu.Lock()
+		// Another replica may be writing one, which takes a while.
+		urgent := !r.turn.urgent && (r.turn.began < needed || time.Since(r.turn.since) >= r.config.SnapshotInterval)
+		r.turn.urgent = r.turn.urgent || urgent
+		r.mu.Unlock()
+		if urgent {
+			r.config.Logger.Error("the log no longer reaches back to the newest snapshot; keep the replicas running until they have written another",
+				"snapshot", newest, "log_is_whole_from", needed)
+		}
+	}
 }
 
 // ownSnapshots is takeStock for a replica that is about to change the store, or to trim.
@@ -108,9 +198,13 @@ func (r *Replica[R]) takeStock(ctx context.Context) (held holdings, _ error) {
 func (r *Replica[R]) ownSnapshots(ctx context.Context) (holdings, error) {
 	held, err := r.takeStock(ctx)
 	if err == nil && held.stranger != "" {
-		err = fmt.Errorf("%w: %s comes from another log: give each database a store of its own", ErrWrongSnapshot, held.stranger)
+		err = held.errStranger()
 	}
 	return held, err
+}
+
+func (h holdings) errStranger() error {
+	return fmt.Errorf("%w: %s comes from another log: give each database a store of its own", ErrWrongSnapshot, h.stranger)
 }
 
 // snapshots lists the positions of the snapshots, newest first.

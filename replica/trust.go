@@ -37,7 +37,7 @@ func (r *Replica[R]) judge() {
 	switch {
 	case r.corrupt != nil:
 		why = r.corrupt
-	case r.recovering, len(r.Plan) > 0:
+	case r.retracing():
 		why = ErrRecovering
 	case r.Checks.dispute().outvoted():
 		why = ErrDiverged
@@ -61,10 +61,15 @@ func (r *Replica[R]) judge() {
 	}
 }
 
+// retracing reports whether the state may be other than, or older than, one that the replica has shown.
+func (r *Replica[R]) retracing() bool {
+	return r.recovering || len(r.Plan) > 0 || r.Position < r.singly.From
+}
+
 // publish lets reads see the state as it now is. The lock is held for writing.
 func (r *Replica[R]) publish() {
 	r.judge()
-	if r.corrupt == nil && !r.recovering && len(r.Plan) == 0 {
+	if r.corrupt == nil && !r.retracing() {
 		r.progress.advance(r.Position)
 	}
 }

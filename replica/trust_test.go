@@ -73,8 +73,11 @@ func TestAnOutvotedReplicaSaysNothing(t *testing.T) {
 	requireSilent(wrong)
 
 	// It and its twin, who are known to be wrong, cannot silence a replica that is right.
+	// The twin's report ties each check until b's lands, and a snapshot waits only a ReportInterval for that.
 	db.startAs("twin", fullAt(5))
-	a = db.startAs("a", new(tally))
+	patient := *db
+	patient.config.ReportInterval = replica.DefaultReportInterval
+	a = patient.startAs("a", new(tally))
 	a.awaitRounds()
 	require.Equal(t, 22, a.count())
 

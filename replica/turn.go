@@ -9,7 +9,8 @@ import (
 
 // Replicas that share a store take turns to write snapshots. Each that finds one
 // due appends a claim, and the first claim in the log wins. Nothing but effort
-// rests on that: if the winner dies, the next turn comes all the same.
+// rests on that: if the winner dies, the next turn comes all the same. Where a snapshot
+// must not wait for that, see [Replica.watchSnapshots] and [Replica.help].
 type turn struct {
 	// bytes counts the commands since the last claim that won, which was at since.
 	bytes int64
@@ -75,7 +76,9 @@ func (r *Replica[R]) takeTurns() {
 		began := r.turn.began
 		r.mu.RUnlock()
 		// A later turn does not count, since it has a head start of its own.
+		urgent := false
 		due := func() bool {
+			urgent = r.turn.urgent
 			return r.turn.began == began && r.turn.due(&r.config, r.SnapshotSize, r.anyBehind()) && r.Checks.mayWrite(r.Trust()) == nil
 		}
 		if !r.awaitHeadStart(began, due) {
@@ -85,6 +88,11 @@ func (r *Replica[R]) takeTurns() {
 		if err != nil && !errors.Is(err, errNotMyTurn) && r.ctx.Err() == nil {
 			r.config.Logger.Error("cannot take a snapshot; the log grows until one succeeds", "error", err)
 			sleep.For(r.ctx, time.Second)
+			if urgent && !errors.Is(err, ErrUnconfirmed) {
+				r.mu.Lock()
+				r.turn.urgent = true
+				r.mu.Unlock()
+			}
 		}
 	}
 }

@@ -72,6 +72,7 @@ func run(ctx context.Context, args []string) error {
 	listen := flags.String("listen", "127.0.0.1:8001", "the `host:port` for HTTP")
 	config := replica.Config{Trim: true}
 	flags.Int64Var(&config.SnapshotBytes, "snapshot-every", 0, "the `bytes` of commands between two snapshots (default: by the size of the state)")
+	// See replica.Config.SingleReplica for what this gains, why it is off and when to turn it on, and journal/outvoting.md.
 	flags.BoolVar(&config.SingleReplica, "single", false, "this is the only replica, so it takes snapshots that no other has confirmed")
 	flags.DurationVar(&config.ReportInterval, "check-every", replica.DefaultReportInterval, "how often the replicas compare their checksums")
 	flags.Parse(args)

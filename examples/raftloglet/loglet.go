@@ -4,7 +4,8 @@
 // This file is the loglet, which is a client of that group. segments.go is the
 // group's state machine, and server.go is one of its servers.
 //
-// It is an example. The servers hold every batch in memory, and have no TLS.
+// It is an example. The servers hold every batch in memory, and have no TLS. One that has lost its disk refuses
+// to start, and cannot be replaced. One that starts waits for the others, in case its disk is an older copy: see rejoin.go.
 package raftloglet
 
 import (

@@ -32,6 +32,7 @@ func startGroup(t *testing.T) *group {
 		g.addresses = append(g.addresses, fmt.Sprint("127.0.0.1:", port+2*i))
 	}
 	for i := range g.servers {
+		require.NoError(t, raftloglet.Bootstrap(filepath.Join(g.dir, fmt.Sprint(i)), g.addresses[i], g.addresses))
 		g.start(i)
 	}
 	g.leader()
@@ -48,7 +49,7 @@ func (g *group) start(i int) {
 func (g *group) leader() (i int) {
 	require.Eventually(g.t, func() bool {
 		i = slices.IndexFunc(g.servers, (*raftloglet.Server).Leads)
-		return i >= 0
+		return i >= 0 && !slices.ContainsFunc(g.servers, func(s *raftloglet.Server) bool { return !s.Joined() })
 	}, time.Minute, 10*time.Millisecond)
 	return i
 }

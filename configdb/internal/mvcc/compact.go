@@ -31,16 +31,16 @@ func (s *Store) Compact(revision int64) (*pb.CompactionResponse, error) {
 	return &pb.CompactionResponse{Header: s.header()}, nil
 }
 
-// Leap raises the revision to at least the given one, counted from that of an import,
-// and compacts all before it. Whoever watches or reads from an earlier revision then has
+// Leap raises the revision to at least the given one, counted from base or from that of an import,
+// whichever is higher, and compacts all before it. Whoever watches or reads from an earlier revision then has
 // to list again.
-func (s *Store) Leap(revision int64) {
+func (s *Store) Leap(base, revision int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, g := range s.watches.groups {
 		s.watches.rouseGroup(g, s.revision+1)
 	}
-	s.revision = max(s.revision+1, s.imported+revision)
+	s.revision = max(s.revision+1, max(base, s.imported)+revision)
 	s.compacted, s.leapt = s.revision, s.revision
 }
 

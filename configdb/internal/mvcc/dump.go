@@ -8,6 +8,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
@@ -44,7 +45,7 @@ func (s *Store) Dump() Dump {
 
 // Encode writes the dump as a snapshot, for [Store.Import].
 func (d Dump) Encode(to io.Writer) error {
-	im := &image{revision: max(1, d.Compacted), compacted: d.Compacted}
+	im := &image{format: undatedFormat, revision: max(1, d.Compacted), compacted: d.Compacted}
 	for id, ttl := range d.TTLs {
 		im.leases = append(im.leases, lease{Term: Term{Lease: id}, ttl: ttl})
 	}
@@ -78,13 +79,16 @@ func (s *Store) Empty() bool {
 
 // Import fills an empty store from what [Dump.Encode] wrote, or fails and changes
 // nothing. No other write may run meanwhile.
-func (s *Store) Import(from io.Reader) error {
+func (s *Store) Import(from io.Reader, at time.Time) error {
 	if !s.Empty() {
 		return ErrNotEmpty
 	}
 	imported, err := readState(&decoder{r: bufio.NewReaderSize(from, 64<<10)})
 	if err != nil {
 		return err
+	}
+	for _, l := range imported.leases.byID {
+		l.began = at.UnixMilli()
 	}
 	imported.imported = imported.revision
 	imported.setMembers(s.Members())

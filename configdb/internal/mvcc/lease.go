@@ -24,6 +24,19 @@ type lease struct {
 	// deadline is the TTL after this replica learned of the term, which is after
 	// the holder asked for it. So no replica finds a lease due too soon.
 	deadline time.Time
+	// began is the log's time at the start of the term, in Unix milliseconds, or zero if that is unknown.
+	// No replica learned of the term before, so none ends it sooner than the TTL after that.
+	began int64
+}
+
+// left is the whole seconds for which the lease will last at least. A replica that has restarted or
+// lagged learned of the term late, and the others will end it before its own deadline.
+func (l *lease) left() int64 {
+	left := time.Until(l.deadline)
+	if l.began > 0 {
+		left = min(left, time.Until(time.UnixMilli(l.began).Add(time.Duration(l.ttl)*time.Second)))
+	}
+	return max(0, int64(left/time.Second))
 }
 
 type leases struct {
@@ -70,24 +83,24 @@ func (ls *leases) detach(v *version) {
 }
 
 // Grant starts the first term of a lease, whose ID is not zero.
-func (s *Store) Grant(term Term, ttl int64) (*pb.LeaseGrantResponse, error) {
+func (s *Store) Grant(term Term, at time.Time, ttl int64) (*pb.LeaseGrantResponse, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.leases.byID[term.Lease] != nil {
 		return nil, rpctypes.ErrGRPCLeaseExist
 	}
-	s.leases.add(&lease{Term: term, ttl: ttl})
+	s.leases.add(&lease{Term: term, ttl: ttl, began: at.UnixMilli()})
 	return &pb.LeaseGrantResponse{Header: s.header(), ID: term.Lease, TTL: ttl}, nil
 }
 
 // Renew starts another term. The response has no TTL if the lease is gone.
-func (s *Store) Renew(term Term) *pb.LeaseKeepAliveResponse {
+func (s *Store) Renew(term Term, at time.Time) *pb.LeaseKeepAliveResponse {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	resp := &pb.LeaseKeepAliveResponse{Header: s.header(), ID: term.Lease}
 	if l := s.leases.byID[term.Lease]; l != nil {
 		s.leases.remove(l)
-		l.Term, resp.TTL = term, l.ttl
+		l.Term, l.began, resp.TTL = term, at.UnixMilli(), l.ttl
 		s.leases.add(l)
 	}
 	return resp
@@ -121,14 +134,13 @@ func (w write) revoke(l *lease) {
 	w.leases.remove(l)
 }
 
-// Due lists up to limit terms that have run out by this replica's clock.
-func (s *Store) Due(limit int) []Term {
+// Due lists up to limit terms that run out by a time on this replica's clock.
+func (s *Store) Due(by time.Time, limit int) []Term {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	var due []Term
-	now := time.Now()
 	s.leases.byDeadline.Scan(func(l *lease) bool {
-		if len(due) == limit || l.deadline.After(now) {
+		if len(due) == limit || l.deadline.After(by) {
 			return false
 		}
 		due = append(due, l.Term)
@@ -143,7 +155,7 @@ func (s *Store) TimeToLive(req *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLiveRe
 	defer s.mu.RUnlock()
 	resp := &pb.LeaseTimeToLiveResponse{Header: s.header(), ID: req.ID, TTL: -1}
 	if l := s.leases.byID[req.ID]; l != nil {
-		resp.GrantedTTL, resp.TTL = l.ttl, max(0, int64(time.Until(l.deadline)/time.Second))
+		resp.GrantedTTL, resp.TTL = l.ttl, l.left()
 		if req.Keys {
 			for _, key := range slices.Sorted(maps.Keys(l.keys)) {
 				resp.Keys = append(resp.Keys, []byte(key))
@@ -151,6 +163,16 @@ func (s *Store) TimeToLive(req *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLiveRe
 		}
 	}
 	return resp
+}
+
+// Attached counts a lease's keys.
+func (s *Store) Attached(id int64) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if l := s.leases.byID[id]; l != nil {
+		return int64(len(l.keys))
+	}
+	return 0
 }
 
 // Leases lists the leases, the soonest to expire first.

@@ -5,11 +5,14 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sort"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // A span is etcd's way to name keys: one key if end is empty, all from key on if
@@ -58,6 +61,23 @@ func (s *state) short(sp span) bool {
 		return n <= step && sp.contains(key)
 	})
 	return n <= step
+}
+
+// Breadth is the most keys that a range can find. It does not visit them.
+func (s *Store) Breadth(req *pb.RangeRequest) int64 {
+	if len(req.RangeEnd) == 0 {
+		return 1
+	}
+	sp := spanOf(req.Key, req.RangeEnd)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	first := func(such func(key string) bool) int {
+		return sort.Search(s.ordered.Len(), func(i int) bool {
+			key, _, _ := s.ordered.GetAt(i)
+			return such(key)
+		})
+	}
+	return int64(first(func(key string) bool { return key >= sp.key && !sp.contains(key) }) - first(func(key string) bool { return key >= sp.key }))
 }
 
 // view calls look with the versions in a span that were live at a revision, or now if
@@ -164,8 +184,38 @@ type scanner interface {
 	scan(sp span, revision int64) iter.Seq[*version]
 }
 
-func find(in scanner, now int64, req *pb.RangeRequest) *pb.RangeResponse {
-	return filter(req, now, in.scan(spanOf(req.Key, req.RangeEnd), cmp.Or(max(req.Revision, 0), now))).response(req)
+// An answerBudget is how many more bytes the ranges of one transaction may return. They may all name
+// the same keys, so without one a small request could ask for thousands of times what the store holds.
+type answerBudget int64
+
+// spareAnswerBytes is how much more than the whole store a transaction may read.
+const spareAnswerBytes = 128 << 20
+
+// ErrAnswerTooLarge takes the place of a transaction's answer. Any writes have been made.
+var ErrAnswerTooLarge = status.Error(codes.ResourceExhausted,
+	"the transaction has run, but its answer is left out, since it would be far larger than the whole database; do not read the same keys many times")
+
+func (s Stats) answerBudget() answerBudget {
+	return answerBudget(s.LiveBytes + s.HistoryBytes + spareAnswerBytes)
+}
+
+// find returns nil once the budget is spent.
+func (left *answerBudget) find(in scanner, now int64, req *pb.RangeRequest) *pb.RangeResponse {
+	if *left < 0 {
+		return nil
+	}
+	resp, versions := filter(req, now, in.scan(spanOf(req.Key, req.RangeEnd), cmp.Or(max(req.Revision, 0), now))).arrange(req)
+	for _, v := range versions {
+		*left -= answerBudget(v.size())
+		if req.KeysOnly {
+			*left += answerBudget(len(v.value))
+		}
+	}
+	if *left < 0 {
+		return nil
+	}
+	resp.Kvs = keyValues(req, versions)
+	return resp
 }
 
 func filter(req *pb.RangeRequest, now int64, versions iter.Seq[*version]) found {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 )
 
 // A snapshot is signed varints, and strings that follow their length:
@@ -14,18 +15,23 @@ import (
 //	format revision compacted imported
 //	number of members,  each: id name url
 //	number of pending,  each: id, number of parts, each part
-//	number of leases,   each: id ttl since
+//	number of leases,   each: id ttl since began
 //	number of versions, each: key value created modified count lease
 //
 // First come the versions that were live just before the compacted revision, in
 // key order, and then history.
-const snapshotFormat = 2
+const (
+	snapshotFormat = 3
+	// undatedFormat lacks began. An import has no use for that.
+	undatedFormat = 2
+)
 
 // LongestValue bounds the keys and values that a snapshot can hold.
 const LongestValue = 16 << 20
 
 // An image is the content of a snapshot.
 type image struct {
+	format                        int64
 	revision, compacted, imported int64
 	members                       []Member
 	pending                       []pending
@@ -36,23 +42,28 @@ type image struct {
 // Snapshot captures the store as it is, and returns a function that writes that
 // out, once, while the store moves on. Release must be called in any case.
 //
-// Nothing is copied: versions are immutable, and stay in place until pruned.
+// Nothing is copied: versions are immutable, and stay in place until pruned. They are gathered
+// at once, since pruning waits for that, and a store that hangs may never ask for the bytes.
 func (s *Store) Snapshot() (write func(io.Writer) error, release func()) {
-	im, gather, release := s.capture()
-	return func(w io.Writer) error {
+	im, gather, unpin := s.capture()
+	var gathering sync.WaitGroup
+	gathering.Go(func() {
+		defer unpin()
 		gather()
-		release()
+	})
+	return func(w io.Writer) error {
+		gathering.Wait()
 		return im.write(w)
-	}, release
+	}, gathering.Wait
 }
 
 // capture returns an image that lacks its versions until gather has run.
 func (s *Store) capture() (im *image, gather, release func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	im = &image{revision: s.revision, compacted: s.compacted, imported: s.imported, members: s.members, pending: s.pending, leases: make([]lease, 0, len(s.leases.byID))}
+	im = &image{format: snapshotFormat, revision: s.revision, compacted: s.compacted, imported: s.imported, members: s.members, pending: s.pending, leases: make([]lease, 0, len(s.leases.byID))}
 	for _, l := range s.leases.byID {
-		im.leases = append(im.leases, lease{Term: l.Term, ttl: l.ttl})
+		im.leases = append(im.leases, lease{Term: l.Term, ttl: l.ttl, began: l.began})
 	}
 	// While the pin holds, this part of history is not written to either.
 	past, history := s.pin(s.compacted), s.history.from(s.history.index(s.compacted))
@@ -74,7 +85,7 @@ func (im *image) write(to io.Writer) error {
 		numbers(int64(len(data)))
 		w.Write(data)
 	}
-	numbers(snapshotFormat, im.revision, im.compacted, im.imported, int64(len(im.members)))
+	numbers(im.format, im.revision, im.compacted, im.imported, int64(len(im.members)))
 	for _, m := range im.members {
 		numbers(int64(m.ID))
 		text([]byte(m.Name))
@@ -90,6 +101,9 @@ func (im *image) write(to io.Writer) error {
 	numbers(int64(len(im.leases)))
 	for _, l := range im.leases {
 		numbers(l.Lease, l.ttl, int64(l.Since))
+		if im.format > undatedFormat {
+			numbers(l.began)
+		}
 	}
 	numbers(int64(len(im.versions)))
 	for i, v := range im.versions {
@@ -128,8 +142,9 @@ func (s *Store) replace(with state) {
 
 func readState(d *decoder) (state, error) {
 	s := newState()
-	if format := d.number(); d.err == nil && format != snapshotFormat {
-		return s, fmt.Errorf("its format is %d, and this version knows only %d", format, snapshotFormat)
+	format := d.number()
+	if d.err == nil && format != snapshotFormat && format != undatedFormat {
+		return s, fmt.Errorf("its format is %d, and this version knows only %d and %d", format, undatedFormat, snapshotFormat)
 	}
 	s.revision, s.compacted, s.imported = d.number(), d.number(), d.number()
 	s.pruned = max(0, s.compacted-1)
@@ -146,7 +161,11 @@ func readState(d *decoder) (state, error) {
 	}
 	for n := d.number(); n > 0 && d.err == nil; n-- {
 		id, ttl, since := d.number(), d.number(), d.number()
-		s.leases.add(&lease{Term: Term{id, uint64(since)}, ttl: ttl})
+		l := &lease{Term: Term{id, uint64(since)}, ttl: ttl}
+		if format > undatedFormat {
+			l.began = d.number()
+		}
+		s.leases.add(l)
 	}
 	for n := d.number(); n > 0 && d.err == nil; n-- {
 		v := &version{record: s.recordOf(d.bytes()), value: d.bytes()}

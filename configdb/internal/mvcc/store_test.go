@@ -160,7 +160,7 @@ func TestPruningWaitsForAWatchOnlyUpToItsLimit(t *testing.T) {
 
 func TestSnapshotIsOfItsMomentWhileTheStoreMovesOn(t *testing.T) {
 	s := New()
-	s.Grant(Term{Lease: 7, Since: 1}, 60)
+	s.Grant(Term{Lease: 7, Since: 1}, time.Now(), 60)
 	churn := func(round int) {
 		for i := range 3 * step {
 			s.Put(&pb.PutRequest{Key: fmt.Append(nil, i), Value: fmt.Append(nil, round), Lease: int64(i % 2 * 7)}, false)
@@ -228,22 +228,37 @@ func TestMemoryFollowsLiveDataAndKeptHistory(t *testing.T) {
 func TestRenewalDefeatsAnExpiryThatWasAlreadyProposed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New()
-		s.Grant(Term{Lease: 7, Since: 0}, 5)
+		s.Grant(Term{Lease: 7, Since: 0}, time.Now(), 5)
 		s.Put(&pb.PutRequest{Key: []byte("k"), Lease: 7}, false)
 		time.Sleep(5*time.Second - time.Millisecond)
-		require.Empty(t, s.Due(10))
+		require.Empty(t, s.Due(time.Now(), 10))
 		time.Sleep(time.Millisecond)
-		due := s.Due(10)
+		due := s.Due(time.Now(), 10)
 		require.Len(t, due, 1)
 
-		s.Renew(Term{Lease: 7, Since: 2})
+		s.Renew(Term{Lease: 7, Since: 2}, time.Now())
 		s.Expire(due[0])
 		require.EqualValues(t, 1, s.Stats().Keys)
-		require.Empty(t, s.Due(10))
+		require.Empty(t, s.Due(time.Now(), 10))
 
 		time.Sleep(5 * time.Second)
-		s.Expire(s.Due(10)[0])
+		s.Expire(s.Due(time.Now(), 10)[0])
 		require.Zero(t, s.Stats().Keys)
+	})
+}
+
+func TestARestoredLeaseReportsWhatIsLeftOfItsTerm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, restored := New(), New()
+		s.Grant(Term{Lease: 7}, time.Now(), 60)
+		time.Sleep(45 * time.Second)
+		var snapshot bytes.Buffer
+		write, release := s.Snapshot()
+		defer release()
+		require.NoError(t, write(&snapshot))
+		require.NoError(t, restored.Restore(&snapshot))
+		require.EqualValues(t, 15, restored.TimeToLive(&pb.LeaseTimeToLiveRequest{ID: 7}).TTL)
+		require.Empty(t, restored.Due(time.Now().Add(59*time.Second), 1), "the log's time must end no lease")
 	})
 }
 
@@ -272,7 +287,7 @@ func TestALeapCancelsEveryWatchFromBeforeIt(t *testing.T) {
 		stream.Watch(&pb.WatchCreateRequest{Key: []byte("k"), StartRevision: start})
 	}
 	stream.Poll()
-	s.Leap(1000)
+	s.Leap(0, 1000)
 
 	responses, _ := stream.Poll()
 	require.Len(t, responses, 2)

@@ -105,13 +105,16 @@ func (s *Store) ReadTxn(req *pb.TxnRequest) (*pb.TxnResponse, error) {
 }
 
 func readTxn(in scanner, now Stats, req *pb.TxnRequest) (*pb.TxnResponse, error) {
-	b := branchOf(in, now.Revision, req)
+	b, left := branchOf(in, now.Revision, req), now.answerBudget()
 	resp := &pb.TxnResponse{Header: &pb.ResponseHeader{Revision: now.Revision}, Succeeded: b.succeeded}
 	for _, op := range b.ops {
 		if err := now.checkRevision(op.GetRequestRange().Revision); err != nil {
 			return nil, err
 		}
-		found := find(in, now.Revision, op.GetRequestRange())
+		found := left.find(in, now.Revision, op.GetRequestRange())
+		if left < 0 {
+			return nil, ErrAnswerTooLarge
+		}
 		resp.Responses = append(resp.Responses, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: found}})
 	}
 	return resp, nil
@@ -126,7 +129,11 @@ func (w write) txn(req *pb.TxnRequest) (*pb.TxnResponse, error) {
 		w.runSilently(chosen)
 		return nil, nil
 	}
-	resp := w.run(chosen)
+	left := w.stats().answerBudget()
+	resp := w.run(chosen, &left)
+	if left < 0 {
+		return nil, ErrAnswerTooLarge
+	}
 	resp.Header = w.header()
 	return resp, nil
 }
@@ -168,19 +175,19 @@ func (s *state) choose(req *pb.TxnRequest) (branch, error) {
 	return b, nil
 }
 
-func (w write) run(b branch) *pb.TxnResponse {
+func (w write) run(b branch, left *answerBudget) *pb.TxnResponse {
 	resp := &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: b.succeeded}
 	for _, op := range b.ops {
 		result := new(pb.ResponseOp)
 		switch op := op.Request.(type) {
 		case *pb.RequestOp_RequestRange:
-			result.Response = &pb.ResponseOp_ResponseRange{ResponseRange: find(&w.state, w.revision, op.RequestRange)}
+			result.Response = &pb.ResponseOp_ResponseRange{ResponseRange: left.find(&w.state, w.revision, op.RequestRange)}
 		case *pb.RequestOp_RequestPut:
 			result.Response = &pb.ResponseOp_ResponsePut{ResponsePut: w.put(op.RequestPut)}
 		case *pb.RequestOp_RequestDeleteRange:
 			result.Response = &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: w.deleteRange(op.RequestDeleteRange)}
 		case *pb.RequestOp_RequestTxn:
-			result.Response = &pb.ResponseOp_ResponseTxn{ResponseTxn: w.run(b.nested[0])}
+			result.Response = &pb.ResponseOp_ResponseTxn{ResponseTxn: w.run(b.nested[0], left)}
 			b.nested = b.nested[1:]
 		}
 		resp.Responses = append(resp.Responses, result)

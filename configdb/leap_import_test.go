@@ -1,0 +1,65 @@
+package configdb_test
+
+// An import brings revisions that no position accounts for. The jump after a correction must pass those even if it leaves the import out.
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+// docs/configdb.md: "the revision jumps beyond any that was given out ... every watcher lists again."
+func TestNoRevisionIsReusedAfterALossThatTakesTheImport(t *testing.T) {
+	t.Parallel()
+	etcd, file := connect(t, startEtcd(t)), filepath.Join(t.TempDir(), "etcd.snapshot")
+	for range 5000 {
+		must(etcd.Put(t.Context(), "role", "admin"))(t)
+	}
+	ctx := testContext(t) // How long etcd has taken says nothing of the database.
+	saved := must(etcd.SnapshotWithVersion(ctx))(t).Snapshot
+	require.NoError(t, os.WriteFile(file, must(io.ReadAll(saved))(t), 0o600))
+	saved.Close()
+
+	cluster := switchyardtest.Start(t, switchyardtest.Nodes(4))
+	require.NoError(t, cluster.Client().CreateLog(ctx, "imported", &api.Layout{Replicas: 1, Nodes: []string{"n4"}}, client.Confirmed))
+	log, config := cluster.Client().Log("imported"), configdb.Config{Replica: replica.Config{RecoveryDelay: 100 * time.Millisecond}}
+	db, endpoint := serveDB(t, log, config)
+	must(db.Import(ctx, file))(t)
+	seen := must(connect(t, endpoint).Get(ctx, "role"))(t).Header.Revision
+	db.Close()
+
+	lost := must(log.Chain(ctx))(t).Segments[0].Number
+	require.Eventually(t, func() bool {
+		segment, _ := log.Swap(ctx, &api.Layout{Replicas: 1, Nodes: []string{"n1"}}, client.Confirmed)
+		return segment != nil && segment.Nodes[0] == "n1"
+	}, testTimeout, 10*time.Millisecond)
+	cluster.Kill("n4")
+	require.Eventually(t, func() bool {
+		_, err := log.AcceptLoss(ctx, lost, 0)
+		return err == nil
+	}, testTimeout, 10*time.Millisecond)
+	cluster.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
+	// The log's only replica cannot compare its disk with what n4 heard of it.
+	require.Eventually(t, func() bool { return cluster.Client().VouchNode(ctx, "n1") == nil }, testTimeout, 10*time.Millisecond)
+
+	c := connect(t, serve(t, log, config))
+	watch := c.Watch(ctx, "role", clientv3.WithRev(seen+1))
+	put := must(c.Put(ctx, "role", "nobody"))(t)
+	select {
+	case <-watch:
+	case <-time.After(5 * time.Second):
+		t.Errorf("a watcher that resumes at %d is told nothing, and keeps its old value", seen+1)
+	}
+	require.Greater(t, put.Header.Revision, seen, "the revision of a new write, against one that was given out before")
+}

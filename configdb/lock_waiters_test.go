@@ -1,0 +1,124 @@
+package configdb_test
+
+// Waiters and observers on one replica must not hold each other up, however many come and go at once.
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+
+	"github.com/switchyard-log/switchyard/configdb"
+)
+
+// lockPatience is far more than the grant of a free lock takes.
+const lockPatience = 15 * time.Second
+
+// One service holds several locks under one lease, and another waits for each. The first goes away.
+func TestEveryWaiterGetsItsLockWhenTheHolderGoes(t *testing.T) {
+	t.Parallel()
+	t.Run("etcd", func(t *testing.T) { handOverLocks(t, connect(t, startEtcd(t))) })
+	t.Run("configdb", func(t *testing.T) {
+		handOverLocks(t, connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{})))
+	})
+}
+
+func handOverLocks(t *testing.T, c *clientv3.Client) {
+	const locks, rounds = 16, 10
+	ctx, service := t.Context(), v3lockpb.NewLockClient(c.ActiveConnection())
+	holder := must(c.Grant(ctx, 600))(t).ID
+	for i := range locks {
+		must(service.Lock(ctx, &v3lockpb.LockRequest{Name: fmt.Append(nil, "shard", i), Lease: int64(holder)}))(t)
+	}
+	for round := range rounds {
+		next := must(c.Grant(ctx, 600))(t).ID
+		waiting, giveUp := context.WithCancel(ctx)
+		defer giveUp()
+		var waiters sync.WaitGroup
+		var granted atomic.Int64
+		for i := range locks {
+			waiters.Go(func() {
+				if _, err := service.Lock(waiting, &v3lockpb.LockRequest{Name: fmt.Append(nil, "shard", i), Lease: int64(next)}); err == nil {
+					granted.Add(1)
+				}
+			})
+		}
+		require.Eventually(t, func() bool {
+			return must(c.Get(ctx, "shard", clientv3.WithPrefix(), clientv3.WithCountOnly()))(t).Count == 2*locks
+		}, testTimeout, time.Millisecond)
+		time.Sleep(100 * time.Millisecond) // All of them wait by now.
+
+		must(c.Revoke(ctx, holder))(t)
+		timer := time.AfterFunc(lockPatience, giveUp)
+		waiters.Wait()
+		timer.Stop()
+		require.EqualValues(t, locks, granted.Load(), "round %d: locks granted %v after their holder's lease was revoked", round, lockPatience)
+		holder = next
+	}
+}
+
+// Pairs of clients take turns at a lock each. Nothing fails, and nobody gives up.
+func TestContendedLocksKeepBeingGranted(t *testing.T) {
+	t.Parallel()
+	t.Run("etcd", func(t *testing.T) { contendForLocks(t, connect(t, startEtcd(t))) })
+	t.Run("configdb", func(t *testing.T) {
+		contendForLocks(t, connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{})))
+	})
+}
+
+func contendForLocks(t *testing.T, c *clientv3.Client) {
+	const locks, turns = 16, 200
+	ctx, service := t.Context(), v3lockpb.NewLockClient(c.ActiveConnection())
+	var clients sync.WaitGroup
+	var granted atomic.Int64
+	for i := range 2 * locks {
+		lease := must(c.Grant(ctx, 600))(t).ID
+		clients.Go(func() {
+			for range turns {
+				patient, cancel := context.WithTimeout(ctx, lockPatience)
+				held, err := service.Lock(patient, &v3lockpb.LockRequest{Name: fmt.Append(nil, "door", i/2), Lease: int64(lease)})
+				if err == nil {
+					granted.Add(1)
+					_, err = service.Unlock(patient, &v3lockpb.UnlockRequest{Key: held.Key})
+				}
+				cancel()
+				if err != nil {
+					return
+				}
+			}
+		})
+	}
+	clients.Wait()
+	require.EqualValues(t, 2*locks*turns, granted.Load(), "locks granted before the callers had waited for %v", lockPatience)
+}
+
+// Observe takes only db-read, and shares that stream.
+func TestObserversThatLeaveTogetherStopNoLock(t *testing.T) {
+	t.Parallel()
+	c := connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{}))
+	ctx, elections, service := t.Context(), v3electionpb.NewElectionClient(c.ActiveConnection()), v3lockpb.NewLockClient(c.ActiveConnection())
+	must(elections.Observe(ctx, &v3electionpb.LeaderRequest{Name: []byte("stays")}))(t)
+	for range 20 {
+		observing, leave := context.WithCancel(ctx)
+		for i := range 50 {
+			must(elections.Observe(observing, &v3electionpb.LeaderRequest{Name: fmt.Append(nil, "chair", i)}))(t)
+		}
+		time.Sleep(200 * time.Millisecond)
+		leave()
+	}
+
+	first, second := must(c.Grant(ctx, 600))(t).ID, must(c.Grant(ctx, 600))(t).ID
+	must(service.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("door"), Lease: int64(first)}))(t)
+	defer time.AfterFunc(time.Second, func() { c.Revoke(ctx, first) }).Stop()
+	patient, cancel := context.WithTimeout(ctx, lockPatience)
+	defer cancel()
+	_, err := service.Lock(patient, &v3lockpb.LockRequest{Name: []byte("door"), Lease: int64(second)})
+	require.NoError(t, err, "a lock that has been free for %v", lockPatience-time.Second)
+}

@@ -1,0 +1,112 @@
+package configdb
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strconv"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/switchyard-log/switchyard/internal/transport/ping"
+)
+
+// etcd's clients have lock and election recipes of their own, such as Go's package concurrency. When a call of those
+// is given up, it deletes its key and hides any failure to. A later call with the same lease takes that key as it finds it.
+// If the delete landed after that, the lock would have two holders. So
+//
+//   - the later call puts the key, even though it is there;
+//   - the delete follows a tail check, and spares a key that has been put since;
+//   - it is proposed only if its caller still waits after that check, so the later call begins after the check.
+
+// leaseInKey returns the lease that a key of the form name/lease or name/lease#tag names.
+func leaseInKey(key []byte) (lease int64, ok bool) {
+	slash := bytes.LastIndexByte(key, '/')
+	if slash < 0 {
+		return 0, false
+	}
+	digits, _, _ := bytes.Cut(key[slash+1:], []byte{tagMark})
+	lease, err := strconv.ParseInt(string(digits), 16, 64)
+	return lease, err == nil && lease != 0
+}
+
+// takenKey returns the key that a transaction takes as the recipes do: it creates the key with the lease in its name, or else reads it.
+func takenKey(req *pb.TxnRequest) []byte {
+	if len(req.Compare) != 1 || len(req.Success) == 0 || len(req.Failure) == 0 {
+		return nil
+	}
+	c, put := req.Compare[0], req.Success[0].GetRequestPut()
+	absent := c.Target == pb.Compare_CREATE && c.Result == pb.Compare_EQUAL && c.GetCreateRevision() == 0 && len(c.RangeEnd) == 0
+	writes := func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil }
+	if lease, ok := leaseInKey(c.Key); ok && absent && put.GetLease() == lease && bytes.Equal(put.Key, c.Key) && !slices.ContainsFunc(req.Failure, writes) {
+		return c.Key
+	}
+	return nil
+}
+
+// take runs such a transaction, and puts the key as it is if it is there.
+func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+	again := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, IgnoreValue: true, IgnoreLease: true}}}
+	resp, err := propose[*pb.TxnResponse](ctx, db, opTxn, &pb.TxnRequest{Compare: req.Compare, Success: req.Success, Failure: append([]*pb.RequestOp{again}, req.Failure...)})
+	if err == nil && !resp.Succeeded {
+		resp.Responses = resp.Responses[1:]
+	}
+	return resp, err
+}
+
+// lockKeyAt returns the revision at the log's tail if a request deletes a lock's key, and otherwise 0.
+// A key only looks like one if the lease in its name does not exist, or if it is there without that lease.
+func (db *DB) lockKeyAt(ctx context.Context, req *pb.DeleteRangeRequest) (revision int64, err error) {
+	lease, ok := leaseInKey(req.GetKey())
+	if !ok || len(req.RangeEnd) > 0 {
+		return 0, nil
+	}
+	now, err := kvServer{db: db}.Range(ctx, &pb.RangeRequest{Key: req.Key})
+	if err != nil || len(now.Kvs) > 0 && now.Kvs[0].Lease != lease || db.store.TimeToLive(&pb.LeaseTimeToLiveRequest{ID: lease}).GrantedTTL == 0 {
+		return 0, err
+	}
+	return now.Header.Revision, nil
+}
+
+// unlock runs an operation that deletes a lock's key, unless the key has been put after a
+// revision that the call has read. Then it has no effect, and it is for the caller to ask again.
+func (db *DB) unlock(ctx context.Context, key []byte, revision int64, op *pb.RequestOp) (*pb.ResponseOp, *pb.ResponseHeader, error) {
+	if err := ping.Caller(ctx); err != nil {
+		return nil, nil, etcdError(err)
+	}
+	resp, err := propose[*pb.TxnResponse](ctx, db, opTxn, &pb.TxnRequest{
+		Compare: []*pb.Compare{notPutAfter(key, revision)},
+		Success: []*pb.RequestOp{op},
+	})
+	if err != nil {
+		return nil, nil, err
+	} else if !resp.Succeeded {
+		return nil, nil, errTryAnother
+	}
+	return resp.Responses[0], resp.Header, nil
+}
+
+func (db *DB) deleteRange(ctx context.Context, req *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	revision, err := db.lockKeyAt(ctx, req)
+	if err != nil {
+		return nil, err
+	} else if revision == 0 {
+		return propose[*pb.DeleteRangeResponse](ctx, db, opDeleteRange, req)
+	}
+	resp, header, err := db.unlock(ctx, req.Key, revision, deleteOp(req))
+	if err != nil {
+		return nil, err
+	}
+	resp.GetResponseDeleteRange().Header = header
+	return resp.GetResponseDeleteRange(), nil
+}
+
+// resign runs a transaction that deletes a lock's key on a condition of its own, as an election's recipe does.
+func (db *DB) resign(ctx context.Context, key []byte, revision int64, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+	resp, header, err := db.unlock(ctx, key, revision, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: req}})
+	if err != nil {
+		return nil, err
+	}
+	resp.GetResponseTxn().Header = header
+	return resp.GetResponseTxn(), nil
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// A lineage says whose snapshots a replica may use, by the hashes in their headers.
+//
+// A restore of the metadata keeps a log's ID and makes a new cluster, whose database starts from the
+// snapshots of the clusters before. But a rehearsal makes a new cluster too, and nothing that its
+// database has written may reach the live one. Where the log is trimmed or lost, only this tells them apart.
+type lineage struct {
+	id        string
+	own       uint64
+	ancestors []uint64
+	// incomplete says that the cluster was restored from one that it cannot name.
+	incomplete bool
+}
+
+// bounds is a tail check, from which a replica that runs through a restore learns of its new cluster.
+func (r *Replica[R]) bounds(ctx context.Context) (*api.TailResponse, error) {
+	bounds, err := r.config.Log.Bounds(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A replica that was cut off may hear the new log's short tail before it hears of the deletion.
+	if bounds.LogId != r.logID {
+		r.stop(fmt.Errorf("%w: %w: the log has been deleted, and another has its name", ErrStopped, client.ErrNoSuchLog))
+		return nil, r.Err()
+	}
+	r.learnLineage(bounds)
+	return bounds, nil
+}
+
+func (r *Replica[R]) learnLineage(bounds *api.TailResponse) {
+	old := r.lineage.Load()
+	if old != nil && old.id == bounds.ClusterId {
+		return
+	}
+	l := &lineage{id: bounds.ClusterId, own: xxhash.Sum64String(bounds.ClusterId), incomplete: slices.Contains(bounds.AncestorIds, "")}
+	for _, id := range bounds.AncestorIds {
+		l.ancestors = append(l.ancestors, xxhash.Sum64String(id))
+	}
+	if old != nil { // The replica's own state comes from there.
+		l.ancestors = slices.Concat(l.ancestors, old.ancestors, []uint64{old.own})
+	}
+	r.lineage.CompareAndSwap(old, l)
+}
