@@ -25,15 +25,17 @@ last resort: bringing a node back, even with a damaged disk, loses less. Without
 With --yes the range must be exactly one of those that were shown, so that a node or
 an archive which has failed since cannot add to the loss.
 
-Each segment of the range is cut where its readable entries end. A lost position is
+Entries that are intact stay in the log, even between lost ones. A lost position is
 never used again, and a reader that comes to one gets an error with the position at
 which the log goes on. If the open segment is lost, nobody knows how far it got, so
 the log goes on at a far higher position, every writer is forgotten, and the fence
-is the last one that can be read. Copies of what was given up are deleted, even on
+is the last one before the loss. Copies of what was given up are deleted, even on
 nodes that return.
 
-After a restore, the last entries may be intact although nothing proves them final.
-Those are first written to a file on the node that answers, one JSON object a line.
+A segment that keeps entries behind lost ones is copied, for which the nodes need room.
+Entries that are intact, but that nothing proves final, cannot stay. It says how many,
+and first writes them to a file on the node that answers, one JSON object a line. It
+gives up nothing that another node can read.
 
 A segment may have lost only batches that hold no entries. The log waits for those
 too. Giving them up loses no position, but may undo a fence that they raised.
@@ -83,7 +85,8 @@ A log whose open segment is lost can be deleted only after this.`,
 		for _, s := range found.entryless {
 			entryless = append(entryless, s.Number)
 		}
-		result := map[string]any{"lost": apijson.List(ranges), "segments_with_lost_empty_batches": entryless, "accepted": *yes, "saved": apijson.List(found.saved)}
+		result := map[string]any{"lost": apijson.List(ranges), "segments_with_lost_empty_batches": entryless, "accepted": *yes}
+		result["saved"], result["kept_entries"] = apijson.List(found.saved), found.kept
 		return flags.print(cmd, result, func(w io.Writer) { fmt.Fprint(w, found.describe(args[0], *yes)) })
 	}
 	return cmd
@@ -104,8 +107,9 @@ type losses struct {
 	entryless []*api.Segment
 	// empty are the segments that hold no position, perhaps because an earlier attempt gave up all that they had.
 	empty []*api.Segment
-	// saved are the answers that name a file of intact entries.
+	// saved are the answers that count entries for a file, and kept counts those that stay in the log behind lost ones.
 	saved []*api.AcceptLossResponse
+	kept  uint64
 }
 
 // An askLoss asks what a segment has lost. Given a position from which all may be given up, it gives that up.
@@ -164,6 +168,7 @@ func (l loss) names(found loss) bool {
 }
 
 func (all *losses) add(s *api.Segment, next *api.AcceptLossResponse) {
+	all.kept += next.KeptEntries
 	if next.SavedEntries > 0 {
 		all.saved = append(all.saved, next)
 	}
@@ -190,8 +195,16 @@ func (all losses) describe(log string, accepted bool) string {
 	for _, l := range all.ranges {
 		fmt.Fprintf(&text, "positions %d to %d %s lost\n", l.from, l.to, verb)
 	}
+	if all.kept > 0 {
+		fmt.Fprintf(&text, "%d intact entries, among those or behind them in their segments, stay in the log\n", all.kept)
+	}
 	for _, file := range all.saved {
-		fmt.Fprintf(&text, "%d of those entries were intact but could not be proven final, and are in %s\n", file.SavedEntries, file.SavedTo)
+		const why = "could not be proven final"
+		if accepted {
+			fmt.Fprintf(&text, "%d of those entries are intact but %s, and are in %s\n", file.SavedEntries, why, file.SavedTo)
+		} else {
+			fmt.Fprintf(&text, "%d of those entries are intact but %s, and would be written to a file first\n", file.SavedEntries, why)
+		}
 	}
 	switch n := len(all.entryless); {
 	case len(all.ranges) > 0: // The batches without entries in and beside a range go with it.
@@ -199,7 +212,7 @@ func (all losses) describe(log string, accepted bool) string {
 		return "nothing is lost: every entry of the range can be read\n"
 	default:
 		for _, s := range all.entryless {
-			fmt.Fprintf(&text, "the last batches of segment %d, which hold no entries, %s lost\n", s.Number, verb)
+			fmt.Fprintf(&text, "some batches of segment %d, which hold no entries, %s lost\n", s.Number, verb)
 		}
 		advice = []loss{{from: all.entryless[0].Start, to: *all.entryless[n-1].End}}
 	}

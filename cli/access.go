@@ -143,8 +143,8 @@ func newAccessRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke ID",
 		Short: "Revoke an access token, and cut off its streams",
-		Long: `Revoke an access token, and cut off its streams. It names any node that does not
-confirm: one that is cut off from the metadata store accepts the token until it is back.`,
+		Long: `Revoke an access token, and cut off its streams. It succeeds once a majority of the nodes
+have saved that, and names the others. One that is cut off refuses the token within about 10 s.`,
 		Example:           `  switchyard access revoke 3f9a1c07b2de`,
 		Args:              takes("ID"),
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -173,9 +173,10 @@ func newAccessConfirmCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "confirm {ID... | --all}",
 		Short: "Enable access tokens that a restore has disabled",
-		Long: `Enable access tokens that a restore of the metadata has disabled. The backup cannot know
-which were revoked after it, so first revoke those again. Until one of your own is
-enabled, use --as-node.`,
+		Long: `Enable access tokens that a restore of the metadata has disabled. Those that were revoked
+after the backup stay revoked. But if most nodes have lost their disks, first revoke those
+again. If 0.1.0 took the backup, --all is refused, since the nodes may not know of those:
+give the IDs. Until one of your own is enabled, use --as-node.`,
 		Example: `  switchyard access list --as-node certs/a
   switchyard access confirm --all --as-node certs/a`,
 		ValidArgsFunction: cobra.NoFileCompletions,

@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"sync"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -24,8 +27,9 @@ the first line that fails, and after a failed condition no later line lands.
 
 With --writer, the same command can safely be run again after any failure: a line
 that has landed gets its old position, or a dash if the log has forgotten that.
-This holds for the log's deduplication window, and with --epoch for ever: a run
-that comes too late then fails instead of appending the lines a second time.
+A run that comes after the log has forgotten the writer fails instead of appending
+the lines a second time. A log that has had a loss accepted, or has forgotten a
+million names, takes a new name only with --epoch.
 
 With --expect-tail, each line must land right after the one before.`,
 		Example: `  echo hello | switchyard append orders
@@ -35,12 +39,17 @@ With --expect-tail, each line must land right after the one before.`,
 		Args: takes("LOG"),
 	}
 	var a appender
+	// A name lets an import be run again with no line landing twice; nothing was measured. It is off because the caller must keep
+	// the name to one run at a time. Give one when a run may be repeated. See journal/deduplication.md.
 	name := cmd.Flags().String("writer", "", "give the lines tokens under this `name`, so that none lands twice")
 	sequence := cmd.Flags().Uint64("sequence", 0, "the `number` of the first token; a writer's tokens count from 0")
 	epoch := cmd.Flags().Uint64("epoch", 0, "the writer's epoch: the `number` that \"tail --json\" gave before its first run")
 	cmd.Flags().Uint64Var(&a.generation, "generation", 0, "the `number` of the generation that --fence belongs to")
 	expectTail := cmd.Flags().Uint64("expect-tail", 0, "append only if the tail is this `position`")
 	cmd.Flags().Uint64Var(&a.fence, "fence", 0, "append only if the log's fence is at most this `value`, and raise it to that")
+	// This makes the lines one batch, which is also the fast way with --expect-tail; by how much was not measured. It is off
+	// because a batch holds 1 MiB at most, and waits for the input's end. Turn it on when the lines belong together. See
+	// journal/smaller-choices.md.
 	cmd.Flags().BoolVar(&a.atomic, "atomic", false, "append all the lines or none, as one batch of up to 1 MiB with one token")
 	a.flags = addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -67,6 +76,7 @@ With --expect-tail, each line must land right after the one before.`,
 		defer c.Close()
 		a.writer = c.Log(args[0]).NewWriter(options...)
 		defer a.writer.Close()
+		a.metConditions = sync.OnceValue(func() bool { return a.askIfMet(cmd.Context(), c, args[0], *name, *sequence) })
 		return a.run(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
 	}
 	return cmd
@@ -78,6 +88,19 @@ type appender struct {
 	expectTail        *uint64 // of the first line
 	fence, generation uint64
 	atomic            bool
+	metConditions     func() bool // see askIfMet
+}
+
+// askIfMet reports whether the log says that no condition of a writer has failed, from a sequence number on. It
+// remembers that for longer than the answers. A token that is out of sequence uses nothing up, and is STOPPED if one has.
+func (a *appender) askIfMet(ctx context.Context, c *client.Client, log, writer string, from uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, a.flags.timeout)
+	defer cancel()
+	request := &api.AppendRequest{Log: log, Writer: &api.Writer{Name: writer}, Batch: &api.Batch{Sequence: math.MaxUint64}, PipelineStart: &from}
+	return errors.Is(c.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		_, err := api.NewLogClient(conn).Append(ctx, request)
+		return err
+	}), client.ErrOutOfSequence)
 }
 
 // A receipt is the answer to one batch, once done is closed.
@@ -182,8 +205,8 @@ func (a *appender) send(ctx context.Context, stdin io.Reader, receipts chan<- *r
 }
 
 func (a *appender) print(out io.Writer, r *receipt) error {
-	// A forgotten answer to a batch with conditions may have been a refusal.
-	forgotten := errors.Is(r.err, client.ErrAlreadyLanded) && a.expectTail == nil && a.fence == 0
+	// A forgotten answer may have been a refusal, even without conditions: the log may have had a fence.
+	forgotten := errors.Is(r.err, client.ErrAlreadyLanded) && a.metConditions()
 	if r.err != nil && !forgotten {
 		return r.err
 	}

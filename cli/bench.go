@@ -59,6 +59,9 @@ finish.`,
 	f.DurationVar(&config.Warmup, "warmup", 0, "how long to run before measuring")
 	f.IntVar(&config.Clients, "clients", 0, "how many writers, each with its own connection (default one for each log)")
 	f.Float64Var(&config.Skew, "skew", 0, "give the nth client a share of the rate in proportion to 1/n^skew")
+	// These two load the deduplication table and the mirror of access tokens as a real fleet may, and gain no speed. They are off
+	// so that a run measures the log alone. Turn them on to size for such a fleet. See journal/deduplication.md and
+	// journal/cursors.md.
 	f.BoolVar(&config.Named, "named", false, "use named writers")
 	f.BoolVar(&config.TokenEach, "token-each", false, "make an access token for each client, which expires a day later")
 	f.Var(&buffer, "buffer", "what the writers may hold unanswered, all together (default 512MiB, or 32MiB with --rate 0)")
@@ -71,6 +74,9 @@ finish.`,
 	f.StringVar(&config.LookupLog, "lookup-log", "", "the `name` of the log to look entries up in (default the one under load)")
 	f.DurationVar(&config.Retain, "retain", 0, "trim what was checked this long ago, and all before it; 0 keeps everything")
 	f.StringVar(&config.Cursor, "cursor", "", "keep a cursor of this `name` during the run, so that nobody trims what is yet to be checked")
+	// This measures what clients in other languages get, and gains no speed. It is off because 60,000 connections at 150,000
+	// appends a second collapsed by gRPC, and not by the direct transport. Turn it on to size for such clients. See
+	// journal/direct-transport.md.
 	f.BoolVar(&onlyGRPC, "grpc", false, "speak only gRPC, as clients in other languages do")
 	flags := addClientFlags(cmd)
 

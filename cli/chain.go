@@ -58,6 +58,9 @@ func printChain(w io.Writer, chain *api.GetChainResponse) {
 		if s.Moving {
 			nodes += " (moving)"
 		}
+		if s.Provisional {
+			nodes += " (bounds not yet known)"
+		}
 		if s.UnderReplicated {
 			nodes += " (under-replicated)"
 		}

@@ -8,11 +8,10 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc"
 
-	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 )
 
@@ -38,14 +37,11 @@ tail.`,
 			brief, cancel := context.WithTimeout(ctx, flags.timeout/3)
 			defer cancel()
 			tail, noTail := c.Log(args[0]).Tail(brief)
-			var chain *api.GetChainResponse
-			err := c.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-				chain, err = api.NewAdminClient(conn).GetChain(ctx, &api.GetChainRequest{Log: args[0], CursorPrefix: *prefix})
-				return err
-			})
+			chain, err := c.Log(args[0]).Chain(ctx)
 			if err != nil {
 				return err
 			}
+			maps.DeleteFunc(chain.Cursors, func(name string, _ uint64) bool { return !strings.HasPrefix(name, *prefix) })
 			cursors := []listedCursor{}
 			for _, name := range slowestFirst(chain.Cursors) {
 				cursor := listedCursor{Name: name, Position: chain.Cursors[name]}

@@ -17,13 +17,18 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/tap"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 	_ "github.com/switchyard-log/switchyard/blob/s3" // for s3:// URLs
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/internal/process/heap"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/internal/serve/overload"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/replica"
 )
@@ -66,25 +71,38 @@ client certificate instead: see --client-grant.`,
 	cmd.Flags().StringVar(&f.log, "log", "", "the log that holds the database")
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the `directory` for this replica's own snapshots; unused with --snapshots")
 	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:2379", "the `host:port` for etcd's clients")
+	// With a shared store the replicas take turns to write snapshots, and trim the log behind them; the saving was not measured. It
+	// is off because it needs a place that all of them reach. Set it for any database that lasts, or its log only grows. See
+	// journal/replica.md.
 	cmd.Flags().StringVar(&f.snapshots, "snapshots", "", "the s3:// or file:// `URL` at which all replicas keep their snapshots")
 	cmd.Flags().Var(&f.snapshotEvery, "snapshot-every", "the `size` of the writes between two snapshots (default: twice the last snapshot, and at least 1GiB)")
 	cmd.Flags().Var(&f.history, "history", "the `size` of the past revisions to keep")
+	// This lets a watcher be away for a known time: at 150,000 puts a second, history by size alone lasted about three seconds. It
+	// is off because history may then take as much memory as --quota. Set it for watchers that cannot cheaply list again, such as
+	// Kubernetes'. See journal/configdb.md.
 	cmd.Flags().DurationVar(&f.historyAge, "history-age", 0, "how long to keep past revisions even beyond --history, as long as they fit --quota")
 	cmd.Flags().Var(&f.quota, "quota", "the `size` of the live data beyond which puts are refused")
 	cmd.Flags().Var(&f.maxRequest, "max-request", "the `size` of the largest write, up to 16MiB")
 	cmd.Flags().StringVar(&f.advertise, "advertise", "", "the `host:port` that the list of members gives for this replica (default: --listen, with this machine's name for a wildcard)")
 	cmd.Flags().StringSliceVar(&f.clientGrants, "client-grant", nil, "let in the client certificate with a common name, as `NAME=db-read`, db-write or db-admin")
+	// This lets a lone replica write snapshots and trim; no gain in speed was measured. It is off because a state that has gone
+	// wrong would then be saved with nobody to contradict it. Turn it on only if there will be no second replica. See
+	// journal/outvoting.md.
 	cmd.Flags().BoolVar(&f.single, "single-replica", false, "this is the only replica: write snapshots and trim with no other to confirm its state")
 	cmd.Flags().DurationVar(&f.checkEvery, "check-every", replica.DefaultReportInterval, "how often the replicas compare their checksums")
 	cmd.Flags().DurationVar(&f.recoveryDelay, "recovery-delay", replica.DefaultRecoveryDelay, "after an accepted loss, how long to listen for replicas that still hold the lost entries")
 	cmd.Flags().DurationVar(&f.logTimeout, "log-timeout", configdb.DefaultLogTimeout, "how long the log may be out of reach before the replica ends its watches and fails its health check")
+	// Certificates turn on TLS and access control for etcd's clients, at a cost that was not measured for the database. That is off
+	// because someone must make them first. Turn it on for any replica that is not on loopback. See journal/security.md.
 	cmd.Flags().StringVar(&f.certs, "certs", "", certsUsage)
+	// This spares a replica its certificates; the gain was not measured. It is off because whoever reaches the port can then read
+	// and write every key. Turn it on only for a trial on a network that nobody else reaches. See journal/security.md.
 	cmd.Flags().BoolVar(&f.insecure, "insecure", false, insecureUsage)
 	f.clientFlags = addClientFlags(cmd)
 	must(cmd.MarkFlagRequired("log"))
 	must(cmd.Flags().MarkHidden("json"))
 	takeSettings(cmd)
-	cmd.AddCommand(newDBSkipCommand(), newDBImportCommand())
+	cmd.AddCommand(newDBSkipCommand(), newDBVouchCommand(), newDBImportCommand())
 	return cmd
 }
 
@@ -141,13 +159,22 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	server, web, err := newDBServers(db, authorizer)
+	connections := overload.New()
+	server, web, err := newDBServers(db, authorizer, connections)
 	if err != nil {
 		return err
 	}
+	if identity == nil && certs.RequireLoopback(f.listen) == nil {
+		advertised, _, _ := net.SplitHostPort(f.advertise)
+		web.Handler = auth.GuardLoopback(web.Handler, advertised)
+	} else { // Its callers know it by names that it does not.
+		web.Handler = new(http.CrossOriginProtection).Handler(web.Handler)
+	}
+	web.Handler = overload.HTTP(web.Handler)
+	go connections.LimitCalls(ctx, max(minCallBytes, int64(f.quota)/4), logger)
 	defer server.Stop()
 	defer web.Close()
-	forHTTP, forGRPC, split := identity.Split(listener)
+	forHTTP, forGRPC, split := identity.Split(connections.Listen(listener, false))
 	go func() { failed <- server.Serve(forGRPC) }()
 	go func() { failed <- web.Serve(forHTTP) }()
 	go func() { failed <- split() }()
@@ -165,14 +192,33 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	return nil
 }
 
+// Open calls may hold a quarter of the quota, or minCallBytes if that is more.
+const minCallBytes = 256 << 20
+
+// maxDBStrangers is how many connections a replica keeps that have shown no credential. Each may hold 150 KiB.
+const maxDBStrangers = 1024
+
 // newDBServers returns the two servers that share the port. The authorizer may be nil.
-func newDBServers(db *configdb.DB, authorizer *auth.Authorizer) (*grpc.Server, *http.Server, error) {
-	var inFront, behindGateway []grpc.ServerOption
-	if authorizer != nil {
-		inFront, behindGateway = authorizer.Options(), authorizer.BehindGateway()
+func newDBServers(db *configdb.DB, authorizer *auth.Authorizer, connections *overload.Connections) (*grpc.Server, *http.Server, error) {
+	handshake, admit := insecure.NewCredentials(), func(ctx context.Context, _ *tap.Info) (context.Context, error) { return ctx, nil }
+	inFront := []grpc.ServerOption{
+		grpc.MaxHeaderListSize(16 << 10), experimental.BufferPool(connections.Buffers()),
+		grpc.ChainUnaryInterceptor(overload.Unary(nil)), grpc.ChainStreamInterceptor(overload.Stream(nil)),
 	}
+	var behindGateway []grpc.ServerOption
+	if authorizer != nil {
+		connections.ExpectCredentials(maxDBStrangers)
+		authorizer.Recognized = overload.Recognize
+		handshake, admit = connections.Screen(authorizer.Identity.ForGRPC()), authorizer.Authenticate
+		inFront = append(inFront, grpc.ChainUnaryInterceptor(authorizer.Unary), grpc.ChainStreamInterceptor(authorizer.Stream), grpc.ReadBufferSize(1<<10)) // TLS has a buffer of its own.
+		behindGateway = authorizer.BehindGateway()
+	}
+	inFront = append(inFront, configdb.Creds(connections.CountCalls(handshake)), grpc.InTapHandle(connections.Tap(admit)))
 	handler, err := db.NewHandler(behindGateway...)
 	web := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
+	web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return connections.Attach(ctx, conn.LocalAddr(), conn.RemoteAddr())
+	}
 	if err == nil && authorizer != nil {
 		authorizer.GuardGateway(web, "/health", "/readyz", "/livez", "/version")
 	}
@@ -219,18 +265,23 @@ func (f *dbFlags) advise(err error) error {
 }
 
 // guard checks the database's callers against the cluster's access tokens, which it
-// follows until the client is closed. If it is no longer allowed to, the replica fails.
+// follows until the client is closed. While it is not allowed to, it would miss revocations, so it takes no token.
 func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *certs.Identity, failed chan<- error) (*auth.Authorizer, error) {
 	authorizer := &auth.Authorizer{Identity: identity, Keyring: new(auth.Keyring), Rules: auth.DatabaseRules, Log: f.log}
 	if err := authorizer.Keyring.Refresh(ctx, cluster, f.log); err != nil {
 		return nil, err
 	}
 	go func() {
-		var err error
-		for err == nil {
-			err = authorizer.Keyring.Refresh(context.WithoutCancel(ctx), cluster, f.log)
+		for {
+			err := authorizer.Keyring.Refresh(context.WithoutCancel(ctx), cluster, f.log)
+			if errors.Is(err, client.ErrUnauthenticated) || errors.Is(err, client.ErrForbidden) {
+				authorizer.Keyring.Replace(authorizer.Keyring.Cluster(), 0, nil)
+				time.Sleep(time.Second)
+			} else if err != nil {
+				failed <- fmt.Errorf("cannot follow the access tokens: %w", err)
+				return
+			}
 		}
-		failed <- fmt.Errorf("cannot follow the access tokens: %w", err)
 	}()
 	return authorizer, nil
 }
@@ -238,6 +289,7 @@ func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *c
 func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error) {
 	host, _ := os.Hostname()
 	config.HistoryBytes, config.LogTimeout = int64(f.history), f.logTimeout
+	config.Principal = func(call context.Context) string { return auth.From(call).Principal() }
 	config.HistoryAge, config.QuotaBytes, config.MaxRequestBytes = f.historyAge, int64(f.quota), int(f.maxRequest)
 	if config.ClientURL, err = f.clientURL(host); err != nil {
 		return config, err
@@ -264,7 +316,7 @@ func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error
 func ownCursor(ctx context.Context, dataDir blob.Store) (string, error) {
 	file, err := dataDir.Get(ctx, "cursor")
 	if errors.Is(err, blob.ErrNotFound) {
-		name := "db-" + strings.ToLower(rand.Text()[:12])
+		name := api.SnapshotsCursor + "." + strings.ToLower(rand.Text()[:12])
 		return name, dataDir.Put(ctx, "cursor", strings.NewReader(name))
 	}
 	if err != nil {

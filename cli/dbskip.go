@@ -33,6 +33,8 @@ what its clients were told since the entry may no longer hold.`,
 	from := cmd.Flags().Uint64("from", 0, "the first `position` to leave out")
 	to := cmd.Flags().Uint64("to", 0, "the `position` to stop before (default: leave out one entry)")
 	yes := cmd.Flags().Bool("yes", false, "do it")
+	// This lets an operator leave out an entry that was applied, and did harm; nothing was measured. It is off because a mistyped
+	// position would undo acknowledged writes. Turn it on only when those are meant to go. See journal/corrections.md.
 	force := cmd.Flags().Bool("force", false, "skip even entries that a replica has applied")
 	must(cmd.MarkFlagRequired("from"))
 	flags := addLogFlags(cmd)

@@ -47,6 +47,9 @@ command. Kill or freeze a node to see what happens: dev does not revive it.`,
 	cmd.Flags().StringVar(&config.Dir, "dir", "switchyard-dev", "the `directory` for the cluster's data and output")
 	cmd.Flags().IntVar(&config.Nodes, "nodes", localcluster.DefaultNodes, "how many nodes to run")
 	cmd.Flags().IntVar(&config.Port, "port", devPort, fmt.Sprintf("the first of the %d ports that the cluster may use", localcluster.RangeSize))
+	// This gives a local cluster production's TLS and access control. It is off because every client then needs the authority and a
+	// token; at 150,000 appends a second TLS took half as much CPU again. Turn it on to try a client's credentials. See
+	// journal/security.md.
 	cmd.Flags().BoolVar(&config.Secure, "secure", false, "use TLS and access control, with certificates and an access token made in the directory")
 	must(cmd.MarkFlagDirname("dir"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -37,9 +37,14 @@ func (f *clientFlags) call(cmd *cobra.Command, do func(context.Context, *client.
 		return err
 	}
 	defer c.Close()
+	return f.bounded(cmd, func(ctx context.Context) error { return do(ctx, c) })
+}
+
+// bounded gives a call --timeout, and explains its error.
+func (f *clientFlags) bounded(cmd *cobra.Command, do func(context.Context) error) error {
 	ctx, cancel := context.WithTimeoutCause(cmd.Context(), f.timeout, errNoProgress)
 	defer cancel()
-	return f.explain(ctx, do(ctx, c))
+	return f.explain(ctx, do(ctx))
 }
 
 // explain adds what to do next to the error of a call that was made with ctx.

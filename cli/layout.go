@@ -18,8 +18,14 @@ func addLayoutFlags(cmd *cobra.Command, protocolFlag string) *api.Layout {
 	layout := new(api.Layout)
 	cmd.Flags().StringVar(&layout.Protocol, protocolFlag, "", "the `name` of the replication protocol, such as quorum, striped or etcd")
 	cmd.Flags().Uint32Var(&layout.Replicas, "replicas", 0, "how many copies to keep: 3 or 5")
+	// Four stripes carried 3.9 times what one did, where disks were the limit. Striping is off because it gains only there, and a
+	// segment then needs a majority of every stripe. Swap to it when a log outgrows one disk. See journal/striped.md and
+	// journal/runs/separate-machines.md.
 	cmd.Flags().Uint32Var(&layout.Stripes, "stripes", 0, "how many stripes the striped protocol deals batches over; at first, 4")
 	cmd.Flags().StringSliceVar(&layout.Nodes, "nodes", nil, "the `names` of the nodes to prefer, separated by commas; the first is the sequencer")
+	// A pin keeps a log on the strongest or nearest machines; the gain was not measured by itself. It is off because only the
+	// operator knows which those are, and a saturated sequencer is then relieved only by a pinned node. Turn it on where machines
+	// or links differ. See journal/pins.md.
 	cmd.Flags().BoolFunc("pin", "keep the log on --nodes in every later segment too, whenever they are well; --pin=false ends that", func(text string) error {
 		pin, err := strconv.ParseBool(text)
 		layout.Pin = &pin

@@ -27,10 +27,14 @@ func newBackupCommand() *cobra.Command {
 
 If a majority of the store's members is gone for good, restart nothing, and run this
 with --store-lost. It saves what the running nodes know, and notes which logs still
-work. Those can be restored with nothing lost.`,
+work. It says how many can be restored with nothing lost: those that work, and whose
+older segments the running nodes are sure to hold.`,
 		Example: `  switchyard metadata backup today.json.gz`,
 		Args:    takes("FILE"),
 	}
+	// This saves what the running nodes know, so that logs which still work are restored whole; nothing was measured. It is off
+	// because such a backup is wrong if the store comes back. Turn it on only when its majority is gone for good. See
+	// journal/restore.md.
 	storeLost := cmd.Flags().Bool("store-lost", false, "do without a majority of the metadata store")
 	flags := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -48,7 +52,7 @@ work. Those can be restored with nothing lost.`,
 			}
 			whole := 0
 			for _, log := range backup.Logs {
-				if log.Last {
+				if log.Whole {
 					whole++
 				}
 			}
@@ -94,6 +98,8 @@ that are gone. You thereby give your word that the old store has not had a major
 	var options node.RestoreOptions
 	name := cmd.Flags().String("name", "", "the node's name")
 	dir := cmd.Flags().String("dir", "", "the node's data `directory`")
+	// This lets the logs that such a backup found working go on as they were; nothing was measured. It is off because only the
+	// operator can know that the store has not come back since. Turn it on only then. See journal/restore.md.
 	cmd.Flags().BoolVar(&options.StoreLost, "store-lost", false, "the old store has not had a majority since the backup")
 	cmd.Flags().StringArrayVar(&options.Archives, "archive", nil, "take in every log that has segments at this `URL`, if no node remembers it; may be repeated")
 	must(cmd.MarkFlagRequired("name"))
@@ -157,8 +163,8 @@ func newConfirmLogCommand() *cobra.Command {
 		Long: `Say that a restored log is wanted, and that its policy and its cursors are right.
 
 A restore disables a log that may have been deleted. It also pauses all trimming of every
-log, since cursors and the last change to a policy may have been lost with the store. This
-ends both. First have the readers set their cursors again, because trimming resumes at once.`,
+log, since cursors and the last change to a policy may have been lost with missing machines.
+This ends both. First check the cursors and the policy, because trimming resumes at once.`,
 		Example: `  switchyard log confirm orders`,
 		Args:    takes("LOG"),
 	}

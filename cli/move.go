@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 )
 
@@ -17,7 +16,10 @@ func newMigrateCommand() *cobra.Command {
 		Short: "Move a whole log to a protocol, its history too",
 		Long: `Swap a log to a protocol, and move its older segments there too, so that the
 protocol it leaves can be switched off. Archived segments stay where they are.
-Readers and writers do not notice.`,
+Readers and writers do not notice.
+
+A log has one move at a time. This takes the place of any earlier migration or
+archiving, and fails if a later one, or a swap, keeps it from finishing.`,
 		Example: `  switchyard migrate orders --to quorum`,
 		Args:    takes("LOG"),
 	}
@@ -42,7 +44,10 @@ credentials for S3 from where the AWS SDK looks for them.
 
 Without --mirror the archive holds the only copy. With it, a read
 takes either copy, and damage to one is repaired from the other. Segments that are
-archived already are copied again, so this also adds a mirror to them, or replaces one.`,
+archived already are copied again, so this also adds a mirror to them, or replaces one.
+
+A log has one move at a time. This takes the place of any earlier migration or
+archiving, and fails if a later one keeps it from finishing.`,
 		Example: `  switchyard archive orders --before 1000000 --to s3://bucket/orders
   switchyard archive orders --to 's3://bucket/orders?endpoint=http://minio:9000'
   switchyard archive orders --to file:///mnt/shared/archive --mirror s3://bucket/orders`,
@@ -78,12 +83,18 @@ func runMove(cmd *cobra.Command, start func(context.Context, *client.Log) (done 
 	cmd.MarkFlagsMutuallyExclusive("to", "cancel")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := flags.dial()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		log := c.Log(args[0]) // It remembers which move is this command's.
 		var done string
-		err := flags.call(cmd, func(ctx context.Context, c *client.Client) (err error) {
+		err = flags.bounded(cmd, func(ctx context.Context) (err error) {
 			if *cancel {
-				return c.Log(args[0]).CancelMove(ctx)
+				return log.CancelMove(ctx)
 			}
-			done, err = start(ctx, c.Log(args[0]))
+			done, err = start(ctx, log)
 			return err
 		})
 		if err != nil {
@@ -92,8 +103,6 @@ func runMove(cmd *cobra.Command, start func(context.Context, *client.Log) (done 
 		if *cancel {
 			return flags.print(cmd, map[string]any{"cancelled": args[0]}, func(w io.Writer) { fmt.Fprintln(w, "cancelled") })
 		}
-		return flags.await(cmd, done, func(ctx context.Context, c *client.Client) (*api.Progress, error) {
-			return c.Log(args[0]).Moving(ctx)
-		})
+		return flags.await(cmd, done, log.Moving)
 	}
 }

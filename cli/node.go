@@ -69,12 +69,18 @@ by another node. Every initial member must be up for the first start.`,
 	flags.StringVar(&config.Dir, "dir", "", "the node's data `directory`")
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:7400", "the `host:port` for clients; the next six ports are used too")
 	flags.StringVar(&config.Advertise, "advertise", "", "the `host:port` at which others reach --listen, if that differs")
+	// With zones a log outlives the loss of a whole rack or site; what that costs in latency was not measured. It is off because a
+	// node cannot tell what it fails with. Set it on every node when they span three such places. See journal/zones.md.
 	flags.StringVar(&config.Zone, "zone", "", "what the node may fail together with; copies are spread over zones")
 	flags.StringToStringVar(&config.InitialMembers, "initial-members", nil, "the three or five nodes that embed the metadata store, as `name=host:port,...`")
 	flags.StringSliceVar(&config.Join, "join", nil, "the `host:port` of any nodes of a running cluster, to join it instead")
 	flags.StringSliceVar(&config.Metadata, "metadata", nil, "`endpoints` of your own etcd, to hold the metadata instead")
+	// Certificates turn on TLS and access control. That is off because someone must make them first; at 150,000 appends a second it
+	// took 3.42 cores for 2.22, and 0.7 ms more. Turn it on for any cluster that is not on loopback. See journal/security.md.
 	flags.StringVar(&config.Certs, "certs", "", certsUsage)
 	flags.StringVar(&config.MetadataCerts, "metadata-certs", "", "a `directory` with ca.crt, tls.crt and tls.key for calling the etcd in --metadata")
+	// This spares a cluster on several machines its certificates, and TLS's cost (see --certs). It is off because whoever reaches a
+	// port then owns the cluster. Turn it on only for a trial on a network that nobody else reaches. See journal/security.md.
 	flags.BoolVar(&config.Insecure, "insecure", false, insecureUsage)
 	flags.Var(&memory, "memory", "the most that the node may use; when that is short it closes the connections that hold most (default the container's limit, or three quarters of the machine)")
 	flags.IntVar(&cores, "cores", maxProcs, "the most cores that the node runs on at once; lower it for nodes that share a machine")
@@ -83,8 +89,14 @@ by another node. Every initial member must be up for the first start.`,
 	flags.DurationVar(&config.RepairAfter, "repair-after", repair.Defaults.RepairAfter, "how long a node may be away before its segments are copied again, and its etcd members are replaced")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", repair.Defaults.ScrubEvery, "how often to read and check all that this node holds")
 	flags.DurationVar(&config.ScrubArchiveEvery, "scrub-archive-every", 0, "how often to read and check each archived segment (default --scrub-every)")
+	// This lets a test give a node a wrong clock without root, and gains a cluster nothing. It is off because it falsifies entries'
+	// times. Only fault tests set it. See journal/clocks.md.
 	flags.DurationVar(&config.ClockError, "clock-error", 0, "for fault tests: add this to the node's wall clock")
 	must(flags.MarkHidden("clock-error"))
+	// This spares a test the false failovers of a busy machine; how many was not measured. It is off because a frozen node then
+	// stops its logs for this long. Set it only in a test that is not about failover. See journal/runs/suite.md.
+	flags.DurationVar(&config.LeastSilence, "least-silence", 0, "for tests that are not about failover: suspect no peer that has been silent for less")
+	must(flags.MarkHidden("least-silence"))
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&format, "log-format", "text", "text or json")
 	flags.StringSliceVar(&config.HTTPHosts, "http-hosts", nil, "DNS `names` by which the dashboard and JSON API are reached, besides the advertised one and those in the certificate")

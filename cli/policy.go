@@ -23,6 +23,7 @@ func newLogPolicyCommand() *cobra.Command {
 The policy acts on whole segments, so a log keeps somewhat more than it says.
 
 Cursors hold back all trimming, the policy's too, unless they are given a limit.
+No limit applies to a database's cursors, "snapshots" and "snapshots.NAME".
 
 If the log is already beyond a new limit, the command says what would be trimmed,
 and changes nothing without --yes. Raising a limit again saves whatever a cursor
@@ -33,6 +34,11 @@ has held back meanwhile.`,
 		Args: takes("LOG"),
 	}
 	var edits []func(*api.Policy)
+	editAll := func(p *api.Policy) {
+		for _, edit := range edits {
+			edit(p)
+		}
+	}
 	given := func(flag string, edit func(*api.Policy)) {
 		edits = append(edits, func(p *api.Policy) {
 			if cmd.Flags().Changed(flag) {
@@ -49,13 +55,19 @@ has held back meanwhile.`,
 		value := cmd.Flags().Duration(flag, 0, usage)
 		given(flag, func(p *api.Policy) { *field(p) = durationpb.New(*value) })
 	}
+	// Retention frees disks with nobody trimming; no gain in speed was measured. It is off because it destroys entries. Set it when
+	// readers need only the recent ones, and no program trims the log. See journal/retention.md.
 	size("retain-bytes", "trim entries once what follows them takes this much of a disk", func(p *api.Policy) *uint64 { return &p.RetainBytes })
 	age("retain-age", "trim entries once they are this old", func(p *api.Policy) **durationpb.Duration { return &p.RetainAge })
+	// These limits keep a dead reader's cursor from filling the disks; nothing was measured. They are off because a slow reader
+	// then misses entries. Set them when room matters more than that reader. See journal/retention.md.
 	size("cursor-bytes", "no cursor holds entries once this much follows them", func(p *api.Policy) *uint64 { return &p.CursorBytes })
 	age("cursor-age", "no cursor holds entries once they are this old", func(p *api.Policy) **durationpb.Duration { return &p.CursorAge })
 	age("archive-after", "archive segments once they have been sealed this long", func(p *api.Policy) **durationpb.Duration { return &p.ArchiveAfter })
 	age("dedup-window", "remember an idle writer or an idempotency key this long (default 10m)", func(p *api.Policy) **durationpb.Duration { return &p.DedupWindow })
 	size("dedup-bytes", "the size of the deduplication table (default and most 64MiB)", func(p *api.Policy) *uint64 { return &p.DedupBytes })
+	// An archive takes old segments off the nodes' disks; the saving in cost was not measured. It is off because it needs a bucket,
+	// and leaves one copy for three. Set it when history outgrows the disks. See journal/archive.md.
 	archive := cmd.Flags().String("archive-to", "", "the s3:// or file:// `URL` to archive to; empty for none")
 	given("archive-to", func(p *api.Policy) {
 		p.ArchiveTo = *archive
@@ -63,6 +75,8 @@ has held back meanwhile.`,
 			p.ArchiveMirror = ""
 		}
 	})
+	// A mirror is what a damaged archive is repaired from; nothing was measured. It is off because it needs a second bucket, as
+	// large. Set it unless the archive's store guards against damage and deletion itself. See journal/archive.md.
 	mirror := cmd.Flags().String("archive-mirror", "", "a second `URL`, for another copy of what is archived from now on; empty for none")
 	given("archive-mirror", func(p *api.Policy) { p.ArchiveMirror = *mirror })
 
@@ -76,11 +90,9 @@ has held back meanwhile.`,
 				return err
 			}
 			policy := proto.CloneOf(chain.Policy)
-			for _, edit := range edits {
-				edit(policy)
-			}
+			editAll(policy)
 			if !proto.Equal(policy, chain.Policy) {
-				if err := log.SetPolicy(ctx, policy, confirm.options()...); err != nil {
+				if policy, err = log.EditPolicy(ctx, editAll, confirm.options()...); err != nil {
 					return explainUnconfirmed(err)
 				}
 			}

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
@@ -24,17 +23,12 @@ const (
 
 // await shows the progress of work that the cluster does by itself, on standard
 // error, until it is done or has been stuck for --timeout. Then it prints done.
-func (f *clientFlags) await(cmd *cobra.Command, done string, poll func(context.Context, *client.Client) (*api.Progress, error)) error {
-	c, err := f.dial()
-	if err != nil {
-		return err
-	}
-	defer c.Close()
+func (f *clientFlags) await(cmd *cobra.Command, done string, poll func(context.Context) (*api.Progress, error)) error {
 	bar := newProgressBar(cmd.ErrOrStderr())
 	defer bar.clear()
 	for moved := time.Now(); ; {
 		ctx, cancel := context.WithTimeoutCause(cmd.Context(), f.timeout, errNoProgress)
-		p, err := poll(ctx, c)
+		p, err := poll(ctx)
 		err = f.explain(ctx, err)
 		cancel()
 		if err != nil {

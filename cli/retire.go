@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/client"
 )
 
 func newRetireCommand() *cobra.Command {
@@ -30,8 +29,13 @@ remain for that, it fails at once.`,
 	cmd.MarkFlagsMutuallyExclusive("wait", "cancel")
 	flags := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := flags.dial()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
 		name := args[0]
-		err := flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+		err = flags.bounded(cmd, func(ctx context.Context) error {
 			if *cancel {
 				return c.CancelRetirement(ctx, name)
 			}
@@ -47,7 +51,7 @@ remain for that, it fails at once.`,
 				fmt.Fprintln(w, name, "is retiring; repeat this with --wait to learn when the machine is safe to remove")
 			})
 		}
-		return flags.await(cmd, name+" has retired: the machine is safe to remove", func(ctx context.Context, c *client.Client) (*api.Progress, error) {
+		return flags.await(cmd, name+" has retired: the machine is safe to remove", func(ctx context.Context) (*api.Progress, error) {
 			return c.Retirement(ctx, name)
 		})
 	}

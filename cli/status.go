@@ -57,17 +57,19 @@ It fails if --timeout comes sooner, or at once if waiting cannot help.`,
 func awaitHealth(ctx context.Context, c *client.Client, status *api.StatusResponse) (*api.StatusResponse, error) {
 	redundancy := new(api.Progress)
 	for {
+		// The redundancy is asked for last, so that it counts the damage which a node has found before it called itself well.
+		next, err := c.Status(ctx)
+		if err == nil {
+			status = next
+		}
 		if next, err := c.Redundancy(ctx); err == nil {
 			redundancy = next
 		}
 		if redundancy.Impossible != "" {
 			return nil, errors.New("the cluster cannot lose a machine: " + redundancy.Impossible)
 		}
-		if next, err := c.Status(ctx); err == nil {
-			status = next
-			if status.Healthy && redundancy.Done {
-				return status, nil
-			}
+		if err == nil && status.Healthy && redundancy.Done {
+			return status, nil
 		}
 		if !sleep.For(ctx, pollEvery) {
 			problems := slices.Concat(status.Problems, status.Consequences)

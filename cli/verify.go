@@ -60,6 +60,8 @@ and its timeline. An interrupt ends the faults early.`,
 			case result.Violations > 0:
 				return errors.Join(fmt.Errorf("%d violations with seed %d; the evidence is in %s", result.Violations, config.Seed, config.Dir),
 					err, keep(filepath.Join(config.Dir, "history"), filepath.Join(config.Dir, "timeline.html")))
+			case result.Undecided > 0:
+				return errors.Join(fmt.Errorf("porcupine ran out of time on %d calls; check the history again on an idle machine, with --save and --check", result.Undecided), err)
 			case temporary:
 				return errors.Join(err, os.RemoveAll(config.Dir))
 			}
@@ -74,6 +76,8 @@ and its timeline. An interrupt ends the faults early.`,
 	flags.IntVar(&config.Size, "size", 256, "the mean size of an entry in `bytes`")
 	flags.StringSliceVar(&config.Protocols, "protocols", []string{"quorum", "striped", "etcd"}, "the `names` of the protocols to swap between")
 	flags.StringSliceVar(&config.Faults, "faults", verify.FaultKinds(), "the `kinds` of fault to inject")
+	// This puts TLS and access control under the faults too. It is off because it leaves a fault out, and costs load; at 150,000
+	// appends a second TLS took half as much CPU again. Turn it on to check a change to either. See journal/security.md.
 	flags.BoolVar(&config.Secure, "secure", false, "use TLS and access control, and leave out the retire fault")
 	flags.StringVar(&config.DiskRig, "disk-rig", "", "the `program` built from tools/diskrig, which needs FUSE; without it no disk hangs, dies or limps")
 	flags.DurationVar(&config.MaxOutage, "max-outage", verify.DefaultMaxOutage, "how long a cluster that ought to work may leave a client without service")

@@ -64,6 +64,9 @@ func WithDialer(dial func(ctx context.Context, endpoint string) (net.Conn, error
 // WithDialOptions sends every call by gRPC, with options that override the
 // client's own. Otherwise appends, reads and tail checks take a lighter framing
 // on the same port, if the node answers to it.
+//
+// Use it for interceptors, or behind a proxy that speaks only gRPC. It is off because it gains no speed, and 60,000 connections
+// at 150,000 appends a second collapsed by gRPC. See journal/direct-transport.md.
 func WithDialOptions(opts ...grpc.DialOption) Option {
 	return func(o *options) { o.grpc, o.onlyGRPC = append(o.grpc, opts...), true }
 }
@@ -92,6 +95,9 @@ func (o *options) newGRPC(endpoint string, dial func(context.Context, string) (n
 
 // InOrder tries the endpoints in the order given. By default each client draws
 // its own order, which spreads many clients over the nodes.
+//
+// Use it to prefer a near node, or in a test; the gain was not measured. It is off because a fleet with one list would all use
+// its first node. No entry weighs this by itself: journal/spare-connection.md has how a client changes nodes.
 func InOrder() Option {
 	return func(o *options) { o.inOrder = true }
 }
@@ -162,8 +168,7 @@ func (c *Client) Log(name string) *Log {
 	defer c.mu.Unlock()
 	l := c.logs[name]
 	if l == nil {
-		l = &Log{client: c, name: name}
-		l.shared = sync.OnceValue(func() *Writer { return l.NewWriter(Independent()) })
+		l = newLog(c, name, 0, new(closedWriters))
 		c.logs[name] = l
 	}
 	return l
@@ -174,7 +179,8 @@ func (c *Client) Log(name string) *Log {
 // A layout with one replica must be [Confirmed].
 func (c *Client) CreateLog(ctx context.Context, name string, layout *api.Layout, options ...ChangeOption) error {
 	request := &api.CreateLogRequest{Log: name, Layout: layout, RequestId: rand.Uint64() | 1, Confirmed: confirmed(options)}
-	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.CreateLogResponse, error) {
+	_, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.CreateLogResponse, error) {
+		request.Attempt = a
 		return api.NewAdminClient(to).CreateLog(ctx, request)
 	})
 	return err
@@ -183,7 +189,8 @@ func (c *Client) CreateLog(ctx context.Context, name string, layout *api.Layout,
 // DeleteLog deletes a log and all its entries. Calling it is the confirmation.
 func (c *Client) DeleteLog(ctx context.Context, name string) error {
 	request, tried := &api.DeleteLogRequest{Log: name, RequestId: rand.Uint64() | 1, Confirmed: true}, false
-	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.DeleteLogResponse, error) {
+	_, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.DeleteLogResponse, error) {
+		request.Attempt = a
 		response, err := api.NewAdminClient(to).DeleteLog(ctx, request)
 		if tried && err != nil && errors.Is(api.AsError(err), ErrNoSuchLog) {
 			return response, nil // an earlier attempt did it

@@ -65,7 +65,10 @@ func encodedSize(entries [][]byte) (size int) {
 // encodeGreeting encodes the fields that only a stream's first request has.
 func encodeGreeting(log string, writer *api.Writer) []byte {
 	identity := appendBytes(nil, writerName, []byte(writer.Name))
-	identity = appendNumber(appendNumber(identity, writerEpoch, *writer.Epoch), writerLogID, writer.LogId)
+	if writer.Epoch != nil {
+		identity = appendNumber(identity, writerEpoch, *writer.Epoch)
+	}
+	identity = appendNumber(identity, writerLogID, writer.LogId)
 	if writer.Replays {
 		identity = appendNumber(identity, writerReplays, 1)
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
@@ -31,13 +33,15 @@ type conn struct {
 	// greeting is set while the router's attempt is under way, which covers whatever that dials.
 	greeting     atomic.Bool
 	greetingDial sync.Mutex
-	// These are set by that attempt.
+	// longOutage is set if the latest attempt was given long, because the outage has lasted.
+	longOutage atomic.Bool
+	// These are set by the router's attempt.
 	watch    *watch
 	name     string
 	sameZone []string
 
 	mu     sync.Mutex
-	shared *grpc.ClientConn
+	shared []*sharedConn
 	// left says why the router has moved on, and is nil until then.
 	left error
 	// waiting are the calls that the node owes a response.
@@ -53,7 +57,7 @@ func (ns *nodes) connect(n *node, r *router) *conn {
 	c := &conn{nodes: ns, node: n, router: r}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.wanted, c.abandon = context.WithCancel(c.ctx)
-	c.direct = direct.Client{Endpoint: n.endpoint, Dial: ns.dial, Attempt: c.attempt, Transport: ns.transport, Caller: ns.caller, Codec: codec{}}
+	c.direct = direct.Client{Endpoint: n.endpoint, Dial: c.dial, Attempt: c.attempt, Transport: ns.transport, Caller: ns.caller, Codec: codec{}}
 	ns.mu.Lock()
 	open := ns.open != nil
 	if open {
@@ -89,6 +93,7 @@ func (c *conn) attempt(ctx context.Context, connect func(context.Context) error)
 		c.outage.begin(time.Now())
 		pause, timeout := c.outage.attempt(least, spread)
 		c.mu.Unlock()
+		c.longOutage.Store(timeout > longOutage)
 		if err := c.nodes.attempt(ctx, pause, timeout, connect); err != errSilent || c.router == nil {
 			return err
 		}
@@ -96,7 +101,24 @@ func (c *conn) attempt(ctx context.Context, connect func(context.Context) error)
 	}
 }
 
+// dial keeps a machine without power from taking all the time that an attempt has after a long outage.
+func (c *conn) dial(ctx context.Context, endpoint string) (net.Conn, error) {
+	if c.longOutage.Load() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, dialTimeout, errSilent)
+		defer cancel()
+	}
+	socket, err := c.nodes.dial(ctx, endpoint)
+	if err != nil {
+		return nil, reason(ctx, err)
+	}
+	return socket, nil
+}
+
 func (c *conn) Invoke(ctx context.Context, method string, request, response any, opts ...grpc.CallOption) error {
+	if err := checkRequest(request); err != nil {
+		return err
+	}
 	if !c.nodes.onlyGRPC && direct.Carries(method) {
 		c.watch.end(ctx)
 		if err := c.direct.Invoke(ctx, method, request, response); !errors.Is(err, direct.ErrNoConn) {
@@ -107,7 +129,19 @@ func (c *conn) Invoke(ctx context.Context, method string, request, response any,
 	if err != nil {
 		return err
 	}
+	defer shared.calls.Add(-1)
 	return shared.Invoke(ctx, method, request, response, opts...)
+}
+
+// checkRequest fails if a request cannot be encoded, as when a name is not UTF-8. Both transports report that
+// like a broken connection, for which the whole client would leave a healthy node, and try again without end.
+func checkRequest(request any) error {
+	if message, ok := request.(proto.Message); ok {
+		if _, err := proto.Marshal(message); err != nil {
+			return api.Errorf(api.Error_INVALID, "the request cannot be encoded: %v", err)
+		}
+	}
+	return nil
 }
 
 func (c *conn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -121,24 +155,41 @@ func (c *conn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method stri
 	if err != nil {
 		return nil, err
 	}
+	context.AfterFunc(ctx, func() { shared.calls.Add(-1) }) // Every stream's context ends with it, or soon after.
 	return shared.NewStream(ctx, desc, method, opts...)
 }
 
-func (c *conn) share() (_ *grpc.ClientConn, err error) {
+// A sharedConn is an HTTP/2 connection. A call beyond the node's limit for one would wait, without a word, for another to end.
+type sharedConn struct {
+	*grpc.ClientConn
+	calls atomic.Int64
+}
+
+// maxSharedCalls leaves some of the node's 4,096 streams for those that have ended here and not yet there.
+const maxSharedCalls = 4000
+
+// share returns a connection that has room for one more call, and counts it.
+func (c *conn) share() (*sharedConn, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ctx.Err() != nil {
 		return nil, errMoving
 	}
-	if c.shared == nil {
-		c.shared, err = c.nodes.newGRPC(c.node.endpoint, c.dialForGRPC)
+	i := slices.IndexFunc(c.shared, func(s *sharedConn) bool { return s.calls.Load() < maxSharedCalls })
+	if i < 0 {
+		another, err := c.nodes.newGRPC(c.node.endpoint, c.dialForGRPC)
+		if err != nil {
+			return nil, err
+		}
+		i, c.shared = len(c.shared), append(c.shared, &sharedConn{ClientConn: another})
 	}
-	return c.shared, err
+	c.shared[i].calls.Add(1)
+	return c.shared[i], nil
 }
 
 func (c *conn) dialForGRPC(ctx context.Context, endpoint string) (socket net.Conn, err error) {
 	err = c.attempt(ctx, func(ctx context.Context) error {
-		socket, err = c.nodes.dial(ctx, endpoint)
+		socket, err = c.dial(ctx, endpoint)
 		return err
 	})
 	return socket, err
@@ -196,7 +247,7 @@ func (c *conn) close() {
 	c.direct.Close()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.shared != nil {
-		go c.shared.Close() // It may wait seconds to say goodbye to a frozen node.
+	for _, shared := range c.shared {
+		go shared.Close() // It may wait seconds to say goodbye to a frozen node.
 	}
 }

@@ -14,6 +14,9 @@ import (
 // WithTLS encrypts every connection. Set config.RootCAs to the cluster's ca.crt.
 // A node whose certificate is refused counts as down, and errors say why. If all
 // are refused before any was accepted, calls fail with [ErrUnauthenticated].
+//
+// It is off because it needs the cluster's authority. Use it whenever the nodes have certificates. At peak TLS added 0.7 ms to
+// an append. See journal/security.md.
 func WithTLS(config *tls.Config) Option {
 	return func(o *options) { o.tls = config }
 }

@@ -11,6 +11,7 @@ import (
 //
 // An append that fails with ErrUnknown, ErrExpired or ErrAlreadyLanded may be
 // in the log, once. After any other error it is not, and never will be.
+// No error matches more than one of these.
 var (
 	// ErrInvalid means that the request is malformed.
 	ErrInvalid error = api.Errorf(api.Error_INVALID, "invalid request")
@@ -47,11 +48,12 @@ var (
 	// ErrRefused means that a writer had no room for the batch. It is safe to send it again.
 	ErrRefused error = api.Errorf(api.Error_REFUSED, "refused")
 	// ErrUnknown means that the call ended without an answer, and may yet take
-	// effect. If its context ended, it matches the context's error too.
+	// effect. If its context ended, it matches the context's error too. A change
+	// also fails with it if an attempt had no answer, and another caller has changed the same thing since.
 	ErrUnknown error = api.Errorf(api.Error_UNKNOWN, "outcome unknown")
 	// ErrUnauthenticated means that the credentials are missing or not valid.
 	ErrUnauthenticated error = api.Errorf(api.Error_UNAUTHENTICATED, "unauthenticated")
-	// ErrSuperseded means that a later swap took the place of this one.
+	// ErrSuperseded means that a later swap or move took the place of this one.
 	ErrSuperseded error = api.Errorf(api.Error_SUPERSEDED, "superseded")
 	// ErrUnconfirmed means that a change would destroy entries or put them at risk, and was not [Confirmed].
 	ErrUnconfirmed error = api.Errorf(api.Error_UNCONFIRMED, "unconfirmed")
@@ -73,7 +75,8 @@ type causedError struct {
 func (e *causedError) Error() string   { return e.err.Error() }
 func (e *causedError) Unwrap() []error { return []error{e.err, e.cause} }
 
-// unknownOutcome is the error of a request that was sent and cannot be followed up.
+// unknownOutcome is the error of a request that was sent and cannot be followed up. It does not match
+// its cause, which would promise that the request did nothing, and so invite the caller to repeat it.
 func unknownOutcome(cause error) error {
-	return because(api.Errorf(api.Error_UNKNOWN, "the outcome is unknown: %v", cause), cause)
+	return api.Errorf(api.Error_UNKNOWN, "the outcome is unknown: %v", cause)
 }

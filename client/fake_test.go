@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -55,6 +56,7 @@ type fakeCluster struct {
 	unborn    string        // a writer whose epoch is beyond the log's age
 	full      bool          // the table has room only for a batch whose predecessors are settled
 	window    time.Duration // that tail checks tell of
+	epoch     uint64        // likewise
 	sequencer string
 	standby   string
 	up        []string // if set, what the nodes say is up
@@ -90,6 +92,8 @@ type fakeNode struct {
 	cutOff atomic.Pointer[api.Routing]
 	// lacksALog is set if it cannot reach the sequencer of some other log.
 	lacksALog atomic.Bool
+	// cutFrom has what it says to the append streams of such logs, which it never answers. The cluster's lock guards it.
+	cutFrom map[string]*api.Routing
 
 	// Scripts. An error from one ends the call.
 	onRequest func(*api.AppendStreamRequest) error
@@ -402,6 +406,12 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 			}
 			if writer == "" {
 				writer = request.Writer.Name
+				var leave *api.Routing
+				for f.locked(func() { leave = n.cutFrom[request.Log] }); leave != nil; {
+					if !sleep(stream.Context(), api.Keepalive) || stream.Send(&api.AppendStreamResponse{Routing: leave}) != nil {
+						return nil
+					}
+				}
 			}
 			waiting, owing = append(waiting, request), true
 		case <-keepalive:
@@ -487,11 +497,11 @@ func (n *fakeNode) Read(request *api.ReadRequest, stream api.Log_ReadServer) err
 }
 
 func (n *fakeNode) Tail(_ context.Context, request *api.TailRequest) (*api.TailResponse, error) {
-	if request.Log != "log" {
+	if !strings.HasPrefix(request.Log, "log") {
 		return nil, api.Errorf(api.Error_NO_SUCH_LOG, "no such log")
 	}
 	response := &api.TailResponse{DedupWindowMs: uint64(n.cluster.window.Milliseconds())}
-	n.cluster.locked(func() { response.Tail = uint64(len(n.cluster.entries)) })
+	n.cluster.locked(func() { response.Tail, response.Epoch = uint64(len(n.cluster.entries)), n.cluster.epoch })
 	n.tails.Add(1)
 	if n.onTail != nil {
 		n.onTail()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"math"
@@ -12,14 +13,14 @@ import (
 // ensureEpoch gives the writer an identity if it has none, or if the log may have forgotten it.
 func (w *Writer) ensureEpoch() error {
 	w.mu.Lock()
-	stale := w.stale()
+	stale, queued := w.stale(), len(w.queue.batches)
 	w.mu.Unlock()
 	if w.identity != nil && !stale {
 		return nil
 	}
 	began := time.Now()
-	bounds, err := w.log.checkTail(w.ctx)
-	if err != nil {
+	bounds, err := w.log.checkTail(w.calls)
+	if err = cmp.Or(err, w.ctx.Err()); err != nil {
 		return err
 	}
 	if w.logID != bounds.LogId && w.logID != 0 && !w.independent || w.onlyLog != bounds.LogId && w.onlyLog != 0 {
@@ -27,7 +28,7 @@ func (w *Writer) ensureEpoch() error {
 		return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", w.log.name)
 	}
 	identity := &api.Writer{Name: w.name, Epoch: w.epoch, LogId: bounds.LogId, Replays: w.named}
-	if identity.Epoch == nil {
+	if identity.Epoch == nil && !w.mayReplay(bounds.LogId) {
 		identity.Epoch = &bounds.Epoch
 	}
 	var used uint64
@@ -39,12 +40,16 @@ func (w *Writer) ensureEpoch() error {
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	// An earlier run may have sent the next token late. Only a log that still knows how far the name went can say that it has not landed.
+	if w.named && (used == 0 || used > w.queue.sequence) {
+		identity.Epoch = w.epoch
+	}
 	if w.logID == 0 && !w.independent {
 		w.queue.generation = &bounds.Generation
 	}
 	w.identity, w.logID = identity, bounds.LogId
 	w.lastUse, w.window = began, time.Duration(bounds.DedupWindowMs)*time.Millisecond
-	w.queue.replayEnd = used
+	w.queue.replayEnd, w.queue.covered = used, queued
 	if !w.named {
 		w.queue.sequence, w.queue.pipelineStart = 0, 0
 		for _, b := range w.queue.batches {
@@ -54,16 +59,33 @@ func (w *Writer) ensureEpoch() error {
 	return nil
 }
 
+// An accepted loss makes a log forget its writers. It takes an outage of leastLossOutage.
+const leastLossOutage = 2 * time.Second
+
+// wasAway reports whether a loss may have been accepted since the log last knew the writer, which should then ask before it sends
+// a new batch. If that had to be sent twice, it would be EXPIRED like one that may have landed before the loss. The lock is held.
+func (w *Writer) wasAway() bool {
+	return !w.named && time.Since(w.lastUse) > leastLossOutage && time.Since(w.checked) > leastLossOutage
+}
+
+// mayReplay reports whether an earlier run of the program may have used the writer's next token. An epoch
+// would then be the writer's false word that the token is new, and a log that has forgotten the name would take it again.
+func (w *Writer) mayReplay(logID uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.named && (w.logID != logID || w.queue.sequence < w.queue.replayEnd)
+}
+
 // nextSequence asks the log how many tokens a named writer has used, by sending one that is out of sequence.
 func (w *Writer) nextSequence(identity *api.Writer) (uint64, error) {
-	request := &api.AppendRequest{Log: w.log.name, Writer: identity, Batch: &api.Batch{Sequence: math.MaxUint64}}
-	_, err := query(w.ctx, w.log.client, func(ctx context.Context, to *conn) (*api.AppendResponse, error) {
+	request := &api.AppendRequest{Log: w.log.name, Writer: identity, Batch: &api.Batch{Sequence: math.MaxUint64}, NextAsPosition: true}
+	response, err := query(w.calls, w.log.client, func(ctx context.Context, to *conn) (*api.AppendResponse, error) {
 		return api.NewLogClient(to).Append(ctx, request)
 	})
-	if e := api.AsError(err); e.GetCode() == api.Error_OUT_OF_SEQUENCE {
+	if e := api.AsError(err); e.GetCode() == api.Error_OUT_OF_SEQUENCE { // The node is of 0.1.0.
 		return e.Value, nil
 	}
-	return 0, err
+	return response.GetPosition(), err
 }
 
 // stale reports whether the writer should take a new epoch before it sends more. The lock is held.

@@ -127,3 +127,63 @@ func TestAnAppendThatTellsOfNoFailureDoesNotRestartThePipeline(t *testing.T) {
 	wantError(t, err, ErrTooLarge)
 	wantError(t, w.TrySend(one("unaware"), nil), ErrStopped)
 }
+
+func TestAnAppendThatBeginsAfterAnAcceptedLossDoesNotExpire(t *testing.T) {
+	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+		f.nodes[0].stop()
+		time.Sleep(time.Minute)
+		f.forgetWriters()
+		f.locked(func() { f.epoch = 2_000_000_000_000 })
+
+		// Its first attempt goes unanswered, as in a failover.
+		f.nodes[1].holding.shut()
+		time.AfterFunc(time.Second, func() { f.nodes[1].frozen.shut(); f.declareLost(f.nodes[1]) })
+		appendOne(t, log)
+	})
+}
+
+// The writer's stream has stayed open through the loss, and breaks before the node has answered.
+func TestAnAppendOnAStreamThatOutlivedAnAcceptedLossDoesNotExpire(t *testing.T) {
+	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+		time.Sleep(10 * time.Second)
+		f.forgetWriters()
+		f.locked(func() { f.epoch = 2_000_000_000_000 })
+
+		f.nodes[0].holding.shut()
+		time.AfterFunc(time.Second, func() { f.nodes[0].frozen.shut(); f.declareLost(f.nodes[0]) })
+		appendOne(t, log)
+	})
+}
+
+func TestAnAppendDoesNotExpireWithOneThatWasUnderWayInAnAcceptedLoss(t *testing.T) {
+	virtually(t, 3, func(t *testing.T, f *fakeCluster, _ *Log) {
+		l := newNumberedWriter(t, f.dial(t), Independent())
+		l.send(2 * busySends) // A quiet writer would hold its next batch back anyway.
+		l.flush()
+		f.nodes[0].holding.shut()
+		older := make(chan error, 1)
+		must(t, l.w.TrySend(one("older"), func(_ uint64, err error) { older <- err }))
+		time.Sleep(10 * time.Second)
+		f.forgetWriters()
+
+		time.AfterFunc(time.Second, func() { f.nodes[0].frozen.shut(); f.declareLost(f.nodes[0]) })
+		_, err := l.w.Append(bounded(t), one("newer"))
+		must(t, err)
+		wantError(t, <-older, ErrExpired)
+	})
+}
+
+func TestAWriterWhoseEveryAnswerTakesSecondsGoesOn(t *testing.T) {
+	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+		const delay = 2 * leastLossOutage
+		n := f.nodes[0]
+		n.onRequest = func(*api.AppendStreamRequest) error {
+			n.holding.shut()
+			time.AfterFunc(delay, n.holding.open)
+			return nil
+		}
+		for range 5 {
+			takes(t, 0, 2*delay+time.Second, func() { appendOne(t, log) })
+		}
+	})
+}

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 
 	"github.com/switchyard-log/switchyard/api"
 )
@@ -12,14 +14,28 @@ import (
 type Log struct {
 	client *Client
 	name   string
+	id     uint64 // See [Log.Only].
 	shared func() *Writer
 	checks tailChecks
+	moving atomic.Pointer[api.Move] // See [Log.Moving].
+	closed *closedWriters           // shared with the handles that Only makes
 
 	readRetries, appendRetries retryBudget
 }
 
 // Name returns the log's name.
 func (l *Log) Name() string { return l.name }
+
+// Only returns a handle that keeps to the log whose ID [Log.Bounds] gave. Once that log is deleted, its reads,
+// its writers, and its changes of trims, cursors, fences and policies fail with [ErrNoSuchLog], even if another log has the name.
+// Use it wherever a position comes from an earlier call. Its other calls still go by the name.
+func (l *Log) Only(id uint64) *Log { return newLog(l.client, l.name, id, l.closed) }
+
+func newLog(c *Client, name string, id uint64, closed *closedWriters) *Log {
+	l := &Log{client: c, name: name, id: id, closed: closed}
+	l.shared = sync.OnceValue(func() *Writer { return l.NewWriter(Independent()) })
+	return l
+}
 
 // Append appends the entries as one atomic batch, and returns the position of
 // the first once they are durable. It is [Writer.Append] on an [Independent] writer
@@ -28,28 +44,12 @@ func (l *Log) Append(ctx context.Context, entries ...[]byte) (uint64, error) {
 	return l.shared().Append(ctx, Batch{Entries: entries})
 }
 
-// changeLog is [change] for a call that must reach only the log that has the name now.
-func changeLog[T any](ctx context.Context, l *Log, call func(ctx context.Context, to *conn, id uint64) (T, error)) (T, error) {
-	type identity struct {
-		id   uint64
-		from *conn
-	}
-	found, err := query(ctx, l.client, func(ctx context.Context, to *conn) (identity, error) {
-		response, err := api.NewLogClient(to).Identify(ctx, &api.IdentifyRequest{Log: l.name})
-		return identity{response.GetLogId(), to}, err
-	})
-	if err != nil {
-		return *new(T), err
-	}
-	return changeAfter(ctx, l.client, found.from, func(ctx context.Context, to *conn) (T, error) { return call(ctx, to, found.id) })
-}
-
 // Trim discards the entries before a position, and returns the trim point. That
 // is lower than asked if a cursor holds it back; the rest of the trim then
 // follows as the cursor moves.
 func (l *Log) Trim(ctx context.Context, before uint64) (trimPoint uint64, err error) {
-	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.TrimResponse, error) {
-		return api.NewLogClient(to).Trim(ctx, &api.TrimRequest{Log: l.name, LogId: id, Before: before})
+	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.TrimResponse, error) {
+		return api.NewLogClient(to).Trim(ctx, &api.TrimRequest{Log: l.name, LogId: id, Attempt: a, Before: before})
 	})
 	return response.GetTrimPoint(), err
 }
@@ -57,8 +57,8 @@ func (l *Log) Trim(ctx context.Context, before uint64) (trimPoint uint64, err er
 // CancelTrim withdraws what cursors still hold back of all earlier calls of [Log.Trim], and
 // returns the trim point. What has been trimmed already is gone.
 func (l *Log) CancelTrim(ctx context.Context) (trimPoint uint64, err error) {
-	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.TrimResponse, error) {
-		return api.NewLogClient(to).Trim(ctx, &api.TrimRequest{Log: l.name, LogId: id, Cancel: true})
+	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.TrimResponse, error) {
+		return api.NewLogClient(to).Trim(ctx, &api.TrimRequest{Log: l.name, LogId: id, Attempt: a, Cancel: true})
 	})
 	return response.GetTrimPoint(), err
 }
@@ -67,7 +67,7 @@ func (l *Log) CancelTrim(ctx context.Context) (trimPoint uint64, err error) {
 // the generation that the log is in. The next one starts at the given fence, and shuts out
 // every batch of the earlier ones. It is the way back from a fence that was raised by mistake.
 func (l *Log) ResetFence(ctx context.Context, generation, fence uint64) (uint64, error) {
-	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.ResetFenceResponse, error) {
+	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, _ *api.Attempt) (*api.ResetFenceResponse, error) {
 		return api.NewLogClient(to).ResetFence(ctx, &api.ResetFenceRequest{Log: l.name, LogId: id, Generation: generation, Fence: fence})
 	})
 	return response.GetGeneration(), err
@@ -75,16 +75,16 @@ func (l *Log) ResetFence(ctx context.Context, generation, fence uint64) (uint64,
 
 // SetCursor creates or moves a named cursor. No trim passes it.
 func (l *Log) SetCursor(ctx context.Context, name string, position uint64) error {
-	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.SetCursorResponse, error) {
-		return api.NewLogClient(to).SetCursor(ctx, &api.SetCursorRequest{Log: l.name, LogId: id, Name: name, Position: position})
+	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.SetCursorResponse, error) {
+		return api.NewLogClient(to).SetCursor(ctx, &api.SetCursorRequest{Log: l.name, LogId: id, Attempt: a, Name: name, Position: position})
 	})
 	return err
 }
 
 // DeleteCursor removes a cursor, if it exists.
 func (l *Log) DeleteCursor(ctx context.Context, name string) error {
-	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.DeleteCursorResponse, error) {
-		return api.NewLogClient(to).DeleteCursor(ctx, &api.DeleteCursorRequest{Log: l.name, LogId: id, Name: name})
+	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.DeleteCursorResponse, error) {
+		return api.NewLogClient(to).DeleteCursor(ctx, &api.DeleteCursorRequest{Log: l.name, LogId: id, Attempt: a, Name: name})
 	})
 	return err
 }
@@ -92,26 +92,41 @@ func (l *Log) DeleteCursor(ctx context.Context, name string) error {
 // Cursors returns the positions of the cursors whose names have a prefix.
 func (l *Log) Cursors(ctx context.Context, prefix string) (map[string]uint64, error) {
 	response, err := query(ctx, l.client, func(ctx context.Context, to *conn) (*api.GetChainResponse, error) {
-		return api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, CursorPrefix: prefix})
+		return api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, CursorPrefix: prefix, PageToken: new("")})
 	})
 	return response.GetCursors(), err
 }
 
 // Swap seals the open segment, opens one with the given layout, and returns it
 // once it takes appends. The cluster finishes a swap that it has heard of even
-// if ctx ends. If a node fails during the call, the log may swap twice.
+// if ctx ends.
 // A log cannot go down to one replica. Going to a protocol that cannot carry the present load, must be [Confirmed].
 func (l *Log) Swap(ctx context.Context, layout *api.Layout, options ...ChangeOption) (*api.Segment, error) {
 	request := &api.SwapRequest{Log: l.name, Layout: layout, RequestId: rand.Uint64() | 1, Confirmed: confirmed(options)}
-	response, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.SwapResponse, error) {
+	response, err := changeCluster(ctx, l.client, func(ctx context.Context, to *conn, a *api.Attempt) (*api.SwapResponse, error) {
+		request.Attempt = a
 		return api.NewAdminClient(to).Swap(ctx, request)
 	})
 	return response.GetSegment(), err
 }
 
 // Chain returns the log's chain of segments, as the metadata store has it now.
+// A long one comes in pages, and its older segments are then as they were a moment earlier.
 func (l *Log) Chain(ctx context.Context) (*api.GetChainResponse, error) {
-	return query(ctx, l.client, func(ctx context.Context, to *conn) (*api.GetChainResponse, error) {
-		return api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name})
-	})
+	var earlier []*api.Segment
+	for token := new(""); ; {
+		page, err := query(ctx, l.client, func(ctx context.Context, to *conn) (*api.GetChainResponse, error) {
+			return api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, PageToken: token})
+		})
+		if err != nil {
+			return nil, err
+		}
+		if n := len(earlier); n > 0 && len(page.Segments) > 0 && page.Segments[0].Number == earlier[n-1].Number+1 {
+			page.Segments = append(earlier, page.Segments...)
+		}
+		if page.NextPageToken == nil {
+			return page, nil
+		}
+		earlier, token = page.Segments, page.NextPageToken
+	}
 }

@@ -10,8 +10,18 @@ import (
 // VouchNode gives the caller's word that a node's data directory is as that node left it.
 // If it is an older copy, acknowledged entries may be lost.
 func (c *Client) VouchNode(ctx context.Context, name string) error {
-	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.VouchNodeResponse, error) {
-		return api.NewAdminClient(to).VouchNode(ctx, &api.VouchNodeRequest{Node: name})
+	vouch := func(run uint64) (*api.VouchNodeResponse, error) {
+		return change(ctx, c, func(ctx context.Context, to *conn) (*api.VouchNodeResponse, error) {
+			return api.NewAdminClient(to).VouchNode(ctx, &api.VouchNodeRequest{Node: name, Run: &run})
+		})
+	}
+	// The store may be down, so the node's own run takes the place of a revision.
+	_, err := untilTimely(ctx, c, func() (*api.VouchNodeResponse, error) {
+		present, err := vouch(0)
+		if err != nil {
+			return nil, err
+		}
+		return vouch(present.Run)
 	})
 	return err
 }

@@ -28,7 +28,8 @@ type nodes struct {
 	all []*node // in the client's own order
 
 	// dialing is held during each connection attempt, so that a client has one under way at most.
-	dialing chan struct{}
+	// Heavy writers look for the sequencer's node one at a time too, but apart, since no call waits for that.
+	dialing, choosing chan struct{}
 	// retries is for the calls that are neither reads nor appends.
 	retries retryBudget
 
@@ -42,12 +43,13 @@ type nodes struct {
 type node struct {
 	endpoint string
 	failed   time.Time // when it last did
+	passed   int       // how often [nodes.next] has taken a node that had failed since
 	// The cluster's last word was that it is up, or that it is down or retired. Neither is set if the cluster knows it by another name.
 	up, gone bool
 }
 
 func newNodes(endpoints []string, o options) *nodes {
-	ns := &nodes{options: o, open: map[*conn]struct{}{}, dialing: make(chan struct{}, 1)}
+	ns := &nodes{options: o, open: map[*conn]struct{}{}, dialing: make(chan struct{}, 1), choosing: make(chan struct{}, 1)}
 	for _, endpoint := range endpoints {
 		ns.all = append(ns.all, &node{endpoint: endpoint})
 	}
@@ -76,11 +78,16 @@ func (n *node) usable() bool { return !n.gone && time.Since(n.failed) >= forgive
 
 // next returns the node to try when the client needs one, among the given endpoints if it has any of those.
 // That is the one which failed longest ago. A node that is gone counts as having failed a moment ago.
+//
+// Whoever named the endpoints, or said that a node was gone, may have been cut off. So a node
+// is passed over only as many times as there are nodes, and then has its turn whatever was said.
 func (ns *nodes) next(among []string) *node {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
 	candidates := slices.DeleteFunc(slices.Clone(ns.all), func(n *node) bool { return !slices.Contains(among, n.endpoint) })
-	if len(candidates) == 0 {
+	if overdue := slices.DeleteFunc(slices.Clone(ns.all), func(n *node) bool { return n.passed < len(ns.all) }); len(overdue) > 0 {
+		candidates = overdue
+	} else if len(candidates) == 0 {
 		candidates = ns.all
 	}
 	lately := time.Now().Add(-forgiveAfter)
@@ -90,7 +97,14 @@ func (ns *nodes) next(among []string) *node {
 		}
 		return n.failed
 	}
-	return slices.MinFunc(candidates, func(a, b *node) int { return failed(a).Compare(failed(b)) })
+	next := slices.MinFunc(candidates, func(a, b *node) int { return cmp.Or(failed(a).Compare(failed(b)), a.failed.Compare(b.failed)) })
+	next.passed = 0
+	for _, n := range ns.all {
+		if n.failed.Before(next.failed) {
+			n.passed++
+		}
+	}
+	return next
 }
 
 // spareFor returns the node at which to keep a spare for a connection, or nil. It is in another zone if it can be.
@@ -178,6 +192,25 @@ func (ns *nodes) attempt(ctx context.Context, pause, timeout time.Duration, conn
 	}
 	// A timeout is in proportion to the outage, which has gone on meanwhile.
 	ctx, cancel := context.WithTimeoutCause(ctx, min(timeout+time.Since(due), maxConnectTimeout), errSilent)
+	defer cancel()
+	if err := connect(ctx); err != nil {
+		return reason(ctx, err)
+	}
+	return nil
+}
+
+// choose is [nodes.attempt] for a connection that no call needs. Its timeout does not grow with the queue.
+func (ns *nodes) choose(ctx context.Context, pause, timeout time.Duration, connect func(context.Context) error) error {
+	if !sleep(ctx, pause) {
+		return ctx.Err()
+	}
+	select {
+	case ns.choosing <- struct{}{}:
+		defer func() { <-ns.choosing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errSilent)
 	defer cancel()
 	if err := connect(ctx); err != nil {
 		return reason(ctx, err)

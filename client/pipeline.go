@@ -20,7 +20,7 @@ func (w *Writer) stopAfter(cause *api.Error) (behind []*batch) {
 	} else {
 		w.identity = nil
 	}
-	return q.abandon(w.stopped)
+	return q.abandon(w.stopped, cause)
 }
 
 func stoppedBy(cause error) error {

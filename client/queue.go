@@ -99,6 +99,8 @@ type queue struct {
 	// withheld is how many fewer batches than usual may be unanswered. A full table takes one batch
 	// at a time, so a refusal leaves room for one, and each answer gives one back.
 	withheld int
+	// The oldest covered batches were queued before the writer last asked whether the log knows it. See [Writer.wasAway].
+	covered int
 
 	// What the current stream has been sent: always a prefix.
 	sent, sentBytes int
@@ -150,7 +152,7 @@ func emptyBuffer(room int) *[]byte {
 
 // joinable returns the last batch if in can share its token, and so its fate.
 func (q *queue) joinable(in Batch, size int) *batch {
-	if !q.join || len(q.batches) == 0 {
+	if !q.join || len(q.batches) == q.covered {
 		return nil
 	}
 	b := q.batches[len(q.batches)-1]
@@ -190,15 +192,20 @@ func (q *queue) mostUnanswered() int {
 	return most
 }
 
+// mustWait reports whether the next batch is due its first attempt, which only so many of the oldest may have.
+func (q *queue) mustWait(mayBegin int) bool {
+	return q.sent >= mayBegin && q.batches[q.sent].attempts == 0
+}
+
 // take returns the batches of the next request, and the first one's number.
-func (q *queue) take(onlyRetries bool) ([]*batch, uint64) {
+func (q *queue) take(mayBegin int) ([]*batch, uint64) {
 	from, size, now := q.sent, 0, time.Now()
 	most := api.CoalesceBytes
 	if q.quiet && q.join && from == 0 && q.batches[0].attempts > 0 {
 		most = api.SmallRequestBytes / 2 // What has waited longest goes first and alone, since a small request does not queue.
 	}
 	for _, b := range q.batches[from:min(len(q.batches), from+fullBatches, q.mostUnanswered())] {
-		if q.sent > from && size+b.bytes > most || onlyRetries && b.attempts == 0 {
+		if q.sent > from && size+b.bytes > most || q.mustWait(mayBegin) {
 			break
 		}
 		b.attempts++
@@ -220,7 +227,7 @@ func (q *queue) pop() *batch {
 	b := q.batches[0]
 	q.batches[0], q.batches = nil, q.batches[1:]
 	q.sequence++
-	q.withheld = max(q.withheld-1, 0)
+	q.withheld, q.covered = max(q.withheld-1, 0), max(q.covered-1, 0)
 	q.bytes -= b.bytes
 	q.sends -= len(b.sends)
 	if q.sent > 0 {
@@ -246,9 +253,9 @@ func (q *queue) discount(n int) {
 	}
 }
 
-// abandon empties the queue, and returns the batches with their errors. Those that
-// cannot have landed leave their tokens to the next pipeline.
-func (q *queue) abandon(err error) (failed []*batch) {
+// abandon empties the queue, and returns the batches with their errors. Those that cannot have landed
+// fail with err, and leave their tokens to the next pipeline. The outcome of the others is unknown, because of cause.
+func (q *queue) abandon(err, cause error) (failed []*batch) {
 	free := q.sequence
 	for len(q.batches) > 0 {
 		b := q.pop()
@@ -256,7 +263,7 @@ func (q *queue) abandon(err error) (failed []*batch) {
 		if b.attempts > 0 {
 			free = q.sequence
 			if !errors.Is(err, ErrUnknown) {
-				b.err = unknownOutcome(err)
+				b.err = unknownOutcome(cause)
 			}
 		}
 		failed = append(failed, b)

@@ -54,6 +54,9 @@ func Follow() ReadOption {
 
 // Borrow makes what the read yields valid only until the loop's next turn. That
 // spares a fast reader nearly all its garbage.
+//
+// The gain in speed was not measured. It is off because an entry that the caller keeps is overwritten. Use it in a reader that
+// copies or decodes each entry at once. See journal/entry-api.md.
 func Borrow() ReadOption {
 	return func(r *reader) { r.response.borrow = true }
 }
@@ -91,6 +94,7 @@ func (l *Log) Read(ctx context.Context, opts ...ReadOption) iter.Seq2[Entry, err
 func (l *Log) ReadChunks(ctx context.Context, opts ...ReadOption) iter.Seq2[Chunk, error] {
 	return func(yield func(Chunk, error) bool) {
 		r := &reader{log: l, yield: yield, to: math.MaxUint64}
+		r.response.logID = l.id
 		for _, opt := range opts {
 			opt(r)
 		}
@@ -113,6 +117,7 @@ type reader struct {
 	placed   bool // whether next is known
 	response readResponse
 	retry    retrier
+	patience patience
 	tail     atomic.Uint64 // the highest that a check has shown
 }
 
@@ -159,6 +164,9 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 	if r.to != math.MaxUint64 {
 		request.To = &r.to
 	}
+	if err := checkRequest(request); err != nil {
+		return err
+	}
 	dog.start(stretch(silence, r.retry.timeouts))
 	stream, err := api.NewLogClient(from).Read(ctx, request)
 	if err != nil {
@@ -166,12 +174,19 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 	}
 	r.response.end = r.to   // unless the node names one
 	var idleSince time.Time // of the first empty response in a row
-	for {
-		dog.start(silence)
+	for first := true; ; first = false {
+		dog.start(r.patience.timeout())
 		err := stream.RecvMsg(&r.response)
 		if err == nil {
 			dog.stop()
 			from.hear(r.response.routing)
+		}
+		switch {
+		case first: // It has no entries.
+		case err != nil:
+			r.patience.ended(reason(ctx, err))
+		case r.patience.doublings > 0:
+			r.patience.answered(dog.waited())
 		}
 		chunk := r.response.Chunk
 		switch {

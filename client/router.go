@@ -28,6 +28,8 @@ import (
 // ordinary response from that node settles the router again.
 type router struct {
 	nodes *nodes
+	// heavy is set in a heavy writer's router. While that has no connection, the writer uses the client's.
+	heavy bool
 
 	mu    sync.Mutex
 	state routerState
@@ -360,10 +362,15 @@ func (r *router) try(n *node) {
 	r.drop(&r.candidate)
 	c := r.nodes.connect(n, r)
 	r.candidate = c
+	c.longOutage.Store(timeout > longOutage)
+	attempt := r.nodes.attempt
+	if r.heavy && r.state != searching {
+		attempt = r.nodes.choose
+	}
 	go func() { // It ends when the connection is closed, or its watch ends.
 		var first *api.WatchNodeResponse
 		var greetErr error
-		err := r.nodes.attempt(c.ctx, pause, timeout, func(ctx context.Context) error {
+		err := attempt(c.ctx, pause, timeout, func(ctx context.Context) error {
 			first, greetErr = c.greet(ctx, watched)
 			return greetErr
 		})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -608,5 +609,32 @@ func TestASearchThatFindsNoOtherNodeComesBackToTheClientsOwn(t *testing.T) {
 		defer second.Close()
 		_, err := second.Append(ctx, Batch{})
 		must(t, err)
+	})
+}
+
+// Each node of a ring reaches three sequencers of five, so a client of all five logs cannot stay anywhere.
+func TestAClientThatGoesBackAndForthServesEachOfItsLogs(t *testing.T) {
+	const size = 5
+	virtually(t, size, func(t *testing.T, f *fakeCluster, log *Log) {
+		at := func(i int) *fakeNode { return f.nodes[i%size] }
+		f.locked(func() {
+			for i, n := range f.nodes {
+				n.lacksALog.Store(true)
+				n.cutFrom = map[string]*api.Routing{}
+				for _, far := range []int{i + 2, i + 3} {
+					others := []string{at(far - 1).endpoint, at(far).endpoint, at(far + 1).endpoint}
+					n.cutFrom[fmt.Sprint("log", far%size)] = &api.Routing{Leave: true, Endpoints: others}
+				}
+			}
+		})
+		var callers sync.WaitGroup
+		for i := range size {
+			callers.Go(func() {
+				for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Duration(1+i) * 20 * ms) {
+					takes(t, 0, size*api.Keepalive, func() { appendOne(t, log.client.Log(fmt.Sprint("log", i))) })
+				}
+			})
+		}
+		callers.Wait()
 	})
 }

@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/flow/window"
@@ -53,6 +55,8 @@ type appendStream struct {
 	sendFailed bool
 	delivering bool // the receiver is in the caller's callbacks
 	spent      bool // the log takes nothing more from this identity
+	// asked is when the stream asked whether the log knows the writer, until that is answered.
+	asked time.Time
 
 	// The receiver's own.
 	heard              bool
@@ -65,7 +69,14 @@ type appendStream struct {
 // run returns why the stream ended, with the queue rewound.
 func (s *appendStream) run() (why error) {
 	w := s.w
-	s.ctx, s.cancel = context.WithCancelCause(w.ctx)
+	s.ctx, s.cancel = context.WithCancelCause(w.calls)
+	defer context.AfterFunc(w.ctx, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if !s.owed() {
+			s.cancel(ErrClosed)
+		}
+	})()
 	s.dog.conn, s.dog.cancel = s.conn, s.cancel
 	defer func() {
 		s.cancel(nil)
@@ -77,10 +88,16 @@ func (s *appendStream) run() (why error) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		s.discount(why)
+		if s.asking() {
+			w.queue.covered = 0
+		}
+		if w.queue.sentBytes > api.SmallRequestBytes {
+			w.patience.ended(why)
+		}
 		w.queue.rewind(why == errMoving || why == errLost)
 	}()
 
-	s.dog.start(silence)
+	s.dog.start(w.patience.timeout()) // Only this goroutine changes the patience.
 	stream, err := api.NewLogClient(s.conn).AppendStream(s.ctx)
 	if err != nil {
 		return reason(s.ctx, err)
@@ -124,9 +141,8 @@ func (s *appendStream) send() {
 	w := s.w
 	for {
 		w.mu.Lock()
-		// A new batch waits for the next identity, rather than expire with those that are unresolved.
-		onlyRetries := s.spent || w.queue.unresolved() && w.aged()
-		if s.ctx.Err() != nil || !w.queue.ready() || onlyRetries && w.queue.batches[w.queue.sent].attempts == 0 {
+		mayBegin := s.mayBegin()
+		if s.ctx.Err() != nil || w.ctx.Err() != nil || !w.queue.ready() || s.asking() || w.queue.mustWait(mayBegin) && w.queue.unresolved() {
 			s.sending = false
 			if delay := w.queue.delay(); delay > 0 && delay != window.UntilAnswered {
 				w.wakeAfter(delay)
@@ -147,13 +163,9 @@ func (s *appendStream) send() {
 			return
 		}
 		if !s.delivering {
-			s.dog.start(silence)
+			s.dog.start(w.patience.timeout())
 		}
-		batches, sequence := w.queue.take(onlyRetries)
-		request := encodeRequest(s.greeting, batches, sequence, terms{
-			settled: w.queue.sequence, pipelineStart: w.queue.pipelineStart, generation: w.queue.generation,
-			independent: w.independent,
-		})
+		request := s.nextRequest(mayBegin)
 		w.mu.Unlock()
 
 		if s.stream.SendMsg(request) != nil {
@@ -166,6 +178,38 @@ func (s *appendStream) send() {
 		s.greeting = nil
 	}
 }
+
+// mayBegin is how many of the oldest batches may have their first attempt. The others
+// wait, rather than expire with those that are unresolved. The writer's lock is held.
+func (s *appendStream) mayBegin() int {
+	switch w := s.w; {
+	case s.spent || w.queue.unresolved() && w.aged():
+		return 0
+	case w.wasAway():
+		return w.queue.covered
+	default:
+		return len(w.queue.batches)
+	}
+}
+
+// nextRequest has the next batches or, if they must wait, asks whether the log knows the writer. The question is a batch
+// that is out of sequence. Unlike a tail check it needs no other connection, and has keepalives. The writer's lock is held.
+func (s *appendStream) nextRequest(mayBegin int) mem.BufferSlice {
+	q := &s.w.queue
+	if q.mustWait(mayBegin) {
+		s.asked, q.covered = time.Now(), len(q.batches)
+		return encodeRequest(s.greeting, []*batch{{encoded: new([]byte)}}, math.MaxUint64, terms{independent: true})
+	}
+	batches, sequence := q.take(mayBegin)
+	return encodeRequest(s.greeting, batches, sequence, terms{
+		settled: q.sequence, pipelineStart: q.pipelineStart, generation: q.generation, independent: s.w.independent,
+	})
+}
+
+func (s *appendStream) asking() bool { return !s.asked.IsZero() }
+
+// owed reports whether the node owes the stream an answer. The writer's lock is held.
+func (s *appendStream) owed() bool { return s.w.queue.sent > 0 || s.asking() }
 
 // superseded reports whether the writer's next stream would go to another connection. The writer's lock is held.
 func (s *appendStream) superseded() bool {
@@ -194,6 +238,9 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.dog.stop()
+	if w.patience.doublings > 0 && len(response.Outcomes) > 0 {
+		w.patience.answered(s.dog.waited())
+	}
 	s.conn.hear(response.Routing)
 	if response.SequencerEndpoint != "" {
 		s.sequencer, s.standby = response.SequencerEndpoint, response.StandbyEndpoint
@@ -204,14 +251,20 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	err := s.match(response.Outcomes)
 	w.wakeIfReady()
 	if len(s.answered) > 0 {
+		if w.finished == 0 && w.ctx.Err() == nil {
+			w.log.closed.inARow.Store(0)
+		}
 		s.handOut()
 		s.retry.succeeded(&s.w.log.appendRetries)
 		s.followSequencer()
 	}
-	if w.queue.sent > 0 {
-		s.dog.start(silence)
+	if s.owed() {
+		s.dog.start(w.patience.timeout())
 	}
 	s.endIfDone()
+	if len(response.Outcomes) > 0 && w.ctx.Err() != nil {
+		return ErrClosed
+	}
 	return err
 }
 
@@ -244,6 +297,16 @@ func (s *appendStream) pop() *batch {
 // match moves the batches that the outcomes settle from the queue to s.answered.
 func (s *appendStream) match(outcomes []*api.Outcome) error {
 	w, q := s.w, &s.w.queue
+	if s.asking() && len(outcomes) == 1 {
+		switch e := outcomes[0].Error; {
+		case e.Retryable():
+			return e
+		case e.GetCode() == api.Error_EXPIRED:
+			return errSpent
+		}
+		w.checked, s.asked = s.asked, time.Time{}
+		return nil
+	}
 	if len(outcomes) > q.sent {
 		return errors.New("the node answered batches that it was not sent")
 	}
@@ -299,7 +362,7 @@ func (s *appendStream) followSequencer() {
 		return
 	}
 	if w.router == nil {
-		w.router = &router{nodes: ns}
+		w.router = &router{nodes: ns, heavy: true}
 	}
 	w.router.prefer(s.sequencer, s.standby)
 }

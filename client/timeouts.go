@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	// A connection attempt has this long at first. A node that has answered before is probably only busy, and has longer.
 	connectTimeout, reconnectTimeout = 500 * time.Millisecond, 3 * time.Second
 	maxConnectTimeout                = 10 * time.Second
+	// Of an attempt that has more than longOutage, the machine has only dialTimeout to accept the connection, which its kernel does however busy the node is.
+	longOutage, dialTimeout = 5 * time.Second, 2 * time.Second
 	// maxConnectPause bounds the pause between attempts, but for the spread that the cluster asks for.
 	maxConnectPause = time.Second
 	// maxSparePause bounds the pause between attempts to get a spare.
@@ -81,4 +84,27 @@ func (a *activity) quiet(sends uint64) bool {
 		a.turned, a.before, a.since = time.Now(), a.since, sends
 	}
 	return sends-a.before < busySends
+}
+
+// A patience is how long a stream waits for a response. Only a whole message counts as hearing from a node, and on a slow link
+// a large one takes longer than [silence], at every node alike. So the wait doubles whenever one may have been cut off on its way,
+// and halves whenever one comes in half of the time.
+type patience struct{ doublings int }
+
+// maxPatience is enough for the largest entry at 100 kbit/s.
+const maxPatience = 6
+
+func (p *patience) timeout() time.Duration { return silence << p.doublings }
+
+// ended takes the reason why a stream ended while a large message may have been on its way.
+func (p *patience) ended(why error) {
+	if errors.Is(why, errSilent) || errors.Is(why, errStalled) {
+		p.doublings = min(p.doublings+1, maxPatience)
+	}
+}
+
+func (p *patience) answered(after time.Duration) {
+	if after < p.timeout()/2 {
+		p.doublings = max(p.doublings-1, 0)
+	}
 }

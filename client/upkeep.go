@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -18,7 +19,8 @@ func (c *Client) CancelRetirement(ctx context.Context, name string) error {
 }
 
 func (c *Client) retire(ctx context.Context, request *api.RetireNodeRequest) error {
-	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.RetireNodeResponse, error) {
+	_, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.RetireNodeResponse, error) {
+		request.Attempt = a
 		return api.NewAdminClient(to).RetireNode(ctx, request)
 	})
 	return err
@@ -74,24 +76,45 @@ func (l *Log) CancelMove(ctx context.Context) error {
 }
 
 func (l *Log) move(ctx context.Context, request *api.MoveSegmentsRequest) (uint64, error) {
-	response, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.MoveSegmentsResponse, error) {
+	response, err := changeCluster(ctx, l.client, func(ctx context.Context, to *conn, a *api.Attempt) (*api.MoveSegmentsResponse, error) {
+		request.Attempt = a
 		return api.NewAdminClient(to).MoveSegments(ctx, request)
 	})
+	if err == nil {
+		l.moving.Store(response.Move)
+	}
 	return response.GetBefore(), err
 }
 
-// Moving says what is left of the last migration or archiving.
+// Moving says what is left of the migration or archiving that this handle began last. It fails with [ErrSuperseded] if another
+// caller's swap or move keeps that from finishing. If the handle has begun none, it reports on the log's last, whoever began it.
+// Parts of one program that move a log independently each need a handle of their own: see [Log.Only].
 func (l *Log) Moving(ctx context.Context) (*api.Progress, error) {
-	return l.client.progress(ctx, &api.GetProgressRequest{Of: &api.GetProgressRequest_Log{Log: l.name}})
+	return l.client.progress(ctx, &api.GetProgressRequest{Of: &api.GetProgressRequest_Log{Log: l.name}, Move: l.moving.Load()})
 }
 
 // SetPolicy replaces the log's policy, which [Log.Chain] shows. A policy whose
 // limits the log is already beyond must be [Confirmed], and so must a new archive without a mirror.
 func (l *Log) SetPolicy(ctx context.Context, policy *api.Policy, options ...ChangeOption) error {
-	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.SetPolicyResponse, error) {
-		return api.NewAdminClient(to).SetPolicy(ctx, &api.SetPolicyRequest{Log: l.name, LogId: id, Policy: policy, Confirmed: confirmed(options)})
+	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.SetPolicyResponse, error) {
+		return api.NewAdminClient(to).SetPolicy(ctx, &api.SetPolicyRequest{Log: l.name, LogId: id, Attempt: a, Policy: policy, Confirmed: confirmed(options)})
 	})
 	return err
+}
+
+// EditPolicy changes parts of the log's policy, and returns the result. It undoes no other caller's change: if
+// one comes between, it calls edit again, with the new policy. It must be [Confirmed] where [Log.SetPolicy] must.
+func (l *Log) EditPolicy(ctx context.Context, edit func(*api.Policy), options ...ChangeOption) (*api.Policy, error) {
+	return changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.Policy, error) {
+		// This read follows the attempt's revision, so any change that it misses makes the attempt stale.
+		chain, err := api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, PageToken: new("")})
+		if err != nil {
+			return nil, err
+		}
+		edit(chain.Policy)
+		_, err = api.NewAdminClient(to).SetPolicy(ctx, &api.SetPolicyRequest{Log: l.name, LogId: id, Attempt: a, Policy: chain.Policy, Confirmed: confirmed(options)})
+		return chain.Policy, err
+	})
 }
 
 // Loss returns what cannot be read of the segment with a number: a range of positions,
@@ -109,23 +132,29 @@ func (l *Log) AcceptLoss(ctx context.Context, segment, giveUpFrom uint64) (*api.
 // Confirm gives the caller's word that a restored log was not deleted, and that its policy
 // and its cursors are right. That enables it, if the restore disabled it, and lets it be trimmed again.
 func (l *Log) Confirm(ctx context.Context) error {
-	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.ConfirmLogResponse, error) {
+	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, _ *api.Attempt) (*api.ConfirmLogResponse, error) {
 		return api.NewAdminClient(to).ConfirmLog(ctx, &api.ConfirmLogRequest{Log: l.name, LogId: id})
 	})
 	return err
 }
 
 func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64) (*api.AcceptLossResponse, error) {
-	return changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.AcceptLossResponse, error) {
-		return api.NewAdminClient(to).AcceptLoss(ctx, &api.AcceptLossRequest{Log: l.name, LogId: id, Segment: segment, GiveUpFrom: giveUpFrom})
+	request := &api.AcceptLossRequest{Log: l.name, Segment: segment, GiveUpFrom: giveUpFrom}
+	return repeatable(ctx, l.client, func() (*api.AcceptLossResponse, error) {
+		return changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.AcceptLossResponse, error) {
+			request.LogId, request.Attempt = cmp.Or(request.LogId, id), a
+			return api.NewAdminClient(to).AcceptLoss(ctx, request)
+		})
 	})
 }
 
 // TakeArchives makes a restored cluster the owner of its logs' segments in every archive, so that it can add to
 // them and delete them. It must be [Confirmed] if another cluster owns any. If several do, from names one of them.
 func (c *Client) TakeArchives(ctx context.Context, from string, options ...ChangeOption) error {
-	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.TakeArchivesResponse, error) {
-		return api.NewAdminClient(to).TakeArchives(ctx, &api.TakeArchivesRequest{From: from, Confirmed: confirmed(options)})
+	_, err := repeatable(ctx, c, func() (*api.TakeArchivesResponse, error) {
+		return changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.TakeArchivesResponse, error) {
+			return api.NewAdminClient(to).TakeArchives(ctx, &api.TakeArchivesRequest{From: from, Attempt: a, Confirmed: confirmed(options)})
+		})
 	})
 	return err
 }

@@ -47,6 +47,13 @@ func (d *watchdog) start(timeout time.Duration) {
 	}
 }
 
+// waited is how long the latest wait has lasted.
+func (d *watchdog) waited() time.Duration {
+	d.conn.mu.Lock()
+	defer d.conn.mu.Unlock()
+	return time.Since(d.began)
+}
+
 // stop ends the wait. If the node has said nothing, the next call goes on from there, however much later it comes.
 // Otherwise a caller whose deadline is shorter than the timeout would never leave a silent node.
 // The pause between the calls counts for half of the silence at most, since the node owed nothing then.

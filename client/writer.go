@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -50,6 +49,8 @@ type Writer struct {
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
+	calls  context.Context // ends a while later: see [Writer.Close]
+	hangUp context.CancelFunc
 	wake   chan struct{} // there may be something to open a stream for
 	exited chan struct{}
 
@@ -65,12 +66,14 @@ type Writer struct {
 	// Sends accepted, and those whose done has returned.
 	accepted, finished uint64
 	activity           activity
+	patience           patience
 	// Closed when either of queue.memory and finished moves; nil if nobody waits.
 	progress chan struct{}
 	alarmSet bool // see wakeAfter
 	// The log remembers the writer for at least window after lastUse.
 	lastUse time.Time
 	window  time.Duration
+	checked time.Time // when the writer last asked, and the log still knew it
 	// stopped is what Sends fail with once the pipeline has failed, and pipeline counts the earlier ones.
 	stopped  error
 	pipeline uint64
@@ -87,10 +90,14 @@ type WriterOption func(*Writer)
 //
 // A program that restarts can then send the same batches again: those that landed
 // get their old positions, or [ErrAlreadyLanded] if the log no longer keeps those.
-// That holds for the log's deduplication window after the writer's last append; see
-// [WithEpoch] for longer. A name starts at sequence 0, and must have one writer at a time.
+// That holds for the log's deduplication window after the writer's last append. Later, the log may have
+// forgotten the name, and a new writer of it then fails with [ErrExpired]. One that is still running goes on, unless the log
+// has come to need epochs: see [WithEpoch]. A name starts at sequence 0, and must have one writer at a time.
 // Without this option a writer makes its own tokens, which last as long as it does,
 // and costs the cluster less.
+//
+// That is why it is off, by an amount that was not measured alone. Use it when a restarted program must send batches again. See
+// journal/deduplication.md.
 func Named(name string, firstSequence uint64) WriterOption {
 	return func(w *Writer) {
 		w.named, w.name = true, name
@@ -99,9 +106,12 @@ func Named(name string, firstSequence uint64) WriterOption {
 }
 
 // WithEpoch gives a [Named] writer an epoch, which the program took from [Log.Bounds] before
-// the name's first append and has kept across its restarts. No batch then lands twice,
-// however late it is sent again: once the log has forgotten the writer, every batch
-// fails with [ErrExpired], and the program must read the log and take a new name.
+// it first sent any batch that it may send again, and has kept across its restarts. A log that
+// can no longer tell new names from old ones takes only writers that have one. Once the log has forgotten
+// the writer, every batch fails with [ErrExpired], and the program must read the log and take a new epoch.
+//
+// It is off because the program must store the epoch. Use it for named writers of a log that has had over a million names, or
+// an accepted loss. It gains no speed. See journal/bugs/late-retry-lands-twice.md.
 func WithEpoch(epoch uint64) WriterOption {
 	return func(w *Writer) { w.epoch = &epoch }
 }
@@ -109,12 +119,18 @@ func WithEpoch(epoch uint64) WriterOption {
 // Independent makes each batch land or fail by itself, for a writer that unrelated
 // callers share. Such a writer also goes on to a later log of the same name, with
 // the batches that cannot have reached the deleted one. The others fail with [ErrUnknown].
+//
+// It is off because a failed batch would leave a hole in a write-ahead log. Use it when the batches do not depend on each
+// other. No gain in speed was measured. See journal/deduplication.md.
 func Independent() WriterOption {
 	return func(w *Writer) { w.independent = true }
 }
 
 // OnlyLog keeps the writer to the log whose ID [Log.Bounds] gave. Once that log is
 // deleted, every batch fails with [ErrNoSuchLog], even if another log has its name.
+//
+// It is off because the caller must first learn the ID. Use it when the batches mean something only in that log, as a
+// database's do. It gains no speed. See journal/clients-under-faults.md.
 func OnlyLog(id uint64) WriterOption {
 	return func(w *Writer) { w.onlyLog = id }
 }
@@ -128,7 +144,7 @@ func BufferBytes(n int) WriterOption {
 // NewWriter returns a new writer, which must be closed. It does not block.
 func (l *Log) NewWriter(opts ...WriterOption) *Writer {
 	w := &Writer{
-		log: l, limit: 64 << 20, queue: queue{join: true, window: window.Window{Spacing: requestSpacing, MaxBytes: maxSentBytes}},
+		log: l, onlyLog: l.id, limit: 64 << 20, queue: queue{join: true, window: window.Window{Spacing: requestSpacing, MaxBytes: maxSentBytes}},
 		wake: make(chan struct{}, 1), exited: make(chan struct{}),
 	}
 	for _, opt := range opts {
@@ -137,7 +153,8 @@ func (l *Log) NewWriter(opts ...WriterOption) *Writer {
 	if !w.named {
 		w.epoch = nil
 	}
-	w.ctx, w.cancel = context.WithCancel(l.client.ctx)
+	w.calls, w.hangUp = context.WithCancel(l.client.ctx)
+	w.ctx, w.cancel = context.WithCancel(w.calls)
 	if !l.client.spawn(w.run) {
 		close(w.exited)
 	}
@@ -151,7 +168,7 @@ func (l *Log) NewWriter(opts ...WriterOption) *Writer {
 // If Send returns an error, the batch is not appended and done is not called.
 // Otherwise done, unless nil, is called exactly once, with the position of the
 // first entry or with an error. The calls come one at a time, in order, from
-// the writer's goroutine, so a slow one delays the rest. They may use TrySend,
+// the writer's goroutine or from Close, so a slow one delays the rest. They may use TrySend,
 // but not the writer's methods that block.
 func (w *Writer) Send(ctx context.Context, b Batch, done func(position uint64, err error)) error {
 	if err := b.checkSize(); err != nil {
@@ -276,14 +293,6 @@ func (w *Writer) Flush(ctx context.Context) error {
 	return err
 }
 
-// Close stops the writer without waiting for answers; call Flush first for that.
-// What is unanswered fails with [ErrUnknown] before Close returns.
-func (w *Writer) Close() error {
-	w.cancel()
-	<-w.exited
-	return nil
-}
-
 func (w *Writer) nextProgress() <-chan struct{} {
 	if w.progress == nil {
 		w.progress = make(chan struct{})
@@ -336,9 +345,9 @@ func (w *Writer) finish(batches []*batch) {
 }
 
 // run is the writer's goroutine. It runs one stream after another, and makes
-// every call of a done.
+// every call of a done but those of Close.
 func (w *Writer) run() {
-	defer close(w.exited)
+	defer w.makeWay()
 	defer w.failAll(unknownOutcome(ErrClosed))
 	defer func() {
 		if w.router != nil {
@@ -346,12 +355,12 @@ func (w *Writer) run() {
 		}
 	}()
 	var retry retrier
-	for w.awaitWork() {
+	for w.awaitPredecessor(); w.awaitWork(); {
 		var to *conn
 		earlier := w.identity
 		err := w.ensureEpoch()
 		if err == nil {
-			to, err = cmp.Or(w.router, w.log.client.router).acquire(w.ctx)
+			to, err = w.acquire()
 		}
 		if err != nil {
 			if w.ctx.Err() == nil {
@@ -362,6 +371,16 @@ func (w *Writer) run() {
 		s := &appendStream{w: w, conn: to, retry: &retry, renewed: w.identity != earlier}
 		retry.await(w.ctx, &w.log.appendRetries, w.afterStream(s, s.run()))
 	}
+}
+
+// acquire returns the connection for the next stream. A heavy writer does not wait for one of its own, which may be out of reach.
+func (w *Writer) acquire() (*conn, error) {
+	if w.router != nil {
+		if own := w.router.current(); own != nil {
+			return own, nil
+		}
+	}
+	return w.log.client.router.acquire(w.ctx)
 }
 
 // awaitWork reports whether there is something to send, or else the writer is closed.
@@ -410,7 +429,7 @@ func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
 // failAll fails every batch in the queue, which stops a pipeline. No stream is running.
 func (w *Writer) failAll(err error) {
 	w.mu.Lock()
-	failed := w.queue.abandon(err)
+	failed := w.queue.abandon(err, err)
 	if len(failed) > 0 && !w.independent {
 		w.stopped = stoppedBy(failed[0].err)
 	}

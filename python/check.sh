@@ -36,4 +36,4 @@ fi
 ruff format --check --quiet
 ruff check --quiet
 mypy
-pytest --quiet
+pytest --quiet -rxfE

@@ -104,3 +104,107 @@ def test_an_append_does_not_expire_with_an_older_one_that_is_in_doubt() -> None:
             await server.stop(None)
 
     asyncio.run(scenario())
+
+
+class ForgetfulNode(log_pb2_grpc.LogServicer):
+    """Has two tokens of a named writer, and a window that is over at once. It notes whether each had an epoch."""
+
+    def __init__(self) -> None:
+        self.had_epoch: list[bool] = []
+
+    async def Tail(self, request: log_pb2.TailRequest, context: object) -> log_pb2.TailResponse:
+        return log_pb2.TailResponse(log_id=1, epoch=9, dedup_window_ms=1)
+
+    async def AppendStream(
+        self, requests: AsyncIterator[log_pb2.AppendStreamRequest], context: object
+    ) -> AsyncIterator[log_pb2.AppendStreamResponse]:
+        writer = None
+        async for request in requests:
+            writer = writer or request.writer
+            self.had_epoch.append(writer.HasField("epoch"))
+            yield log_pb2.AppendStreamResponse(outcomes=[log_pb2.Outcome(position=7)])
+
+
+def test_a_token_that_may_be_a_replay_gets_no_epoch_from_the_client(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def two_are_used(*arguments: object) -> int:
+        return 2
+
+    async def scenario() -> list[bool]:
+        server, node = grpc.aio.server(), ForgetfulNode()  # type: ignore[abstract]
+        log_pb2_grpc.add_LogServicer_to_server(node, server)
+        port = server.add_insecure_port("127.0.0.1:0")
+        await server.start()
+        try:
+            async with aio.Client(f"127.0.0.1:{port}") as client, client.log("orders").writer("import") as writer:
+                for _ in range(3):
+                    await writer.append(b"entry")
+                    await asyncio.sleep(0.01)
+        finally:
+            await server.stop(None)
+        return node.had_epoch
+
+    monkeypatch.setattr("switchyard._identity.Identity._next_sequence", two_are_used)
+    assert asyncio.run(scenario()) == [False, False, True]
+
+
+@pytest.mark.parametrize("used", [0, 2], ids=["the log knows nothing of the name", "the token has landed late"])
+def test_a_renewal_takes_no_epoch_unless_the_log_says_that_the_token_is_free(
+    monkeypatch: pytest.MonkeyPatch, used: int
+) -> None:
+    answers = iter([1, used])
+
+    async def next_sequence(*arguments: object) -> int:
+        return next(answers)
+
+    async def scenario() -> list[bool]:
+        server, node = grpc.aio.server(), ForgetfulNode()  # type: ignore[abstract]
+        log_pb2_grpc.add_LogServicer_to_server(node, server)
+        port = server.add_insecure_port("127.0.0.1:0")
+        await server.start()
+        try:
+            async with aio.Client(f"127.0.0.1:{port}") as client, client.log("orders").writer("import") as writer:
+                for _ in range(2):
+                    await writer.append(b"entry")
+                    await asyncio.sleep(0.01)
+        finally:
+            await server.stop(None)
+        return node.had_epoch
+
+    monkeypatch.setattr("switchyard._identity.Identity._next_sequence", next_sequence)
+    assert asyncio.run(scenario()) == [False, False]
+
+
+class LosingNode(log_pb2_grpc.LogServicer):
+    """Has a loss accepted after the first append, and then breaks the stream that was open."""
+
+    def __init__(self) -> None:
+        self.first = ""
+
+    async def Tail(self, request: log_pb2.TailRequest, context: object) -> log_pb2.TailResponse:
+        return log_pb2.TailResponse(tail=7)
+
+    async def AppendStream(
+        self, requests: AsyncIterator[log_pb2.AppendStreamRequest], context: object
+    ) -> AsyncIterator[log_pb2.AppendStreamResponse]:
+        writer = (await anext(requests)).writer.name
+        outcome = EXPIRED if writer == self.first else log_pb2.Outcome(position=7)
+        self.first = self.first or writer
+        yield log_pb2.AppendStreamResponse(outcomes=[outcome])
+        await anext(requests, None)
+
+
+def test_an_append_on_a_stream_that_outlived_an_accepted_loss_does_not_expire() -> None:
+    async def scenario() -> None:
+        server = grpc.aio.server()
+        log_pb2_grpc.add_LogServicer_to_server(LosingNode(), server)  # type: ignore[abstract]
+        port = server.add_insecure_port("127.0.0.1:0")
+        await server.start()
+        try:
+            async with aio.Client(f"127.0.0.1:{port}") as client:
+                await client.log("orders").append(b"before")
+                await asyncio.sleep(2.1)
+                assert await client.log("orders").append(b"after") == 7
+        finally:
+            await server.stop(None)
+
+    asyncio.run(scenario())

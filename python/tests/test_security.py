@@ -56,3 +56,15 @@ def test_a_file_is_read_again_when_its_access_token_is_replaced(secured: Cluster
         file.write_text(secured.command("access", "create", "billing", "--grant", "append:orders"))
         secured.command("access", "revoke", old)
         assert orders.append(b"with the new") == first + 1
+
+
+def test_tls_is_the_same_after_a_long_outage(secured: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("switchyard._connection.LONG_OUTAGE", 0)
+    admin = secured.manifest["access_token_file"]
+    with switchyard.Client(secured.endpoints(), ca=secured.manifest["ca"], access_token_file=admin) as client:
+        client.log("orders").tail()
+    with (
+        switchyard.Client(secured.endpoints(), access_token_file=admin, timeout=2) as client,
+        pytest.raises(errors.Unknown),
+    ):
+        client.log("orders").tail()

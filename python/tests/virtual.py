@@ -191,7 +191,11 @@ class _Shared:
             await node.awake.wait()
             return admin_pb2.SwapResponse(segment=admin_pb2.Segment(number=node.number))
 
-        return swap
+        async def get_revision(request: Any, metadata: Any) -> log_pb2.GetRevisionResponse:
+            await self._cluster.find(self._endpoint).awake.wait()
+            return log_pb2.GetRevisionResponse(revision=1)
+
+        return get_revision if method.endswith("/GetRevision") else swap
 
     unary_stream = stream_stream = unary_unary
 

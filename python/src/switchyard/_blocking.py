@@ -56,6 +56,7 @@ class Client:
         ca: StrPath | None = None,
         access_token: str | None = None,
         access_token_file: StrPath | None = None,
+        # For these two, see `aio.Client`, journal/spare-connection.md and journal/direct-transport.md.
         in_order: bool = False,
         only_grpc: bool = False,
     ) -> None:
@@ -108,6 +109,7 @@ class Log:
         sequence: int = 0,
         *,
         epoch: int | None = None,
+        # See `aio.Log.writer`, and journal/deduplication.md.
         independent: bool = False,
         buffer_bytes: int = BUFFER_BYTES,
     ) -> "Writer":

@@ -28,9 +28,17 @@ async def call(
     *,
     changes: bool = False,
 ) -> Response:
-    """Makes attempts at the active node, one at a time, until one has a final answer. A change may rightly be slow."""
-    nodes, retry = router.nodes, Retrier(router)
+    """Sends a request until it has a final answer. A change may rightly be slow."""
     owed_after = STALL if changes else SILENCE if isinstance(request, log_pb2.TailRequest) else 2 * SILENCE
+    metadata = router.nodes.credentials.metadata
+    return await retrying(router, lambda node: method(node)(request, metadata=metadata()), owed_after, changes=changes)
+
+
+async def retrying(
+    router: Router, attempt: Callable[[Connection], Awaitable[Response]], owed_after: float, *, changes: bool
+) -> Response:
+    """Makes attempts at the active node, one at a time, until one has a final answer."""
+    nodes, retry = router.nodes, Retrier(router)
     while True:
         connection = await router.acquire()
         try:
@@ -39,8 +47,7 @@ async def call(
             cut_off = changes and not await _is_serving(router, connection)
             if cut_off and retry.failures + retry.timeouts < len(nodes.endpoints) - 1:
                 raise errors.Unknown(CUT_OFF)
-            attempt = method(connection)(request, metadata=nodes.credentials.metadata())
-            response = await _watched(connection, attempt, stretch(owed_after, retry.timeouts))
+            response = await _watched(connection, attempt(connection), stretch(owed_after, retry.timeouts))
         except RETRYABLE as error:
             await retry.failed(connection, error)
         else:

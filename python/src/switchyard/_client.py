@@ -1,26 +1,40 @@
 """The handles on a cluster and on its logs."""
 
+import asyncio
 import contextlib
 import datetime
 import random
 import secrets
 from collections.abc import AsyncGenerator, Callable, Sequence
 from types import TracebackType
-from typing import Self
+from typing import Self, TypeVar
 
 import grpc
 
 from switchyard import errors
-from switchyard._call import Request, Response, call
+from switchyard._call import Request, Response, call, retrying
+from switchyard._closed import ClosedWriters
 from switchyard._connection import Connection
 from switchyard._credentials import Credentials, StrPath
 from switchyard._nodes import Nodes
 from switchyard._read import Entry, Reader
+from switchyard._retry import backoff
 from switchyard._router import Router
+from switchyard._timeouts import STALL
 from switchyard._writer import Writer
 from switchyard.v1 import admin_pb2, log_pb2
 
 BUFFER_BYTES = 64 << 20
+
+Change = TypeVar(
+    "Change",
+    bound=admin_pb2.CreateLogRequest
+    | admin_pb2.DeleteLogRequest
+    | admin_pb2.SwapRequest
+    | log_pb2.TrimRequest
+    | log_pb2.SetCursorRequest
+    | log_pb2.DeleteCursorRequest,
+)
 
 
 class Client:
@@ -44,7 +58,11 @@ class Client:
         ca: StrPath | None = None,
         access_token: str | None = None,
         access_token_file: StrPath | None = None,
+        # Prefers a near node, by a gain that was not measured. Off, or a fleet with one list would all use its first
+        # node. Turn it on when the first endpoints are nearer. See journal/spare-connection.md.
         in_order: bool = False,
+        # Passes a proxy that speaks only gRPC, so turn it on behind one. Off because it gains no speed, and 60,000 Go
+        # clients at 150,000 appends a second collapsed by gRPC. See journal/direct-transport.md.
         only_grpc: bool = False,
     ) -> None:
         endpoints = [e.strip() for e in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)]
@@ -68,14 +86,14 @@ class Client:
         request = admin_pb2.CreateLogRequest(
             log=name, layout=layout, request_id=secrets.randbits(64) | 1, confirmed=confirmed
         )
-        await _call(self._router, lambda node: node.admin.CreateLog, request, changes=True)
+        await _change(self._router, lambda node: node.admin.CreateLog, request)
         return self.log(name)
 
     async def delete_log(self, name: str) -> None:
         """Deletes a log and all its entries, if it exists. Calling it is the confirmation."""
         request = admin_pb2.DeleteLogRequest(log=name, request_id=secrets.randbits(64) | 1, confirmed=True)
         with contextlib.suppress(errors.NoSuchLog):
-            await _call(self._router, lambda node: node.admin.DeleteLog, request, changes=True)
+            await _change(self._router, lambda node: node.admin.DeleteLog, request)
 
     async def list_logs(self) -> list[admin_pb2.LogSummary]:
         """The cluster's logs."""
@@ -106,6 +124,7 @@ class Log:
 
     def __init__(self, router: Router, open_writers: set[Writer], name: str) -> None:
         self._router, self._open_writers, self.name = router, open_writers, name
+        self._closed_writers = ClosedWriters(router.nodes)
         self._shared = self.writer(independent=True)
 
     def writer(
@@ -114,6 +133,8 @@ class Log:
         sequence: int = 0,
         *,
         epoch: int | None = None,
+        # Off because a failed batch would leave a hole in a write-ahead log. Turn it on when batches do not depend on
+        # each other. No gain in speed was measured. See journal/deduplication.md.
         independent: bool = False,
         buffer_bytes: int = BUFFER_BYTES,
     ) -> Writer:
@@ -123,9 +144,9 @@ class Log:
         can then send the same batches again: those that landed get their old positions. A name starts at sequence 0,
         and must have one writer at a time. Without one, the tokens last as long as the writer does.
 
-        A name holds for the log's deduplication window after its last append. For longer, give the `epoch` that
-        `bounds` gave before the name's first append. No batch then lands twice, however late it is sent again: once
-        the log has forgotten the writer, every batch fails with `Expired`.
+        No batch lands twice, however late it is sent again. The log may forget a name once its deduplication window has
+        passed, and a new writer of that name then fails with `Expired`. A log that can no longer tell new names from
+        old ones takes only writers with an `epoch`, which `bounds` gave before the name's first append.
 
         An `independent` writer is for callers that share it unknowingly: no batch's failure stops another, and the
         writer goes on to a later log of the same name.
@@ -133,6 +154,7 @@ class Log:
         return Writer(
             self._router,
             self._open_writers,
+            self._closed_writers,
             self.name,
             name=name,
             sequence=sequence,
@@ -193,13 +215,13 @@ class Log:
 
     async def trim(self, before: int) -> int:
         """Discards the entries before a position, and returns the trim point, which a cursor may hold lower."""
-        request = log_pb2.TrimRequest(log=self.name, log_id=await self._identify(), before=before)
-        return (await _call(self._router, lambda node: node.log.Trim, request, changes=True)).trim_point
+        request = log_pb2.TrimRequest(log=self.name, before=before)
+        return (await _change(self._router, lambda node: node.log.Trim, request)).trim_point
 
     async def cancel_trim(self) -> int:
         """Withdraws what cursors still hold back of all earlier trims, and returns the trim point."""
-        request = log_pb2.TrimRequest(log=self.name, log_id=await self._identify(), cancel=True)
-        return (await _call(self._router, lambda node: node.log.Trim, request, changes=True)).trim_point
+        request = log_pb2.TrimRequest(log=self.name, cancel=True)
+        return (await _change(self._router, lambda node: node.log.Trim, request)).trim_point
 
     async def reset_fence(self, generation: int, fence: int = 0) -> int:
         """Ends a generation of the fence, unless that has ended already, and returns the one that the log is in.
@@ -212,13 +234,13 @@ class Log:
 
     async def set_cursor(self, name: str, position: int) -> None:
         """Creates or moves a named cursor, which holds trimming back."""
-        request = log_pb2.SetCursorRequest(log=self.name, log_id=await self._identify(), name=name, position=position)
-        await _call(self._router, lambda node: node.log.SetCursor, request, changes=True)
+        request = log_pb2.SetCursorRequest(log=self.name, name=name, position=position)
+        await _change(self._router, lambda node: node.log.SetCursor, request)
 
     async def delete_cursor(self, name: str) -> None:
         """Removes a cursor, if it exists."""
-        request = log_pb2.DeleteCursorRequest(log=self.name, log_id=await self._identify(), name=name)
-        await _call(self._router, lambda node: node.log.DeleteCursor, request, changes=True)
+        request = log_pb2.DeleteCursorRequest(log=self.name, name=name)
+        await _change(self._router, lambda node: node.log.DeleteCursor, request)
 
     async def _identify(self) -> int:
         """What keeps a retry from reaching a later log of the same name."""
@@ -234,11 +256,25 @@ class Log:
         request = admin_pb2.SwapRequest(
             log=self.name, layout=layout, request_id=secrets.randbits(64) | 1, confirmed=confirmed
         )
-        return (await _call(self._router, lambda node: node.admin.Swap, request, changes=True)).segment
+        return (await _change(self._router, lambda node: node.admin.Swap, request)).segment
 
     async def chain(self) -> admin_pb2.GetChainResponse:
         """The log's chain of segments, as the metadata store has it now."""
-        return await _call(self._router, lambda node: node.admin.GetChain, admin_pb2.GetChainRequest(log=self.name))
+        request = admin_pb2.GetChainRequest(log=self.name, page_token="")
+        segments: list[admin_pb2.Segment] = []
+        while True:
+            page = await _call(self._router, lambda node: node.admin.GetChain, request)
+            if segments and page.segments[0].number != segments[-1].number + 1:
+                segments.clear()  # The log has been trimmed, restored or made anew meanwhile.
+            segments.extend(page.segments)
+            if not page.HasField("next_page_token"):
+                break
+            request.page_token = page.next_page_token
+        whole = admin_pb2.GetChainResponse()
+        whole.CopyFrom(page)
+        whole.ClearField("segments")
+        whole.segments.extend(segments)
+        return whole
 
 
 async def _call(
@@ -250,3 +286,51 @@ async def _call(
 ) -> Response:
     async with router.nodes.deadline():
         return await call(router, method, request, changes=changes)
+
+
+async def _change(
+    router: Router,
+    method: "Callable[[Connection], grpc.aio.UnaryUnaryMultiCallable[Change, Response]]",
+    request: Change,
+) -> Response:
+    """Makes a change, with a revision from before it, so that an attempt which a node gets round to late does nothing.
+
+    It takes a new revision for as long as other changes come between the two, but not after an attempt that had no
+    answer. That one may have made the change, and another caller have undone it since.
+    """
+
+    async def attempt(node: Connection) -> Response:
+        metadata = router.nodes.credentials.metadata()
+        if request.HasField("attempt"):
+            request.attempt.first = False
+        elif isinstance(request, log_pb2.TrimRequest | log_pb2.SetCursorRequest | log_pb2.DeleteCursorRequest):
+            found = await node.log.Identify(log_pb2.IdentifyRequest(log=request.log), metadata=metadata)
+            request.log_id = request.log_id or found.log_id  # No retry may reach a later log of the same name.
+            request.attempt.revision, request.attempt.first = found.revision, True
+        else:
+            request.attempt.revision, request.attempt.first = await _revision(node, metadata), True
+        return await method(node)(request, metadata=metadata)
+
+    rounds = 0
+    async with router.nodes.deadline():
+        while True:
+            try:
+                return await retrying(router, attempt, STALL, changes=True)
+            except errors.Stale as stale:
+                if not request.attempt.first or stale.value == 1:
+                    raise errors.Unknown(
+                        "the outcome is unknown: an attempt had no answer, and the same thing has been changed since; "
+                        "see how it stands, and repeat the call if it is still wanted"
+                    ) from None
+            request.ClearField("attempt")
+            rounds += 1
+            await asyncio.sleep(backoff(rounds))
+
+
+async def _revision(node: Connection, metadata: tuple[tuple[str, str], ...]) -> int:
+    try:
+        return (await node.log.GetRevision(log_pb2.GetRevisionRequest(), metadata=metadata)).revision
+    except grpc.aio.AioRpcError as error:
+        if error.code() == grpc.StatusCode.UNIMPLEMENTED:  # The node has yet to be upgraded.
+            return 0
+        raise

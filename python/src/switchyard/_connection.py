@@ -10,7 +10,7 @@ import grpc
 
 from switchyard import _direct, errors
 from switchyard._failures import Left, Stalled, from_status
-from switchyard._timeouts import RECONNECT_TIMEOUT, SILENCE, STALL, Outage, now
+from switchyard._timeouts import DIAL_TIMEOUT, LONG_OUTAGE, RECONNECT_TIMEOUT, SILENCE, STALL, Outage, now
 from switchyard.v1 import admin_pb2_grpc, log_pb2, log_pb2_grpc
 
 if TYPE_CHECKING:
@@ -97,10 +97,16 @@ class Connection:
         """
         while True:
             pause, limit = self._outage.attempt(RECONNECT_TIMEOUT, self._nodes.spread)
+            self.expect_attempt(limit)
             with contextlib.suppress(TimeoutError):
                 return await self._nodes.attempt(pause, limit, connect)
             # There is one attempt at a time, so another here would hold up the search for its whole limit.
             await self._router.not_searching.wait()
+
+    def expect_attempt(self, limit: float) -> None:
+        """Keeps a machine without power from taking all the time that an attempt has after a long outage."""
+        if isinstance(self.channel, _direct.Channel):
+            self.channel.dial_timeout = DIAL_TIMEOUT if limit > LONG_OUTAGE else None
 
     async def await_response(self, response: asyncio.Future[Any], owed_after: float = SILENCE) -> None:
         """Waits for a response, until the router leaves the node. If the node is silent for long, it tells the router.
@@ -149,6 +155,7 @@ class Connection:
             self.watching.cancel()
         if self._watch is not None:
             self._watch.cancel()
+            self._questions.put_nowait(None)  # If the call is over already, gRPC goes on waiting for a request.
         self._nodes.spawn(self.channel.close(None))
 
 

@@ -91,6 +91,7 @@ class Channel:
         self.before_call: Callable[[], Awaitable[None]] | None = None
         # This runs each attempt to connect, which it may delay or bound.
         self.attempt: Callable[[Callable[[], Awaitable[None]]], Awaitable[None]] = lambda connect: connect()
+        self.dial_timeout: float | None = None  # for the machine to accept a connection
         self._shared = shared
         # There is one attempt at a time. It belongs to no call, so one that gives up leaves it running for the next.
         self._dialing: asyncio.Task[None] | None = None
@@ -131,8 +132,7 @@ class Channel:
             self._dialing = None
 
     async def _connect(self) -> None:
-        host, _, port = self.endpoint.rpartition(":")
-        link = _Link(self, *await asyncio.open_connection(host.strip("[]"), int(port), ssl=self.tls, limit=1 << 20))
+        link = _Link(self, *await self._open())
         try:
             self.refused = not await link.greet()
         except BaseException:
@@ -142,6 +142,19 @@ class Channel:
             link.hang_up()
         else:
             link.rest(FIRST_CALL_LIMIT)
+
+    async def _open(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        host, _, port = self.endpoint.rpartition(":")
+        host = host.strip("[]")
+        if self.dial_timeout is None:
+            return await asyncio.open_connection(host, int(port), ssl=self.tls, limit=1 << 20)
+        async with asyncio.timeout(self.dial_timeout):
+            reader, writer = await asyncio.open_connection(host, int(port), limit=1 << 20)
+        if self.tls is None:
+            return reader, writer
+        socket = writer.get_extra_info("socket").dup()  # The handshake takes the node, and has the rest of the time.
+        writer.transport.abort()
+        return await asyncio.open_connection(sock=socket, ssl=self.tls, server_hostname=host, limit=1 << 20)
 
     def stop_dialing(self) -> None:
         self._may_dial = False

@@ -32,6 +32,14 @@ class Left(errors.Unknown):
     """The client has moved to another node."""
 
 
+SILENT = "the node is silent"
+
+
+def timed_out(error: errors.Error) -> bool:
+    """Whether it was the client that gave up waiting for the node."""
+    return isinstance(error, Stalled) or (isinstance(error, Left) and str(error) == SILENT)
+
+
 def from_message(error: log_pb2.Error) -> errors.Error:
     return _BY_CODE.get(error.code, errors.Error)(error.message, error.value)
 

@@ -9,7 +9,9 @@ from switchyard._queue import Queue
 from switchyard._router import Router
 from switchyard.v1 import log_pb2
 
-_LAST_SEQUENCE = (1 << 64) - 1
+LAST_SEQUENCE = (1 << 64) - 1
+# An accepted loss makes a log forget its writers. It takes an outage of so many seconds.
+_LEAST_LOSS_OUTAGE = 2.0
 
 
 class Identity:
@@ -22,6 +24,7 @@ class Identity:
         # The log remembers the writer for at least the window after its last use, which is by time.monotonic.
         self._window = self._last_use = 0.0
         self._wall_clock_offset = 0.0
+        self.checked = 0.0  # when the writer last asked, and the log still knew it
 
     def used(self, when: float) -> None:
         self._last_use, self._wall_clock_offset = max(self._last_use, when), time.time() - time.monotonic()
@@ -44,6 +47,14 @@ class Identity:
         # The monotonic clock stands still while a machine is suspended, and the wall clock does not.
         return max(time.monotonic(), time.time() - self._wall_clock_offset) - self._last_use > self._window / 2
 
+    @property
+    def was_away(self) -> bool:
+        """Whether a loss may have been accepted since the log last knew the writer, which should then ask first.
+
+        If a new batch had to be sent twice, it would be EXPIRED like one that may have landed before the loss.
+        """
+        return not self.named and time.monotonic() - max(self._last_use, self.checked) > _LEAST_LOSS_OUTAGE
+
     async def ensure(self) -> None:
         """Gives the writer an identity if it has none, or if the log may have forgotten it.
 
@@ -53,22 +64,32 @@ class Identity:
         queue = self._queue
         if self.writer is not None and queue.unresolved:
             return
-        began = time.monotonic()
+        began, queued = time.monotonic(), len(queue.due)
         bounds = await call(self._router, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.log))
+        if not queue:  # The writer has been closed.
+            return
         if self.log_id not in (0, bounds.log_id) and not queue.independent:
             raise errors.NoSuchLog(f"log {self.log!r} has been deleted, and another has its name")
         if self.writer is not None and self.log_id == bounds.log_id and not self.stale:
             return
+        # An earlier run of the program may have used the next token. An epoch would then be the writer's false word
+        # that the token is new, and a log that has forgotten the name would take it again.
+        may_replay = self.named and (self.log_id != bounds.log_id or queue.sequence < queue.replay_end)
         writer = log_pb2.Writer(
             name=self._name or secrets.token_urlsafe(16),
-            epoch=bounds.epoch if self._epoch is None else self._epoch,
+            epoch=bounds.epoch if self._epoch is None and not may_replay else self._epoch,
             log_id=bounds.log_id,
             replays=self.named,
         )
         if self.named:
             queue.replay_end = await self._next_sequence(writer)
+            # An earlier run may have sent the next token late. Only a log that still knows how far the name went can
+            # say that it has not landed.
+            if self._epoch is None and not 0 < queue.replay_end <= queue.sequence:
+                writer.ClearField("epoch")
         else:
             queue.restart()
+            queue.covered = queued
         if self.log_id == 0 and not queue.independent:
             queue.generation = bounds.generation
         self.writer, self.log_id = writer, bounds.log_id
@@ -77,9 +98,9 @@ class Identity:
 
     async def _next_sequence(self, writer: log_pb2.Writer) -> int:
         """Asks the log how many tokens a named writer has used, by sending one that is out of sequence."""
-        request = log_pb2.AppendRequest(log=self.log, writer=writer, batch=log_pb2.Batch(sequence=_LAST_SEQUENCE))
+        batch = log_pb2.Batch(sequence=LAST_SEQUENCE)
+        request = log_pb2.AppendRequest(log=self.log, writer=writer, batch=batch, next_as_position=True)
         try:
-            await call(self._router, lambda node: node.log.Append, request)
-        except errors.OutOfSequence as error:
+            return (await call(self._router, lambda node: node.log.Append, request)).position
+        except errors.OutOfSequence as error:  # The node is of 0.1.0.
             return error.value
-        raise errors.Invalid(f"writer {writer.name!r} has used all its sequence numbers")

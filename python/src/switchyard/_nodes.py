@@ -5,15 +5,18 @@ import collections
 import contextlib
 import math
 import random
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Sequence
 from typing import Any, TypeVar
 
+from switchyard import errors
 from switchyard._budget import RetryBudget
 from switchyard._credentials import Credentials
 from switchyard._failures import GaveUp
 from switchyard._timeouts import FORGIVE_AFTER, MAX_CONNECT_TIMEOUT, now
 
 T = TypeVar("T")
+
+MAX_STREAMS = 4000  # It leaves some of the node's 4,096 for the other calls.
 
 
 class Nodes:
@@ -29,17 +32,28 @@ class Nodes:
         self.gone: set[str] = set()  # those that the cluster last said were down or retired
         self._named = False  # whether the cluster knows its nodes by the client's endpoints
         self._failed = dict.fromkeys(endpoints, -math.inf)  # when each last did
+        self._passed = dict.fromkeys(endpoints, 0)  # how often `next` has taken a node that had failed since
         self._failure, self._failed_at = "", -math.inf  # the latest, for error messages
         self._dialing = asyncio.Lock()
+        self._streams = 0
 
     def next(self, among: Sequence[str] = ()) -> str:
         """The node to try when the client needs one, among the given endpoints if it has any of those.
 
         That is the one which failed longest ago. A node that is gone counts as having failed a moment ago.
+
+        Whoever named the endpoints, or said that a node was gone, may have been cut off. So a node
+        is passed over only as many times as there are nodes, and then has its turn whatever was said.
         """
         lately = now() - FORGIVE_AFTER
-        candidates = [endpoint for endpoint in self.endpoints if endpoint in among] or self.endpoints
-        return min(candidates, key=lambda e: max(self._failed[e], lately if e in self.gone else -math.inf))
+        overdue = [endpoint for endpoint in self.endpoints if self._passed[endpoint] >= len(self.endpoints)]
+        candidates = overdue or [endpoint for endpoint in self.endpoints if endpoint in among] or self.endpoints
+        failed = self._failed
+        chosen = min(candidates, key=lambda e: (max(failed[e], lately if e in self.gone else -math.inf), failed[e]))
+        self._passed[chosen] = 0
+        for endpoint in self.endpoints:
+            self._passed[endpoint] += failed[endpoint] < failed[chosen]
+        return chosen
 
     def spare_for(self, active: str, same_zone: Sequence[str]) -> str | None:
         """The node at which to keep a spare. It is in another zone if it can be.
@@ -79,6 +93,19 @@ class Nodes:
         # A limit is in proportion to the outage, which has gone on during the wait for the other attempt.
         async with self._dialing, asyncio.timeout(min(limit + now() - due, MAX_CONNECT_TIMEOUT)):
             return await connect()
+
+    @contextlib.contextmanager
+    def stream(self) -> Iterator[None]:
+        """Counts a read or a writer. One beyond what a node allows a connection would wait without a word."""
+        if self._streams >= MAX_STREAMS:
+            raise errors.Invalid(
+                f"a client has at most {MAX_STREAMS} reads and writers open: close some, or use another"
+            )
+        self._streams += 1
+        try:
+            yield
+        finally:
+            self._streams -= 1
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(work)

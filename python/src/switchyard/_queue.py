@@ -76,14 +76,16 @@ class Queue:
         self.replay_end = 0
         # How many batches may be unanswered. It is one after a refusal, and each answer adds one.
         self._allowance = MAX_UNANSWERED
+        # So many of the oldest batches were queued before the writer last asked whether the log knows it.
+        self.covered = 0
         # What the current stream has been sent, and what comes after it.
         self.sent: collections.deque[Batch] = collections.deque()
         self.due: collections.deque[Batch] = collections.deque()
         self._bytes = self._sent_bytes = self._requests = 0
         self.pushed = self.popped = 0  # sends, ever
 
-    def __bool__(self) -> bool:
-        return bool(self.sent or self.due)
+    def __len__(self) -> int:
+        return len(self.sent) + len(self.due)
 
     @property
     def oldest(self) -> Batch:
@@ -100,7 +102,7 @@ class Queue:
 
     def push(self, entries: Sequence[bytes], conditions: Conditions, answer: asyncio.Future[int]) -> None:
         size = sum(map(len, entries)) + len(entries) * _ENTRY_OVERHEAD
-        last = self.due[-1] if self._join and self.due else None
+        last = self.due[-1] if self._join and self.due and len(self) > self.covered else None
         if (
             last is None
             or last.first_sent is not None
@@ -133,7 +135,11 @@ class Queue:
         full = len(self.due) >= _FULL_BATCHES or self._bytes - self._sent_bytes >= _FULL_BYTES
         return full or self._requests < _FEW_REQUESTS
 
-    def take(self, request: log_pb2.AppendStreamRequest, only_retries: bool) -> None:
+    def must_wait(self, may_begin: int) -> bool:
+        """Whether the next batch is due its first attempt, which only so many of the oldest may have."""
+        return len(self.sent) >= may_begin and self.due[0].attempts == 0
+
+    def take(self, request: log_pb2.AppendStreamRequest, may_begin: int) -> None:
         """Fills the next request."""
         request.settled, request.pipeline_start = self.sequence, self._pipeline_start
         request.independent = self.independent
@@ -141,7 +147,7 @@ class Queue:
         for _ in range(min(len(self.due), _FULL_BATCHES, self._room)):
             if request.batches and size + self.due[0].size > _FULL_BYTES:
                 break
-            if only_retries and self.due[0].attempts == 0:
+            if self.must_wait(may_begin):
                 break
             batch = self.due.popleft()
             expect_tail, fence, generation = batch.conditions
@@ -172,6 +178,7 @@ class Queue:
         else:
             batch = self.due.popleft()
         self.sequence += 1
+        self.covered = max(self.covered - 1, 0)
         self._bytes -= batch.size
         self._allowance = min(self._allowance + 1, MAX_UNANSWERED)
         self.popped += len(batch.sends)
@@ -204,16 +211,17 @@ class Queue:
             for batch in (*self.sent, *self.due):
                 batch.attempts = 0
         self.pipeline.failure = cause
-        self.fail_all(stopped_by(cause))
+        self.fail_all(stopped_by(cause), cause)
         return certain
 
-    def fail_all(self, error: errors.Error) -> None:
+    def fail_all(self, error: errors.Error, cause: errors.Error | None = None) -> None:
         """Fails every batch, which stops a pipeline. Those that cannot have landed leave their tokens to the next."""
         free = self.sequence
         while self:
             batch, outcome = self.pop(), error
             if batch.attempts > 0:
-                free, outcome = self.sequence, error if isinstance(error, errors.Unknown) else unknown_outcome(error)
+                free = self.sequence
+                outcome = error if isinstance(error, errors.Unknown) else unknown_outcome(cause or error)
             batch.finish(outcome)
             if not self.independent and self.pipeline.failure is None:
                 self.pipeline.failure = outcome

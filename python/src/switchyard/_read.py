@@ -9,7 +9,7 @@ from typing import NamedTuple
 from switchyard import errors
 from switchyard._call import call
 from switchyard._connection import Connection, result, running
-from switchyard._failures import RETRYABLE, GaveUp, Stalled
+from switchyard._failures import RETRYABLE, GaveUp, Stalled, timed_out
 from switchyard._retry import Retrier
 from switchyard._router import Router
 from switchyard._timeouts import SILENCE, now, stretch
@@ -77,11 +77,12 @@ class Reader:
             async with nodes.deadline(self._progress):
                 connection = await self._router.acquire()
             try:
-                async with contextlib.aclosing(self._stream(connection)) as stream:
-                    async for chunk in stream:
-                        self._made_progress()  # The caller may take no more.
-                        yield chunk
-                        self._progress = now()
+                with nodes.stream():
+                    async with contextlib.aclosing(self._stream(connection)) as stream:
+                        async for chunk in stream:
+                            self._made_progress()  # The caller may take no more.
+                            yield chunk
+                            self._progress = now()
                 return
             except GaveUp:  # The caller's timeout is no evidence against the node.
                 raise
@@ -91,7 +92,7 @@ class Reader:
 
     async def _stream(self, connection: Connection) -> AsyncGenerator[list[Entry]]:
         """Reads from one node, and ends only when the read is over."""
-        nodes = self._nodes
+        nodes, patience = self._nodes, self._retry.patience
         request = log_pb2.ReadRequest(
             log=self._log, to=self._stop, follow=self._follow, log_id=self._log_id, last=self._last, limit=self._limit
         )
@@ -105,6 +106,7 @@ class Reader:
         owed_after, at_least = stretch(SILENCE, self._retry.timeouts), 0.0
         try:
             while True:
+                began = now()
                 with running(anext(responses, None)) as reading:
                     async with nodes.deadline(self._progress, at_least):
                         await connection.await_response(reading, owed_after)
@@ -115,7 +117,10 @@ class Reader:
                 if self._next not in (None, response.position):
                     raise errors.Unknown(f"the node sent position {response.position} instead of {self._next}")
                 connection.hear(response.routing if response.HasField("routing") else None)
-                owed_after = at_least = SILENCE  # An idle follower outlasts a timeout that is shorter than a keepalive.
+                if at_least:  # The first response has no entries.
+                    patience.answered(now() - began)
+                # An idle follower outlasts a timeout that is shorter than a keepalive.
+                owed_after, at_least = patience.timeout, SILENCE
                 self._log_id = self._log_id or response.log_id
                 if response.HasField("end"):
                     end = response.end
@@ -136,6 +141,10 @@ class Reader:
                 elif now() - idle_since > stretch(SILENCE, self._retry.timeouts):
                     await self._check_idle(position)
                     idle_since = now()
+        except errors.Unknown as error:
+            if at_least and timed_out(error):
+                patience.ran_out()
+            raise
         finally:
             stream.cancel()
 

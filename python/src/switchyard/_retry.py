@@ -5,9 +5,9 @@ import asyncio
 from switchyard import errors
 from switchyard._budget import CREDITS_PER_CALL, CREDITS_PER_RETRY
 from switchyard._connection import Connection
-from switchyard._failures import Stalled
+from switchyard._failures import Stalled, timed_out
 from switchyard._router import Router
-from switchyard._timeouts import jitter
+from switchyard._timeouts import Patience, jitter
 
 _LONGEST_BACKOFF = 8
 
@@ -17,6 +17,7 @@ class Retrier:
 
     def __init__(self, router: Router, kind: str = "") -> None:
         self._router, self._nodes, self._budget = router, router.nodes, router.nodes.budgets[kind]
+        self.patience = Patience()
         self._paid = False  # whether the last attempt took a credit
         self.failures = self._refusals = self.timeouts = 0
 
@@ -43,7 +44,7 @@ class Retrier:
             self._refusals += 1
             return backoff(self._refusals) + (self._nodes.random_spread() if self._refusals > 1 else 0)
         news = self._router.failed(connection, why)
-        if isinstance(why, Stalled):
+        if timed_out(why):
             self.timeouts += 1
             return 0
         self.failures += 1

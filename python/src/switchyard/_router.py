@@ -24,7 +24,7 @@ from collections.abc import Sequence
 
 from switchyard import errors
 from switchyard._connection import Connection
-from switchyard._failures import RETRYABLE
+from switchyard._failures import RETRYABLE, SILENT
 from switchyard._nodes import Nodes
 from switchyard._timeouts import (
     CONNECT_TIMEOUT,
@@ -44,7 +44,6 @@ from switchyard._timeouts import (
 from switchyard.v1 import log_pb2
 
 _LOST = "the other nodes have lost the node, or it is stopping"
-_SILENT = "the node is silent"
 CUT_OFF = "the node is starting, or is cut off from the others"
 
 
@@ -105,7 +104,7 @@ class Router:
             return
         if routing is not None:
             self.nodes.note_up(routing.endpoints)
-        if self._state is not State.SETTLED and self._suspicion.why == _SILENT:
+        if self._state is not State.SETTLED and self._suspicion.why == SILENT:
             self._settle()
         if self._state is State.SETTLED:
             self._outage.end()
@@ -120,7 +119,7 @@ class Router:
     def silent(self, connection: Connection) -> None:
         """Notes that a call has found its node silent."""
         if connection is self.active:
-            self._suspect(_SILENT, ())
+            self._suspect(SILENT, ())
 
     def failed(self, connection: Connection, why: errors.Error) -> bool:
         """Notes that a call has failed, and returns whether its connection was still the active one."""
@@ -159,7 +158,7 @@ class Router:
             self._move(self._suspicion.why)
         elif self._state is State.ASKING:
             assert self._spare is not None
-            self.nodes.blame(self._spare.endpoint, _SILENT)
+            self.nodes.blame(self._spare.endpoint, SILENT)
             self._search()
         elif endpoint := self.nodes.spare_for(self.active.endpoint, self.active.same_zone):
             self._try(endpoint)
@@ -168,7 +167,7 @@ class Router:
 
     def _suspect(self, why: str, among: Sequence[str]) -> None:
         self._suspicion.last = now()
-        if self._state is State.SEARCHING and why == _SILENT:
+        if self._state is State.SEARCHING and why == SILENT:
             # The nodes that it had named may be out of this client's reach, and only the search can come back to it.
             self._suspicion.why, self._suspicion.among = why, ()
         if self._state is not State.SETTLED:
@@ -240,6 +239,7 @@ class Router:
             pause, limit = self._outage.attempt(CONNECT_TIMEOUT, self.nodes.spread)
         self._drop_candidate()
         self._candidate = connection = Connection(self, endpoint, self.active.name if self.active else "")
+        connection.expect_attempt(limit)
         connection.watching = self.nodes.spawn(self._watch(connection, pause, limit))
 
     async def _watch(self, connection: Connection, pause: float, limit: float) -> None:
@@ -252,7 +252,7 @@ class Router:
                 if response is not None and connection is self._spare:
                     self._told(connection, response)
         except TimeoutError:
-            self._watch_failed(connection, errors.Unknown(_SILENT))
+            self._watch_failed(connection, errors.Unknown(SILENT))
         except errors.Error as error:
             self._watch_failed(connection, error)
 
@@ -277,7 +277,7 @@ class Router:
         and one that the active node has named may reach this log though it lacks another."""
         if response.serving or self._state is State.SETTLED:
             return response.serving
-        if self._suspicion.why == _SILENT:
+        if self._suspicion.why == SILENT:
             return self._state is State.SEARCHING
         return response.in_touch and connection.endpoint in self._suspicion.among
 

@@ -1,17 +1,22 @@
 """One attempt to get a writer's queue answered, by one node."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
 from switchyard import errors
+from switchyard._closed import ClosedWriters
 from switchyard._connection import Connection, result, running
-from switchyard._failures import FAILED_CONDITION, RETRYABLE, from_message
-from switchyard._identity import Identity
+from switchyard._failures import FAILED_CONDITION, RETRYABLE, from_message, timed_out
+from switchyard._identity import LAST_SEQUENCE, Identity
 from switchyard._nodes import Nodes
 from switchyard._queue import Queue
 from switchyard._retry import Retrier
+from switchyard._timeouts import now
 from switchyard.v1 import log_pb2
+
+_SMALL_BYTES = 4 << 10  # which cross any link in time
 
 
 class Spent(Exception):
@@ -41,13 +46,21 @@ class Changes:
 
 
 class Stream:
-    def __init__(self, nodes: Nodes, queue: Queue, changes: Changes, identity: Identity) -> None:
+    def __init__(self, nodes: Nodes, queue: Queue, changes: Changes, identity: Identity, closed: ClosedWriters) -> None:
         self._nodes, self._queue, self._changes, self._identity = nodes, queue, changes, identity
         self._greeting = log_pb2.AppendStreamRequest(log=identity.log, writer=identity.writer)
+        self._closed_writers = closed
         self._over = False
+        self._running_on = False  # its writer is closed, and it waits only for the node's next answer
         self._spent = False  # the log takes nothing more from this identity
         self._stale = False  # the stream is ending so that the writer can renew its epoch
         self._heard = False
+        self._asked: float | None = None  # when it asked whether the log knows the writer, until that is answered
+
+    def run_on(self) -> bool:
+        """Notes that the writer is being closed, and returns whether the node owes it an answer."""
+        self._running_on = True
+        return bool(self._queue.sent) or self._asked is not None
 
     async def run(self, connection: Connection, retry: Retrier) -> None:
         """Raises why the stream ended, with the queue rewound."""
@@ -57,22 +70,30 @@ class Stream:
         try:
             while True:
                 with running(anext(responses, None)) as reading:
-                    while not queue and not reading.done() and not connection.left.done():
+                    while not (queue or self._running_on or reading.done() or connection.left.done()):
                         either: list[asyncio.Future[Any]] = [reading, self._changes.next(), connection.left]
                         await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
-                    await connection.await_response(reading)
+                    began = now()
+                    await connection.await_response(reading, retry.patience.timeout)
                 if (response := result(reading)) is None:
                     raise Restart if self._stale else errors.Unknown("the node ended the stream")
                 self._heard = True
                 connection.hear(response.routing if response.HasField("routing") else None)
                 if response.outcomes:
+                    if self._running_on:
+                        raise Restart
+                    if queue.popped == 0:
+                        self._closed_writers.in_a_row = 0
+                    retry.patience.answered(now() - began)
                     self._match(response.outcomes)
                     retry.succeeded()
         except errors.Refused as error:
             if error.value == 1:
                 queue.refused()
             raise
-        except errors.Unknown:
+        except errors.Unknown as error:
+            if timed_out(error) and sum(batch.size for batch in queue.sent) > _SMALL_BYTES:
+                retry.patience.ran_out()
             raise
         except errors.Error as error:
             # A log may be deleted just after it took a batch. Any other error that comes first is a refusal.
@@ -83,34 +104,50 @@ class Stream:
             self._over = True
             call.cancel()
             queue.rewind()
+            if self._asked is not None:
+                queue.covered = 0
             self._changes.announce()
 
     async def _requests(self) -> AsyncIterator[log_pb2.AppendStreamRequest]:
         queue, request = self._queue, self._greeting
         while not self._over:
-            # A new batch waits for the next identity, rather than expire with those that are unresolved.
-            only_retries = self._spent or (queue.unresolved and self._identity.aged)
-            if not queue.ready or (only_retries and queue.due[0].attempts == 0):
+            may_begin = self._may_begin()
+            if not queue.ready or self._asked is not None or (queue.must_wait(may_begin) and queue.unresolved):
                 await asyncio.wait([self._changes.next()])
                 continue
             # The first request goes in any case, or a round trip of half the window would stop the writer for good.
             if request is not self._greeting and not queue.sent and self._identity.stale:
                 self._stale = True
                 return
-            queue.take(request, only_retries)
+            if queue.must_wait(may_begin):  # A batch that is out of sequence asks whether the log knows the writer.
+                self._asked, queue.covered, request.independent = time.monotonic(), len(queue), True
+                request.batches.add(sequence=LAST_SEQUENCE)
+            else:
+                queue.take(request, may_begin)
             yield request
             request = log_pb2.AppendStreamRequest()
+
+    def _may_begin(self) -> int:
+        """How many of the oldest batches may have a first attempt. The others would expire with the unresolved."""
+        if self._spent or (self._queue.unresolved and self._identity.aged):
+            return 0
+        return self._queue.covered if self._identity.was_away else len(self._queue)
 
     def _match(self, outcomes: Sequence[log_pb2.Outcome]) -> None:
         """Hands out answers, as far as they are final."""
         queue, identity = self._queue, self._identity
-        if len(outcomes) > len(queue.sent):
+        if len(outcomes) > len(queue.sent) + (self._asked is not None):
             raise errors.Unknown("the node answered batches that it was not sent")
         self._changes.announce()
         for outcome in outcomes:
             error = from_message(outcome.error) if outcome.HasField("error") else None
             if isinstance(error, RETRYABLE):
                 raise error
+            if self._asked is not None:
+                if isinstance(error, errors.Expired):
+                    raise Spent
+                identity.checked, self._asked = self._asked, None
+                return
             if (
                 isinstance(error, errors.Expired)
                 and (error.value, queue.oldest.attempts) == (1, 1)

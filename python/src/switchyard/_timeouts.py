@@ -17,6 +17,9 @@ FORGIVE_AFTER = 2.0  # how long a node that has failed is not connected to by ch
 # A connection attempt has this long at first. A node that has answered before is probably only busy, and has longer.
 CONNECT_TIMEOUT, RECONNECT_TIMEOUT = 0.5, 3.0
 MAX_CONNECT_TIMEOUT = 10.0
+# Of an attempt that has more than LONG_OUTAGE, the machine has only DIAL_TIMEOUT to accept the connection, which its
+# kernel does however busy the node is.
+LONG_OUTAGE, DIAL_TIMEOUT = 5.0, 2.0
 MAX_CONNECT_PAUSE = 1.0  # between attempts, but for the spread that the cluster asks for
 MAX_SPARE_PAUSE = 60.0  # between attempts to get a spare
 
@@ -62,3 +65,22 @@ class Outage:
             pause = max(self._last_attempt + jitter(min(0.001 + lasted / 2, MAX_CONNECT_PAUSE + spread)) - now(), 0)
         self._last_attempt = now() + pause
         return pause, min(max(lasted, least_timeout), MAX_CONNECT_TIMEOUT)
+
+
+class Patience:
+    """How long a stream waits for a response.
+
+    Only a whole message counts as hearing from a node, and on a slow link a large one takes longer than SILENCE, at
+    every node alike. So the wait doubles whenever one may have been cut off on its way, and halves whenever one comes
+    in half of the time.
+    """
+
+    def __init__(self) -> None:
+        self.timeout = SILENCE
+
+    def ran_out(self) -> None:
+        self.timeout = min(2 * self.timeout, 64 * SILENCE)  # enough for the largest entry at 100 kbit/s
+
+    def answered(self, after: float) -> None:
+        if after < self.timeout / 2:
+            self.timeout = max(self.timeout / 2, SILENCE)

@@ -1,11 +1,13 @@
 """Appending in order and at most once, with many appends in flight."""
 
 import asyncio
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
 from types import TracebackType
 from typing import Self
 
 from switchyard import errors
+from switchyard._closed import ClosedWriters
 from switchyard._failures import RETRYABLE, stopped_by, unknown_outcome
 from switchyard._identity import Identity
 from switchyard._queue import MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Conditions, Pipeline, Queue
@@ -29,6 +31,7 @@ class Writer:
         self,
         router: Router,
         open_writers: set["Writer"],
+        closed_writers: ClosedWriters,
         log: str,
         *,
         name: str | None,
@@ -39,14 +42,19 @@ class Writer:
     ) -> None:
         if name == "" or (name is None and (sequence != 0 or epoch is not None)):
             raise errors.Invalid("a first sequence number or an epoch needs a name, and a name cannot be empty")
+        _check_name("log", log)
+        _check_name("writer", "" if name is None else name)
         _check_number("sequence", sequence)
         _check_number("epoch", 0 if epoch is None else epoch)
         self._router, self._nodes, self._open_writers = router, router.nodes, open_writers
+        self._closed_writers, self._name = closed_writers, name
         self._limit = max(buffer_bytes, 1)
         self._queue = Queue(join=name is None, independent=independent, sequence=sequence)
         self._identity = Identity(router, self._queue, log, name, epoch)
         self._changes = Changes()
         self._task: asyncio.Task[None] | None = None
+        self._running_on: asyncio.Task[None] | None = None  # if it was closed unanswered
+        self._call: Identity | Stream | None = None  # whichever is making one
         self._closed = False
 
     async def send(
@@ -125,13 +133,19 @@ class Writer:
             self._queue.pipeline = Pipeline()
 
     async def close(self) -> None:
-        """Stops the writer at once. What is unanswered fails with `Unknown`."""
+        """Stops the writer at once. What is unanswered fails with `Unknown`, and is not sent again."""
         self._closed = True
-        if self._task is not None:
-            self._task.cancel()
-            await asyncio.wait([self._task])
+        if self._task is not None and self._queue and not self._nodes.closed:
+            if self._call is None or (isinstance(self._call, Stream) and not self._call.run_on()):
+                self._task.cancel()
+            self._running_on = self._closed_writers.run_on(self._name, self._task)
+            self._running_on.add_done_callback(lambda _: self._open_writers.discard(self))
+        elif self._running_on is None or self._nodes.closed:
+            for task in filter(None, (self._running_on, self._task)):
+                task.cancel()
+                await asyncio.wait([task])
+            self._open_writers.discard(self)
         self._fail_all(unknown_outcome(errors.Closed("the writer is closed")))
-        self._open_writers.discard(self)
 
     async def __aenter__(self) -> Self:
         return self
@@ -153,13 +167,16 @@ class Writer:
     async def _run(self) -> None:
         """Runs one stream after another."""
         retry, epochs = Retrier(self._router, f"append {self._identity.log}"), 0
-        while True:
+        await self._closed_writers.await_predecessor(self._name)
+        while not self._closed:
             while not self._queue:
                 epochs = 0
                 await asyncio.wait([self._changes.next()])
             try:
-                await self._identity.ensure()
-                await self._stream(retry)
+                with self._calling(self._identity):
+                    await self._identity.ensure()
+                if self._queue:
+                    await self._stream(retry)
             except Restart:
                 pass
             except Spent:
@@ -175,7 +192,9 @@ class Writer:
     async def _stream(self, retry: Retrier) -> None:
         queue, connection = self._queue, await self._router.acquire()
         try:
-            await Stream(self._nodes, queue, self._changes, self._identity).run(connection, retry)
+            stream = Stream(self._nodes, queue, self._changes, self._identity, self._closed_writers)
+            with self._nodes.stream(), self._calling(stream):
+                await stream.run(connection, retry)
         except RETRYABLE as error:
             await retry.failed(connection, error)
         except errors.NoSuchLog as error:
@@ -187,6 +206,14 @@ class Writer:
             self._changes.announce()
             raise Spent from None
 
+    @contextlib.contextmanager
+    def _calling(self, call: Identity | Stream) -> Iterator[None]:
+        self._call = call
+        try:
+            yield
+        finally:
+            self._call = None
+
     def _fail_all(self, error: errors.Error) -> None:
         self._queue.fail_all(error)
         self._changes.announce()
@@ -195,3 +222,11 @@ class Writer:
 def _check_number(name: str, number: int) -> None:
     if type(number) is not int or not 0 <= number < 1 << 64:
         raise errors.Invalid(f"{name} must be an unsigned 64-bit integer, not {number!r}")
+
+
+def _check_name(kind: str, name: str) -> None:
+    """A name that cannot be encoded would end the writer's task, and leave its batches waiting for ever."""
+    try:
+        str.encode(name)
+    except (TypeError, UnicodeError):
+        raise errors.Invalid(f"a {kind}'s name must be a string that UTF-8 can encode, not {name!r}") from None

@@ -153,3 +153,9 @@ class Superseded(Error):
     """A later swap took the place of this one."""
 
     code = log_pb2.Error.SUPERSEDED
+
+
+class Stale(Error):
+    """Another change came between a change's revision and the change. The client never raises this."""
+
+    code = log_pb2.Error.STALE

@@ -202,7 +202,7 @@ class RevokeAccessTokenResponse(_message.Message):
     @_builtins.property
     def unconfirmed(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The nodes that did not confirm it. Each accepts the token until it next hears
-        from the metadata store, or restarts.
+        from the metadata store or another node, and for about ten seconds if it does not.
         """
 
     def __init__(

@@ -9,6 +9,7 @@ from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf import message as _message
 from google.protobuf import timestamp_pb2 as _timestamp_pb2
 from google.protobuf.internal import containers as _containers
+from switchyard.v1 import log_pb2 as _log_pb2
 import builtins as _builtins
 import sys
 import typing as _typing
@@ -79,6 +80,7 @@ class CreateLogRequest(_message.Message):
     LAYOUT_FIELD_NUMBER: _builtins.int
     REQUEST_ID_FIELD_NUMBER: _builtins.int
     CONFIRMED_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     """Up to 128 letters, digits, dots, dashes and underscores."""
     request_id: _builtins.int
@@ -87,6 +89,8 @@ class CreateLogRequest(_message.Message):
     """A log with one replica needs this. See Error.UNCONFIRMED."""
     @_builtins.property
     def layout(self) -> Global___Layout: ...
+    @_builtins.property
+    def attempt(self) -> _log_pb2.Attempt: ...
     def __init__(
         self,
         *,
@@ -94,10 +98,11 @@ class CreateLogRequest(_message.Message):
         layout: Global___Layout | None = ...,
         request_id: _builtins.int = ...,
         confirmed: _builtins.bool = ...,
+        attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["layout", b"layout"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "layout", b"layout"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirmed", b"confirmed", "layout", b"layout", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed", "layout", b"layout", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -125,6 +130,7 @@ class DeleteLogRequest(_message.Message):
     LOG_FIELD_NUMBER: _builtins.int
     REQUEST_ID_FIELD_NUMBER: _builtins.int
     CONFIRMED_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     request_id: _builtins.int
     """Optional, and random. A retry that carries it leaves alone a log that has
@@ -132,16 +138,19 @@ class DeleteLogRequest(_message.Message):
     """
     confirmed: _builtins.bool
     """Without this the call only says what would be lost. See Error.UNCONFIRMED."""
+    @_builtins.property
+    def attempt(self) -> _log_pb2.Attempt: ...
     def __init__(
         self,
         *,
         log: _builtins.str = ...,
         request_id: _builtins.int = ...,
         confirmed: _builtins.bool = ...,
+        attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirmed", b"confirmed", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -312,6 +321,7 @@ class SwapRequest(_message.Message):
     LAYOUT_FIELD_NUMBER: _builtins.int
     REQUEST_ID_FIELD_NUMBER: _builtins.int
     CONFIRMED_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     request_id: _builtins.int
     """Any random number. A retry that repeats it waits for the same swap."""
@@ -319,6 +329,8 @@ class SwapRequest(_message.Message):
     """A protocol that cannot carry the load needs this. See Error.UNCONFIRMED."""
     @_builtins.property
     def layout(self) -> Global___Layout: ...
+    @_builtins.property
+    def attempt(self) -> _log_pb2.Attempt: ...
     def __init__(
         self,
         *,
@@ -326,10 +338,11 @@ class SwapRequest(_message.Message):
         layout: Global___Layout | None = ...,
         request_id: _builtins.int = ...,
         confirmed: _builtins.bool = ...,
+        attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["layout", b"layout"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "layout", b"layout"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirmed", b"confirmed", "layout", b"layout", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed", "layout", b"layout", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -363,20 +376,28 @@ class GetChainRequest(_message.Message):
 
     LOG_FIELD_NUMBER: _builtins.int
     CURSOR_PREFIX_FIELD_NUMBER: _builtins.int
+    PAGE_TOKEN_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     cursor_prefix: _builtins.str
     """Only cursors whose names begin with this are listed."""
+    page_token: _builtins.str
+    """If this is present, the answer has only a page of the segments, since a long chain does not fit in one
+    message. It is empty for the first page, and otherwise the last answer's next_page_token.
+    """
     def __init__(
         self,
         *,
         log: _builtins.str = ...,
         cursor_prefix: _builtins.str = ...,
+        page_token: _builtins.str | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_page_token", b"_page_token", "page_token", b"page_token"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_prefix", b"cursor_prefix", "log", b"log"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_page_token", b"_page_token", "cursor_prefix", b"cursor_prefix", "log", b"log", "page_token", b"page_token"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__page_token: _TypeAlias = _typing.Literal["page_token"]  # noqa: Y015
+    _WhichOneofArgType__page_token: _TypeAlias = _typing.Literal["_page_token", b"_page_token"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__page_token) -> _WhichOneofReturnType__page_token | None: ...
 
 Global___GetChainRequest: _TypeAlias = GetChainRequest  # noqa: Y015
 
@@ -414,11 +435,16 @@ class GetChainResponse(_message.Message):
     PENDING_TRIM_FIELD_NUMBER: _builtins.int
     PINNED_FIELD_NUMBER: _builtins.int
     LAYOUT_FIELD_NUMBER: _builtins.int
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     trim_point: _builtins.int
     swapping_to: _builtins.str
     pending_trim: _builtins.int
     """Where the trim point goes as the cursors move, if they hold back a trim or the policy."""
+    next_page_token: _builtins.str
+    """Present if more segments follow. If a page does not begin with the segment after the last page's, then
+    the log has been trimmed, restored or made anew meanwhile, and the earlier pages are to be dropped.
+    """
     @_builtins.property
     def segments(self) -> _containers.RepeatedCompositeFieldContainer[Global___Segment]: ...
     @_builtins.property
@@ -450,12 +476,15 @@ class GetChainResponse(_message.Message):
         pending_trim: _builtins.int = ...,
         pinned: _abc.Iterable[_builtins.str] | None = ...,
         layout: Global___Layout | None = ...,
+        next_page_token: _builtins.str | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["layout", b"layout", "policy", b"policy", "successor", b"successor"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token", "layout", b"layout", "next_page_token", b"next_page_token", "policy", b"policy", "successor", b"successor"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursors", b"cursors", "layout", b"layout", "pending_trim", b"pending_trim", "pinned", b"pinned", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token", "cursors", b"cursors", "layout", b"layout", "next_page_token", b"next_page_token", "pending_trim", b"pending_trim", "pinned", b"pinned", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__next_page_token: _TypeAlias = _typing.Literal["next_page_token"]  # noqa: Y015
+    _WhichOneofArgType__next_page_token: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__next_page_token) -> _WhichOneofReturnType__next_page_token | None: ...
 
 Global___GetChainResponse: _TypeAlias = GetChainResponse  # noqa: Y015
 
@@ -479,6 +508,7 @@ class Segment(_message.Message):
     MOVING_FIELD_NUMBER: _builtins.int
     MIRROR_FIELD_NUMBER: _builtins.int
     UNCONFIRMED_FIELD_NUMBER: _builtins.int
+    PROVISIONAL_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     start: _builtins.int
     end: _builtins.int
@@ -499,6 +529,10 @@ class Segment(_message.Message):
     unconfirmed: _builtins.bool
     """Set on the open segment if the successor's node did not answer. The successor
     may then have taken over, without the metadata store having heard.
+    """
+    provisional: _builtins.bool
+    """Set if a restore has not found this segment, or the one after it. Its start and end are then not its own:
+    they only keep the list free of gaps, so that AcceptLoss can name what is missing.
     """
     @_builtins.property
     def nodes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
@@ -531,10 +565,11 @@ class Segment(_message.Message):
         moving: _builtins.bool = ...,
         mirror: _builtins.str = ...,
         unconfirmed: _builtins.bool = ...,
+        provisional: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "opened", b"opened", "pause", b"pause"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "by", b"by", "bytes", b"bytes", "end", b"end", "location", b"location", "mirror", b"mirror", "moving", b"moving", "nodes", b"nodes", "number", b"number", "opened", b"opened", "pause", b"pause", "protocol", b"protocol", "reason", b"reason", "sequencer", b"sequencer", "start", b"start", "unconfirmed", b"unconfirmed", "under_replicated", b"under_replicated"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "by", b"by", "bytes", b"bytes", "end", b"end", "location", b"location", "mirror", b"mirror", "moving", b"moving", "nodes", b"nodes", "number", b"number", "opened", b"opened", "pause", b"pause", "protocol", b"protocol", "provisional", b"provisional", "reason", b"reason", "sequencer", b"sequencer", "start", b"start", "unconfirmed", b"unconfirmed", "under_replicated", b"under_replicated"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__end: _TypeAlias = _typing.Literal["end"]  # noqa: Y015
     _WhichOneofArgType__end: _TypeAlias = _typing.Literal["_end", b"_end"]  # noqa: Y015
@@ -671,17 +706,25 @@ class VouchNodeRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     NODE_FIELD_NUMBER: _builtins.int
+    RUN_FIELD_NUMBER: _builtins.int
     node: _builtins.str
+    run: _builtins.int
+    """The run of the node that is meant, so that a request which arrives late does not vouch for the disk of
+    a later one: it is STALE instead. Zero changes nothing, and only asks. Without it, any run is meant.
+    """
     def __init__(
         self,
         *,
         node: _builtins.str = ...,
+        run: _builtins.int | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_run", b"_run", "run", b"run"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["node", b"node"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_run", b"_run", "node", b"node", "run", b"run"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__run: _TypeAlias = _typing.Literal["run"]  # noqa: Y015
+    _WhichOneofArgType__run: _TypeAlias = _typing.Literal["_run", b"_run"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__run) -> _WhichOneofReturnType__run | None: ...
 
 Global___VouchNodeRequest: _TypeAlias = VouchNodeRequest  # noqa: Y015
 
@@ -689,12 +732,17 @@ Global___VouchNodeRequest: _TypeAlias = VouchNodeRequest  # noqa: Y015
 class VouchNodeResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    RUN_FIELD_NUMBER: _builtins.int
+    run: _builtins.int
+    """If the request only asked, the node's present run."""
     def __init__(
         self,
+        *,
+        run: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["run", b"run"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -745,18 +793,22 @@ class RetireNodeRequest(_message.Message):
 
     NODE_FIELD_NUMBER: _builtins.int
     CANCEL_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     cancel: _builtins.bool
     """Puts a node that is still retiring back into service instead."""
+    @_builtins.property
+    def attempt(self) -> _log_pb2.Attempt: ...
     def __init__(
         self,
         *,
         node: _builtins.str = ...,
         cancel: _builtins.bool = ...,
+        attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cancel", b"cancel", "node", b"node"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "cancel", b"cancel", "node", b"node"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -787,6 +839,7 @@ class MoveSegmentsRequest(_message.Message):
     MIRROR_FIELD_NUMBER: _builtins.int
     BEFORE_FIELD_NUMBER: _builtins.int
     CONFIRMED_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     protocol: _builtins.str
     """Empty cancels the earlier request. If the protocol takes appends, and before
@@ -800,6 +853,8 @@ class MoveSegmentsRequest(_message.Message):
     """Only segments that lie wholly before this position move. By default, the tail."""
     confirmed: _builtins.bool
     """Migrating a log that has one replica needs this, and so does archiving that drops a mirror. See Error.UNCONFIRMED."""
+    @_builtins.property
+    def attempt(self) -> _log_pb2.Attempt: ...
     def __init__(
         self,
         *,
@@ -809,10 +864,11 @@ class MoveSegmentsRequest(_message.Message):
         mirror: _builtins.str = ...,
         before: _builtins.int | None = ...,
         confirmed: _builtins.bool = ...,
+        attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_before", b"_before", "before", b"before"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_before", b"_before", "attempt", b"attempt", "before", b"before"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_before", b"_before", "before", b"before", "confirmed", b"confirmed", "location", b"location", "log", b"log", "mirror", b"mirror", "protocol", b"protocol"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_before", b"_before", "attempt", b"attempt", "before", b"before", "confirmed", b"confirmed", "location", b"location", "log", b"log", "mirror", b"mirror", "protocol", b"protocol"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__before: _TypeAlias = _typing.Literal["before"]  # noqa: Y015
     _WhichOneofArgType__before: _TypeAlias = _typing.Literal["_before", b"_before"]  # noqa: Y015
@@ -825,20 +881,64 @@ class MoveSegmentsResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     BEFORE_FIELD_NUMBER: _builtins.int
+    MOVE_FIELD_NUMBER: _builtins.int
     before: _builtins.int
     """Where the first segment that stays starts."""
+    @_builtins.property
+    def move(self) -> Global___Move:
+        """What to give GetProgress. Absent if the request was to cancel."""
+
     def __init__(
         self,
         *,
         before: _builtins.int = ...,
+        move: Global___Move | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["move", b"move"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["before", b"before"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["before", b"before", "move", b"move"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___MoveSegmentsResponse: _TypeAlias = MoveSegmentsResponse  # noqa: Y015
+
+@_typing.final
+class Move(_message.Message):
+    """A Move is what a MoveSegments has set out to do."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LOG_ID_FIELD_NUMBER: _builtins.int
+    PROTOCOL_FIELD_NUMBER: _builtins.int
+    LOCATION_FIELD_NUMBER: _builtins.int
+    MIRROR_FIELD_NUMBER: _builtins.int
+    BELOW_FIELD_NUMBER: _builtins.int
+    SWAPPED_FIELD_NUMBER: _builtins.int
+    log_id: _builtins.int
+    protocol: _builtins.str
+    location: _builtins.str
+    mirror: _builtins.str
+    below: _builtins.int
+    """The number of the first segment that stays."""
+    swapped: _builtins.bool
+    """The log has swapped to the protocol too."""
+    def __init__(
+        self,
+        *,
+        log_id: _builtins.int = ...,
+        protocol: _builtins.str = ...,
+        location: _builtins.str = ...,
+        mirror: _builtins.str = ...,
+        below: _builtins.int = ...,
+        swapped: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["below", b"below", "location", b"location", "log_id", b"log_id", "mirror", b"mirror", "protocol", b"protocol", "swapped", b"swapped"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Move: _TypeAlias = Move  # noqa: Y015
 
 @_typing.final
 class GetProgressRequest(_message.Message):
@@ -846,17 +946,25 @@ class GetProgressRequest(_message.Message):
 
     NODE_FIELD_NUMBER: _builtins.int
     LOG_FIELD_NUMBER: _builtins.int
+    MOVE_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     log: _builtins.str
+    @_builtins.property
+    def move(self) -> Global___Move:
+        """The log's move to report on. It is SUPERSEDED once something else keeps it from finishing.
+        Without this the answer is about the log's last move, which may be another caller's.
+        """
+
     def __init__(
         self,
         *,
         node: _builtins.str = ...,
         log: _builtins.str = ...,
+        move: Global___Move | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "node", b"node", "of", b"of"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "move", b"move", "node", b"node", "of", b"of"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "node", b"node", "of", b"of"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "move", b"move", "node", b"node", "of", b"of"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_of: _TypeAlias = _typing.Literal["node", "log"]  # noqa: Y015
     _WhichOneofArgType_of: _TypeAlias = _typing.Literal["of", b"of"]  # noqa: Y015
@@ -934,7 +1042,7 @@ class Policy(_message.Message):
     retain_bytes: _builtins.int
     """Entries are trimmed once what follows them takes this many bytes on a disk, or once they are this old."""
     cursor_bytes: _builtins.int
-    """Cursors do not hold back the trimming of entries beyond these limits."""
+    """Cursors do not hold back the trimming of entries beyond these limits, except for a database's: "snapshots" and "snapshots.anything"."""
     archive_to: _builtins.str
     """Segments move to this URL, if it is set, once they have been sealed this long."""
     archive_mirror: _builtins.str
@@ -982,6 +1090,7 @@ class SetPolicyRequest(_message.Message):
     POLICY_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
     CONFIRMED_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     log_id: _builtins.int
     """See Log.Identify."""
@@ -989,6 +1098,8 @@ class SetPolicyRequest(_message.Message):
     """A policy whose limits the log is already beyond needs this, and so does one that drops its archive's mirror. See Error.UNCONFIRMED."""
     @_builtins.property
     def policy(self) -> Global___Policy: ...
+    @_builtins.property
+    def attempt(self) -> _log_pb2.Attempt: ...
     def __init__(
         self,
         *,
@@ -996,10 +1107,11 @@ class SetPolicyRequest(_message.Message):
         policy: Global___Policy | None = ...,
         log_id: _builtins.int = ...,
         confirmed: _builtins.bool = ...,
+        attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["policy", b"policy"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "policy", b"policy"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirmed", b"confirmed", "log", b"log", "log_id", b"log_id", "policy", b"policy"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed", "log", b"log", "log_id", b"log_id", "policy", b"policy"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1064,16 +1176,20 @@ class TakeArchivesRequest(_message.Message):
 
     FROM_FIELD_NUMBER: _builtins.int
     CONFIRMED_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     confirmed: _builtins.bool
     """It gives the caller's word that the other cluster is gone for good. See Error.UNCONFIRMED."""
+    @_builtins.property
+    def attempt(self) -> _log_pb2.Attempt: ...
     def __init__(
         self,
         *,
         confirmed: _builtins.bool = ...,
+        attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirmed", b"confirmed", "from", b"from"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed", "from", b"from"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1102,6 +1218,7 @@ class AcceptLossRequest(_message.Message):
     SEGMENT_FIELD_NUMBER: _builtins.int
     GIVE_UP_FROM_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     segment: _builtins.int
     """The segment's number."""
@@ -1111,6 +1228,8 @@ class AcceptLossRequest(_message.Message):
     """
     log_id: _builtins.int
     """See Log.Identify."""
+    @_builtins.property
+    def attempt(self) -> _log_pb2.Attempt: ...
     def __init__(
         self,
         *,
@@ -1118,10 +1237,11 @@ class AcceptLossRequest(_message.Message):
         segment: _builtins.int = ...,
         give_up_from: _builtins.int | None = ...,
         log_id: _builtins.int = ...,
+        attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from", "give_up_from", b"give_up_from"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from", "attempt", b"attempt", "give_up_from", b"give_up_from"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from", "give_up_from", b"give_up_from", "log", b"log", "log_id", b"log_id", "segment", b"segment"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from", "attempt", b"attempt", "give_up_from", b"give_up_from", "log", b"log", "log_id", b"log_id", "segment", b"segment"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__give_up_from: _TypeAlias = _typing.Literal["give_up_from"]  # noqa: Y015
     _WhichOneofArgType__give_up_from: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from"]  # noqa: Y015
@@ -1131,7 +1251,7 @@ Global___AcceptLossRequest: _TypeAlias = AcceptLossRequest  # noqa: Y015
 
 @_typing.final
 class AcceptLossResponse(_message.Message):
-    """The positions that are lost; none if the two are equal."""
+    """From the first position that is lost to the last; none if the two are equal."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -1140,16 +1260,19 @@ class AcceptLossResponse(_message.Message):
     BATCHES_FIELD_NUMBER: _builtins.int
     SAVED_ENTRIES_FIELD_NUMBER: _builtins.int
     SAVED_TO_FIELD_NUMBER: _builtins.int
+    KEPT_ENTRIES_FIELD_NUMBER: _builtins.int
     to: _builtins.int
     batches: _builtins.int
     """How many batches of a sealed segment are lost. Some batches hold no entries, so this may be above
     zero although no position is lost. The log waits for those too, until they have been given up.
     """
     saved_entries: _builtins.int
-    """So many entries were intact but could not be proven final. Before they were given up they were
-    written to a file, which is named as NODE:PATH. Both are set only by the call that gives them up.
+    """So many entries are intact, but cannot be proven final. Before they are given up they are
+    written to a file, which is named as NODE:PATH. That is set only by the call that gives them up.
     """
     saved_to: _builtins.str
+    kept_entries: _builtins.int
+    """So many entries behind the first lost position are intact, and stay in the log at their positions."""
     def __init__(
         self,
         *,
@@ -1157,10 +1280,11 @@ class AcceptLossResponse(_message.Message):
         batches: _builtins.int = ...,
         saved_entries: _builtins.int = ...,
         saved_to: _builtins.str = ...,
+        kept_entries: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "from", b"from", "saved_entries", b"saved_entries", "saved_to", b"saved_to", "to", b"to"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "from", b"from", "kept_entries", b"kept_entries", "saved_entries", b"saved_entries", "saved_to", b"saved_to", "to", b"to"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

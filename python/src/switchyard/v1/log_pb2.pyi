@@ -36,9 +36,10 @@ class Writer(_message.Message):
     """Up to 256 bytes, and never shared by two writers of one log."""
     epoch: _builtins.int
     """The epoch from a tail check that ended before the writer first sent any batch
-    that it may still send again. With it, a writer that the log has forgotten is
-    told EXPIRED, and nothing lands twice. Without it, tokens hold for the log's
-    deduplication window after the writer's last append.
+    that it may still send again, in this process or any other. A writer that the
+    log has forgotten is told EXPIRED with or without it, and nothing lands twice.
+    But without it so is a new name, once the log has forgotten a million of the
+    principal's names or has had a loss accepted.
     """
     log_id: _builtins.int
     """The log_id from that tail check. With it, an append fails with NO_SUCH_LOG
@@ -135,12 +136,17 @@ class AppendRequest(_message.Message):
     BATCH_FIELD_NUMBER: _builtins.int
     SETTLED_FIELD_NUMBER: _builtins.int
     PIPELINE_START_FIELD_NUMBER: _builtins.int
+    NEXT_AS_POSITION_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     settled: _builtins.int
     """As in AppendStreamRequest."""
     pipeline_start: _builtins.int
     """As in AppendStreamRequest, for a batch of a pipeline that is sent again here.
     Without it, no earlier failure stops the batch.
+    """
+    next_as_position: _builtins.bool
+    """A batch with the highest sequence number asks for the writer's next one. With this, that
+    comes as the position and not with OUT_OF_SEQUENCE, since an error ends a direct connection.
     """
     @_builtins.property
     def writer(self) -> Global___Writer:
@@ -156,10 +162,11 @@ class AppendRequest(_message.Message):
         batch: Global___Batch | None = ...,
         settled: _builtins.int = ...,
         pipeline_start: _builtins.int | None = ...,
+        next_as_position: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_pipeline_start", b"_pipeline_start", "batch", b"batch", "pipeline_start", b"pipeline_start", "writer", b"writer"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_pipeline_start", b"_pipeline_start", "batch", b"batch", "log", b"log", "pipeline_start", b"pipeline_start", "settled", b"settled", "writer", b"writer"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_pipeline_start", b"_pipeline_start", "batch", b"batch", "log", b"log", "next_as_position", b"next_as_position", "pipeline_start", b"pipeline_start", "settled", b"settled", "writer", b"writer"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__pipeline_start: _TypeAlias = _typing.Literal["pipeline_start"]  # noqa: Y015
     _WhichOneofArgType__pipeline_start: _TypeAlias = _typing.Literal["_pipeline_start", b"_pipeline_start"]  # noqa: Y015
@@ -653,6 +660,8 @@ class TailResponse(_message.Message):
     LOG_ID_FIELD_NUMBER: _builtins.int
     DEDUP_WINDOW_MS_FIELD_NUMBER: _builtins.int
     CLUSTER_ID_FIELD_NUMBER: _builtins.int
+    ANCESTOR_IDS_FIELD_NUMBER: _builtins.int
+    LOST_TO_FIELD_NUMBER: _builtins.int
     tail: _builtins.int
     trim_point: _builtins.int
     """The first readable position, as far as this node has heard."""
@@ -669,6 +678,12 @@ class TailResponse(_message.Message):
     """
     cluster_id: _builtins.str
     """A log keeps its ID when the metadata is restored, but its cluster gets a new one."""
+    lost_to: _builtins.int
+    """The end of the last gap that an accepted loss has left, as far as this node has heard."""
+    @_builtins.property
+    def ancestor_ids(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The clusters that this one was restored from, directly or not. An empty ID stands for any that are not known."""
+
     def __init__(
         self,
         *,
@@ -680,10 +695,12 @@ class TailResponse(_message.Message):
         log_id: _builtins.int = ...,
         dedup_window_ms: _builtins.int = ...,
         cluster_id: _builtins.str = ...,
+        ancestor_ids: _abc.Iterable[_builtins.str] | None = ...,
+        lost_to: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "log_id", b"log_id", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ancestor_ids", b"ancestor_ids", "cluster_id", b"cluster_id", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "log_id", b"log_id", "lost_to", b"lost_to", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -764,22 +781,92 @@ class IdentifyResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     LOG_ID_FIELD_NUMBER: _builtins.int
+    REVISION_FIELD_NUMBER: _builtins.int
     log_id: _builtins.int
     """A request that carries this gets NO_SUCH_LOG once the log is deleted. One
     that carries zero goes to whichever log has the name.
     """
+    revision: _builtins.int
+    """For an Attempt."""
     def __init__(
         self,
         *,
         log_id: _builtins.int = ...,
+        revision: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["log_id", b"log_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["log_id", b"log_id", "revision", b"revision"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___IdentifyResponse: _TypeAlias = IdentifyResponse  # noqa: Y015
+
+@_typing.final
+class GetRevisionRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetRevisionRequest: _TypeAlias = GetRevisionRequest  # noqa: Y015
+
+@_typing.final
+class GetRevisionResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    REVISION_FIELD_NUMBER: _builtins.int
+    revision: _builtins.int
+    """The metadata store's revision. Give it to a change, and to each retry of that, so that an attempt which arrives late does nothing."""
+    def __init__(
+        self,
+        *,
+        revision: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["revision", b"revision"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetRevisionResponse: _TypeAlias = GetRevisionResponse  # noqa: Y015
+
+@_typing.final
+class Attempt(_message.Message):
+    """An Attempt keeps a change from being made late, as by a node that was paused with the request
+    in its socket while the client retried at another and went on. A request without one is
+    carried out whenever it arrives, like an append without a token.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    REVISION_FIELD_NUMBER: _builtins.int
+    FIRST_FIELD_NUMBER: _builtins.int
+    revision: _builtins.int
+    """What GetRevision or Identify gave, before the change was first sent or since it was last STALE. The change is
+    STALE if the same thing has been changed after that, or another attempt at this change has had its answer.
+    """
+    first: _builtins.bool
+    """No other attempt has been sent with this revision. That spares the node a write."""
+    def __init__(
+        self,
+        *,
+        revision: _builtins.int = ...,
+        first: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["first", b"first", "revision", b"revision"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Attempt: _TypeAlias = Attempt  # noqa: Y015
 
 @_typing.final
 class TrimRequest(_message.Message):
@@ -789,12 +876,15 @@ class TrimRequest(_message.Message):
     BEFORE_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
     CANCEL_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     before: _builtins.int
     log_id: _builtins.int
     """See Identify."""
     cancel: _builtins.bool
     """Withdraws what cursors still hold back of all earlier trims. Before must be zero."""
+    @_builtins.property
+    def attempt(self) -> Global___Attempt: ...
     def __init__(
         self,
         *,
@@ -802,10 +892,11 @@ class TrimRequest(_message.Message):
         before: _builtins.int = ...,
         log_id: _builtins.int = ...,
         cancel: _builtins.bool = ...,
+        attempt: Global___Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["before", b"before", "cancel", b"cancel", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "before", b"before", "cancel", b"cancel", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -841,12 +932,15 @@ class SetCursorRequest(_message.Message):
     NAME_FIELD_NUMBER: _builtins.int
     POSITION_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     name: _builtins.str
     position: _builtins.int
     """The first position that the cursor's owner still needs."""
     log_id: _builtins.int
     """See Identify."""
+    @_builtins.property
+    def attempt(self) -> Global___Attempt: ...
     def __init__(
         self,
         *,
@@ -854,10 +948,11 @@ class SetCursorRequest(_message.Message):
         name: _builtins.str = ...,
         position: _builtins.int = ...,
         log_id: _builtins.int = ...,
+        attempt: Global___Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "log_id", b"log_id", "name", b"name", "position", b"position"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "log", b"log", "log_id", b"log_id", "name", b"name", "position", b"position"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -885,20 +980,24 @@ class DeleteCursorRequest(_message.Message):
     LOG_FIELD_NUMBER: _builtins.int
     NAME_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     name: _builtins.str
     log_id: _builtins.int
     """See Identify."""
+    @_builtins.property
+    def attempt(self) -> Global___Attempt: ...
     def __init__(
         self,
         *,
         log: _builtins.str = ...,
         name: _builtins.str = ...,
         log_id: _builtins.int = ...,
+        attempt: Global___Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "log_id", b"log_id", "name", b"name"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "log", b"log", "log_id", b"log_id", "name", b"name"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -960,8 +1059,8 @@ class Error(_message.Message):
         without conditions landed then.
         """
         EXPIRED: Error._Code.ValueType  # 14
-        """The log has forgotten the writer, and takes nothing more from it. Value is
-        1 if this attempt is certain not to have landed.
+        """The log has forgotten the writer, or cannot tell it from one that it has, and
+        takes nothing more from it with that epoch or with none. Value is 1 if this attempt is certain not to have landed.
         """
         REFUSED: Error._Code.ValueType  # 15
         """The node is overloaded, or the log has no room to remember the answer. This
@@ -975,7 +1074,7 @@ class Error(_message.Message):
         FORBIDDEN: Error._Code.ValueType  # 18
         """The credentials do not grant this."""
         SUPERSEDED: Error._Code.ValueType  # 20
-        """The swap was not made, because a later one took its place."""
+        """The swap or move was not made, because a later one took its place."""
         LOST: Error._Code.ValueType  # 19
         """An operator has accepted the loss of the position. The log goes on at value."""
         UNCONFIRMED: Error._Code.ValueType  # 30
@@ -984,6 +1083,11 @@ class Error(_message.Message):
         """
         STOPPED: Error._Code.ValueType  # 21
         """The batch was not appended, because an earlier one in its pipeline failed."""
+        STALE: Error._Code.ValueType  # 22
+        """What the request would change has been changed since the revision in its Attempt, perhaps
+        by an earlier attempt. A new revision would make the change twice, if an earlier attempt
+        had no answer or the value is 1. Otherwise send it with one.
+        """
 
     class Code(_Code, metaclass=_CodeEnumTypeWrapper): ...
     CODE_UNSPECIFIED: Error.Code.ValueType  # 0
@@ -1015,8 +1119,8 @@ class Error(_message.Message):
     without conditions landed then.
     """
     EXPIRED: Error.Code.ValueType  # 14
-    """The log has forgotten the writer, and takes nothing more from it. Value is
-    1 if this attempt is certain not to have landed.
+    """The log has forgotten the writer, or cannot tell it from one that it has, and
+    takes nothing more from it with that epoch or with none. Value is 1 if this attempt is certain not to have landed.
     """
     REFUSED: Error.Code.ValueType  # 15
     """The node is overloaded, or the log has no room to remember the answer. This
@@ -1030,7 +1134,7 @@ class Error(_message.Message):
     FORBIDDEN: Error.Code.ValueType  # 18
     """The credentials do not grant this."""
     SUPERSEDED: Error.Code.ValueType  # 20
-    """The swap was not made, because a later one took its place."""
+    """The swap or move was not made, because a later one took its place."""
     LOST: Error.Code.ValueType  # 19
     """An operator has accepted the loss of the position. The log goes on at value."""
     UNCONFIRMED: Error.Code.ValueType  # 30
@@ -1039,6 +1143,11 @@ class Error(_message.Message):
     """
     STOPPED: Error.Code.ValueType  # 21
     """The batch was not appended, because an earlier one in its pipeline failed."""
+    STALE: Error.Code.ValueType  # 22
+    """What the request would change has been changed since the revision in its Attempt, perhaps
+    by an earlier attempt. A new revision would make the change twice, if an earlier attempt
+    had no answer or the value is 1. Otherwise send it with one.
+    """
 
     CODE_FIELD_NUMBER: _builtins.int
     MESSAGE_FIELD_NUMBER: _builtins.int

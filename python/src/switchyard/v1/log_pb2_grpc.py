@@ -68,6 +68,11 @@ class LogStub:
                 request_serializer=switchyard_dot_v1_dot_log__pb2.IdentifyRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_log__pb2.IdentifyResponse.FromString,
                 _registered_method=True)
+        self.GetRevision = channel.unary_unary(
+                '/switchyard.v1.Log/GetRevision',
+                request_serializer=switchyard_dot_v1_dot_log__pb2.GetRevisionRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_log__pb2.GetRevisionResponse.FromString,
+                _registered_method=True)
         self.ResetFence = channel.unary_unary(
                 '/switchyard.v1.Log/ResetFence',
                 request_serializer=switchyard_dot_v1_dot_log__pb2.ResetFenceRequest.SerializeToString,
@@ -146,6 +151,13 @@ class LogServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def GetRevision(self, request, context):
+        """GetRevision gives the revision for an Attempt, as Identify does, and needs no log.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def ResetFence(self, request, context):
         """ResetFence begins a new generation of the fence. Every batch of an earlier
         generation is FENCED from then on, however high its fence.
@@ -208,6 +220,11 @@ def add_LogServicer_to_server(servicer, server):
                     servicer.Identify,
                     request_deserializer=switchyard_dot_v1_dot_log__pb2.IdentifyRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_log__pb2.IdentifyResponse.SerializeToString,
+            ),
+            'GetRevision': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetRevision,
+                    request_deserializer=switchyard_dot_v1_dot_log__pb2.GetRevisionRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_log__pb2.GetRevisionResponse.SerializeToString,
             ),
             'ResetFence': grpc.unary_unary_rpc_method_handler(
                     servicer.ResetFence,
@@ -396,6 +413,33 @@ class Log:
             '/switchyard.v1.Log/Identify',
             switchyard_dot_v1_dot_log__pb2.IdentifyRequest.SerializeToString,
             switchyard_dot_v1_dot_log__pb2.IdentifyResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetRevision(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Log/GetRevision',
+            switchyard_dot_v1_dot_log__pb2.GetRevisionRequest.SerializeToString,
+            switchyard_dot_v1_dot_log__pb2.GetRevisionResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -60,6 +60,8 @@ class LogStub:
     Ask before a call that has a log_id, so that no retry of it can reach a log
     that was made under the name meanwhile.
     """
+    GetRevision: _grpc.UnaryUnaryMultiCallable[_log_pb2.GetRevisionRequest, _log_pb2.GetRevisionResponse]
+    """GetRevision gives the revision for an Attempt, as Identify does, and needs no log."""
     ResetFence: _grpc.UnaryUnaryMultiCallable[_log_pb2.ResetFenceRequest, _log_pb2.ResetFenceResponse]
     """ResetFence begins a new generation of the fence. Every batch of an earlier
     generation is FENCED from then on, however high its fence.
@@ -105,6 +107,8 @@ class LogAsyncStub(LogStub):
     Ask before a call that has a log_id, so that no retry of it can reach a log
     that was made under the name meanwhile.
     """
+    GetRevision: _aio.UnaryUnaryMultiCallable[_log_pb2.GetRevisionRequest, _log_pb2.GetRevisionResponse]  # type: ignore[assignment]
+    """GetRevision gives the revision for an Attempt, as Identify does, and needs no log."""
     ResetFence: _aio.UnaryUnaryMultiCallable[_log_pb2.ResetFenceRequest, _log_pb2.ResetFenceResponse]  # type: ignore[assignment]
     """ResetFence begins a new generation of the fence. Every batch of an earlier
     generation is FENCED from then on, however high its fence.
@@ -183,6 +187,14 @@ class LogServicer(metaclass=_abc_1.ABCMeta):
         Ask before a call that has a log_id, so that no retry of it can reach a log
         that was made under the name meanwhile.
         """
+
+    @_abc_1.abstractmethod
+    def GetRevision(
+        self,
+        request: _log_pb2.GetRevisionRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_log_pb2.GetRevisionResponse, _abc.Awaitable[_log_pb2.GetRevisionResponse]]:
+        """GetRevision gives the revision for an Attempt, as Identify does, and needs no log."""
 
     @_abc_1.abstractmethod
     def ResetFence(

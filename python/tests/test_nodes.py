@@ -1,0 +1,30 @@
+import pytest
+
+from switchyard import _nodes
+from switchyard._credentials import Credentials
+from switchyard._timeouts import FORGIVE_AFTER
+
+
+def test_every_node_that_a_cut_off_one_said_was_gone_is_tried(monkeypatch: pytest.MonkeyPatch) -> None:
+    tried: list[str] = []
+    monkeypatch.setattr(_nodes, "now", lambda: len(tried) * 2 * FORGIVE_AFTER)
+    nodes = _nodes.Nodes(["cut off", "silent", "serving"], Credentials(None, None, None), None)
+    nodes.note_up(["cut off"])
+    for _ in range(6):
+        tried.append(nodes.next())
+        nodes.blame(tried[-1], "silence")
+    assert "serving" in tried
+
+
+@pytest.mark.parametrize("gone", [True, False])
+def test_every_endpoint_has_its_turn_whatever_was_said_of_it(gone: bool, monkeypatch: pytest.MonkeyPatch) -> None:
+    endpoints, silent = ["n1", "n2", "n3", "n4", "n5"], ["n2", "n4"]
+    tried: list[str] = []
+    monkeypatch.setattr(_nodes, "now", lambda: len(tried) * 2 * FORGIVE_AFTER)
+    nodes = _nodes.Nodes(endpoints, Credentials(None, None, None), None)
+    for _ in range(3):
+        for _ in range(2 * len(endpoints)):
+            nodes.note_up(silent if gone else endpoints)
+            tried.append(nodes.next(() if gone else silent))
+            nodes.blame(tried[-1], "silence")
+        assert set(tried[-2 * len(endpoints) :]) == set(endpoints)

@@ -1,0 +1,32 @@
+"""What a client does once a long outage is over."""
+
+import asyncio
+from typing import Any
+
+import pytest
+import virtual
+
+
+@pytest.mark.parametrize("lasts", range(20, 40, 3))
+def test_machines_without_power_do_not_keep_a_client_from_the_nodes_that_are_back(
+    lasts: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    connect = virtual.Cluster.open_connection
+
+    async def some_are_silent(cluster: virtual.Cluster, host: str, port: int, **options: Any) -> Any:
+        if port >= 3:
+            await asyncio.Event().wait()
+        return await connect(cluster, host, port, **options)
+
+    async def scenario(cluster: virtual.Cluster) -> None:
+        for node in cluster.nodes:
+            node.dead = True
+        tail = asyncio.ensure_future(cluster.dial(timeout=600).tail())
+        await asyncio.sleep(lasts)
+        for node in cluster.nodes:
+            node.dead = False
+        async with asyncio.timeout(6):
+            await tail
+
+    monkeypatch.setattr(virtual.Cluster, "open_connection", some_are_silent)
+    virtual.run(5, scenario)
