@@ -4,7 +4,7 @@ BUILD   := CGO_ENABLED=0 go build -trimpath
 LDFLAGS := -X main.version=$(VERSION)
 
 # Every target with a description is a command, and not a file.
-.PHONY: $(shell sed -n 's/^\([a-z0-9-]*\):.*\#\# .*/\1/p' Makefile) clusters computing
+.PHONY: $(shell sed -n 's/^\([a-z0-9-]*\):.*\#\# .*/\1/p' Makefile) computing
 
 ##@ Using it
 
@@ -31,7 +31,7 @@ release: ## Build an archive of the stripped binary for each of PLATFORMS, and t
 ##@ Checking a change
 
 # Many tests start a cluster, and its nodes rightly take a starved peer for a dead one. So few of those run at once,
-# what they need is compiled before the first starts, and the checks that only compute give way to them.
+# what they need is compiled before the first starts, and the tests from outside have the machine to themselves.
 CORES    ?= $(shell tools/cores.sh)
 PACKAGES ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
 PARALLEL ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
@@ -48,12 +48,14 @@ check: lint ## Run the quick checks: lint, the tests that start no cluster, and 
 	go -C test test ./layers
 	go -C test test ./sim -run 'TestSeeds$$' -seeds 100
 
-test: tools ## Run every check. It first says what it needs to install.
+# Each test of an open bug says here that it failed as expected.
+test: export KNOWN_BUGS_REPORT = $(CURDIR)/bin/known-bugs.txt
+test: tools build ## Run the checks that a change must pass. It first says what it needs to install.
 	go build -race ./...
-	@$(MAKE) --no-print-directory -j 3 clusters e2e computing
-
-clusters: build
-	@$(MAKE) --no-print-directory -j 1 unit python
+	@mkdir -p bin && : > $(KNOWN_BUGS_REPORT)
+	@status=0; \
+		for stage in e2e e2e-plain '-j 3 unit python computing'; do $(MAKE) --no-print-directory $$stage || status=1; done; \
+		sort $(KNOWN_BUGS_REPORT); exit $$status
 
 computing:
 	@nice -n 19 $(MAKE) --no-print-directory -j 1 lint scenarios sim spec
@@ -81,11 +83,13 @@ else
 endif
 
 unit: ## Test the packages, with the race detector.
-	go $(RACE) ./...
-	@for module in $(MODULES); do go -C $$module $(RACE) ./... || exit 1; done
+	@status=0; for module in . $(MODULES); do go -C $$module $(RACE) ./... || status=1; done; exit $$status
 
 e2e: ## Test the binary from outside, with the race detector.
 	go -C test $(RACE) $$(go -C test list ./... | grep -v '/test/sim$$')
+
+e2e-plain: ## Run the tests from outside that bound waits and memory, without the race detector.
+	JOBS=$${JOBS:-$$(( $(PACKAGES) + $(PACKAGES) / 2 ))} test/e2e/plain.sh
 
 # A simulated cluster runs one goroutine at a time, so the race detector can find only what clusters share, which the
 # sweep shows. The simulator's other tests run without it: with it they take over eight minutes and 20 GB.
@@ -106,6 +110,9 @@ python: build ## Check the Python client, against real clusters.
 
 planted: rigs ## Plant bugs one at a time, and say which check catches each. It takes about an hour; try ARGS='-verify 0'.
 	bin/planted $(ARGS)
+
+promises: ## Record clients under faults, and check the record against test/promises. It takes about an hour; try ARGS='mixed --seed 7'.
+	test/recorder/run.sh $(or $(ARGS),all)
 
 FUZZTIME ?= 10s
 

@@ -177,7 +177,7 @@ end:	do
 /*
  * Whether a replica answers Sure. Vouching is assumed to be sound: it never
  * vouches for a disk that lost data. An intact disk that is still waiting to be
- * vouched for answers Unsure, which only takes decisions away. A member that was
+ * vouched for answers Unsure or Unrefuted, which only takes decisions away. A member that was
  * sealed from the start never acknowledged anything, and is Sure even of an old disk.
  */
 #ifdef BUG_UNSURE_COUNTS

@@ -14,7 +14,7 @@ mtype = { Prepared, Invited, Replaying, Beginning, Open, Draining, Failed, Close
 #define Begin(s)    transition(s, is(s, Replaying), Beginning)
 #define Decide(s)   transition(s, is(s, Beginning), Open)
 #define Drain(s)    transition(s, is(s, Open), Draining)
-#define Fail(s)     transition(s, is(s, Open) || is(s, Draining), Failed)
+#define Fail(s)     transition(s, is(s, Beginning) || is(s, Open) || is(s, Draining), Failed)
 #define Close(s)    transition(s, is(s, Prepared) || is(s, Invited) || is(s, Replaying) || is(s, Beginning) || is(s, Open) || is(s, Draining) || is(s, Failed), Closed)
 
 #define is(s, which)            (state[s] == which)

@@ -104,6 +104,7 @@ inline begin(s) {
 }
 
 #define waiting(why)  (seg.state == Waiting && seg.role == (why))
+#define elected       (!GUARDS || seg.role != Standby || seg.vote == For || bug(ANSWER_WITHOUT_VOTE))
 #define running       (seg.state == Open || seg.state == Handed)
 #define may_append    (seg.state == Open && seg.sent < BATCHES)
 #define may_commit    (seg.committed < min(seg.sent, seg.ceiling) && !seg.lost)
@@ -164,6 +165,9 @@ end:	do
 		d_step { follow(s, seg.old, t); begin(s); t = 0 }
 	}
 
+	/* Its guards vote while the begin is in flight. */
+	:: d_step { GUARDS && seg.role == Standby && seg.sent > 0 && seg.vote == NONE -> seg.vote = For }
+
 	/* Appends go right behind the begin. A copy of the table comes later, once the incarnation answers. */
 	:: d_step { may_append -> seg.entries = seg.entries | only(seg.sent); seg.sent++ }
 	:: d_step { may_append && TRIM && seg.table_at == 0 && (seg.published > 0 || bug(TABLE_BEFORE_ANSWER)) -> seg.table_at = seg.sent; seg.sent++ }
@@ -178,9 +182,9 @@ end:	do
 	}
 
 	/* A batch commits, perhaps after a seal. Once it may, the incarnation publishes all that has, and answers appends and resends. */
-	:: d_step { running && may_commit && !confirmed -> commit(s) }
+	:: d_step { running && may_commit && (!confirmed || !elected) -> commit(s) }
 	:: d_step {
-		running && (may_commit || seg.published < seg.committed) && (confirmed || wrongly_confirmed) ->
+		running && elected && (may_commit || seg.published < seg.committed) && (confirmed || wrongly_confirmed) ->
 		if
 		:: !confirmed && bug(MAJORITY_CONFIRMS) -> prev.durable = seg.boundary
 		:: !confirmed && bug(SEAL_CONFIRMS) -> seal(seg.old, seg.boundary)
@@ -292,6 +296,12 @@ end:	do
 	/* To replace a successor, end it, find it empty, and drop it. */
 	:: atomic { may_drop(standby) -> drop(standby) }
 	:: atomic { may_drop(planned) -> drop(planned) }
+	/* Or have its guards vote against it, which they can until they have voted for it. */
+	:: d_step {
+		GUARDS && standby != NONE && (segment[standby].vote == NONE || bug(VOTE_TWICE)) ->
+		segment[standby].vote = Against;
+		standby = NONE
+	}
 	od
 }
 
@@ -348,6 +358,9 @@ end:	do
 
 /* ---- Tail checks. ---- */
 
+/* A successor whose begin has not committed may answer with its boundary, if the old sequencer has published that. */
+#define stands_in (ONE_SUCCESSOR && seg.role == Standby && elected && !seg.tentative && seg.before == seg.old && prev.published == seg.boundary)
+
 /* A gateway asks the incarnation of any segment that it has heard of. */
 active [TAIL_CHECKS] proctype TailCheck() {
 	byte s, owed;
@@ -358,7 +371,7 @@ end_round:
 end_answer:
 	d_step {
 		(seg.state == Open || bug(TAIL_AFTER_HAND) && seg.state == Handed || bug(TAIL_ONCE_CLOSED) && seg.state == Closed) &&
-		(seg.published > 0 || bug(TAIL_BEFORE_BEGIN) && !seg.tentative) ->
+		(seg.published > 0 || stands_in || bug(TAIL_BEFORE_BEGIN) && !seg.tentative) ->
 		promise(tail_covers, position(s, seg.published) >= owed);
 		expose(s, seg.published);
 		s = 0;

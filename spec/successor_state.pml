@@ -18,6 +18,10 @@
 #define Planned 2
 #define Standby 3
 
+/* The votes of a successor's guards. */
+#define For     1
+#define Against 2
+
 typedef Segment {
 	/* The loglet. Offsets count batches, from the begin. */
 	unsigned sent : 2;
@@ -41,6 +45,7 @@ typedef Segment {
 	unsigned sequence : 5;  /* the deduplication table at the begin: the writer's next number */
 	unsigned offer : 2;     /* the boundary that the old sequencer has handed to it, or 0 */
 	unsigned watches : 3;   /* the same, unless it has heard that the chain dropped it */
+	unsigned vote : 2;      /* what a majority of its guards has decided, or NONE */
 	bit usable;             /* no standby that can still begin is unaware of it */
 	/* The chain. */
 	unsigned role : 2;

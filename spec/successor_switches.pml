@@ -31,6 +31,9 @@
 #ifndef RESTORE /* the chain may be lost, and rebuilt from the disks */
 #define RESTORE 0
 #endif
+#ifndef GUARDS /* a successor needs its guards' votes, and may be voted out without being ended */
+#define GUARDS 0
+#endif
 
 /* Other designs. */
 #ifndef ONE_SUCCESSOR /* there is only the standby's, and the live sequencer may hand over to it */
@@ -79,6 +82,8 @@ mtype = {
 	RECORD_UNNAMED,           /* a handover is recorded on a chain that no longer names the successor */
 	BACKGROUND_SEAL_EARLY,    /* the background seal does not wait for the old sequencer */
 	REPLACE_UNSEALED,         /* a successor is replaced without being found empty */
+	ANSWER_WITHOUT_VOTE,      /* a successor answers before its guards have voted for it */
+	VOTE_TWICE,               /* or they vote against one that they have voted for */
 	TESTS_FINAL_BEGIN,        /* an outsider tests a standby's begin against its own tail */
 	KEEPS_TENTATIVE,          /* or keeps a tentative begin without that test */
 	PREFERS_PLANNED,          /* or prefers the planned begin to the standby's */

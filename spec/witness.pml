@@ -4,8 +4,8 @@
  * may stop, get any earlier image of its disk, and ask whichever witnesses are left. If
  * those vouch for the image, the image must have every write that was acknowledged.
  *
- * An image is known by its count. A busy replica asks for a count that is up to two ticks
- * old, which moves the same argument back by that much: see "last moments" in the guarantees.
+ * An image is known by its count. It has the writes that were synced before that count was taken,
+ * or else it falls short of the extents in its own record, and is known to be damaged.
  *
  * There are no channels. A witness hears, saves and answers at any later time or never.
  * Each BUG_ switch plants one mistake, which check.sh expects to be caught.
@@ -88,8 +88,13 @@ end:
 	do
 	:: d_step { count < COUNTS -> count++; named[count] = witnesses }
 
-	/* The replica acknowledges a write that it was given just before its last count. */
-	:: d_step { count > 0 && holds(witnesses, count) && holds(former, count) -> acknowledged = count }
+	/* The replica acknowledges a write that it synced just before its last count. */
+#ifdef BUG_COUNT_BEFORE_SYNC
+#define first_with_write (count + 1) /* It was only given the write by then. */
+#else
+#define first_with_write count
+#endif
+	:: d_step { count > 0 && holds(witnesses, count) && holds(former, count) -> acknowledged = first_with_write }
 
 	/* The sets that matter: none, any three, and all four. */
 #ifdef BUG_CHANGES_OVERLAP

@@ -27,6 +27,8 @@ var (
 	only     = flag.String("phases", "", "run only the phases whose names begin with one of these, separated by commas")
 	scale    = flag.Float64("scale", 1, "multiplies each phase's length, or its number of events")
 	size     = flag.Float64("size", 1, "multiplies the rates, the number of clients where there are thousands, and the cores of confined nodes")
+	// This measures a cluster as it is deployed. It is off because the recorded figures are mostly in the clear; at 150,000 appends
+	// a second TLS took half as much CPU again. Turn it on to size a secure cluster. See journal/security.md.
 	secure   = flag.Bool("secure", false, "use TLS everywhere, and an access token for each client")
 	profiles = flag.String("profile", "", "a directory for CPU profiles of every node and load process, in the phases that have no events")
 	nodes    = flag.Int("nodes", 0, "how many nodes to run (default five, or up to nine if the clients need them)")

@@ -9,6 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -159,11 +162,20 @@ func (c *capacity) measure(ctx context.Context) (calm, snapshotting Latencies, e
 		return calm, snapshotting, err
 	}
 	defer writer.dismiss()
+	// A replica that sees its log trimmed past its snapshots writes one at once. The fill has trimmed past those too.
+	bounds, err := c.client.Log(logName).Bounds(ctx)
+	if err != nil {
+		return calm, snapshotting, err
+	}
+	passed := func(path string) bool {
+		position, err := strconv.ParseUint(strings.TrimPrefix(filepath.Base(path), "snapshot-"), 10, 64)
+		return err == nil && position < bounds.TrimPoint
+	}
 	appears := func(patterns ...string) func() error {
 		return func() error {
 			for {
 				for _, pattern := range patterns {
-					if found, _ := filepath.Glob(filepath.Join(c.snapshots, pattern)); len(found) > 0 {
+					if found, _ := filepath.Glob(filepath.Join(c.snapshots, pattern)); len(slices.DeleteFunc(found, passed)) > 0 {
 						return nil
 					}
 				}

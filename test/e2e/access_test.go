@@ -25,6 +25,7 @@ import (
 
 func TestAccess(t *testing.T) {
 	t.Parallel()
+	archives := t.TempDir() // It must outlive the nodes, which write to it.
 	c := startSecure(t, small)
 	n1 := c.Node("n1")
 
@@ -85,7 +86,7 @@ func TestAccess(t *testing.T) {
 	t.Run("only a cluster admin chooses where the nodes write", func(t *testing.T) {
 		c.createLog(t, "archived", nil)
 		owner, root := c.issue(t, "p", "admin:archived").on(bounded(t)), c.issue(t, "root", "cluster").on(bounded(t))
-		admin, url := api.NewAdminClient(dialTLS(t, n1.Endpoint, c.trust)), "file://"+t.TempDir()
+		admin, url := api.NewAdminClient(dialTLS(t, n1.Endpoint, c.trust)), "file://"+must(os.MkdirTemp(archives, ""))(t)
 		policy := &api.SetPolicyRequest{Log: "archived", Policy: &api.Policy{ArchiveTo: url}, Confirmed: true}
 		_, err := admin.SetPolicy(owner, policy)
 		requireError(t, api.Error_FORBIDDEN, err)
@@ -210,7 +211,7 @@ func pour(t *testing.T, log *client.Log) *pouring {
 	done := func(_ uint64, err error) {
 		if p.outcomes = append(p.outcomes, err); err == nil {
 			p.acknowledged.Add(1)
-		} else if errors.Is(err, client.ErrUnauthenticated) {
+		} else if errors.Is(err, client.ErrUnauthenticated) || errors.Is(err, client.ErrUnknown) && strings.Contains(err.Error(), "access token") {
 			p.refused.Add(1)
 		}
 	}

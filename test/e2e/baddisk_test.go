@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,8 +27,9 @@ func metadataMembers(status *api.StatusResponse) (members []string) {
 }
 
 // The disk belongs to the node whose loss hurts most: it sequences the log and leads the metadata store.
+//
+// It does not run beside other tests. A disk is slow only by comparison, and their writes would slow the sound ones.
 func TestABadDiskIsAFailedMachine(t *testing.T) {
-	t.Parallel()
 	rig := localtest.DiskRig(t)
 	for name, fault := range map[string]func(*localcluster.Disk) error{
 		"hung": (*localcluster.Disk).Hang,
@@ -150,4 +152,33 @@ func TestALogIsDeletedThoughItsSequencersDiskIsSlow(t *testing.T) {
 	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n4"}}, "first")
 	require.NoError(t, c.Node("n1").Disk.Slow(800*time.Millisecond))
 	require.NoError(t, at(t, c.Node("n2")).DeleteLog(bounded(t), "orders"))
+}
+
+// A new member asks the first of the others for the memberships, and that one has not yet heard of it.
+func TestANewMemberOutwaitsOneThatLags(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 6, DiskRig: localtest.DiskRig(t), NodeArgs: []string{"--repair-after", "1h"}})
+	await(t, "the store has five members", func() bool { return len(metadataMembers(c.status(t))) == 5 })
+	c.command(t).ok("status", "--wait")
+	var members, others []*localcluster.Process
+	voters := metadataMembers(c.status(t))
+	for _, p := range c.Nodes() {
+		if slices.Contains(voters, p.Name) {
+			members = append(members, p)
+		} else {
+			others = append(others, p)
+		}
+	}
+	slices.SortFunc(members, func(a, b *localcluster.Process) int { return strings.Compare(a.Endpoint, b.Endpoint) })
+	spare := others[0]
+	said := func(text string) bool { return strings.Contains(string(must(os.ReadFile(spare.Log))(t)), text) }
+
+	require.NoError(t, members[0].Disk.Hang())
+	defer members[0].Disk.Heal()
+	c.awaitProblem(t, "the disk of node "+members[0].Name)
+	c.command(t).ok("node", "retire", members[4].Name)
+	await(t, "the new member has asked the one that lags", func() bool { return said("error validating peerURLs") })
+	require.NoError(t, members[0].Disk.Heal())
+	await(t, "the retiring node has lost its membership", func() bool { return !slices.Contains(metadataMembers(c.status(t)), members[4].Name) })
+	require.False(t, said("does not hold its data"), "it gave its membership up")
 }

@@ -21,8 +21,9 @@ var stormCursors = flag.Int("storm-cursors", 936, "how many cursors TestACursorS
 
 // Readers with no more than read access move their cursors: many once a second, and some with the longest names
 // as fast as they can. Cursors were once in the key that a handover must write, and a swap then never happened.
+//
+// It is not parallel, since nodes with the race detector need several cores to move so many cursors.
 func TestACursorStormHoldsUpNoHandover(t *testing.T) {
-	t.Parallel()
 	c := startSecure(t, localcluster.Config{Nodes: 5})
 	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n1"}}, "first")
 	token := c.issue(t, "reader", "read:orders")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -102,22 +103,66 @@ var disks = map[string]func(*testing.T, *localcluster.Process) (corrupt func() e
 	},
 }
 
-// outliveTheWindow lets a node count on from a snapshot, since the last moments of a disk are not guarded.
+// outliveTheWindow lets a node count on from a snapshot, so that the others can refute it.
 func outliveTheWindow() { time.Sleep(4 * vouch.Tick) }
 
-func TestAfterAPowerCutTwoOfThreeResume(t *testing.T) {
-	t.Parallel()
-	c := start(t, small) // so the same three hold the metadata and the open segment
-	log := c.createLog(t, "orders", nil)
-	load := startLoad(t, c.Endpoints(), "orders")
-	lost := c.Node(openSegment(t, log).Sequencer)
+// vouchAsTold runs each 'node vouch' that the status advises, until the log answers a tail check. It returns the nodes that were named.
+func (c *cluster) vouchAsTold(t *testing.T, log string, up ...*localcluster.Process) (named []string) {
+	t.Helper()
+	advice, through := regexp.MustCompile(`switchyard node vouch (n\d+)`), at(t, up...)
+	await(t, "the status has named what ends the wait", func() bool {
+		if status, err := through.Status(bounded(t)); err == nil {
+			for _, match := range advice.FindAllStringSubmatch(findings(status), -1) {
+				require.NoError(t, through.VouchNode(bounded(t), match[1]))
+				named = append(named, match[1])
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := through.Log(log).Tail(ctx)
+		return err == nil
+	})
+	return slices.Compact(slices.Sorted(slices.Values(named)))
+}
 
-	for range 2 {
-		c.Kill()
-		c.restart(t, slices.DeleteFunc(c.Nodes(), func(p *localcluster.Process) bool { return p == lost })...)
-		load.advance()
+// Under five nodes, those that return hold the same bytes as if one had been down and another had gone back to that moment.
+func TestAfterAPowerCutWithOneMachineLost(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{3, 4, 5} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			config := small
+			config.Nodes = nodes
+			c := start(t, config)
+			c.awaitAllHealthy(t)
+			log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n3"}})
+			load := startLoad(t, c.Endpoints(), "orders")
+			load.advance()
+			lost := c.Node(openSegment(t, log).Sequencer)
+			if nodes == 4 && lost.Name == "n4" { // A false failover has moved the log to the node that is no voter, for which the store would not wait.
+				lost = c.Node("n1")
+			}
+			rest := slices.DeleteFunc(c.Nodes(), func(p *localcluster.Process) bool { return p == lost })
+
+			for round := range 2 {
+				c.Kill()
+				for _, p := range rest {
+					require.NoError(t, p.Start())
+				}
+				if nodes < 5 && round == 0 {
+					ctx, cancel := context.WithTimeout(t.Context(), undecided)
+					_, err := at(t, rest...).Log("orders").Tail(ctx)
+					cancel()
+					require.Error(t, err, "a tail was decided, though a disk could be an older copy")
+					require.NotEmpty(t, c.vouchAsTold(t, "orders", rest...))
+				} else if nodes < 5 { // The lost machine may have been replaced by now.
+					c.vouchAsTold(t, "orders", rest...)
+				}
+				load.advance()
+			}
+			c.requireAgreement(t, "orders", load.finish())
+		})
 	}
-	c.requireAgreement(t, "orders", load.finish())
 }
 
 // requireNoDecision shows that a member on a lesser disk and one that knows no better do not make a log that exists again.

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -67,8 +69,16 @@ func testDatabaseEndpoint(t *testing.T, c *secureCluster, strangers map[string]a
 	assert.Contains(t, []codes.Code{codes.Unavailable, codes.Canceled}, status.Code(err), "the watch is cut off: %v", err)
 	assert.Contains(t, etcdctl(reader, "get", "k"), "revoked")
 
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: c.trust.Clone(), DisableKeepAlives: true}}
 	c.revoke(t, own)
-	assert.Equal(t, 1, db.wait(), "a replica that cannot hear of revocations stops")
+	await(t, "a replica that cannot hear of revocations takes no token", func() bool {
+		_, err := pb.NewKVClient(conn).Range(writer.on(bounded(t)), &pb.RangeRequest{Key: []byte("k"), Serializable: true})
+		return status.Code(err) == codes.ResourceExhausted
+	})
+	await(t, "nor does it answer anyone else", func() bool {
+		return !strings.Contains(string(must(io.ReadAll(must(web.Get("https://"+endpoint+"/health"))(t).Body))(t)), `"true"`)
+	})
+	assert.Zero(t, db.interrupt(), "it has kept its state")
 	assert.Contains(t, db.stderr.String(), "revoked")
 }
 
@@ -99,21 +109,20 @@ func TestADatabaseFollowsTheAccessTokensThroughARestore(t *testing.T) {
 
 	c.restore(t, c.Nodes(), backup)
 	asNode := func(args ...string) string { return run.ok(append(args, "--as-node", c.Node("n1").Certs)...) }
-	for _, token := range []accessToken{early, withdrawn} {
+	for token, refusal := range map[accessToken]string{early: "is disabled", withdrawn: "has been revoked"} {
 		var body string
 		await(t, "n1 has read the access tokens", func() bool {
 			_, body = c.fetch(t, c.Node("n1"), token, "GET /v1/logs/config/tail", "")
 			return !strings.Contains(body, "has not yet heard")
 		})
-		require.Contains(t, body, "is disabled")
+		require.Contains(t, body, refusal)
 	}
 	asNode("access", "confirm", own.id)
 	awaitAnswer("a token that the backup lacks, and nobody can revoke, is refused", late, codes.Unauthenticated)
 	awaitAnswer("one that it has is disabled", early, codes.ResourceExhausted)
-	asNode("access", "revoke", withdrawn.id)
 	asNode("access", "confirm", "--all")
 	awaitAnswer("one that is confirmed is good again", early, codes.OK)
-	awaitAnswer("one that is revoked again is not", withdrawn, codes.Unauthenticated)
+	awaitAnswer("one that was revoked after the backup is not", withdrawn, codes.Unauthenticated)
 	c.revoke(t, early)
 	awaitAnswer("its revocation is heard", early, codes.Unauthenticated)
 	awaitAnswer("a new one is good", c.issue(t, "app", "read:config"), codes.OK)

@@ -145,7 +145,7 @@ func TestALostMemberOfTheEtcdProtocolIsReportedAndThenReplaced(t *testing.T) {
 
 func TestAMemberOfTheEtcdProtocolIsSafeToRemoveOnlyOnceAnotherHasItsEntries(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "1h"}})
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: append([]string{"--repair-after", "1h"}, localtest.NoFalseFailovers...)})
 	c.awaitAllHealthy(t)
 	log := c.createLog(t, "orders", &api.Layout{Protocol: "etcd", Nodes: []string{"n1"}})
 	load := startLoad(t, c.Endpoints(), "orders")
@@ -191,7 +191,8 @@ func TestTheEtcdProtocolHasMembersOnlyWhileItHasSegments(t *testing.T) {
 
 func TestALogLeavesAnEtcdClusterThatHasLostItsMajorityForGood(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 6, Metadata: etcdtest.Start(t, etcd.Metadata).Endpoints(), NodeArgs: hasty.NodeArgs})
+	// Three are killed, and a log on an own etcd changes only while most nodes are up.
+	c := start(t, localcluster.Config{Nodes: 7, Metadata: etcdtest.Start(t, etcd.Metadata).Endpoints(), NodeArgs: hasty.NodeArgs})
 	c.awaitAllHealthy(t)
 	want := []string{"first", "second"}
 	log := c.createLog(t, "orders", &api.Layout{Protocol: "etcd", Nodes: []string{"n1"}}, want...)

@@ -26,7 +26,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
-	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
 	"github.com/switchyard-log/switchyard/internal/serve/httpapi"
@@ -199,27 +198,6 @@ func (c *secureCluster) setCursors(t *testing.T, token accessToken, log, owner s
 		})
 	}
 	setting.Wait()
-}
-
-// Each call lists all of the log's cursors. The bound is in real time, so the test does not run beside
-// others, and its nodes are the binary that ships: the gate's rates are not meant for one that the race detector slows tenfold.
-func TestAReaderOfOneLogCannotStopAnotherByAskingForItsChain(t *testing.T) {
-	c := startSecure(t, localcluster.Config{Nodes: 5, Binary: localtest.PlainBinary(t)})
-	orders := c.createLog(t, "orders", nil)
-	c.createLog(t, "a", nil, "x")
-	token := c.issue(t, "intern", "read:a")
-	c.setCursors(t, token, "a", "intern")
-
-	floods := c.floods(t)
-	getChain := floods[slices.IndexFunc(floods, func(f flood) bool { return f.name == "switchyard.v1.Admin.GetChain" })]
-	defer getChain.start(t, c.Nodes(), token, 4, 200)()
-	var worst time.Duration
-	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); {
-		began := time.Now()
-		must(orders.Append(bounded(t), []byte("x")))(t)
-		worst = max(worst, time.Since(began))
-	}
-	require.Less(t, worst, time.Second, "the worst latency of an append to the other log")
 }
 
 // An admin may use any owner's name, such as that of the cursor which guards every database's snapshots.

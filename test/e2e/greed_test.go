@@ -65,8 +65,14 @@ func readsThatAreNeverTaken(t *testing.T, binary string) {
 			_, _ = stream.Recv()
 		}
 	}
+	mayReconnect := binary != localtest.PlainBinary(t) // Under the race detector a handshake has taken longer than a node allows.
 	for i := range 200 {
-		c.request(t, n1, token, fmt.Sprintf("GET /v1/logs/orders/entries?from=%d", i*256), "")
+		line := fmt.Sprintf("GET /v1/logs/orders/entries?from=%d", i*256)
+		if _, err := c.tryRequest(t, n1, token, line, ""); err != nil {
+			require.True(t, mayReconnect, "%v", err)
+			mayReconnect = false
+			c.request(t, n1, token, line, "")
+		}
 	}
 
 	honest := must(client.Dial([]string{n1.Endpoint}, c.ClientOptions()...))(t)
@@ -178,7 +184,12 @@ var hogs = map[string]func(hog){
 
 func TestANodeStaysUnderAGigabyteWhateverItsClientsDo(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Binary: localtest.PlainBinary(t), Nodes: 3})
+	require.NoError(t, everyHog(t, localtest.PlainBinary(t)), "a modest client lost its connection")
+}
+
+// everyHog sets each hog on a node in turn, and returns the error of a client that follows the log meanwhile.
+func everyHog(t *testing.T, binary string) error {
+	c := start(t, localcluster.Config{Binary: binary, Nodes: 3})
 	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1"}})
 	n1, appended := c.Node("n1"), 0
 	honest, err := api.NewLogClient(dialBare(t, n1)).Read(t.Context(), &api.ReadRequest{Log: "orders", Follow: true})
@@ -194,9 +205,12 @@ func TestANodeStaysUnderAGigabyteWhateverItsClientsDo(t *testing.T) {
 	}
 	for seen := 0; seen < appended; {
 		response, err := honest.Recv()
-		require.NoError(t, err, "a modest client lost its connection")
+		if err != nil {
+			return err
+		}
 		seen += len(response.Entries)
 	}
+	return nil
 }
 
 // Under the race detector the flood takes most of a core in this process, which also times the appends. So it does not run beside others.

@@ -19,6 +19,7 @@ import (
 	"github.com/switchyard-log/switchyard/blob/blobtest"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
 // on is a layout of small segments, the first of which is on the given nodes.
@@ -78,7 +79,7 @@ func objects(t *testing.T, location string) []blob.Object {
 
 func TestArchivedHistoryOutlivesItsDisksAndGoesWhenTrimmed(t *testing.T) {
 	blobtest.Each(t, func(t *testing.T, location string) {
-		c := start(t, small)
+		c := start(t, localcluster.Config{Nodes: 3, NodeArgs: localtest.NoFalseFailovers})
 		log := c.createLog(t, "orders", on())
 		want := grow(t, log, grow(t, log, grow(t, log, nil, on()), on()), on())
 

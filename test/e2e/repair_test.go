@@ -69,6 +69,11 @@ func TestTheSegmentsOfANodeThatStaysAwayAreCopiedAgain(t *testing.T) {
 
 	for _, name := range []string{"n5", "n4", "n3"} {
 		c.Node(name).Kill()
+		if name == "n4" { // Its copies are made again by themselves, but the last four voters of five stay until an operator retires one.
+			await(t, "n4's segments are copied", func() bool { return !names(t, log, name) && c.status(t).UnderReplicatedSegments == 0 })
+			c.awaitProblem(t, "bring back or retire those that are down")
+			c.command(t).ok("node", "retire", name)
+		}
 		if name != "n3" {
 			await(t, name+" is replaced", func() bool {
 				status := c.status(t)
@@ -84,7 +89,7 @@ func TestTheSegmentsOfANodeThatStaysAwayAreCopiedAgain(t *testing.T) {
 	require.NotZero(t, c.status(t).UnderReplicatedSegments)
 
 	require.NotEmpty(t, copies(t, c.Node("n5")))
-	c.restart(t, c.Node("n3"), c.Node("n4"), c.Node("n5"))
+	c.restart(t, c.Node("n3"), c.Node("n5"))
 	c.awaitHealthy(t)
 	_, err := log.Trim(bounded(t), uint64(len(want)))
 	require.NoError(t, err)
@@ -283,7 +288,11 @@ func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 
 	cmd.ok("log", "accept-loss", "scratch", "--from", "0", "--yes")
 	cmd.ok("log", "delete", "scratch", "--yes")
-	for _, name := range []string{"n4", "n5", "n6"} {
+	dead := []string{"n4", "n5", "n6"}
+	for _, name := range dead { // One of them is still the fourth voter. Until that has gone, no retirement may say that the cluster could lose another machine.
+		cmd.ok("node", "retire", name)
+	}
+	for _, name := range dead {
 		cmd.finishes("node", "retire", name, "--wait")
 	}
 	c.awaitHealthy(t)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/switchyard-log/switchyard/blob/blobtest"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 )
 
 // restore stops every node, and starts those given with a new metadata store, with the first three as initial members.
@@ -159,7 +161,7 @@ func (c *cluster) awaitManifests(t *testing.T, texts ...string) {
 	}
 }
 
-// The log's last segment is on one machine, which is gone.
+// The log's last segment is on one machine, which is gone. The second time the log is not there, so it takes the loss of another machine too.
 func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 	t.Parallel()
 	c := start(t, five())
@@ -175,7 +177,15 @@ func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 
 	highest, kept := uint64(2), c.Nodes()[:4]
 	var want []string
+	gone := []string{"n5"}
 	for range 2 {
+		if want != nil {
+			segments := must(log.Chain(bounded(t)))(t).Segments
+			i := slices.IndexFunc(kept, func(p *localcluster.Process) bool {
+				return !slices.ContainsFunc(segments, func(s *api.Segment) bool { return slices.Contains(s.Nodes, p.Name) })
+			})
+			gone, kept = append(gone, kept[i].Name), slices.Delete(slices.Clone(kept), i, i+1)
+		}
 		c.restore(t, kept, file, "--store-lost") // which a backup of a live store does not earn
 		c.awaitProblem(t, "accept-loss orders --from")
 		log = dial(t, cmd.endpoints).Log("orders")
@@ -204,7 +214,9 @@ func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 		highest = position
 	}
 	must(log.Swap(bounded(t), &api.Layout{Replicas: 3}))(t)
-	cmd.finishes("node", "retire", "n5", "--wait")
+	for _, name := range gone {
+		cmd.finishes("node", "retire", name, "--wait")
+	}
 	c.awaitHealthy(t)
 }
 
@@ -400,4 +412,44 @@ func TestTheLastMemberIsBackedUpAfterARestart(t *testing.T) {
 	await(t, "the member has replayed its log", func() bool {
 		return cmd.json("metadata", "backup", filepath.Join(t.TempDir(), "backup"), "--store-lost")["logs"] == 1.0
 	})
+}
+
+func TestABackupWithoutTheStoreCountsALogOnlyIfItsOlderSegmentsAreInReach(t *testing.T) {
+	t.Parallel()
+	c := start(t, tolerantCluster(6))
+	c.awaitAllHealthy(t)
+	survivors, cmd := &api.Layout{Nodes: []string{"n4", "n5", "n6"}}, command{t: t, endpoints: c.Endpoints()[3:]}
+	archives := map[string]string{"archived": t.TempDir(), "archive-gone": t.TempDir()}
+	for name, older := range map[string][]string{
+		"kept": survivors.Nodes, "one-copy": {"n1", "n2", "n4"}, "gone": {"n1", "n2", "n3"}, "archived": survivors.Nodes, "archive-gone": survivors.Nodes,
+	} {
+		log := c.createLog(t, name, &api.Layout{Nodes: older}, "old")
+		must(log.Swap(bounded(t), survivors))(t)
+		if dir, ok := archives[name]; ok {
+			cmd.finishes("archive", name, "--to", "file://"+dir, "--yes")
+			must(log.Swap(bounded(t), survivors))(t)
+		}
+		requireAppend(t, log, "new", 1)
+	}
+	c.awaitAllHealthy(t)
+	freeze(t, c.Nodes()[:3]...)
+	for _, p := range c.Nodes()[:3] {
+		p.Kill()
+	}
+	require.NoError(t, os.RemoveAll(archives["archive-gone"]))
+
+	file := filepath.Join(t.TempDir(), "backup")
+	printed := cmd.ok("metadata", "backup", file, "--store-lost")
+	backup := must(metastore.ReadBackup(bytes.NewReader(must(os.ReadFile(file))(t))))(t)
+	whole := 0
+	for _, l := range backup.Logs {
+		// A busy machine may have moved a log's open segment to the three, and then that log is rightly not counted.
+		want := l.Last && l.Chain.Name != "gone" && l.Chain.Name != "archive-gone"
+		require.Equal(t, want, l.Whole, l.Chain.Name)
+		if want {
+			whole++
+		}
+	}
+	require.NotZero(t, whole)
+	require.Contains(t, printed, fmt.Sprintf("\n%d of the logs can be restored with nothing lost", whole))
 }

@@ -125,12 +125,20 @@ func dialTLS(t *testing.T, endpoint string, config *tls.Config, options ...grpc.
 // request sends "METHOD /path" to a node's HTTP port.
 func (c *secureCluster) request(t *testing.T, node *localcluster.Process, token accessToken, line, body string) *http.Response {
 	t.Helper()
+	return must(c.tryRequest(t, node, token, line, body))(t)
+}
+
+// tryRequest is request for a caller whose connection the node may close.
+func (c *secureCluster) tryRequest(t *testing.T, node *localcluster.Process, token accessToken, line, body string) (*http.Response, error) {
+	t.Helper()
 	method, path, _ := strings.Cut(line, " ")
 	request := must(http.NewRequestWithContext(bounded(t), method, node.HTTP+path, strings.NewReader(body)))(t)
 	request.Header.Set("Authorization", "Bearer "+token.text)
-	response := must((&http.Transport{TLSClientConfig: c.trust, DisableKeepAlives: true}).RoundTrip(request))(t)
-	t.Cleanup(func() { response.Body.Close() })
-	return response
+	response, err := (&http.Transport{TLSClientConfig: c.trust, DisableKeepAlives: true}).RoundTrip(request)
+	if err == nil {
+		t.Cleanup(func() { response.Body.Close() })
+	}
+	return response, err
 }
 
 func (c *secureCluster) fetch(t *testing.T, node *localcluster.Process, token accessToken, line, body string) (int, string) {

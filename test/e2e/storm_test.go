@@ -1,3 +1,7 @@
+//go:build !race
+
+// The tests of this file run alone.
+
 package e2e
 
 import (
@@ -23,7 +27,7 @@ import (
 // after half of one. A client that took each silence for a dead node would connect again and again, and
 // the nodes would wake to a queue of handshakes that nobody wants any more.
 //
-// It is not parallel, since it bounds a wait in real time.
+// With the race detector, so many clients in one process would take their own delay for the nodes' silence.
 func TestAFrozenClusterWakesToNoStormOfConnections(t *testing.T) {
 	const (
 		clients     = 3000
@@ -51,6 +55,7 @@ func TestAFrozenClusterWakesToNoStormOfConnections(t *testing.T) {
 	var (
 		calling  sync.WaitGroup
 		woke     atomic.Pointer[time.Time]
+		answered [clients]atomic.Bool
 		recovery [clients]atomic.Int64 // from the waking to each client's first answer
 	)
 	ctx, stop := context.WithCancel(t.Context())
@@ -63,6 +68,7 @@ func TestAFrozenClusterWakesToNoStormOfConnections(t *testing.T) {
 				call, cancel := context.WithTimeout(ctx, time.Second/2)
 				_, err := log.Append(call, []byte("x"))
 				cancel()
+				answered[i].CompareAndSwap(false, err == nil)
 				if at := woke.Load(); err == nil && at != nil {
 					recovery[i].CompareAndSwap(0, int64(time.Since(*at)))
 				}
@@ -70,6 +76,9 @@ func TestAFrozenClusterWakesToNoStormOfConnections(t *testing.T) {
 		})
 	}
 	time.Sleep(8 * time.Second)
+	for i := range answered {
+		require.True(t, answered[i].Load(), "client %d has had no answer before the freeze", i)
+	}
 	before := dials.Load()
 	signalAll(syscall.SIGSTOP)
 	time.Sleep(5 * time.Second)

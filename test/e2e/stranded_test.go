@@ -68,6 +68,13 @@ func TestNodesThatAreCutOffTellTheirClientsToLeave(t *testing.T) {
 	awaitHealth(stranded[0], health.HealthCheckResponse_SERVING)
 }
 
+// returnToN1 goes by way of n2, since the node that has taken over may be the one that cannot reach n1.
+func returnToN1(t *testing.T, n2 *localcluster.Process) {
+	for _, nodes := range [][]string{{"n2", "n1", "n3"}, {"n1", "n2", "n3"}} {
+		must(at(t, n2).Log("log").Swap(bounded(t), &api.Layout{Nodes: nodes}))(t)
+	}
+}
+
 // The fifth node loses only its link to the sequencer. It is still in touch, and sends a single call elsewhere too.
 func TestATailCheckIsNotKeptAtANodeThatHasLostOnlyTheSequencer(t *testing.T) {
 	t.Parallel()
@@ -80,8 +87,7 @@ func TestATailCheckIsNotKeptAtANodeThatHasLostOnlyTheSequencer(t *testing.T) {
 	await(t, "a tail check says why it has failed", func() bool {
 		_, err := log.Tail(ctx, &api.TailRequest{Log: "log"})
 		if err == nil { // On a busy machine another node may have taken over.
-			_, err := at(t, c.Node("n1")).Log("log").Swap(ctx, &api.Layout{Nodes: []string{"n1", "n2", "n3"}})
-			require.NoError(t, err)
+			returnToN1(t, c.Node("n2"))
 			return false
 		}
 		return strings.Contains(err.Error(), "and another can")
@@ -90,4 +96,24 @@ func TestATailCheckIsNotKeptAtANodeThatHasLostOnlyTheSequencer(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, watch.Send(new(api.WatchNodeRequest)))
 	require.True(t, must(watch.Recv())(t).InTouch)
+}
+
+// A read has no keepalive before its first response either, and one that needs the tail has none until the check is made.
+func TestAReadIsNotKeptAtANodeThatHasLostOnlyTheSequencer(t *testing.T) {
+	t.Parallel()
+	c := startCuttable(t, 5)
+	ctx, stranded := bounded(t), c.Nodes()[4:]
+	require.NoError(t, at(t, c.Node("n1")).CreateLog(ctx, "log", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}))
+	defer c.network.Cut(slices.Concat(partition.Links(stranded, c.Nodes()[:1]), partition.Links(c.Nodes()[:1], stranded)))(true)
+
+	log := api.NewLogClient(dialBare(t, stranded[0]))
+	await(t, "a read says why it has failed", func() bool {
+		_, err := must(log.Read(ctx, &api.ReadRequest{Log: "log", Last: new(uint64(1))}))(t).Recv()
+		require.NoError(t, ctx.Err(), "the read was kept")
+		if err == nil { // On a busy machine another node may have taken over.
+			returnToN1(t, c.Node("n2"))
+			return false
+		}
+		return strings.Contains(err.Error(), "and another can")
+	})
 }

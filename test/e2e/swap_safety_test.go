@@ -15,6 +15,7 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -27,7 +28,9 @@ import (
 // of health would seal a working segment, and could open no other.
 func TestTheOpenSegmentServesWhileTheMetadataStoreTakesNoWrites(t *testing.T) {
 	t.Parallel()
-	c := start(t, small)
+	config := small // A failover would replace the segment that is to roll.
+	config.NodeArgs = append(append([]string{}, small.NodeArgs...), localtest.NoFalseFailovers...)
+	c := start(t, config)
 	log := c.createLog(t, "orders", &api.Layout{SegmentBytes: 1 << 20}, "first")
 
 	// This is the alarm that etcd raises by itself at its quota.
@@ -54,7 +57,8 @@ func TestTheOpenSegmentServesWhileTheMetadataStoreTakesNoWrites(t *testing.T) {
 
 func TestASwapToADeadEtcdProtocolIsReportedAndFinishedLater(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 7, Metadata: etcdtest.Start(t, etcd.Metadata).Endpoints(), NodeArgs: []string{"--repair-after", "1h"}})
+	// Four are killed, and a log on an own etcd changes only while most nodes are up.
+	c := start(t, localcluster.Config{Nodes: 9, Metadata: etcdtest.Start(t, etcd.Metadata).Endpoints(), NodeArgs: []string{"--repair-after", "1h"}})
 	c.awaitAllHealthy(t)
 	c.createLog(t, "other", onEtcd)
 	c.awaitAllHealthy(t)

@@ -27,14 +27,17 @@ func (c *secureCluster) plantTokens(t *testing.T, count int, like metastore.Acce
 	identity := must(certs.Load(c.Node("n1").Certs, nil))(t)
 	store := must(etcd.NewClient(etcd.Data, nil, []string{port(c.Node("n1"), 4)}, identity.DialNode))(t)
 	defer store.Close()
+	put := func(key string, value []byte) *pb.RequestOp { // The nodes would rewrite a value that had no checksum.
+		return etcd.Put(key, etcd.WithChecksum(key, value))
+	}
 	for len(secrets) < count {
 		txn := new(pb.TxnRequest)
 		for range min(120, count-len(secrets)) {
 			secret, digest := auth.NewSecret()
 			like.Digest, like.Principal, secrets = digest, fmt.Sprint("service", len(secrets)), append(secrets, secret)
-			txn.Success = append(txn.Success, etcd.Put("switchyard/access/tokens/"+digest, append([]byte("2"), must(json.Marshal(like))(t)...)))
+			txn.Success = append(txn.Success, put("switchyard/access/tokens/"+digest, append([]byte("2"), must(json.Marshal(like))(t)...)))
 		}
-		txn.Success = append(txn.Success, etcd.Put("switchyard/access/version", []byte("1")))
+		txn.Success = append(txn.Success, put("switchyard/access/version", []byte("1")))
 		await(t, "the store takes the tokens", func() bool {
 			_, err := store.Write(t.Context(), txn)
 			return err == nil
@@ -72,6 +75,7 @@ func accessTokenForEachService(t *testing.T, binary string) {
 	c.revoke(t, last)
 	meter, nodes := localcluster.CPUMeter{}, localcluster.PIDs(c.Nodes())
 	meter.Used(nodes)
+	began := time.Now()
 	for i := range replicas {
 		replica := c.as(t, own.option(), c.Endpoints()[i%3])
 		for range polls {
@@ -85,9 +89,19 @@ func accessTokenForEachService(t *testing.T, binary string) {
 	}
 	// Processor time is bounded and not latency, since a busy machine hardly changes it.
 	seconds, _ := meter.Used(nodes)
-	t.Logf("%d polls cost the nodes %.2f s of processor time", replicas*polls, seconds)
+	took := time.Since(began)
+	t.Logf("with %d polls the nodes used %.2f s of processor time in %v", replicas*polls, seconds, took)
+	next := 1 + replicas
 	if binary == localtest.PlainBinary(t) {
-		require.Less(t, seconds, replicas*polls*0.01, "a poll costs as much as a walk through all the tokens")
+		// The heartbeats of a log in use cost by the second, so the same appends are made without polls for as long.
+		for range replicas {
+			time.Sleep(took / replicas)
+			requireAppend(t, log, "without polls", next)
+			next++
+		}
+		control, _ := meter.Used(nodes)
+		t.Logf("without them they used %.2f s", control)
+		require.Less(t, seconds-control, replicas*polls*0.006, "a poll costs as much as a walk through all the tokens")
 	}
 	await(t, "the replica has the revocation", func() bool {
 		require.NoError(t, first.Refresh(bounded(t), cluster, "config"))
@@ -100,7 +114,7 @@ func accessTokenForEachService(t *testing.T, binary string) {
 
 	c.Node("n2").Kill()
 	c.restart(t, c.Node("n2"))
-	requireAppend(t, c.as(t, own.option(), c.Node("n2").Endpoint).Log("config"), "after a restart", 1+replicas)
+	requireAppend(t, c.as(t, own.option(), c.Node("n2").Endpoint).Log("config"), "after a restart", next)
 }
 
 func TestAReplicaThatMissedARevocationFindsOutAfterTheTokenIsDeleted(t *testing.T) {

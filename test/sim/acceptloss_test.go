@@ -33,7 +33,7 @@ func (s *scenario) land(m *machine, token int) uint64 {
 	record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(token)), Count: 1, Entries: batch.PackEntries([][]byte{[]byte("entry")})}
 	record.Sign()
 	answers, err := askLog(s.task, s.client, m, 20*time.Second, func(t *loop.Task, n *node, log *virtuallog.Log) ([]dedup.Answer, error) {
-		return loop.Await(t, func(done func([]dedup.Answer, error)) { n.engine.Gateway.Append(log, []batch.Record{record}, done) })
+		return appendWithEpochIfAsked(t, n, log, record)
 	})
 	s.succeed(err)
 	s.expect(answers[0].Code == 0, "the append was answered %v", answers[0])
@@ -49,6 +49,14 @@ func (s *scenario) cutOff(machines ...*machine) (mend func()) {
 	return s.drop(func(m *message) bool { return party(m.from) && party(m.to) && inside(m.from) != inside(m.to) })
 }
 
+// runningBystander returns n4, or n5 if n4 was drawn as the standby and has been stopped as that.
+func (s *scenario) runningBystander() *machine {
+	if s.n4.ready() {
+		return s.n4
+	}
+	return s.n5
+}
+
 func TestALogGoesOnAfterItsSuccessorIsGivenUp(t *testing.T) {
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
@@ -58,7 +66,7 @@ func TestALogGoesOnAfterItsSuccessorIsGivenUp(t *testing.T) {
 		s.wait(3 * time.Second)
 		s.acceptLoss(s.n1, new(batch.Position))
 		s.soon(10*time.Second, "the log has gone on", func() bool { return s.chain().Open().Number > 0 })
-		s.expect(s.land(s.n4, 1) == uint64(s.chain().LostTo), "the log does not go on after the gap")
+		s.expect(s.land(s.runningBystander(), 1) == uint64(s.chain().LostTo), "the log does not go on after the gap")
 	})
 }
 
@@ -71,7 +79,7 @@ func TestARetryOfAnAcceptedLossSaysWhatWasLost(t *testing.T) {
 		s.wait(3 * time.Second)
 		s.acceptLoss(s.n1, new(batch.Position))
 		s.soon(10*time.Second, "the log has gone on", func() bool { return s.chain().Open().Number > 0 })
-		lost, err := ask(s.task, s.n4, forever, func(t *loop.Task, n *node) ([2]batch.Position, error) {
+		lost, err := ask(s.task, s.runningBystander(), forever, func(t *loop.Task, n *node) ([2]batch.Position, error) {
 			lost, err := n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, 0, new(batch.Position))
 			return [2]batch.Position{lost.From, lost.To}, err
 		})
@@ -262,5 +270,29 @@ func TestASecondAcceptedLossKeepsNoBatchThatTheSuccessorLeftOut(t *testing.T) {
 		s.record.GaveUp(0)
 		end := s.chain().Segment(0).End.Position
 		s.expect(end <= 1, "a successor gave position 1 to an append, and the segment before it ends at %d", end)
+	})
+}
+
+// A client renews its writer if it is told that the append cannot have landed, which a gateway that had sent it twice could not say.
+func TestAnAppendAfterAnAcceptedLossIsKnownNotToHaveLandedEvenInAFailover(t *testing.T) {
+	tell(t, setting{nodes: 7}, func(s *scenario) {
+		s.readAll(s.n1)
+		for _, m := range []*machine{s.standby(), s.n2, s.n3} {
+			m.cutPower()
+		}
+		s.wait(3 * time.Second)
+		s.acceptLoss(s.n1, new(batch.Position))
+		s.soon(10*time.Second, "the log has gone on", func() bool { return s.chain().Open().Number > 0 })
+		s.wait(time.Second)
+		via := s.machine("n6")
+		s.drop(messages("sequencer.submit", via.name, ""))
+
+		record := batch.Record{Writer: batch.NameWriter("", "from before the loss"), HasEpoch: true}
+		record.Sign()
+		answers, err := askLog(s.task, s.client, via, time.Second, func(t *loop.Task, n *node, log *virtuallog.Log) ([]dedup.Answer, error) {
+			return loop.Await(t, func(done func([]dedup.Answer, error)) { n.engine.Gateway.Append(log, []batch.Record{record}, done) })
+		})
+		s.succeed(err)
+		s.expect(answers[0] == dedup.Answer{Code: api.Error_EXPIRED, Value: 1}, "the append was answered %v", answers[0])
 	})
 }

@@ -26,6 +26,7 @@ type auditor struct {
 	// truth is the metadata store as it is now.
 	truth    *metastore.Store
 	versions map[version]*chain.Chain
+	gapEnds  map[gapEnd]bool
 	logs     map[uint64]*auditedLog // by the ID of the chain
 
 	// cursors are those that a client has been told are set, and has not begun to change.
@@ -36,6 +37,8 @@ type auditor struct {
 	dossiers map[uint64]*dossier // by the ID of the placement
 	// bySegment has those that a chain has had, by the ID of the segment.
 	bySegment map[uint64]*dossier
+	// givenUpFrom has the position from which the operator first accepted the loss of a restored segment, by its ID.
+	givenUpFrom map[uint64]*batch.Position
 	// moved has the IDs of the placements to which segments have been moved.
 	moved map[uint64]bool
 	// lost has the chains of the last store that was lost, by name.
@@ -67,9 +70,10 @@ type auditedLog struct {
 }
 
 func newAuditor(w *world) *auditor {
-	a := &auditor{w: w, versions: map[version]*chain.Chain{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
+	a := &auditor{w: w, versions: map[version]*chain.Chain{}, gapEnds: map[gapEnd]bool{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
 	a.sealTimes, a.named = map[uint64]time.Duration{}, map[string]uint64{}
 	a.bySegment, a.lost = map[uint64]*dossier{}, map[string]*chain.Chain{}
+	a.givenUpFrom = map[uint64]*batch.Position{}
 	a.corrupted, a.moved = map[stripeOf][]string{}, map[uint64]bool{}
 	a.watchStore()
 	w.watchRelays()
@@ -98,7 +102,7 @@ func (a *auditor) chainChanged(name string) {
 	if c.Recovery == nil {
 		a.named[name] = c.ID
 	}
-	a.versions[version{name, c.Version}] = c
+	a.versions[version{name, c.Version}], a.gapEnds[gapEnd{c.ID, c.LostTo}] = c, true
 	log := a.logs[c.ID]
 	if s := c.Successor; s != nil && a.dossiers[s.Placement.ID].log == "" {
 		d := a.dossiers[s.Placement.ID]
@@ -120,7 +124,7 @@ func (a *auditor) chainChanged(name string) {
 	if c.Trim != old.Trim || c.First != old.First {
 		w.tracef(Outline, name, "is trimmed to position %d, and starts with segment %d", c.Trim, c.First)
 	}
-	if c.Trim < old.Trim || c.Segments.At(0).Start > c.Trim {
+	if c.Trim < old.Trim || a.startsLate(c) {
 		w.violate("log %s went from trim point %d to %d, and its first segment starts at %d", name, old.Trim, c.Trim, c.Segments.At(0).Start)
 	}
 	a.checkAges(old, c)
@@ -276,14 +280,13 @@ func (a *auditor) condemned(d *dossier) bool {
 }
 
 func (a *auditor) checkSeals(d *dossier) {
-	if len(d.tails) > 0 && slices.Min(d.tails) < d.committed {
-		a.w.violate("%d batches of a segment of log %s have committed, and seals found the tails %v", d.committed, d.log, d.tails)
+	if len(d.tails) > 0 && slices.Min(d.tails) < d.committed+d.held {
+		a.w.violate("%d batches of a segment of log %s have committed, and seals found the tails %v", d.committed+d.held, d.log, d.tails)
 	}
 }
 
 func (a *auditor) checkCommit(d *dossier) {
 	a.tookOver(d)
-	a.checkSeals(d)
 	if c := a.truth.Chain(d.log); c != nil && c.Open().Placement.ID == d.placement.ID && a.w.chance(a.w.plan.Scrutiny) {
 		a.checkDurable(c.Open(), d.committed)
 	}

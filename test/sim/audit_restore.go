@@ -27,6 +27,25 @@ func (a *auditor) loseStore() {
 // findOlderDisks holds each disk against what the others have on theirs, while all the machines are down.
 // The witnesses that count are those that will answer the restore from the disks that they have now.
 func (a *auditor) findOlderDisks() {
+	for _, m := range a.w.machines[:a.w.plan.minority()] {
+		if a.refutable(m) {
+			a.w.reach(OlderDiskRestored)
+			a.older = append(a.older, m)
+		}
+	}
+}
+
+// reviewOlderDisk is called when a machine gets another disk. That may be a later copy than the one with which a restore began.
+func (a *auditor) reviewOlderDisk(m *machine) {
+	a.older = slices.DeleteFunc(a.older, func(older *machine) bool { return older == m && !a.refutable(m) })
+}
+
+func (a *auditor) refutable(m *machine) bool {
+	return slices.ContainsFunc(a.w.machines[a.w.plan.minority():], func(witness *machine) bool { return !witness.leaving && m.isRefutedBy(witness) })
+}
+
+// isRefutedBy reports whether another machine has saved a count that this one's disk lacks.
+func (m *machine) isRefutedBy(witness *machine) bool {
 	state := func(m *machine, other string) *vouch.State {
 		record, err := vouch.Parse(m.counter)
 		must(err)
@@ -34,16 +53,9 @@ func (a *auditor) findOlderDisks() {
 		l.SetNodes([]string{other})
 		return l
 	}
-	for _, m := range a.w.machines[:a.w.plan.minority()] {
-		if slices.ContainsFunc(a.w.machines[a.w.plan.minority():], func(witness *machine) bool {
-			own := state(m, witness.name)
-			own.Hear(witness.name, state(witness, m.name).Answer(m.name, own.Ask(witness.name)))
-			return !witness.leaving && own.Verdict(vouch.Group{}).Refuted
-		}) {
-			a.w.reach(OlderDiskRestored)
-			a.older = append(a.older, m)
-		}
-	}
+	own := state(m, witness.name)
+	own.Hear(witness.name, state(witness, m.name).Answer(m.name, own.Ask(witness.name)))
+	return own.Verdict(vouch.Group{}).Refuted
 }
 
 // chains are the store's or, until a restore has found a log, the lost store's.
@@ -81,7 +93,10 @@ func (a *auditor) restoring(log *auditedLog, c *chain.Chain) bool {
 		a.w.violate("log %s is trimmed while it is recovering", c.Name)
 	case c.Recovery != nil:
 		for s := range c.Segments.All() {
-			if was := old.Segment(s.Number); was != nil && !s.Empty() && s.Placement.ID != was.Placement.ID {
+			was := old.Segment(s.Number)
+			// An operator who accepts a loss has the rest of its segment copied.
+			salvaged := was != nil && was.Salvager != nil && was.Moving != nil && s.Placement.ID == was.Moving.ID && s.Salvages == was.Salvages+1
+			if was != nil && !salvaged && !s.Empty() && s.Placement.ID != was.Placement.ID {
 				a.w.violate("segment %d of log %s is moved while the log is recovering", s.Number, c.Name)
 			}
 		}
@@ -125,6 +140,22 @@ func (a *auditor) follow(log *auditedLog, c *chain.Chain) bool {
 	return true
 }
 
+// A gapEnd is where a log goes on after a loss that an operator has accepted.
+type gapEnd struct {
+	log      uint64
+	position batch.Position
+}
+
+func (a *auditor) gapEndsAt(c *chain.Chain, p batch.Position) bool {
+	return p > 0 && a.gapEnds[gapEnd{c.ID, p}]
+}
+
+// startsLate reports whether a chain's first segment leaves out entries that were neither trimmed nor given up.
+func (a *auditor) startsLate(c *chain.Chain) bool {
+	start := c.Segments.At(0).Start
+	return start > c.Trim && !a.gapEndsAt(c, start)
+}
+
 // rebuilt checks a chain that a rebuild has stored.
 func (a *auditor) rebuilt(c *chain.Chain) {
 	w, open := a.w, c.Open()
@@ -140,16 +171,27 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 		w.violate("log %s goes on by the word of %s, whose disk is an older copy", c.Name, older[0].name)
 	}
 	for s := range c.Segments.All() {
-		if d := a.bySegment[s.ID]; d != nil && (decided || d.filled > 0) {
+		if d := a.bySegment[s.ID]; d != nil && decided {
 			a.tookOver(d)
 		}
 	}
 	for s := range c.Segments.All() {
 		d := a.bySegment[s.ID]
+		if lost != nil && lost.ID == c.ID && c.LostTo == 0 && !c.Provisional(s) {
+			if was := lost.Segment(s.Number); was != nil && (s.Start != was.Start || s.End != nil && was.End != nil && s.End.Position != was.End.Position) {
+				w.violate("a rebuild gives segment %d of log %s other bounds than it had, and does not call them provisional", s.Number, c.Name)
+			}
+		}
+		if s == open && s.Unplaced() && decided {
+			a.checkNoLater(c)
+		}
 		if s.Empty() || s.Unplaced() {
 			continue
 		}
-		if d == nil || d.segment.Number != s.Number || d.segment.Start != s.Start {
+		// A stand-in whose remnant has been kept begins with a hole, which also covers what was missing before the segment.
+		widened := d != nil && s.Salvages > 0 && a.givenUpFrom[s.ID] != nil && *a.givenUpFrom[s.ID] <= max(s.Start, c.Trim) &&
+			s.Holes.From == s.Start && s.Start < d.segment.Start && d.segment.Start <= s.Holes.To
+		if d == nil || d.segment.Number != s.Number || d.segment.Start != s.Start && !widened {
 			w.violate("a rebuild gave log %s a segment %d that it never had", c.Name, s.Number)
 			return
 		}
@@ -172,16 +214,16 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 			a.checkLast(c, d, truth)
 		case s.End != nil && !decided && end.Position <= c.Trim:
 			// A begin that may not have committed is believed here, since what it adds has no entries, and cannot be read.
-		case end.Offset > max(truth, d.decided, d.filled):
+		case end.Offset > max(truth, d.decided, d.linked):
 			w.violate("a rebuild shows %d batches of segment %d of log %s, and only %d were in the log", end.Offset, s.Number, c.Name, truth)
-		case s.End != nil && end.Offset < truth && c.Recovery == nil:
+		case s.End != nil && end.Offset < truth && c.Recovery == nil && !a.gapEndsAt(c, c.Segment(s.Number+1).Start):
 			w.violate("a rebuild ends segment %d of log %s at offset %d, and it had ended at %d", s.Number, c.Name, end.Offset, truth)
 		case s.End != nil && c.Recovery == nil:
 			a.checkReadable(s)
 			w.reachIf(RebuiltMoved, s.Placement.ID != d.placement.ID)
 		}
 	}
-	if c.Recovery == nil && c.Segments.At(0).Start > c.Trim || lost != nil && lost.ID == c.ID && c.Trim > lost.Trim {
+	if c.Recovery == nil && a.startsLate(c) || lost != nil && lost.ID == c.ID && c.Trim > lost.Trim {
 		w.violate("a rebuild has trimmed log %s to %d, and it starts at %d", c.Name, c.Trim, c.Segments.At(0).Start)
 	}
 }
@@ -219,7 +261,7 @@ func (a *auditor) leftOut(stripe stripeOf, p loglet.Placement) int {
 // has committed, or a rebuild has settled on it. Until then the successor may yet be dropped.
 func (a *auditor) tookOver(d *dossier) {
 	if link := d.previous; link != nil {
-		a.bySegment[link.ID].filled = max(a.bySegment[link.ID].filled, link.End.Offset)
+		a.bySegment[link.ID].linked = max(a.bySegment[link.ID].linked, link.End.Offset)
 	}
 }
 
@@ -263,7 +305,8 @@ func (a *auditor) checkReadable(s *chain.Segment) {
 
 // resumed follows the handover that ends a restored log's last segment.
 func (a *auditor) resumed(log *auditedLog, s *chain.Segment, lossAccepted bool) {
-	if log.lossAccepted = log.lossAccepted || lossAccepted; !log.lossAccepted {
+	// A stand-in ends a log that was never written, as [auditor.checkNoLater] has made sure.
+	if log.lossAccepted = log.lossAccepted || lossAccepted; !log.lossAccepted && s.Placement.ID != 0 {
 		d := a.bySegment[s.ID]
 		if s.End.Offset != d.decided || !a.replay(log, d, *s.End) {
 			a.w.violate("restored log %s ends segment %d at offset %d, and the rebuild had decided on %d", log.chain.Name, s.Number, s.End.Offset, d.decided)

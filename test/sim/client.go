@@ -27,8 +27,10 @@ var errDown = errors.New("the node is down")
 // Its methods run on the outside process.
 type client struct {
 	*world
-	name   string
-	record *checker.Log
+	// perRequest, if set, is the most appends that it puts in one request.
+	perRequest int
+	name       string
+	record     *checker.Log
 	// tail and fence are the highest that any call has shown.
 	tail    batch.Position
 	fence   uint64

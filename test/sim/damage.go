@@ -15,12 +15,11 @@ const terabyte = 1 << 40
 
 // failDisk makes operations of one kind fail, until the node stops or mend is called.
 func (m *machine) failDisk(failing memfs.Op) (mend func()) {
-	fs, n := m.fs, m.node
+	fs := m.fs
 	fs.Intercept(func(op memfs.Op, _ string) error {
 		if op != failing {
 			return nil
 		}
-		n.diskFailed = true
 		m.w.reach(DiskFailed)
 		return syscall.EIO
 	})
@@ -30,7 +29,7 @@ func (m *machine) failDisk(failing memfs.Op) (mend func()) {
 // killDisk makes every operation fail, the count's too, until the node stops or mend is called.
 func (m *machine) killDisk() (mend func()) {
 	fs, n := m.fs, m.node
-	n.diskDead, n.diskFailed = true, true
+	n.diskDead = true
 	m.w.reach(DiskFailed)
 	fs.Intercept(func(memfs.Op, string) error { return syscall.EIO })
 	return func() {
@@ -61,6 +60,7 @@ func (m *machine) backUp() dataDir {
 func (m *machine) restore(earlier dataDir) {
 	m.w.tracef(Outline, m.name, "gets an older disk")
 	m.dataDir, m.lossy = earlier, true
+	m.etcd.irrefutable = m.w.plan.Vouching && !m.w.central.members.couldRefute(m)
 	m.fs = earlier.fs.Clone()
 	m.fs.SetCapacity(terabyte) // Whatever filled it then is not part of the copy, and nobody would free it.
 }

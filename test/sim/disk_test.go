@@ -120,21 +120,43 @@ func TestAnIdleWitnessKeepsWhatItHeardThroughAPowerCut(t *testing.T) {
 }
 
 // Jepsen on NATS 2.12.1, and Kafka's KIP-101: no hint on any disk says that the last entry is committed.
+// Without witnesses the two that return hold the same bytes as if one had been down and the other had gone back.
 func TestAllLosePowerAndOneNeverReturns(t *testing.T) {
+	for _, nodes := range []int{3, 4, 5} {
+		tell(t, setting{nodes: nodes}, func(s *scenario) {
+			s.drop(messages("quorum.append", "n1", "n3"))
+			last := s.write(s.n1)
+			for _, m := range s.machines {
+				m.cutPower()
+			}
+			for _, m := range s.machines[1:] {
+				m.start()
+			}
+			if nodes < 5 {
+				s.waitsForTheOperator(s.n3, "the log has been handed over", s.hasOpened(1))
+			}
+			s.awaitSegment(1)
+			s.expect(s.chain().Open().Start == 2 && s.retry(last, s.n3).Value == 1, "the last entry was lost")
+		})
+	}
+}
+
+// n3 was sealed from the start, so it has no say in what n1 and n2 acknowledged, and they need none from it.
+func TestTwoWritersThatLosePowerResumeWithoutAReplicaThatWasBornSealed(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
-		s.drop(messages("quorum.append", "n1", "n3"))
+		s.n3.cutPower()
+		s.wait(removedAfter)
 		last := s.write(s.n1)
-		for _, m := range s.machines {
+		for _, m := range s.machines[:2] {
 			m.cutPower()
+			m.start()
 		}
-		s.n2.start()
-		s.n3.start()
-		s.awaitSegment(1)
-		s.expect(s.chain().Open().Start == 2 && s.retry(last, s.n3).Value == 1, "the last entry was lost")
+		s.soon(5*time.Second, "the log has been handed over", s.hasOpened(2))
+		s.expect(s.retry(last, s.n2).Value == 1, "the last entry was lost")
 	})
 }
 
-func TestAReplicaThatWasBornSealedIsAWitness(t *testing.T) {
+func TestAReplicaThatWasBornSealedCannotVouchForAWriter(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		s.n3.kill()
 		s.wait(20 * time.Millisecond)
@@ -148,7 +170,8 @@ func TestAReplicaThatWasBornSealedIsAWitness(t *testing.T) {
 		}
 		s.n2.start()
 		s.n3.start()
-		s.awaitSegment(2)
+		s.waitsForTheOperator(s.n3, "the log has been handed over", s.hasOpened(2))
+		s.expect(s.chain().Open().Start == 2, "the last entry was lost")
 	})
 }
 

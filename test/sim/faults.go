@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -119,7 +118,6 @@ var faults = []fault{
 	}},
 	{"disk-full", func(_ *world, m *machine) func() {
 		m.fs.SetCapacity(0)
-		m.node.diskFailed = true
 		return func() { m.fs.SetCapacity(terabyte) }
 	}},
 	{"empty-disk", onFrail(func(_ *world, m *machine) func() {
@@ -127,18 +125,10 @@ var faults = []fault{
 		m.wipe()
 		return m.start
 	})},
-	{"older-disk", onFrail(putBack((*machine).restore))},
-	{"older-part", onFrail(func(w *world, m *machine) func() {
-		// The loss of a part's last moments may go unnoticed, so the machine first has time to record them.
-		began, mend, restart := w.now, w.net.drop(across(m.name)), putBack((*machine).restorePart)(w, m)
-		n := m.node
-		return func() {
-			if mend(); w.now-began > 2*vouch.Tick && n != nil && n == m.node && n.paused.shut+n.stalled.shut == 0 {
-				restart()
-			}
-		}
-	})},
-	{"older-disk-in-a-crash-loop", onFrail(putBack((*machine).restoreAndRestart))},
+	{"older-disk", putBack((*machine).restore)},
+	{"older-part", putBack((*machine).restorePart)},
+	{"older-disk-in-a-crash-loop", putBack((*machine).restoreAndRestart)},
+	{"older-disk-of-a-pair", olderDiskOfAPair},
 	{"bit-flips", onFrail(func(w *world, m *machine) func() {
 		m.corrupt(pick(w.dice, 0.05, 0.3, 1))
 		return func() {}
@@ -176,18 +166,74 @@ func (w *world) replace(old *machine) {
 	})
 }
 
-// putBack is a fault that, when it ends, restarts a machine from some of an earlier directory.
+// putBack is a fault that, when it ends, restarts a machine from some of an earlier directory. That is
+// the one of the fault's beginning, whatever else was broken then, or one that an earlier fault has left.
 func putBack(restore func(*machine, dataDir)) func(*world, *machine) func() {
-	return func(w *world, m *machine) func() {
-		// Witnesses may miss a step back that is short, or that comes amid other faults.
-		earlier := m.backup
-		if !w.plan.Vouching {
-			earlier = m.backUp()
-		}
+	return func(w *world, _ *machine) func() {
+		m := w.goesBack()
+		earlier := m.earlier()
 		return func() {
 			m.cutPower()
 			restore(m, earlier)
+			w.audit.reviewOlderDisk(m)
 			m.start()
+		}
+	}
+}
+
+// goesBack picks a machine whose disk may go back.
+func (w *world) goesBack() *machine {
+	if w.plan.TwoGoBack || !w.plan.Vouching {
+		return w.machines[w.IntN(w.plan.minority())]
+	}
+	return w.machines[0]
+}
+
+// earlier backs up a machine's directory, and picks the backup that it will go back to.
+func (m *machine) earlier() dataDir {
+	if m.w.plan.TwoGoBack && len(m.backups) > 0 {
+		return m.backups[0]
+	}
+	m.backups = append(m.backups, m.backUp())
+	return pick(m.w.dice, m.backups[len(m.backups)-1], pick(m.w.dice, m.backups...))
+}
+
+// olderDiskOfAPair leaves the appends to a machine whose disk will go back, and to a few others. Then all stop,
+// and those others are the last to return. The rest were down or only behind, and must not decide what it had acknowledged.
+func olderDiskOfAPair(w *world, partner *machine) (undo func()) {
+	m := w.goesBack()
+	var informed, behind []*machine
+	for _, other := range w.machines {
+		if other == m {
+			continue
+		} else if other == partner || w.chance(0.2) {
+			informed = append(informed, other)
+		} else if behind = append(behind, other); w.chance(0.5) {
+			other.cutPower()
+		}
+	}
+	mend := w.net.drop(func(x *message) bool { return x.method == "quorum.append" && slices.Contains(behind, w.machine(x.to)) })
+	earlier, struck := m.earlier(), false
+	strike := func() {
+		if struck {
+			return
+		}
+		struck = true
+		for _, other := range append(informed, m) {
+			pick(w.dice, other.kill, other.cutPower)()
+		}
+		m.restore(earlier)
+		w.audit.reviewOlderDisk(m)
+		mend()
+		for _, other := range append(behind, m) {
+			other.start()
+		}
+	}
+	w.after(w.between(5*time.Millisecond, 500*time.Millisecond), strike)
+	return func() {
+		strike()
+		for _, other := range informed {
+			other.start()
 		}
 	}
 }

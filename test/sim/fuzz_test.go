@@ -42,7 +42,7 @@ func (w *world) inquire(t *loop.Task) {
 			_ = sequencer.Probe(t, e.Endpoint, log)
 		}
 		e.Problems(t)
-		e.Store.Spread(t)
+		_, _ = e.Store.Spread(t)
 		_, _ = e.Backup(t, false)
 		_ = e.Repairer.Retire(t, e.Name)
 		_, _ = e.Repairer.Retirement(t, e.Name)

@@ -45,8 +45,8 @@ type machine struct {
 	absent bool
 	// manifestFails is set while its manifest cannot be saved.
 	manifestFails bool
-	// backup is its directory at a time since which every witness has heard from it.
-	backup dataDir
+	// backups are its directory at earlier moments, oldest first.
+	backups []dataDir
 }
 
 // A dataDir is all that a machine keeps.
@@ -70,8 +70,6 @@ type node struct {
 	replica *quorum.Replica
 	// ready is set once it serves clients.
 	ready bool
-	// diskFailed is set if a write or a sync has, after which the node needs a restart.
-	diskFailed bool
 	// diskDead is set while everything that it asks of its disk fails.
 	diskDead bool
 	// owed counts the appends and tail checks that its gateway has not answered.
@@ -133,7 +131,10 @@ func (m *machine) start() {
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
 		Manifest: m.manifestFile(), SaveUnproven: w.saveUnproven, Witness: n,
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
-			n.replica = &quorum.Replica{Incarnation: e.Incarnation, Disk: m.disk, Store: store, Headroom: e.Headroom, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
+			n.replica = &quorum.Replica{
+				Incarnation: e.Incarnation, Disk: m.disk, Store: store, Headroom: e.Headroom,
+				Vouched: n.vouched, Unrefuted: n.unrefuted, Writing: n.writing, WhenWitnessed: n.whenWitnessed,
+			}
 			n.replica.Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
 			if w.plan.Relaying {
@@ -174,6 +175,7 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 		Disk: m.disk, Incarnation: n.engine.Incarnation, Found: m.counter, Timer: n.engine.TimeFsync,
 		Writes:      func() uint64 { return store.Writes() + uint64(m.etcd.applied) },
 		Witnesses:   n.engine.Witnesses,
+		Informed:    n.engine.Store.Loaded,
 		SealExposed: func() []uint64 { return n.replica.SealOwn(n.engine.ExposedCopies()) },
 		Stranded: func() {
 			m.w.tracef(Outline, m.name, "has lost its witnesses")
@@ -236,8 +238,12 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	n.engine.Store.OnNodes(meet)
 }
 
-func (n *node) vouched(incarnation, copyID uint64, nodes []string, majority int) bool {
-	return n.witness != nil && n.witness.Vouched(incarnation, copyID, nodes, majority)
+func (n *node) vouched(incarnation, copyID uint64) bool {
+	return n.witness != nil && n.witness.Vouched(incarnation, copyID)
+}
+
+func (n *node) unrefuted(incarnation uint64, nodes []string, majority int) bool {
+	return !n.w.plan.Vouching || n.witness != nil && n.witness.Unrefuted(incarnation, nodes, majority)
 }
 
 func (n *node) Intact(nodes []string) bool { return n.witness != nil && n.witness.Intact(nodes) }
@@ -252,11 +258,12 @@ func (n *node) writing() {
 	}
 }
 
-func (n *node) appending() func(func()) {
+func (n *node) whenWitnessed(acknowledge func()) {
 	if n.witness == nil {
-		return func(acknowledge func()) { acknowledge() }
+		acknowledge()
+	} else {
+		n.witness.WhenWitnessed(acknowledge)
 	}
-	return n.witness.Appending()
 }
 
 // kill ends the node as SIGKILL does: what it wrote and did not sync stays visible, for now.

@@ -21,6 +21,7 @@ func (s *scenario) slowFsyncs() {
 }
 
 // added is how much worse the worst append through a gateway is around an event than before it, in some unit.
+// Where there are witnesses a commit takes several of those, and the unit is the worst append from before.
 func (s *scenario) added(gateway *machine, unit time.Duration, event func(*loop.Task) error) float64 {
 	var worst, calm time.Duration
 	load := s.task.Go(func(t *loop.Task) {
@@ -43,6 +44,9 @@ func (s *scenario) added(gateway *machine, unit time.Duration, event func(*loop.
 	s.awaitSegment(open + 1)
 	load.Cancel()
 	s.wait(20 * unit)
+	if hasWitnesses(s.machines) {
+		unit = calm
+	}
 	return float64(worst-calm) / float64(unit)
 }
 
@@ -56,26 +60,29 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 		name               string
 		event              func(*scenario, *loop.Task) error
 		fsyncs, roundTrips float64
+		// With witnesses the unit is a commit. One of slow fsyncs outlasts a drain, so the batches in flight are written again.
+		slowCommits, farCommits float64
 	}{
-		{"a roll", swapTo("n1", "n2", "n3"), 0.7, 1.1},
-		{"a swap", swapTo("n3", "n4", "n2"), 0.7, 1.6},
+		{"a roll", swapTo("n1", "n2", "n3"), 0.7, 1.1, 1.2, 0.9},
+		{"a swap", swapTo("n3", "n4", "n2"), 0.7, 1.6, 1.2, 1.1},
 		// The links have only just become slow, so detection may take up to three units.
-		{"a failover", func(s *scenario, _ *loop.Task) error { s.n1.cutPower(); return nil }, 3.2, 3 + 5},
+		{"a failover", func(s *scenario, _ *loop.Task) error { s.n1.cutPower(); return nil }, 3.2, 3 + 5, 2.2, 3.5},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			tell(t, setting{nodes: 6, timed: true}, func(s *scenario) {
-				s.slowFsyncs()
-				added := s.added(s.machine("n6"), slowFsync, func(t *loop.Task) error { return test.event(s, t) })
-				t.Logf("it adds %.2f fsyncs", added)
-				s.expect(added <= test.fsyncs, "it adds %.2f fsyncs", added)
-			})
-			tell(t, setting{nodes: 6, timed: true}, func(s *scenario) {
-				s.stretchLinks()
-				added := s.added(s.machine("n6"), longRoundTrip, func(t *loop.Task) error { return test.event(s, t) })
-				t.Logf("it adds %.2f round trips", added)
-				s.expect(added <= test.roundTrips, "it adds %.2f round trips", added)
-			})
+			check := func(in setting, slow func(*scenario), unit time.Duration, limit float64, units string) {
+				in.timed = true
+				tell(t, in, func(s *scenario) {
+					slow(s)
+					added := s.added(s.machine("n6"), unit, func(t *loop.Task) error { return test.event(s, t) })
+					t.Logf("it adds %.2f %s", added, units)
+					s.expect(added <= limit, "it adds %.2f %s", added, units)
+				})
+			}
+			check(withoutWitnesses(6), (*scenario).slowFsyncs, slowFsync, test.fsyncs, "fsyncs")
+			check(withoutWitnesses(6), (*scenario).stretchLinks, longRoundTrip, test.roundTrips, "round trips")
+			check(setting{nodes: 6}, (*scenario).slowFsyncs, slowFsync, test.slowCommits, "commits of slow fsyncs")
+			check(setting{nodes: 6}, (*scenario).stretchLinks, longRoundTrip, test.farCommits, "commits over long links")
 		})
 	}
 }

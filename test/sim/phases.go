@@ -62,6 +62,10 @@ func (w *world) direct(t *loop.Task) {
 	if w.chance(0.15) {
 		w.settle(t)
 		survivors := w.blackOut(t)
+		if gone := len(w.staying()) - len(survivors); gone > 1 || gone == 1 && !hasWitnesses(w.staying()) {
+			// No protocol could tell this from a rollback. The status must name what ends the wait.
+			defer w.keepVouching(survivors).Cancel()
+		}
 		for _, l := range loads {
 			l.finish(t, survivors, nil)
 		}
@@ -76,10 +80,12 @@ func (w *world) torment(t *loop.Task, loads []*workload) (goesOn bool) {
 	loads[0].churn()
 	if w.plan.Vouching && slices.ContainsFunc(w.plan.Faults, func(name string) bool { return strings.HasPrefix(name, "older-") }) {
 		t.Sleep(w.between(time.Millisecond, 100*time.Millisecond))
-		for _, m := range w.machines {
-			m.backup = m.backUp()
+		for _, m := range w.machines[:w.plan.minority()] {
+			m.backups = append(m.backups, m.backUp())
 		}
-		t.Sleep(2 * vouch.Tick)
+		if w.plan.TwoGoBack {
+			t.Sleep(2 * vouch.Tick)
+		}
 	}
 	n := w.startNemesis()
 	t.Sleep(w.plan.Length)
@@ -180,9 +186,6 @@ func (w *world) until(t *loop.Task, done func() bool) {
 // healMajority loses as many machines for good as the promises allow, and returns the others.
 func (w *world) healMajority() (core []*machine) {
 	for _, m := range w.machines {
-		if m.node != nil && m.node.diskFailed {
-			m.kill()
-		}
 		m.start()
 	}
 	var away []string

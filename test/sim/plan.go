@@ -48,6 +48,8 @@ type plan struct {
 	Aim float64
 	// Vouching is unset in a run in which no disk is ever vouched for.
 	Vouching bool
+	// TwoGoBack is set if two disks may go back, to a moment that every node has heard past. Otherwise one may, to any moment.
+	TwoGoBack bool
 	// Combination is set in a run that checks the sixth promise, in place of the nemesis.
 	Combination bool
 	// Relaying is set in a run whose replicas relay every batch, as real ones do only under load.
@@ -117,6 +119,7 @@ func drawPlan(random *rand.Rand) plan {
 		p.SlipGap = 200 * ms
 	}
 	p.Relaying = d.chance(0.5)
+	p.TwoGoBack = p.minority() > 1 && d.chance(0.3)
 	return p
 }
 

@@ -88,6 +88,7 @@ var (
 	LossAccepted      = rareEvent("a restored log went on after its loss was accepted")
 
 	MinorityAway  = rareEvent("a minority stayed away in the liveness phase")
+	VouchedByHand = rareEvent("an operator vouched for a node, as the status advised")
 	VouchedResume = rareEvent("all lost power, and a minority never came back")
 
 	Endured              = rareEvent("the logs served through a fault that lasted")

@@ -9,17 +9,26 @@ import (
 
 // In these the replicas relay every batch: n1 sends to n2, which passes it on to n3.
 
+// The sequencer waits for about a commit's time before it goes round the relay, and the append then takes another.
 func TestARelayThatFreezesCostsAFewMilliseconds(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
-		tell(t, setting{nodes: 5, replicas: replicas, relaying: true}, func(s *scenario) {
-			for range 20 {
-				s.write(s.n1)
-			}
-			s.pause(s.n2)
-			a := s.start(s.n1)
-			s.soon(12*time.Millisecond, "the append has its answer", a.answered)
-			s.expect(s.chain().Open().Number == 0, "that took a handover")
-		})
+		for _, in := range []setting{withoutWitnesses(5), {nodes: 5}} {
+			in.replicas, in.relaying = replicas, true
+			tell(t, in, func(s *scenario) {
+				limit := 12 * time.Millisecond
+				for range 20 {
+					began, a := s.now, s.start(s.n1)
+					if s.awaitAnswer(a); hasWitnesses(s.machines) {
+						limit = max(limit, 2*(s.now-began)+6*time.Millisecond)
+					}
+					s.wait(20*time.Millisecond - (s.now - began))
+				}
+				s.pause(s.n2)
+				a := s.start(s.n1)
+				s.soon(limit, "the append has its answer", a.answered)
+				s.expect(s.chain().Open().Number == 0, "that took a handover")
+			})
+		}
 	}
 }
 

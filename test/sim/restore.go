@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -144,8 +145,8 @@ func (w *world) restoreMetadata(restored *store, pair []*machine) (late []*machi
 	w.replaceStore(restored)
 	if w.plan.Vouching && slices.Contains(w.plan.Faults, "older-disk") && w.chance(0.4) {
 		// The operator has brought one machine back from a snapshot too.
-		m := w.machines[w.IntN(w.plan.minority())]
-		m.restore(m.backup)
+		m := w.goesBack()
+		m.restore(m.earlier())
 	}
 	if pair != nil { // The operator has put back the segments of one alone, and the other comes late.
 		w.reachIf(VanishedRestored, pair[0].loseRecordedCopies())
@@ -220,10 +221,11 @@ func (w *world) command(t *loop.Task, f func(*loop.Task, *engine.Engine) error) 
 // They must, unless two machines are absent or may lack what they had, or one is and another is not vouched for.
 func (w *world) awaitRebuild(t *loop.Task) (wentOn bool) {
 	for _, m := range w.machines {
-		if m.node != nil && m.node.diskFailed {
-			m.kill()
-		}
 		m.start()
+	}
+	if present := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.absent }); len(present) > 0 && w.plan.Vouching &&
+		len(present) < len(w.machines) && w.chance(0.7) {
+		defer w.keepVouching(present).Cancel() // Or else the operator knows nothing of the disks, and may have to accept a loss.
 	}
 	truth, missing := w.audit.truth, slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !w.mayBeMissing(m) && !m.deletedUnrecorded() })
 	for began := w.now; !w.rebuilt(); t.Sleep(20 * time.Millisecond) {
@@ -252,9 +254,6 @@ func (w *world) awaitRebuild(t *loop.Task) (wentOn bool) {
 			w.violate("a restore has forgotten log %s", name)
 		}
 	}
-	for _, held := range w.audit.cursors {
-		held.position = nil // The restore may have lost it, and the operator does not wait for the readers.
-	}
 	for _, c := range truth.Chains() {
 		for c.TrimPaused && truth.Chain(c.Name) != nil && truth.Chain(c.Name).TrimPaused {
 			_ = w.command(t, func(t *loop.Task, e *engine.Engine) error { return e.ConfirmLog(t, engine.Ref{Name: c.Name}) })
@@ -275,8 +274,8 @@ func (w *world) rebuilt() bool {
 }
 
 // canRestoreWithout reports whether the logs must go on although one machine is missing. Every other must be vouched
-// for, and each log must have committed a segment with several replicas, of which a majority are on the disks that it names.
-// An earlier restore that was cut short must not have copied that segment elsewhere, or have been able to show more than its begin does.
+// for, and a majority of each log's last segment must be on the disks that it names. A log that was never written
+// must keep its copies on the nodes, and a log with one replica must not have gone on to the missing machine.
 // And some machine that is present must have each of the log's older batches.
 func (w *world) canRestoreWithout(missing *machine) bool {
 	var names []string
@@ -302,9 +301,10 @@ func (w *world) canRestoreWithout(missing *machine) bool {
 				d = other // Its begin has been set aside.
 			}
 		}
-		return c.Layout.Replicas == 1 || d == nil || len(d.batches) == 0 || d.filled > 0 || d.segment.Number == 0 && !d.acknowledged() ||
-			d.segment.ID != c.Open().ID && d.batches[0] != nil && w.mayHaveShownMore(d) ||
-			w.lacksOlderEntries(c, d.segment.Number) ||
+		if d == nil || len(d.batches) == 0 {
+			return c.Open().Number > 0 || c.Layout.Replicas == 1 || c.Layout.Protocol != "quorum" && c.Layout.Protocol != "striped"
+		}
+		return w.lacksOlderEntries(c, d.segment.Number) || c.Layout.Replicas == 1 && w.wentOnTo(missing, d) ||
 			slices.ContainsFunc(stripes(d.placement), func(p loglet.Placement) bool {
 				present := p.Filter(func(m loglet.Member) bool { return w.machine(m.Node).disk == m.Disk })
 				sound := present.Filter(func(m loglet.Member) bool { return m.Node != missing.name })
@@ -312,6 +312,13 @@ func (w *world) canRestoreWithout(missing *machine) bool {
 				files := present.Filter(func(m loglet.Member) bool { return w.machine(m.Node).hasFile(m.Copy) })
 				return len(sound.Members) <= len(p.Members)/2 || putBack && len(files.Members) <= len(p.Members)/2
 			})
+	})
+}
+
+// wentOnTo reports whether a machine has been sent the begin of a later segment of the same log.
+func (w *world) wentOnTo(m *machine, d *dossier) bool {
+	return slices.ContainsFunc(w.audit.proposals, func(later *dossier) bool {
+		return later.logID == d.logID && later.segment.Number > d.segment.Number && len(later.batches) > 0 && slices.Contains(later.placement.Nodes(), m.name)
 	})
 }
 
@@ -354,19 +361,6 @@ func (w *world) lacksOlderEntries(c *chain.Chain, below uint64) bool {
 func (m *machine) hasFile(copyID uint64) bool {
 	files, _ := m.fs.List()
 	return slices.ContainsFunc(files, func(f disk.Entry) bool { return strings.HasPrefix(f.Name, fmt.Sprintf("%016x-", copyID)) })
-}
-
-// mayHaveShownMore reports whether an earlier restore without one machine came after a
-// segment's attempt, and the segment before it was sent batches that its begin leaves out.
-func (w *world) mayHaveShownMore(d *dossier) bool {
-	description, err := chain.ReadDescription(d.batches[0])
-	must(err)
-	link := description.Previous
-	return link != nil && len(w.audit.bySegment[link.ID].batches) > int(link.End.Offset) &&
-		slices.ContainsFunc(w.machines, func(m *machine) bool {
-			manifest, _ := recovery.ReadManifest(m.manifest)
-			return manifest.EpochBefore(w.audit.truth.Restoration().ID) > d.segment.Attempt>>32
-		})
 }
 
 // mayBeMissing reports whether a machine is absent from a restore, or may lack what it had.
@@ -506,6 +500,9 @@ func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
 					kept = min(kept, lost.From)
 				}
 				if err == nil && lost.Any() { // As the command does.
+					if c.audit.givenUpFrom[s.ID] == nil {
+						c.audit.givenUpFrom[s.ID] = &lost.From
+					}
 					_, err = e.AcceptLoss(t, ref, s.Number, &lost.From)
 				}
 				if err != nil {
@@ -526,6 +523,20 @@ func (c *client) readKept(t *loop.Task, kept batch.Position) {
 	})
 }
 
+// appendWithEpochIfAsked gives a token an epoch only if the log asks for one, as it does of a new name after a loss.
+func appendWithEpochIfAsked(t *loop.Task, n *node, log *virtuallog.Log, record batch.Record) ([]dedup.Answer, error) {
+	send := func(done func([]dedup.Answer, error)) { n.engine.Gateway.Append(log, []batch.Record{record}, done) }
+	if answers, err := loop.Await(t, send); err != nil || answers[0].Code != api.Error_EXPIRED {
+		return answers, err
+	}
+	tail, err := n.engine.Gateway.Tail(t, log)
+	if err != nil {
+		return nil, err
+	}
+	record.HasEpoch, record.Epoch = true, tail.Epoch
+	return loop.Await(t, send)
+}
+
 // goOnAfterLoss returns the position of one more entry.
 func (c *client) goOnAfterLoss(t *loop.Task) batch.Position {
 	defer t.After(3*rebuildLimit, func() {
@@ -535,7 +546,7 @@ func (c *client) goOnAfterLoss(t *loop.Task) batch.Position {
 	record.Sign()
 	for ; ; t.Sleep(20 * time.Millisecond) {
 		answers, err := askLog(t, c, pick(c.dice, c.machines...), time.Second, func(t *loop.Task, n *node, log *virtuallog.Log) ([]dedup.Answer, error) {
-			return loop.Await(t, func(done func([]dedup.Answer, error)) { n.engine.Gateway.Append(log, []batch.Record{record}, done) })
+			return appendWithEpochIfAsked(t, n, log, record)
 		})
 		if err == nil && answers[0].Err() == nil {
 			return batch.Position(answers[0].Value)

@@ -44,6 +44,7 @@ func TestARestoreFindsTheOnlyBatchOfACopyInTheMiddleOfItsStripe(t *testing.T) {
 		s.seal(s.n1)
 		s.n1.kill() // Or else its commit point would end the segment.
 		s.n1.start()
+		s.soon(time.Second, "n1 has an operator's word", func() bool { return s.vouchFor(s.task, s.n3, s.n1) == nil })
 		mend()
 		s.awaitAnswer(last)
 		s.awaitSegment(striped.Number + 1)
@@ -96,7 +97,8 @@ func TestASharedSegmentIsNotDeletedWhileOnlyOneNodeKnowsOfItsTrim(t *testing.T) 
 		trimmed := s.chain().Open().Placement.ID
 		s.swapTo(centralName)
 		mend := s.drop(messages("rebuild.flush", "", ""))
-		s.trimAll(s.n1)
+		s.expect(s.trim(s.task, s.n1, s.tail, forever) != nil, "a trim that only one node has recorded was acknowledged")
+		s.soon(3*time.Second, "the sealed segments are dropped", func() bool { return s.chain().Segments.Len() == 1 })
 		s.wait(15 * time.Second)
 		s.expect(s.central.segments[trimmed] != nil && len(s.central.segments[trimmed].batches) > 0, "the segment has been deleted")
 		mend()

@@ -1,15 +1,21 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -120,6 +126,256 @@ func TestStatusNamesALostBatchWithoutEntries(t *testing.T) {
 		})
 		s.succeed(err)
 		s.readKept(s.task, kept)
+		s.over = true
+	})
+}
+
+// loseTheMiddleOfASegment writes three entries to a log with one replica, seals them, and damages the second. It returns that one's position.
+func (s *scenario) loseTheMiddleOfASegment() batch.Position {
+	s.swapToOnly(s.n2)
+	s.write(s.n1)
+	lost := s.write(s.n1).position()
+	s.write(s.n1)
+	s.sealAndDamage(lost, false)
+	return lost
+}
+
+// sealAndDamage moves the log from n2 to n1, and then damages the batch on n2 that has a position, and perhaps those before it.
+func (s *scenario) sealAndDamage(p batch.Position, earlierToo bool) {
+	batches := s.open().batches
+	victims := slices.Clone(batches[:1+slices.IndexFunc(batches, func(b batch.Batch) bool { return b.End().Position > p })])
+	if !earlierToo {
+		victims = victims[len(victims)-1:]
+	}
+	s.swapToOnly(s.n1)
+	s.write(s.n1)
+	s.wait(15 * time.Second)
+	s.damage(s.n2, victims...)
+	s.wait(5 * time.Second)
+}
+
+// damage restarts a machine with a bit flipped in each of some batches.
+func (s *scenario) damage(m *machine, victims ...batch.Batch) {
+	m.cutPower()
+	files, err := m.fs.List()
+	s.succeed(err)
+	for _, f := range files {
+		file, err := m.fs.Open(f.Name)
+		s.succeed(err)
+		data := make([]byte, f.Size)
+		_, _ = file.ReadAt(data, 0)
+		for _, victim := range victims {
+			if at := bytes.Index(data, victim[:batch.HeaderSize]); at >= 0 {
+				m.fs.FlipBit(f.Name, 8*int64(at+batch.HeaderSize))
+			}
+		}
+	}
+	m.lossy = true
+	m.start()
+}
+
+// readsAllBut requires LOST at some positions, and an entry at every other.
+func (s *scenario) readsAllBut(lost ...batch.Position) {
+	for p := s.chain().Trim; p < s.tail; p++ {
+		got, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (count int, _ error) {
+			for chunk, err := range n.engine.Gateway.Read(t, n.engine.Logs.Get(s.name), gateway.Range{From: &p, To: new(p + 1)}) {
+				if count += chunk.Count; err != nil {
+					return count, err
+				}
+			}
+			return count, nil
+		})
+		gone := slices.Contains(lost, p)
+		s.expect(gone && api.AsError(err).GetCode() == api.Error_LOST || !gone && got == 1 && err == nil, "position %d gives %d entries and %v", p, got, err)
+	}
+}
+
+func TestASegmentWithAHoleOutlivesARestore(t *testing.T) {
+	for name, restoresFirst := range map[string]bool{"accepted before it": false, "accepted during it": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+				lost := s.loseTheMiddleOfASegment()
+				if restoresFirst {
+					s.restore(nil)
+					s.wait(15 * time.Second)
+				}
+				s.operate(func(t *loop.Task, e *engine.Engine) error {
+					_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Holding(lost).Number, &lost)
+					return err
+				})
+				s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Refusal() == nil })
+				s.wait(15 * time.Second)
+				s.readsAllBut(lost)
+				s.restore(nil)
+				s.expect(s.awaitRebuild(s.task), "the log does not go on: %v", s.chain().Refusal())
+				s.readsAllBut(lost)
+				s.readKept(s.task, lost)
+				s.over = true
+			})
+		})
+	}
+}
+
+// The last segment's description still links to the one that was given up, and no other says where the one before that ends.
+func TestARestoreKeepsToALossThatWasAcceptedBeforeIt(t *testing.T) {
+	for _, kind := range []string{"no backup", "a backup from before the loss", "a trim into the gap", "a segment that keeps its start"} {
+		t.Run(kind, func(t *testing.T) {
+			tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+				s.swapToOnly(s.n1)
+				s.write(s.n1)
+				s.swapToOnly(s.n2)
+				lost := s.write(s.n1).position()
+				if kind == "a segment that keeps its start" {
+					lost = s.write(s.n1).position()
+				}
+				s.sealAndDamage(lost, kind != "a segment that keeps its start")
+				var backup *metastore.Backup
+				if kind == "a backup from before the loss" {
+					backup = s.backUpMetadata(s.task)
+				}
+				s.audit.logs[s.chain().ID].lossAccepted = true // Or else no sealed segment may change its end.
+				s.operate(func(t *loop.Task, e *engine.Engine) error {
+					_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Holding(lost).Number, &lost)
+					return err
+				})
+				s.wait(5 * time.Second) // The damaged copy is deleted.
+				if kind == "a trim into the gap" {
+					s.swapToOnly(s.n3)
+					s.succeed(s.trim(s.task, s.n1, lost, forever))
+					s.wait(15 * time.Second)
+				}
+				for range 2 {
+					s.restore(backup)
+					s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+					s.wait(15 * time.Second)
+					s.readsAllBut(lost)
+				}
+				s.readKept(s.task, lost)
+				s.over = true
+			})
+		})
+	}
+}
+
+func TestWhatWasGivenUpDoesNotComeBackWithAMachineThatReturnsInARestore(t *testing.T) {
+	for _, kind := range []string{"no backup", "a backup from before the loss", "it is late"} {
+		t.Run(kind, func(t *testing.T) {
+			tell(t, setting{nodes: 5}, func(s *scenario) {
+				s.swapTo("quorum", "n1", "n2", "n3")
+				s.write(s.n1)
+				lost := s.write(s.n1).position()
+				s.write(s.n1)
+				old, batches := s.chain().Open(), s.open().batches
+				victim := batches[slices.IndexFunc(batches, func(b batch.Batch) bool { return b.End().Position > lost })]
+				for range 2 {
+					s.swapTo("quorum", "n1", "n2", "n4")
+					s.write(s.n1)
+				}
+				s.wait(15 * time.Second)
+				var backup *metastore.Backup
+				if kind == "a backup from before the loss" {
+					backup = s.backUpMetadata(s.task)
+				}
+				s.n3.cutPower()
+				s.n3.lossy = true
+				s.damage(s.n1, victim)
+				s.damage(s.n2, victim)
+				s.wait(30 * time.Second) // Repair has set out to replace n3.
+				s.operate(func(t *loop.Task, e *engine.Engine) error {
+					_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, old.Number, &lost)
+					return err
+				})
+				if kind == "it is late" {
+					s.restore(backup, s.n3)
+				} else {
+					s.restore(backup)
+				}
+				s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+				now := s.chain().Segment(old.Number).Placement
+				s.expect(!slices.ContainsFunc(old.Placement.Members, now.Has), "the segment has an old copy again: %v", now)
+				s.wait(5 * time.Second)
+				s.readsAllBut(lost)
+				s.readKept(s.task, lost)
+				s.over = true
+			})
+		})
+	}
+}
+
+// The rehearsal ran on copies of the disks. It sealed the segment that the live log still has open, and archived it.
+func TestARehearsalsCopyOfTheOpenSegmentDoesNotStopARestoreWithoutOneMachine(t *testing.T) {
+	for _, since := range []int{0, 3} {
+		t.Run(fmt.Sprint(since, " appends since"), func(t *testing.T) {
+			tell(t, setting{nodes: 5}, func(s *scenario) {
+				s.swapTo("quorum", "n1", "n2", "n3")
+				s.write(s.n1)
+				batches := slices.Clone(s.open().batches)
+				s.operate(func(t *loop.Task, e *engine.Engine) error {
+					p := loglet.Placement{Protocol: archiveName, ID: t.NewID()}
+					return e.Logs.Protocols[archiveName].Fill(t, p, loglet.Offset(len(batches)), func(_ *loop.Task, from, _ loglet.Offset) ([][]byte, error) {
+						return [][]byte{batches[from]}, nil
+					})
+				})
+				for range since {
+					s.write(s.n1)
+				}
+				s.wait(15 * time.Second)
+				s.restore(nil, s.n5)
+				s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+				s.readKept(s.task, s.tail)
+				s.over = true
+			})
+		})
+	}
+}
+
+func TestASegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {
+	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+		s.swapToOnly(s.n1)
+		unproven := s.write(s.n1).position() // Only the lost description said that this is final, so it is saved to a file.
+		s.swapToOnly(s.n2)
+		lost := s.write(s.n1).position()
+		s.write(s.n1)
+		s.write(s.n1)
+		s.sealAndDamage(lost, true)
+		s.restore(nil)
+		s.wait(15 * time.Second)
+		s.audit.logs[s.chain().ID].lossAccepted = true // Or else the stand-in may get no placement.
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
+			_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Holding(lost).Number, &unproven)
+			return err
+		})
+		for range 2 {
+			s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+			s.wait(15 * time.Second)
+			s.readsAllBut(unproven, lost)
+			s.restore(nil)
+		}
+		s.expect(s.awaitRebuild(s.task), "the log does not go on: %v", s.chain().Refusal())
+		s.readKept(s.task, unproven)
+		s.over = true
+	})
+}
+
+func TestATrimmedSegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {
+	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+		s.swapToOnly(s.n2)
+		damaged := s.write(s.n1).position()
+		s.write(s.n1)
+		kept := s.write(s.n1).position()
+		s.succeed(s.trim(s.task, s.n1, kept, forever))
+		s.sealAndDamage(damaged, true)
+		s.restore(nil)
+		s.wait(15 * time.Second)
+		s.audit.logs[s.chain().ID].lossAccepted = true // Or else the stand-in may get no placement.
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
+			_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Holding(kept).Number, &kept)
+			return err
+		})
+		s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+		s.wait(15 * time.Second)
+		s.readsAllBut()
+		s.readKept(s.task, s.tail)
 		s.over = true
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/recovery"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -19,11 +20,17 @@ import (
 
 // In these scenarios the metadata store is lost together with one machine.
 
-// restoreWithout loses the store and some machines, and requires the log to go on by itself where it was.
+// restoreWithout loses the store and some machines, and requires the log to go on where it was. It must do so by
+// itself, unless there are no witnesses to vouch for the disks in place of a machine that is absent.
 func (s *scenario) restoreWithout(absent ...*machine) {
 	tail := s.tail
 	s.restore(nil, absent...)
-	s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+	goesOn := func() bool { return s.chain().Recovery == nil }
+	if len(absent) > 0 && !hasWitnesses(s.machines) {
+		s.wait(rebuildLimit)
+		s.waitsForTheOperator(s.n2, "the log goes on", goesOn)
+	}
+	s.soon(rebuildLimit, "the log goes on", goesOn)
 	s.expect(s.write(s.n2).position() == tail, "the log does not go on at %d", tail)
 }
 
@@ -60,6 +67,17 @@ func TestARestoreWithoutAnyOneMachineLosesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALogGoesOnFiveSecondsAfterAllButOneNodeHaveAnswered(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.wait(3 * time.Second)
+		lost := s.machine("n5")
+		lost.cutPower()
+		s.restore(nil, lost)
+		s.soon(5500*time.Millisecond, "the log goes on", func() bool { return s.chain().Recovery == nil })
+		s.bringBack(s.machines)
+	})
 }
 
 func TestARestoreWithoutTwoMachinesSavesWhatItGivesUp(t *testing.T) {
@@ -269,6 +287,11 @@ func TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry(t *testing.T) {
 		}))
 		s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
 		s.expect(s.chain().Open().Start == 2, "the first restore ends the segment at %d", s.chain().Open().Start)
+		chosen := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool {
+			manifest, _ := recovery.ReadManifest(manifests[m])
+			return len(manifest.Choices) != 1 || manifest.Choices[0].ID != s.chain().Open().ID
+		})
+		s.expect(len(chosen) >= 2, "only %d nodes had recorded the begin before the log went on from it", len(chosen))
 		next := batch.Position(1)
 		_ = s.read(s.task, s.n2, gateway.Range{From: new(next), Follow: true}, 200*time.Millisecond, &next)
 		s.expect(next == 2, "the follower has come to position %d", next)
@@ -279,8 +302,146 @@ func TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry(t *testing.T) {
 		mend()
 		noSeals()
 		s.restore(nil, s.n2)
-		s.expectRecovering("n2 may hold a later part")
-		s.acceptLosses(s.task, []*workload{{client: s.client, tasks: []*loop.Task{entry.task}}}, []*machine{s.n2})
+		defer s.keepVouching(s.present()).Cancel() // Two of their witnesses have each missed a restore.
+		s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+		s.expect(s.chain().Open().Start == 2, "the second restore ends the segment at %d", s.chain().Open().Start)
+		s.soon(rebuildLimit, "the append has its answer", entry.answered)
+		s.expect(entry.position() == 1, "the entry has moved to position %d", entry.position())
+		s.bringBack(s.machines)
+	})
+}
+
+// Every entry is on n2, which has answered, and the missing machine has none.
+func TestALogWithOneReplicaGoesOnWithoutAMachineThatHoldsNoneOfIt(t *testing.T) {
+	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
+		s.swapToOnly(s.n2)
+		s.write(s.n1)
+		s.wait(15 * time.Second)
+		s.restoreWithout(s.n4)
+		s.bringBack(s.machines)
+	})
+}
+
+// Only one node's manifest is saved before the power fails, apart from that of the machine which the log has moved to.
+func TestALogWithOneReplicaDoesNotGoOnWithoutTheMachineThatItHasJustMovedTo(t *testing.T) {
+	tell(t, setting{nodes: 5, replicas: 1}, func(s *scenario) {
+		s.wait(15 * time.Second)
+		s.n1.manifestFails, s.n2.manifestFails, s.n3.manifestFails, s.n5.manifestFails = true, true, true, true
+		s.expect(s.swap(s.task, s.n1, chain.SwapRequest{Nodes: []string{"n4"}}, 5*time.Second) != nil, "the log has moved, and no other node has recorded that")
+		s.n3.manifestFails = false
+		s.swapToOnly(s.n4)
+		s.n3.manifestFails = true
+		s.write(s.n1)
+		s.restore(nil, s.n4)
+		s.n1.manifestFails, s.n2.manifestFails, s.n3.manifestFails, s.n5.manifestFails = false, false, false, false
+		defer s.keepVouching(s.present()).Cancel()
+		s.expectRecovering("n4 may hold a later part")
+		s.bringBack(s.machines)
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+	})
+}
+
+func (s *scenario) present() []*machine {
+	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.absent })
+}
+
+// The first segment was on the missing machine alone. To give that up costs none of the log's last entries.
+func TestALogThatLacksOlderEntriesKeepsItsLastOnes(t *testing.T) {
+	tell(t, setting{nodes: 5, replicas: 1}, func(s *scenario) {
+		s.swapToOnly(s.n2)
+		s.wait(15 * time.Second)
+		s.write(s.n2) // No disk has a commit point for this one.
+		s.restore(nil, s.n1)
+		defer s.keepVouching(s.present()).Cancel()
+		s.expectRecovering("n1 may hold a later part")
+		accept := func(segment uint64) repair.Loss {
+			lost, err := ask(s.task, s.n2, forever, func(t *loop.Task, n *node) (repair.Loss, error) {
+				return n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, segment, new(batch.Position))
+			})
+			s.succeed(err)
+			return lost
+		}
+		s.expect(!accept(1).Any(), "the last segment has been given up")
+		s.expect(accept(0) == repair.Loss{To: 1, Batches: 2}, "the first segment has not been given up")
+		s.expect(s.goOnAfterLoss(s.task) == s.tail, "the log does not go on at %d", s.tail)
+		s.record.GaveUp(0)
 		s.over = true
+	})
+}
+
+// The last entry is on n1 alone. A restore that hears every node copies it to n4, since n3 is not yet admitted and n2 does not
+// take it, and shows it. The store is lost again before the log has gone on, and now n1 is missing.
+func TestALogGoesOnWithAllThatAnInterruptedRestoreHadCopiedElsewhere(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.drop(func(m *message) bool {
+			return strings.HasPrefix(m.method, "quorum.") && m.method != "quorum.prepare" && m.to == "n3"
+		})
+		s.wait(3 * time.Second)
+		s.swapTo("quorum", "n1", "n2", "n3")
+		s.write(s.n1)
+		s.drop(messages("quorum.append", "", ""))
+		entry := s.send(s.n1)
+		s.drop(messages("rebuild.flush", "n3", ""))
+		s.drop(messages("quorum.fill", "", "n2"))
+		s.drop(func(m *message) bool {
+			c := s.audit.truth.Chain(s.name)
+			return m.method == "store.commit" && c != nil && c.Rebuild != 0 && c.Recovery == nil
+		})
+		s.restore(nil)
+		s.soon(rebuildLimit, "the end is decided", func() bool { return s.chain().Recovery == nil })
+		open := s.chain().Open()
+		s.expect(open.Restored.Position == s.tail+1 && !slices.Contains(open.Nodes(), "n3"), "the restore has left %+v", open)
+		next := s.tail
+		_ = s.read(s.task, s.n1, gateway.Range{From: new(next), Follow: true}, 200*time.Millisecond, &next)
+		s.expect(next == open.Restored.Position, "the follower has come to position %d", next)
+		for _, m := range s.machines {
+			m.cutPower()
+			m.absent = true
+		}
+		s.heal()
+		entry.task.Cancel()
+		s.restore(nil, s.n1)
+		defer s.keepVouching(s.present()).Cancel()
+		s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+		s.expect(s.write(s.n2).position() == next, "the log does not go on at %d", next)
+		s.bringBack(s.machines)
+	})
+}
+
+// Its first begin is on the missing machine alone, so it has no entry to lose.
+func TestALogThatWasNeverWrittenGoesOnWithoutOneMachine(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.drop(messages("quorum.append", "n4", ""))
+		s.drop(messages("quorum.seal", "", ""))
+		s.inBackground(func(t *loop.Task) error {
+			_, err := ask(t, s.n4, time.Second, func(t *loop.Task, n *node) (any, error) {
+				return nil, n.engine.CreateLog(t, "new", chain.SwapRequest{ID: t.NewID(), Nodes: []string{"n4", "n2", "n3"}})
+			})
+			return err
+		})
+		s.wait(200 * time.Millisecond)
+		s.restore(nil, s.n4)
+		s.heal()
+		s.wait(rebuildLimit)
+		s.succeed(s.audit.truth.Chain("new").Refusal())
+		open := s.audit.truth.Chain("new").Open()
+		s.expect(open.Number == 1 && open.Start == 0, "it goes on with segment %d, at position %d", open.Number, open.Start)
+		s.bringBack(s.machines)
+		s.wait(5 * time.Second)
+		s.restore(nil) // The first begin is found now, and changes nothing.
+		s.expect(s.awaitRebuild(s.task), "the logs do not go on")
+	})
+}
+
+// The manifests are too old to show its entry.
+func TestALogWithOneReplicaIsNotTakenForUnwrittenWithoutItsMachine(t *testing.T) {
+	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
+		only := s.machine(s.chain().Open().Placement.Nodes()[0])
+		s.restore(nil, only)
+		defer s.keepVouching(s.present()).Cancel()
+		s.wait(20 * time.Second)
+		s.expectRecovering("may hold a later part")
+		s.bringBack(s.machines)
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
 	})
 }

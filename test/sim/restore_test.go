@@ -92,6 +92,38 @@ func TestAReaderOfARecoveringLogGoesOnWhenALateNodeHasTheRest(t *testing.T) {
 	})
 }
 
+func TestARecoveringLogShowsNoOtherBoundsThanItsSegmentsHad(t *testing.T) {
+	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
+		for range 2 {
+			s.write(s.n1)
+			s.swapToOnly(s.n4)
+		}
+		s.write(s.n1)
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{Replicas: 3}, Nodes: []string{"n1", "n2", "n3"}}, forever))
+		s.write(s.n1)
+		before := s.chain()
+		s.restore(nil, s.n4)
+		s.wait(time.Second)
+		compare := func() (provisional []uint64) {
+			for shown := range s.chain().Segments.All() {
+				if was := before.Segment(shown.Number); s.chain().Provisional(shown) {
+					provisional = append(provisional, shown.Number)
+				} else if was != nil {
+					s.expect(shown.Start == was.Start, "segment %d starts at %d, and started at %d", shown.Number, shown.Start, was.Start)
+					s.expect(was.End == nil || *shown.End == *was.End, "segment %d ends at %v, and ended at %v", shown.Number, shown.End, was.End)
+				}
+			}
+			return provisional
+		}
+		compare()
+		s.wait(10 * time.Second) // All the others have answered.
+		s.expect(slices.Equal(compare(), []uint64{0, 1, 2}), "segments %v are provisional", compare())
+		s.bringBack([]*machine{s.n4})
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+		s.expect(compare() == nil, "segments %v are still provisional", compare())
+	})
+}
+
 func TestARecoveringLogDoesNotEndASegmentWhereADroppedSuccessorSays(t *testing.T) {
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		next := s.standby()

@@ -52,19 +52,22 @@ func TestATailCheckThroughAGatewayTakesThreeRoundTrips(t *testing.T) {
 	})
 }
 
+// A replica's question to its witnesses is one more.
 func TestDeliveryThroughGatewaysTakesUnderFourRoundTrips(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 5}, func(s *scenario) {
-		s.stretchLinks()
-		reader := s.follow(s.n4)
-		defer reader.task.Cancel()
-		took := s.meanRoundTrips(17*time.Millisecond, func(t *loop.Task) {
-			w := s.newWriter(true)
-			a := w.add(checker.Batch{Entries: 1}, 0)
-			for w.flush(t, s.n5, forever); reader.next <= batch.Position(a.answer.Value); {
-				t.Sleep(time.Millisecond / 2)
-			}
+	for limit, in := range map[float64]setting{4: withoutWitnesses(5), 5: {nodes: 5}} {
+		tell(t, in, func(s *scenario) {
+			s.stretchLinks()
+			reader := s.follow(s.n4)
+			defer reader.task.Cancel()
+			took := s.meanRoundTrips(17*time.Millisecond, func(t *loop.Task) {
+				w := s.newWriter(true)
+				a := w.add(checker.Batch{Entries: 1}, 0)
+				for w.flush(t, s.n5, forever); reader.next <= batch.Position(a.answer.Value); {
+					t.Sleep(time.Millisecond / 2)
+				}
+			})
+			s.expect(took < limit, "an entry takes %.2f round trips to reach a reader", took)
 		})
-		s.expect(took < 4, "an entry takes %.2f round trips to reach a reader", took)
-	})
+	}
 }

@@ -47,6 +47,9 @@ type setting struct {
 	timed bool
 }
 
+// withoutWitnesses is a cluster in which a commit takes one fsync and one round trip, since two of its nodes must be able to serve alone.
+func withoutWitnesses(nodes int) setting { return setting{nodes: nodes, zones: 3, lopsided: true} }
+
 // tell runs a script with several seeds, which vary its timing.
 func tell(t *testing.T, in setting, script func(*scenario)) {
 	t.Helper()
@@ -130,6 +133,18 @@ func (s *scenario) soon(limit time.Duration, what string, so func() bool) {
 // awaitSegment waits until the segment with a number has been opened.
 func (s *scenario) awaitSegment(number uint64) {
 	s.soon(3*time.Second, "the log has been handed over", func() bool { return s.chain().Open().Number >= number })
+}
+
+// waitsForTheOperator requires something not to happen by itself, and then to follow from what the status at a machine advises.
+func (s *scenario) waitsForTheOperator(at *machine, what string, so func() bool) {
+	s.wait(5 * time.Second)
+	s.expect(!so(), "%s, though a disk could be an older copy", what)
+	defer s.keepVouching([]*machine{at}).Cancel()
+	s.soon(15*time.Second, what, so)
+}
+
+func (s *scenario) hasOpened(number uint64) func() bool {
+	return func() bool { return s.chain().Open().Number >= number }
 }
 
 // open is the dossier of the open segment.

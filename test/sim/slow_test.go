@@ -106,6 +106,7 @@ func TestALoadThatIsTooMuchForAnyLinkMovesNothing(t *testing.T) {
 // gateway would send its appends again, to the back of that queue, and might never get through.
 func TestAnOverloadQueuesAtTheBusyGatewaysAndNotAtTheSequencer(t *testing.T) {
 	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
+		s.perRequest = 16 // That is 4 MiB, about the most that a node takes. A window cannot split a request.
 		var floods []*loop.Task
 		busy := []*machine{s.n2, s.n3, s.n4}
 		for _, m := range busy {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -24,6 +25,9 @@ type dossier struct {
 	batches   []batch.Batch
 	committed loglet.Offset
 	tails     []loglet.Offset // that seals returned
+	// While the sequencer of a successor is voting, what its loglet commits is only held: it may never take it.
+	successor *sequencer.Sequencer
+	held      loglet.Offset
 
 	// These are set once a chain has the placement: the name of its log, and the
 	// checkpoint with which it must open.
@@ -32,8 +36,8 @@ type dossier struct {
 	// segment is as the chain last opened or ended it, in the log with that ID.
 	segment *chain.Segment
 	logID   uint64
-	// decided is the length that a rebuild has given it, and filled the length that one was about to, if any has.
-	decided, filled loglet.Offset
+	// decided is the length that a rebuild has given it, and linked the length that the begin of a successor has which a rebuild went on from.
+	decided, linked loglet.Offset
 	// written is as much of its checkpoint as has been sent, which is all once it is checkpointed.
 	written      []byte
 	checkpointed bool
@@ -63,6 +67,11 @@ func (s spy) Open(p loglet.Placement) loglet.Appender {
 		s.p.w.violate("%s opens a segment that has been opened before, or that no chain has", s.p.name)
 	}
 	d.opened = true
+	if n := s.p.w.machine(s.p.name).node; n != nil && n.process == s.p && n.engine != nil {
+		if own := n.engine.Sequencers.Successor(n.engine.Logs.Get(d.log)); own != nil && own.Segment.Placement.ID == p.ID {
+			d.successor = own
+		}
+	}
 	return &spiedAppender{s.Loglet.Open(p), s.p.w, d}
 }
 
@@ -101,6 +110,10 @@ func (s spy) Committed(t *loop.Task, p loglet.Placement) loglet.Offset {
 	return loglet.Committed(t, s.Loglet, p)
 }
 
+func (s spy) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) ([]loglet.Span, error) {
+	return loglet.Held(t, s.Loglet, p, from)
+}
+
 func (s spy) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	w, d := s.p.w, s.p.w.audit.dossiers[p.ID]
 	if w.audit.isMoved(p) {
@@ -118,11 +131,8 @@ func (s spy) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	return tail, err
 }
 
-func (s spy) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
-	if a := s.p.w.audit; a.truth.Restoring() && a.dossiers[p.ID] != nil {
-		a.dossiers[p.ID].filled = max(a.dossiers[p.ID].filled, length)
-	}
-	return s.Loglet.Fill(t, p, length, source)
+func (s spy) FillUncommitted(t *loop.Task, p loglet.Placement, commit, length loglet.Offset, source loglet.Source) error {
+	return loglet.FillUncommitted(t, s.Loglet, p, commit, length, source)
 }
 
 type spiedAppender struct {
@@ -134,6 +144,14 @@ type spiedAppender struct {
 func (a *spiedAppender) Failing() []string { return loglet.Failing(a.Appender) }
 
 func (a *spiedAppender) Saturated() bool { return loglet.Saturated(a.Appender) }
+
+// takeHeld counts what a loglet has committed, unless its sequencer is still voting.
+func (a *auditor) takeHeld(d *dossier) {
+	if d.held > 0 && (d.successor == nil || !d.successor.Voting()) {
+		d.committed, d.held = d.committed+d.held, 0
+		a.checkCommit(d)
+	}
+}
 
 func (a *spiedAppender) Append(raw []byte, done func(error)) {
 	a.batches = append(a.batches, raw)
@@ -147,8 +165,9 @@ func (a *spiedAppender) Append(raw []byte, done func(error)) {
 	}
 	a.Appender.Append(raw, func(err error) {
 		if err == nil {
-			a.committed++
-			a.w.audit.checkCommit(a.dossier)
+			a.held++
+			a.w.audit.checkSeals(a.dossier)
+			a.w.audit.takeHeld(a.dossier)
 		}
 		done(err)
 	})

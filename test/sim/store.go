@@ -105,7 +105,7 @@ func (c storeClient) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision
 	return revision, err
 }
 
-func (c storeClient) Watch(t *loop.Task, since metastore.Revision, apply func([]metastore.Pair)) error {
+func (c storeClient) Watch(t *loop.Task, since metastore.Revision, apply func([]metastore.Pair) error) error {
 	for {
 		revision, err := loop.Await(t, func(done func(metastore.Revision, error)) {
 			known := since
@@ -118,7 +118,9 @@ func (c storeClient) Watch(t *loop.Task, since metastore.Revision, apply func([]
 			return err
 		}
 		for ; since < revision; since++ {
-			apply(c.History[since])
+			if err := apply(c.History[since]); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -149,7 +151,7 @@ func (o omniscient) Commit(_ *loop.Task, txn metastore.Txn) (metastore.Revision,
 	return o.commit(txn), nil
 }
 
-func (o omniscient) Watch(t *loop.Task, _ metastore.Revision, apply func([]metastore.Pair)) error {
-	o.observe = apply
+func (o omniscient) Watch(t *loop.Task, _ metastore.Revision, apply func([]metastore.Pair) error) error {
+	o.observe = func(pairs []metastore.Pair) { _ = apply(pairs) }
 	return t.Wait(func(func(error)) {})
 }

@@ -70,7 +70,7 @@ func TestATokenOutlivesItsEntry(t *testing.T) {
 
 func TestAForgottenWriterIsNeverAppendedAgain(t *testing.T) {
 	limits := dedup.DefaultLimits
-	limits.Window = time.Second
+	limits.Window, limits.Bytes = time.Second, 64<<10 // It has no room for idle writers.
 	tell(t, setting{limits: limits}, func(s *scenario) {
 		first := s.write(s.n2)
 		_, err := s.checkTail(s.task, s.n2, forever) // The next writer's epoch is above zero.
@@ -158,7 +158,7 @@ func TestASegmentThatEndsInsideItsCheckpointKeepsItsEntriesAndTheCheckpointBefor
 		mend()
 		s.n2.start()
 		s.n3.start()
-		s.awaitSegment(3)
+		s.waitsForTheOperator(s.n3, "the log has been handed over", s.hasOpened(3))
 		s.expect(cut.segment.End.Partial, "the segment has a whole checkpoint")
 		position := last.position()
 		s.expect(s.retry(first, s.n3).Value == 1 && s.retry(last, s.n3).Value == uint64(position), "a retry did not get its first position")

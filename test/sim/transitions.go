@@ -21,6 +21,11 @@ func (w *world) checkTransition(t sequencer.Transition) {
 	if !modelTransitions[spec.Transition{Name: t.Name, From: t.From.String(), To: t.To.String()}] {
 		w.violate("a sequencer went from %v to %v by %s, which is not in spec/states.pml", t.From, t.To, t.Name)
 	}
+	if t.Name == "Decide" {
+		for _, d := range w.audit.proposals {
+			w.audit.takeHeld(d)
+		}
+	}
 	if m, ok := transitionRareEvents[t.Name]; ok {
 		w.reach(m)
 	}

@@ -49,6 +49,25 @@ func TestANodeThatHasLostOnlyItsOwnLinksToALogAdvisesNoLoss(t *testing.T) {
 	})
 }
 
+// An append waits at n5 for as long as the cut lasts, while every other node's are answered at once.
+func TestStatusDoesNotBlameALogForOneNodesLinkToIt(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.swapTo("quorum", "n1", "n2", "n3")
+		n5 := s.machines[4]
+		s.write(n5)
+		s.cutFrom("n5", "n1")
+		s.send(n5)
+		s.trickle(s.n2, 8*time.Second)
+		for _, m := range s.machines {
+			report := s.clusterStatus(m)
+			problems := strings.Join(append(report.Problems, report.Consequences...), "\n")
+			s.expect(!strings.Contains(problems, `"log" does not serve`) && !strings.Contains(problems, "cannot keep up"), "%s says %s", m.name, problems)
+		}
+		s.says(`log "log" takes no appends at n5`, s.n2, s.n3, n5)
+		s.expect(!s.clusterStatus(s.n2).Logs["log"].Stopped, "the log counts as stopped")
+	})
+}
+
 func TestStatusNamesANodeThatCannotReachTheStore(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("", "n3", storeName))

@@ -20,8 +20,6 @@ type deadline struct {
 	began time.Duration
 	// owed is the most that the chains then gave the repairers cause to copy.
 	owed uint64
-	// largest is the size of the largest segment, which a scrub of the archives takes in one turn.
-	largest uint64
 	// copied and scrubbed are what each node had done until then.
 	copied, scrubbed map[*node]uint64
 }
@@ -43,7 +41,6 @@ func (w *world) newDeadline(harmed ...*machine) deadline {
 			if s.End == nil {
 				continue
 			}
-			d.largest = max(d.largest, s.End.Bytes)
 			if !s.Whole || slices.ContainsFunc(s.Placement.AllMembers(), replaceable) {
 				d.owed += s.End.Bytes
 			}
@@ -74,14 +71,13 @@ func (d deadline) enforce(missed func(took time.Duration)) (stop func()) {
 
 // left is how much longer the repairers may take. Beyond upkeepLimit they must not have copied
 // more than was owed, and one must have kept to the full rate for all but livenessLimit.
-// A scrub of the archives counts towards that rate, but only for one turn with each chunk that was copied.
+// A scrub of the archives counts towards that rate, but for no more than half of it.
 func (d deadline) left() time.Duration {
-	const chunk = 1 << 20
 	var all, most uint64
 	for _, m := range d.w.machines {
 		if m.node != nil {
 			copied, scrubbed := m.node.engine.Repairer.Copied-d.copied[m.node], m.node.engine.Repairer.Scrubbed-d.scrubbed[m.node]
-			all, most = all+copied, max(most, copied+min(scrubbed, copied/chunk*d.largest))
+			all, most = all+copied, max(most, copied+min(scrubbed, copied))
 		}
 	}
 	limit := upkeepLimit

@@ -43,17 +43,35 @@ func TestTwoQuietReplicasThatAreCutOffAcknowledgeNothing(t *testing.T) {
 	}
 }
 
-func TestTwoBusyReplicasThatAreCutOffStopWithinTwoTicks(t *testing.T) {
+func TestTwoBusyReplicasThatAreCutOffAcknowledgeNothing(t *testing.T) {
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		for range 30 {
 			s.write(s.n1)
 		}
 		s.drop(messages("vouch.keep", "", ""))
-		cut := s.now
-		s.expect(s.send(s.n1).answered(), "a busy replica waited for its witnesses")
-		for s.send(s.n1).answered() {
-			s.expect(s.now-cut < 2*vouch.Tick+25*time.Millisecond, "appends are still acknowledged")
-		}
+		a := s.send(s.n1)
+		s.wait(time.Second)
+		s.expect(!a.answered(), "an append was acknowledged that no witness had heard of")
+	})
+}
+
+// A segment names n2's new incarnation before that has read the metadata store, and so before it could choose its witnesses.
+func TestFourOfFiveServeThoughAReplicaDiesAgainAsItStarts(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.n2.kill()
+		mend := s.drop(messages("", storeName, "n2"))
+		s.n2.start()
+		s.wait(3 * time.Second)
+		s.swapTo("quorum", "n1", "n2", "n3")
+		last := s.write(s.n1)
+		open := s.chain().Open()
+		s.expect(open.Placement.On("n2").Members[0].Incarnation == s.n2.node.engine.Incarnation, "the segment does not name n2's new incarnation")
+		s.n1.cutPower()
+		s.n2.cutPower()
+		mend()
+		s.n2.start()
+		s.soon(5*time.Second, "the log has been handed over", s.hasOpened(open.Number+1))
+		s.expect(s.retry(last, s.n3).Value == 1, "the last entry was lost")
 	})
 }
 

@@ -92,9 +92,8 @@ func (w *world) drawSwapRequest() chain.SwapRequest {
 func (l *workload) write(t *loop.Task) {
 	var w *writer
 	for m := l.anyMachine(); !l.stopping; {
-		// A writer without an epoch is safe only within the window, which a fault must then not outlast.
 		if brief := l.plan.Limits.Window < forever; w == nil || w.expired || l.chance(0.05) || brief && l.chance(0.3) {
-			w = l.newWriter(brief || l.chance(0.8))
+			w = l.newWriter(l.chance(0.8))
 			w.forgetful, w.pipelined, w.token.Named = l.chance(0.5), l.chance(0.7), w.token.Named || l.chance(0.3)
 		}
 		for range 1 + l.IntN(l.plan.Window) {

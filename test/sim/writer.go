@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -171,7 +172,8 @@ func (c *client) deliver(t *loop.Task, m *machine, timeout time.Duration, record
 	_, err := askLog(t, c, m, timeout, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
 		var news loop.Signal
 		out := 0
-		for part := range slices.Chunk(records, 1+c.IntN(max(2, len(records)/4))) {
+		size := 1 + c.IntN(max(2, len(records)/4))
+		for part := range slices.Chunk(records, min(size, cmp.Or(c.perRequest, size))) {
 			out++
 			n.owed++
 			n.engine.Gateway.Append(log, slices.Clone(part), func(answers []dedup.Answer, err error) {

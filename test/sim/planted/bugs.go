@@ -89,7 +89,7 @@ var bugs = []bug{
 
 	// Relays.
 	{"relay-answers-for-the-chain", "", []edit{
-		{"internal/loglets/quorum/append.go", "timeouts.Write, a.onAnswer(path[0], b))", "timeouts.Write, func(r *openReply, err error) { for _, s := range path { a.onAnswer(s, b)(r, err) } })"},
+		{"internal/loglets/quorum/append.go", "a.writeTimeout(), a.onAnswer(path[0], b))", "a.writeTimeout(), func(r *openReply, err error) { for _, s := range path { a.onAnswer(s, b)(r, err) } })"},
 	}},
 	{"early-batch-is-written", "", []edit{
 		{replica, "	case req.From > c.next:\n", "case false:\n"},
@@ -110,21 +110,42 @@ var bugs = []bug{
 		{"internal/storage/disk/extents.go", "s.vanished[id] = true", ""},
 	}},
 	{"older-sealed-copy-unnoticed", "", []edit{
-		{"internal/control/repair/scrub.go", "k.suspect(h.copy) // Its files", "if !unnamed[h.copy] { k.suspect(h.copy) } // Its files"},
+		{"internal/control/repair/scrub.go", "if !h.Chain.Recovering() {", "if !h.Chain.Recovering() && !slices.Contains(copies, h.copy) {"},
 	}},
 	{"restarts-hide-a-rollback", "", []edit{
 		{"internal/cluster/vouch/counter.go", "&& h[0].Boot < compared", ""},
 	}},
 
 	// A death during a restart.
-	{"only-the-group-vouches", "", []edit{
-		{"internal/cluster/vouch/witness.go", " || w.state.Proven(incarnation)", ""},
+	{"no-quorum-vouches", "", []edit{
+		{"internal/cluster/vouch/verdict.go", " || l.Proven(incarnation)", ""},
 	}},
 	{"dead-replica-stays-in-the-segment", "", []edit{
 		{"internal/control/controller/assess.go", "len(absent) > 0 &&", "false &&"},
 	}},
 	{"clean-stop-ignores-a-dead-replica", "", []edit{
 		{"internal/engine/engine.go", "e.sharesWith(absent)", "e.sharesWith(nil)"},
+	}},
+
+	// An older disk.
+	{"stale-count-vouches", "BUG_STALE_COUNT_VOUCHES", []edit{
+		{tally, "a == Unrefuted && absent+1 < need", "a == Unrefuted"},
+	}},
+	{"absent-partner-is-excused", "BUG_DOWN_NODE_ATTESTS", []edit{
+		{"internal/cluster/vouch/verdict.go", "len(absent) > 0 && 1+len(absent) >= g.Majority", "len(absent) >= g.Majority"},
+		{tally, "a == Unrefuted && absent+1 < need", "a == Unrefuted"},
+	}},
+	{"uncompared-disk-is-sound", "BUG_UNCOMPARED_IS_SOUND", []edit{
+		{tally, " && r.Assurance != Unsure {", " {"},
+	}},
+	{"count-before-the-sync", "BUG_COUNT_BEFORE_SYNC", []edit{
+		{"internal/cluster/vouch/acknowledge.go", "count := w.state.NextCount()", "count := w.state.NextCount() - 1"},
+	}},
+	{"restarted-replica-stays-in-the-segment", "", []edit{
+		{"internal/control/controller/assess.go", `name != "" && s.Witnesses() == 0`, `name != "" && false`},
+	}},
+	{"witnesses-are-not-inherited", "", []edit{
+		{"internal/cluster/vouch/quorum.go", "if !found.Stranded {", "if false {"},
 	}},
 
 	// The quorum of witnesses.
@@ -171,6 +192,15 @@ var bugs = []bug{
 	{"lost-successor-is-empty", "BUG=LOST_IS_EMPTY", []edit{
 		{successor, " && replaced.AcceptedEnd != nil\n\t\tif err == nil || givenUp {", " && replaced.AcceptedEnd != nil\nif err == nil || errors.Is(err, ErrUnended) {"},
 	}},
+	{"answer-without-vote", "BUG=ANSWER_WITHOUT_VOTE", []edit{
+		{sequencer, "if s.voting {", "if false {"},
+	}},
+	{"guard-votes-twice", "BUG=VOTE_TWICE", []edit{
+		{"internal/control/handover/guard.go", "req.Vote.Attempt > d.votes", "req.Vote.Attempt >= d.votes"},
+	}},
+	{"stand-in-at-any-boundary", "", []edit{
+		{"internal/log/sequencer/handover.go", " = !undecided && ", " = "},
+	}},
 	{"begin-is-dropped", "BUG=TESTS_FINAL_BEGIN", []edit{
 		{successor, "} else if end.Offset == 0 {", "} else if end.Offset >= 0 {"},
 	}},
@@ -185,14 +215,14 @@ var bugs = []bug{
 	}},
 	{"tail-before-begin", "BUG=TAIL_BEFORE_BEGIN", []edit{
 		{commitPoint, " || !s.is(Open, Draining, Failed) {", " || s.protocol == nil {"},
-		{"internal/log/sequencer/calls.go", "tailMethod.Call(t, e, log.Chain.Open().Sequencer, to,", "tailMethod.Call(t, e, log.Target().Sequencer, &address{log.Name(), log.Target().ID},"},
+		{"internal/log/sequencer/calls.go", "cmp.Or(log.StandIn, log.Chain.Open())", "cmp.Or(log.StandIn, log.Target())"},
 	}},
 	{"begin-during-seal", "BUG=BEGIN_DURING_SEAL", []edit{
 		{seal, "	if err := q.repair(t, p, reports, floor, tail); err != nil {", "q.endpoint.Go(func(t *loop.Task) { _ = q.repair(t, p, reports, floor, tail) })\nif err != nil {"},
 	}},
 	{"table-past-the-end", "BUG=TABLE_PAST_END", []edit{
 		{"internal/log/sequencer/handover.go", "			if undecided {", "if false {"},
-		{"internal/log/sequencer/dedupstate.go", " && l.at.Compare(end) <= 0", ""},
+		{"internal/log/sequencer/dedupstate.go", " || l.at.Compare(end) > 0", ""},
 	}},
 	{"part-of-a-checkpoint-is-empty", "BUG=PART_IS_EMPTY", []edit{
 		{"internal/log/virtuallog/log.go", "	return last[0].End(), nil", "if last[0].End().Partial { return s.Beginning(), nil }\nreturn last[0].End(), nil"},
@@ -349,7 +379,7 @@ var bugs = []bug{
 		{"internal/log/dedup/table.go", "w.keep(min(keep, t.limits.Answers))", "if t.Len() > 2 { keep = 1 }; w.keep(min(keep, t.limits.Answers))"},
 	}},
 	{"full-table-evicts-writers", "", []edit{
-		{"internal/log/dedup/table.go", "for idle(t.unnamed.oldest) {", "for idle(t.unnamed.oldest) || t.unnamed.bytes > t.limits.Bytes/4 {"},
+		{"internal/log/dedup/table.go", "for idle(t.unnamed.oldest) &&", "for t.unnamed.bytes > t.limits.Bytes/4 || idle(t.unnamed.oldest) &&"},
 	}},
 	{"pipeline-goes-on", "", []edit{
 		{"internal/log/dedup/draft.go", "case r.PipelineStart < stoppedBelow:", "case false:"},
@@ -400,7 +430,7 @@ var bugs = []bug{
 		{"internal/meta/metastore/cursors.go", "if floor == log.floor.position {", "if true {"},
 	}},
 	{"cursors-written-blindly", "", []edit{
-		{"internal/meta/metastore/cursors.go", "s.kv.Commit(t, txn)", "s.kv.Commit(t, Txn{Then: txn.Then})"},
+		{"internal/meta/metastore/cursors.go", "s.commitChecked(t, txn)", "s.commitChecked(t, Txn{Then: txn.Then})"},
 	}},
 	{"late-cursor-change-lands", "", []edit{
 		{"internal/meta/metastore/cursors.go", "case old.revision > began:", "case false:"},
@@ -428,7 +458,7 @@ var bugs = []bug{
 
 	// When a handover begins.
 	{"a-read-proves-the-store", "", []edit{
-		{successor, "d.logs.Store.CheckWritable(t)", "d.logs.Store.Sync(t)"},
+		{successor, "return d.logs.Store.CheckWritable(t)", "return d.logs.Store.Sync(t)"},
 	}},
 	{"a-swap-is-not-tried-first", "", []edit{
 		{"internal/control/controller/preflight.go", "c.Swap.ID != s.preflight.passed", "false"},
@@ -440,6 +470,9 @@ var bugs = []bug{
 	}},
 	{"etcd-member-keeps-its-membership-on-an-older-disk", "", []edit{
 		{"node/datadir.go", "{&m.Members, &m.Etcd.Members}", "{&m.Members}"},
+	}},
+	{"member-has-no-floor", "", []edit{
+		{"internal/meta/etcd/gate.go", "return log.Compare(g.floor.Last) < 0", "return false"},
 	}},
 
 	// Moves.
@@ -481,13 +514,20 @@ var bugs = []bug{
 	}},
 	{"intact-entries-are-given-up-unsaved", "", []edit{
 		{"internal/recovery/walk.go", "	w.recordUnproven()\n", ""},
+		{"internal/control/repair/unproven.go", "if end >= to || s.Unplaced() {", "if true {"},
 	}},
 	{"restore-does-without-two-machines", "", []edit{
 		{"internal/recovery/missing.go", "len(missing) != 1", "len(missing) == 0 || len(missing) > 2"},
 		{"internal/recovery/missing.go", "return name == missing })", "return name == missing || e.answered[name] == nil })"},
 	}},
 	{"restore-does-without-the-only-replica", "", []edit{
-		{"internal/recovery/missing.go", " || !w.replicated(last.description)", ""},
+		{"internal/recovery/missing.go", " || !w.replicated(last.description) && w.mayHaveGoneOnAlone(&last.description.Segment)", ""},
+	}},
+	{"only-replica-moves-unannounced", "", []edit{
+		{"internal/recovery/lone.go", "if next.Layout.Replicas > 1 {", "if true {"},
+	}},
+	{"seal-misses-what-a-restore-copied", "", []edit{
+		{"internal/recovery/missing.go", "return w.replicate(last, original, a, commit, tail)", "return nil"},
 	}},
 	{"restore-believes-an-unvouched-disk", "", []edit{
 		{"internal/recovery/missing.go", "!r.witness.Intact(req.Roster)", "false"},
@@ -496,7 +536,7 @@ var bugs = []bug{
 		{"internal/recovery/missing.go", "max(w.head.Attempts, w.e.epoch<<epochShift)", "w.head.Attempts"},
 	}},
 	{"second-restore-takes-back-an-entry", "", []edit{
-		{"internal/recovery/missing.go", "w.reopening && w.leavesOutBatches(last)", "false"},
+		{"internal/recovery/missing.go", "case !w.tookOver(last):", "case false:"},
 	}},
 	{"restore-does-not-wait-for-the-last-node", "", []edit{
 		{"internal/recovery/missing.go", "r.Since(r.lastAnswer) < lateNodeTimeout", "false"},
@@ -520,7 +560,7 @@ var bugs = []bug{
 		},
 	}},
 	{"rebuilt-tail-stays-on-one-copy", "", []edit{
-		{"internal/recovery/tail.go", "err = w.replicate(last, a, tail.Offset)", "_ = w.replicate"},
+		{"internal/recovery/tail.go", "err = w.replicate(last, last.Placement, a, end.Offset, tail.Offset)", "_ = w.replicate"},
 	}},
 	{"rebuild-revives-a-deleted-log", "", []edit{
 		{"internal/recovery/evidence.go", "	if l.deletedAt == nil {", "if true {"},
@@ -680,6 +720,7 @@ var onlyFaults = map[string]string{
 
 	"etcd-member-founds-on-an-empty-disk":               "etcd-wipe",
 	"etcd-member-keeps-its-membership-on-an-older-disk": "etcd-roll-back",
+	"member-has-no-floor":                               "etcd-roll-back",
 
 	"node-runs-on-anothers-segments":    "swap-volumes",
 	"member-runs-on-anothers-data":      "copy-member",

@@ -40,7 +40,7 @@ func init() {
 			{"replica/gap.go", "	c := &crossing[R]{", "r.mu.Lock()\nr.Position = next\nr.mu.Unlock()\nif next > 0 {\nreturn nil\n}\nc := &crossing[R]{"},
 		}},
 		{"damaged-snapshot-is-final", "", []edit{
-			{"replica/restore.go", "errors.Is(err, ErrWrongSnapshot) && !errors.Is(err, errWrongDigest) && !slices.Contains(held.foreign, position) {\n\t\t\tbreak", "true {\nbreak"},
+			{"replica/restore.go", "errors.Is(failure, errWrongDigest):\n\t\t\terr = failure", "errors.Is(failure, errWrongDigest):\nreturn failed, failure"},
 		}},
 		{"snapshot-store-is-shared", "", []edit{
 			{"replica/store.go", "h.Point.LogID != r.logID {", "h.Point.LogID != r.logID && false {"},

@@ -228,7 +228,7 @@ func (m *Member) Launch() (err error) {
 		if err != nil {
 			return err
 		}
-		options = append(options, grpc.Creds(credentials.NewTLS(secure)))
+		options = append(options, configdb.Creds(credentials.NewTLS(secure)))
 	}
 	if m.listener, err = m.listen(); err != nil {
 		return err

@@ -58,7 +58,7 @@ func RunEtcd(t testing.TB, config *embed.Config) *kubernetes.Client {
 	if !config.ClientTLSInfo.Empty() {
 		secure, err := config.ClientTLSInfo.ServerConfig()
 		require.NoError(t, err)
-		options = append(options, grpc.Creds(credentials.NewTLS(secure)))
+		options = append(options, configdb.Creds(credentials.NewTLS(secure)))
 		settings.TLS, err = config.ClientTLSInfo.ClientConfig()
 		require.NoError(t, err)
 	}

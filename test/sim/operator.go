@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"regexp"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+var vouchAdvice = regexp.MustCompile(`switchyard node vouch (n\d+)`)
+
+// vouchAsTold is an operator who reads the status at a machine, and gives their word for each node that it names.
+// They never lie: a disk that has lost anything gets no word. It returns how many did.
+func (w *world) vouchAsTold(t *loop.Task, at *machine) (given int) {
+	problems, _ := ask(t, at, 5*time.Second, func(t *loop.Task, n *node) ([]string, error) { return n.engine.Problems(t), nil })
+	for _, problem := range problems {
+		for _, advice := range vouchAdvice.FindAllStringSubmatch(problem, -1) {
+			if m := w.machine(advice[1]); !m.lossy && w.vouchFor(t, at, m) == nil {
+				given++
+			}
+		}
+	}
+	return given
+}
+
+// vouchFor runs 'switchyard node vouch' through a machine.
+func (w *world) vouchFor(t *loop.Task, at, m *machine) error {
+	w.tracef(Outline, "operator", "vouches for %s", m.name)
+	w.reach(VouchedByHand)
+	_, err := ask(t, at, 2*time.Second, func(t *loop.Task, n *node) (any, error) { return nil, vouch.ByHand(t, n.engine.Endpoint, m.name) })
+	return err
+}
+
+// keepVouching has that operator look at the status every second, until the task is cancelled.
+func (w *world) keepVouching(machines []*machine) *loop.Task {
+	return w.outside.loop.Go(func(t *loop.Task) {
+		for {
+			t.Sleep(time.Second)
+			w.vouchAsTold(t, pick(w.dice, machines...))
+		}
+	})
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// shareLinks gives each machine one link of so many bytes a second for its large frames. As in the mesh, those for
+// a peer are dealt over four connections, which share the link evenly, so a small batch may overtake a large one.
+func (s *scenario) shareLinks(rate int) {
+	const connections, large, tick = 4, 16 << 10, time.Millisecond
+	type connection struct {
+		from, to string
+		frames   []*message
+		// sent is how much of the first frame has left, and backlog how much of them all has not.
+		sent, backlog int
+	}
+	var all []*connection
+	for _, from := range s.machines {
+		for _, to := range s.machines {
+			for range connections {
+				all = append(all, &connection{from: from.name, to: to.name})
+			}
+		}
+	}
+	s.mending(s.net.addRule(func(m *message) bool {
+		first := slices.IndexFunc(all, func(c *connection) bool { return c.from == m.from && c.to == m.to })
+		if first < 0 || m.from == m.to || m.frame.Size() < large {
+			return false
+		}
+		c := all[first]
+		if m.method == "quorum.append" {
+			c = slices.MinFunc(all[first:first+connections], func(a, b *connection) int { return a.backlog - b.backlog })
+		}
+		c.frames, c.backlog = append(c.frames, m), c.backlog+m.frame.Size()
+		return true
+	}))
+	s.task.Every(tick, func() {
+		busy := map[string]int{}
+		for _, c := range all {
+			busy[c.from] += min(len(c.frames), 1)
+		}
+		for _, c := range all {
+			if len(c.frames) == 0 {
+				continue
+			}
+			share := rate / int(time.Second/tick) / busy[c.from]
+			if c.sent += share; c.sent >= c.frames[0].frame.Size() {
+				s.net.deliverAfter(0, c.frames[0])
+				c.backlog, c.frames, c.sent = c.backlog-c.frames[0].frame.Size(), c.frames[1:], 0
+			}
+		}
+	})
+}
+
+// Every link is alike and no node has failed, so no handover can help.
+func TestAnOverloadOfSlowLinksCausesNoHandover(t *testing.T) {
+	overloadLinks(t, 100_000_000/8, 24)
+}
+
+func TestAnOverloadOfVerySlowLinksDrains(t *testing.T) {
+	if knownbug.Open(t, "overload-collapse") {
+		return
+	}
+	overloadLinks(t, 10_000_000/8, 4)
+}
+
+// overloadLinks has each machine append so many MiB at once, over links of so many bytes a second.
+func overloadLinks(t *testing.T, rate, each int) {
+	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
+		s.shareLinks(rate)
+		before, began := s.chain().Open().Number, s.now
+		var floods []*loop.Task
+		for _, m := range s.machines {
+			floods = append(floods, s.inBackground(func(t *loop.Task) error { return (&scenario{client: s.client, task: t}).flooding(m, each) }))
+		}
+		s.soon(2*time.Minute, "the backlog has drained", func() bool { return !slices.ContainsFunc(floods, (*loop.Task).Running) })
+		handovers := s.chain().Open().Number - before
+		s.expect(handovers == 0, "%d MiB took %v, and %d handovers", each*len(floods), s.now-began, handovers)
+	})
+}
