@@ -41,7 +41,7 @@ func TestTutorial(t *testing.T) {
 
 func TestHTTP(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.Start(t, localcluster.Config{Nodes: 4})
+	cluster := localtest.Start(t, localcluster.Config{Nodes: 4, NodeArgs: localtest.NoFalseFailovers})
 	follow(t, []string{"NODE=" + cluster.Node("n2").HTTP}, strings.NewReplacer(), "api.md")
 }
 
@@ -84,7 +84,7 @@ func TestManifestsUseRealFlags(t *testing.T) {
 
 func TestLinksLeadSomewhere(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]*))?\)`)
-	for _, pattern := range []string{"../*.md", "../*/*.md", "../journal/runs/*.md"} {
+	for _, pattern := range []string{"../*.md", "../*/*.md", "../journal/*/*.md"} {
 		documents, err := filepath.Glob(pattern)
 		require.NoError(t, err)
 		for _, document := range documents {
@@ -181,10 +181,15 @@ func run(t *testing.T, env []string, script string) (dir, stdout, stderr string)
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-eo", "pipefail", "-c", "exec >stdout 2>stderr\n"+script)
 	shell.Dir, shell.SysProcAttr = dir, &syscall.SysProcAttr{Setpgid: true}
-	shell.Env = append([]string{"PATH=" + bin + ":" + os.Getenv("PATH"), "MACHINES=" + dir}, env...)
+	shell.Env = append([]string{"PATH=" + bin + ":" + os.Getenv("PATH"), "MACHINES=" + dir, "GORACE=log_path=" + filepath.Join(dir, "race")}, env...)
 	require.NoError(t, shell.Start())
 	_ = shell.Wait() // A failure shows as a block that did not finish.
 	_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL)
+	races, err := filepath.Glob(filepath.Join(dir, "race.*"))
+	require.NoError(t, err)
+	for _, report := range races {
+		t.Errorf("a process that the document started has a data race:\n%s", read(t, report))
+	}
 	return dir, read(t, filepath.Join(dir, "stdout")), read(t, filepath.Join(dir, "stderr"))
 }
 

@@ -18,13 +18,14 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 
 ## What is left open
 
+The [bugs](#the-bugs) are at the end of this page. Beside those:
+
 - **[The large log](runs/large-log.md) has been read back from end to end only at 18 GB, on one machine.** The run at full size lost eight machines to its host, and should be repeated.
 - Twelve readers on separate machines [do not keep up at peak](fan-out.md), and on steady links of a gigabit they [lag eight times as much](fan-out.md#capped-links-again-on-one-machine) as with the tree. On a machine that is short of processor time, one that is far behind [may not catch up](fan-out.md#limits) until the load falls.
 - With 60,000 clients [the targets for latency and CPU are missed](many-connections.md#the-headline-benchmark), a blackout's backlog [drains slowly on slow storage](many-connections.md#what-limits-it), and a stream's request [may wait unread for seconds](queued-streams.md#a-backlog-that-did-not-drain).
 - At peak a failover [misses its target](failure-detection.md#the-release) by a few milliseconds, and a reader now and then falls a second or two behind in one. Twenty calm minutes have not been run since the votes last changed.
-- With some links cut, a client of several logs [may go back and forth](runs/promises-on-separate-machines.md#the-fifth-round), and `status` may say that a log does not serve when only one node cannot reach it.
 - Two ways of leaving a node under partial cuts are new, and were tried with a few thousand clients and not 60,000: moving to a node that is only in touch, and a tail check that fails after a second. A swap that stays pending keeps heavy writers' spares away from the standby.
-- Several tests [fail on a machine that is busy with other work](runs/relaxed-checks.md#before-the-release), some because they allow for no false failover.
+- [The suite](runs/suite.md#fourteen-that-failed-now-and-then) still has checks that never run, and simulated scenarios that pass only with some seeds.
 - A flood within a principal's share, or of TLS handshakes, [can triple another log's p99](admission.md).
 
 ## By subject
@@ -152,6 +153,8 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 | [A large log](runs/large-log.md) | 265 GB in 3,700 segments, through the loss of one machine and then of eight, and a scaled repeat that was read back whole |
 | [Separate machines](runs/separate-machines.md) | What changes when links cost something, and power really goes |
 | [The promises, on separate machines](runs/promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
+| [The promises, checked again](runs/promises-again.md) | Every scenario on fresh seeds, and a second harness |
+| [The promises, after the fixes](runs/promises.md) | Every run of the two recorders, what broke, and what nobody checked |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |
 | [Visible on all](runs/visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
 | [The deployments](runs/deployments.md) | What happened under systemd, Podman, Compose, a Kubernetes API server and Ceph |
@@ -159,4 +162,162 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 | [Checks that had been relaxed](runs/relaxed-checks.md) | A second reader's verdict on each, and the bounds that were put back |
 | [The suite](runs/suite.md) | Few clusters at once, and what a starved machine exposed |
 | [The sweep](runs/sweep.md) | 210,000 seeds, `verify` and the planted bugs after the new handover, and what is still open |
+| [The sweep after older disks](runs/sweep-after-older-disks.md) | 20,000 seeds that put a disk back to any moment, and attacks on real processes |
 | [First use](runs/first-use.md) | Where a newcomer stumbled, on one machine and on five |
+| [What 0.1.0 admitted](runs/admitted.md) | Each limit that its documents listed, and whether it was a bug |
+
+## The bugs
+
+A review of `66ff66f` listed 97 bugs, and more were found while those were fixed. Each has a page: how it showed, its cause, the fix, its tests and what the fix cost.
+Those that are not fixed are the README's [known issues](../README.md#known-issues).
+
+| What a user saw | Which | State |
+|---|---|---|
+| [One node on an older copy of its directory loses acknowledged entries, and forks Raft](bugs/older-disk-decides.md) | LIM1, a loss | Fixed |
+| [After 64 restarts of a replica, four of five nodes wait for an operator](bugs/restarts-forget-witnesses.md) | Found later, a hang | Fixed |
+| [One of two voters is gone, and `status` names no way out](bugs/status-names-no-restore.md) | Found later, a broken promise | Fixed |
+| [A replica whose disk loses its last moments cuts acknowledged entries off the log](bugs/disk-loses-last-writes.md) | LIM2, a loss | Fixed |
+| [A member of the `etcd` protocol whose disk loses its last write loses an acknowledged entry](bugs/raft-member-loses-last-write.md) | LIM2, Raft's half, a loss | Fixed |
+| [A member that joins an idle cluster never gets its vote](bugs/idle-learner.md) | Found later, a hang | Fixed |
+| [A disk that the other nodes could refute decides a tail, if every replica answers](bugs/unvouched-disk-decides.md) | LIM3, a loss | Fixed |
+| [Five nodes are shut down in turn, and four of them never start again](bugs/store-shrinks-to-two.md) | LIM5, a hang | Fixed |
+| [On three nodes, one was cut off and another dies, and the two that are left do not serve](bugs/three-nodes-shrink-to-two.md) | LIM5 on three or four nodes, a hang | **Open** |
+| [Nodes take another cluster's etcd for their own metadata store, and delete data on its word](bugs/foreign-store.md) | STOR1, a loss | Fixed |
+| [A late retry with a token landed a second time](bugs/late-retry-lands-twice.md) | LIM4, a wrong answer | Fixed |
+| [A named writer that renewed its epoch repeated a token of its earlier run](bugs/renewed-epoch-replays.md) | Found later, a wrong answer | Fixed |
+| [A change that a client had retried elsewhere was made again later, and destroyed entries](bugs/late-change.md) | CLT1, a loss | Fixed |
+| [One call deleted two logs](bugs/change-made-twice.md) | Found by a tester, a loss | Fixed |
+| [An operator's own etcd goes back, the nodes believe it, and positions are given twice](bugs/own-etcd-goes-back.md) | LIM6, a loss | Fixed |
+| [One flipped bit in one embedded etcd member trims a log, or is spread to every copy](bugs/member-bit-rot.md) | STOR3, a loss | Fixed |
+| [One damaged etcd member stops a node, says that a key is absent, or applies a write alone](bugs/damaged-member-answers.md) | Found later, a loss | Fixed |
+| [On six nodes, a disk that remembers an earlier five voters forks the metadata store](bugs/older-disk-earlier-voters.md) | Found later, a loss | Fixed |
+| [A bad block is never repaired, and status stays healthy](bugs/bad-block-not-repaired.md) | STOR5, leading to a loss | Fixed |
+| [Giving up one damaged batch destroys the intact rest of its segment](bugs/loss-drops-intact-entries.md) | LIM8, a loss | Fixed |
+| [`accept-loss` on the `etcd` protocol gives up entries that a running member has](bugs/etcd-accept-loss.md) | CORE1, a loss | Fixed |
+| [A directory that is not shared becomes an archive, and `accept-loss` gives up what other nodes can read](bugs/unshared-archive.md) | STOR11, a loss | Fixed |
+| [One boot of most nodes without their `segments` volume ends the metadata store for good](bugs/late-volume.md) | STOR8, a loss | Fixed |
+| [After a restore that left a machine out, nothing is scrubbed](bugs/no-scrub-after-restore.md) | STOR10, leading to a loss | Fixed |
+| [A restore that loses a machine while it copies the last batches leaves the log stuck](bugs/false-commit-point.md) | CORE3, a wrong answer and a hang | Fixed |
+| [A batch that was in the log failed with an error that matched `ErrStopped`](bugs/landed-batch-reported-stopped.md) | CLT5, a wrong answer | Fixed |
+| [An HTTP request that was never served was answered `200 OK`](bugs/http-ok-for-unserved.md) | CLT6, a wrong answer | Fixed |
+| [Over HTTP/1.0, a read that was cut short looked whole](bugs/http-read-cut-short.md) | CLT7, a wrong answer | Fixed |
+| [An HTTP reader that resumed was given the entries of the next log of the name](bugs/http-resume-in-next-log.md) | CLT8, a wrong answer | Fixed |
+| [A late swap silently undoes one that was confirmed](bugs/late-swap-undoes-swap.md) | CORE7, a wrong answer | Fixed |
+| [`archive` and `migrate` report success when another command has replaced their move](bugs/move-reports-anothers-success.md) | Found by a tester, a wrong answer | Fixed |
+| [Of two `log policy` commands at once, one undoes the other](bugs/policy-update-lost.md) | Found by a tester, a loss | Fixed |
+| [An accepted loss forgets a fence that was raised before the lost positions](bugs/loss-forgets-fence.md) | CORE8, a wrong answer | Fixed |
+| [A restore undoes a trim that was acknowledged](bugs/restore-undoes-trim.md) | LIM7, a wrong answer | Fixed |
+| [A restore takes cursors back to the backup or loses them, and a trim can then pass a reader](bugs/restore-loses-cursors.md) | A1.17, a loss | Fixed |
+| [A restore forgets a log that was made in the cluster's first moments](bugs/restore-forgets-first-log.md) | LIM9, a loss | Fixed |
+| [A rehearsal can become an archive's owner, and a deletion can land after a takeover](bugs/archive-ownership.md) | A1.22, a loss | Fixed |
+| [Some restores with one machine missing wait until an operator gives entries up](bugs/repeated-restores-wait.md) | A2.9, a loss | Fixed |
+| [After an accepted loss, a plain `Append` could get `EXPIRED` at once](bugs/expired-after-loss.md) | SUITE4, a wrong answer | Fixed |
+| [`status --wait` passes a restarted node that has lost its copies](bugs/status-before-audit.md) | STOR13, a wrong answer | Fixed |
+| [Under a partial cut `status` says that a log does not serve, while it does](bugs/status-false-outage.md) | REC7, a wrong answer | Fixed |
+| [With a few locks contended at once, no waiter on that replica is granted its lock again](bugs/lock-deadlock.md) | DB1, a hang | Fixed |
+| [A lock has two holders after a cut mends](bugs/lock-two-holders.md) | DB5, a wrong answer | Fixed |
+| [A lock of etcd's client recipes has two holders after a cut mends](bugs/client-recipe-frees-lock.md) | Found beside DB5, a wrong answer | **Partly fixed** |
+| [After two `Lock` calls were given up at a cut-off replica, nobody can get the lock](bugs/lock-nobody-holds.md) | Found later, a hang | Fixed |
+| [A policy that limits cursors trims a database's log past its newest snapshot](bugs/trim-passes-snapshot.md) | DB8, a loss | Fixed |
+| [A rehearsal's snapshot stops the live database, or silently replaces it](bugs/rehearsal-snapshots.md) | DB2, a loss, a wrong answer and a crash | Fixed |
+| [Healthy replicas take acknowledged writes back, long after a loss that they had passed](bugs/writes-beyond-gap-taken-back.md) | DB4, a loss | Fixed |
+| [Replicas exit when a restore voids their access token, with writes that only they held](bugs/replica-exits-without-token.md) | DB3, a loss | Fixed |
+| [Replicas that stopped an entry apart keep none of what the log has lost](bugs/replicas-one-entry-apart.md) | DB9, a loss | Fixed |
+| [A replica that starts from a copy of another's snapshots has no cursor, and a trim destroys the database](bugs/replica-without-cursor.md) | Found later, a loss | Fixed |
+| [A replica of a deleted log trims the next log of that name](bugs/replica-trims-next-log.md) | Found later, a loss | Fixed |
+| [The skip that an error asks for takes acknowledged commands away](bugs/raftfsm-blames-batch.md) | DB12, a loss | Fixed |
+| [The Raft example loses an acknowledged append when a server returns with an empty disk](bugs/raftloglet-wiped-server.md) | DB11, a loss | Fixed |
+| [A replica runs out of memory while the snapshot store hangs](bugs/hung-snapshot-store.md) | DB6, a crash | Fixed |
+| [One transaction stops every replica, and again at every start](bugs/slow-transaction.md) | DB7, a hang | Fixed |
+| [A lease ends sooner than TimeToLive said, never ends, or misses its grace](bugs/lease-clocks.md) | DB10, a wrong answer, a hang and a broken promise | Fixed |
+| [After a network outage a lease ends before its holder's replica has connected again](bugs/lease-ends-before-reconnection.md) | Found later, a broken promise | Fixed |
+| [A lease ends while full disks keep its holder from renewing](bugs/lease-expires-beside-renewal.md) | DB17, a wrong answer | Fixed |
+| [An observer at a replica that is cut off keeps the old leader](bugs/observer-keeps-old-leader.md) | DB13, a wrong answer | Fixed |
+| [Revisions are reused after a loss that takes the import, and a request for progress gets no answer](bugs/revisions-reused.md) | DB16, a wrong answer and a broken promise | Fixed |
+| [One unreadable snapshot makes the whole store useless](bugs/unreadable-snapshot.md) | DB14, a hang | Fixed |
+| [A damaged snapshot beyond a gap keeps new replicas from starting](bugs/damaged-snapshot-beyond-gap.md) | DB15, a hang | Fixed |
+| [A stranger sends 1.2 MB, and a node or a database replica grows past 1.5 GiB](bugs/unread-refusals.md) | SEC1, a crash | Fixed |
+| [A database's certificate passes for a member of the metadata store, and writes any key](bugs/database-certificate-as-member.md) | SEC3, access | Fixed |
+| [A log's name with a slash leaves a node unable to read the metadata store](bugs/slash-in-log-name.md) | SEC2, a hang | Fixed |
+| [Strangers at the ports between nodes stop the metadata store, or hold 1.7 GiB](bugs/strangers-at-peer-ports.md) | SEC7, a hang and a crash | Fixed |
+| [Any access token makes a node hold 2 GiB by compressed requests](bugs/compressed-requests.md) | SEC4, a crash | Fixed |
+| [Errors that are never read take a node far beyond `--memory`](bugs/errors-quote-long-names.md) | SEC5, a crash | Fixed |
+| [Padded appends to a stuck log take a node far beyond `--memory`](bugs/padded-appends.md) | SEC11, a crash | Fixed |
+| [Idle strangers lock out new clients and `/livez`](bugs/idle-strangers.md) | SEC8, a hang | Fixed |
+| [One reader's slow bodies get other principals' HTTP appends refused](bugs/slow-http-bodies.md) | SEC9, a broken promise | Fixed |
+| [The deduplication tables of many logs pass `--memory`, and again after a restart](bugs/deduplication-memory.md) | SEC10, a crash | Fixed |
+| [Nothing bounds the logs that the admin of a prefix makes](bugs/unbounded-logs.md) | SEC14, a crash | Fixed |
+| [A `db-read` token's watches take an empty replica to 2 GB](bugs/watches-fill-replica.md) | SEC12, a crash | Fixed |
+| [A web page can use a database that has no certificates](bugs/web-page-uses-database.md) | SEC13, access | Fixed |
+| [A node that is cut off from the metadata store accepts a revoked access token](bugs/revoked-token-at-cut-off-node.md) | A4.1, access | Fixed |
+| [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | Fixed |
+| [A log on `etcd` fills the disks to the last byte, and no trim revives the cluster](bugs/etcd-fills-disks.md) | CORE2 and STOR2, a hang | Fixed |
+| [One node with a slow uplink can stop a log on `etcd` for as long as that lasts](bugs/slow-uplink-stops-log.md) | Found later, an outage | **Open** |
+| [After an overload of slow links, a log stays at a quarter of its rate](bugs/overload-collapse.md) | REC1, an outage | **Partly fixed** |
+| [Callers that replace their writer at each timeout keep a cluster stalled after the cause is gone](bugs/impatient-writers.md) | CLT12, a hang | Fixed |
+| [A follower that is far behind never catches up while round trips vary](bugs/reader-never-catches-up.md) | CLT4, a broken promise | Fixed |
+| [Many followers that are far behind stall the appends on a full link](bugs/catch-up-starves-appends.md) | Found later, an outage | Fixed |
+| [An etcd that has reached its quota stays stopped after a trim, or for good](bugs/etcd-quota-alarm.md) | CORE10 and STOR7, a hang | Fixed |
+| [A slow disk under the `etcd` protocol's leader stops its logs for half a minute](bugs/limping-etcd-leader.md) | SUITE1, an outage | Fixed |
+| [When every disk is slow, handovers go round for ever and the log serves nothing](bugs/all-disks-slow.md) | CORE6, a hang | Fixed |
+| [A directory archive that hangs stops reads, the repair of other logs, and shutdown](bugs/hung-archive.md) | STOR4, a hang | Fixed |
+| [A swap that cannot be met stays pending for ever, and blocks every repair and roll of its log](bugs/unmet-swap.md) | CORE5, a hang | Fixed |
+| [A swap that loses its new sequencer and most of its new replicas blocks every handover](bugs/successor-lost-in-swap.md) | A2.4, a hang | **Partly fixed** |
+| [A successor that is stuck says for ever that it is working, and nobody takes over](bugs/stuck-successor.md) | Found later, a hang | Fixed |
+| [After a port was closed to one side, nodes stayed cut off for as long again](bugs/reopened-port.md) | CORE4, a broken promise | Fixed |
+| [Busy writers that could not reach the sequencer held up every other call of their client](bugs/busy-writers-dial.md) | CLT2, a hang | Fixed |
+| [On a slow link, a large append was never acknowledged and a read never ended](bugs/slow-link.md) | CLT3, a hang | Fixed |
+| [Repair takes the last free space, and every log stops until an operator trims](bugs/repair-takes-last-space.md) | REC5, a broken promise | Fixed |
+| [With no space at all, tail checks and reads stop at the next handover](bugs/no-space-stops-reads.md) | REC6, a hang | **Partly fixed** |
+| [A write that the file system fails spoils its copy until the node restarts](bugs/failed-write-spoils-copy.md) | A2.6, a hang | Fixed |
+| [A node that reaches only the metadata store stops the repair of its segments for ever](bugs/deaf-node-cancels-repair.md) | STOR6, a hang | Fixed |
+| [When every disk is slow, no node is admitted and no archived segment is deleted](bugs/slow-manifests.md) | Found later, a hang | Fixed |
+| [The scrub of a large archive slows repair a thousandfold](bugs/scrub-starves-repair.md) | SUITE2, a broken promise | Fixed |
+| [A log with a long chain cannot be given a policy, or have a loss accepted](bugs/long-chain-message.md) | STOR9, a broken promise | Fixed |
+| [While only the sequencer's node cannot reach the metadata store, nothing repairs or swaps its log](bugs/sequencer-without-store.md) | CORE11, a broken promise | Fixed |
+| [The `etcd` protocol's members defragment together, and the log stops meanwhile](bugs/members-defragment-together.md) | CORE13, a broken promise | Fixed |
+| [Under an overload of the `etcd` protocol a node passes its `--memory`](bugs/etcd-overload-memory.md) | A3.2, a crash | **Partly fixed** |
+| [A failed read of etcd's mapped database ends the whole node](bugs/mapped-file-read-fails.md) | A3.1, a crash | **Open** |
+| [A successor whose driver died keeps its nodes from retiring](bugs/orphaned-successor-blocks-retire.md) | CORE14, a hang | Fixed |
+| [In a ring of cuts, a read that needs the tail waits for up to 18 s](bugs/ring-reads-wait.md) | REC4, an outage | Fixed |
+| [After a long outage, each machine that was still silent cost a client 10 s more](bugs/silent-endpoints.md) | CLT13, a broken promise | Fixed |
+| [Under an overload, a stream's request is neither answered nor refused for 20 s or more](bugs/request-waits-unread.md) | REC9, a broken promise | Fixed |
+| [Keys that were long idle kept every fresh one out of a node that was short of memory](bugs/idle-keys-fill-memory.md) | Found later, a hang | Fixed |
+| [A client that is cut off for longer than the window gets `EXPIRED`, which is not retryable](bugs/cut-off-writer-expires.md) | REC8, a broken promise | Fixed |
+| [The Python client left a task behind for each gRPC connection that a node ended](bugs/python-leaves-tasks.md) | Found later, a leak | Fixed |
+| [Deleting a log goes round for ever if one sound disk is slower than the rest](bugs/endless-deletion.md) | CORE9, a hang | Fixed |
+| [A deletion that was abandoned stops its log at the next restore](bugs/abandoned-deletion.md) | Found later, a loss | Fixed |
+| [Idle copies use up a low limit on open files](bugs/idle-copies-use-files.md) | STOR12, a hang | Fixed |
+| [Beyond 4,104 followers or writers in one client, the rest got nothing and no error](bugs/many-followers.md) | CLT9, a hang | Fixed |
+| [A valid layout makes an idle log roll for ever](bugs/endless-roll.md) | CORE12, a hang | Fixed |
+| [A long `append --writer` with a condition could not be run again](bugs/conditional-append-rerun.md) | CLT10, a broken promise | Fixed |
+| [A name that was not UTF-8 made the Go client leave healthy nodes without end](bugs/name-not-utf8.md) | CLT11, a hang | Fixed |
+| [A replica that was paused drops out of its segment](bugs/replica-blames-link-for-pause.md) | SUITE3, a delay | Fixed |
+| [A `db-read` token's unread answers take a replica far beyond its quota](bugs/unread-ranges-fill-replica.md) | Found beside SEC12, a crash | Fixed |
+| [Writes that are on their way together take the config database past its quota](bugs/quota-in-flight.md) | A3.4, a broken promise | **Open** |
+| [While replicas restart in turn, trims come late or not at all](bugs/restarts-put-snapshots-off.md) | Found later, a broken promise | Fixed |
+| [After a restore without one machine, logs go on seconds later than promised](bugs/restore-oversleeps.md) | Found later, a broken promise | Fixed |
+| [A client certificate's expiry does not end a database's stream](bugs/expired-certificate-keeps-stream.md) | A4.6, access | Fixed |
+| [A restore brings back an access token that was revoked after the backup](bugs/restore-revives-token.md) | A4.2, access | Fixed |
+| [One principal's connections lock out the others and `/livez`](bugs/principal-takes-every-connection.md) | Found by attacking SEC8, a hang | Fixed |
+| [A stranger takes a database replica to 4 GiB by large frames or a padded ClientHello](bugs/strangers-large-frames.md) | Found by attacking SEC1 and SEC7, a crash | Fixed |
+| [A modest client loses its connection along with the greedy ones](bugs/modest-client-evicted.md) | Found later, a broken promise | Fixed |
+| [While every disk is slow, a log on `etcd` answers no read for over 10 s](bugs/etcd-on-slow-disks.md) | Found later, an outage | **Partly fixed** |
+| [While every disk is slow, the metadata store answers nothing, and no handover ends](bugs/store-on-slow-disks.md) | Found by the suite, a hang | Fixed |
+| [A reused token was acknowledged for other entries, if those end in their own CRC-32C](bugs/reused-token-acknowledged.md) | Found by a tester, a loss | Fixed |
+| [A restore carried out a retirement that had been canceled](bugs/restore-revives-retirement.md) | Found by a tester, a broken promise | Fixed |
+| [A client goes back and forth between a cut-off node and a dead one](bugs/client-never-leaves-cut-node.md) | Found by a tester, a hang | Fixed |
+| [A restore refused the cluster's own backup on a node that had joined later](bugs/own-backup-refused.md) | Found by a tester, a wrong refusal | Fixed |
+| [`metadata backup --store-lost` said that nothing would be lost, though older segments were gone](bugs/store-lost-says-nothing-lost.md) | Found by a tester, a wrong answer | Fixed |
+| [After a restore of three nodes, a segment keeps two copies for ever](bugs/restore-leaves-short-group.md) | Found by a tester, a hang | Fixed |
+| [A new member gives its membership up because another lags](bugs/new-member-meets-laggard.md) | Found by the suite, a delay | Fixed |
+| [A move that was canceled or replaced still landed](bugs/replaced-move-still-lands.md) | Found by a tester, a loss | Fixed |
+| [A rebuild took the copies of an accepted loss, which were then deleted](bugs/rebuild-takes-salvaged-copies.md) | Found by the suite, a loss | Fixed |
+| [An upgrade from 0.1.0 stops half way if a log has an archive policy](bugs/upgrade-stops-at-archive.md) | Found by a tester, a hang | Fixed |
+| [During a restore, `GetChain` gives sealed segments other bounds than they had](bugs/provisional-segment-bounds.md) | Found later, a wrong answer | Fixed |
+| [A restore admits a node that only one other had recorded](bugs/restore-admits-unrecorded-node.md) | Found later, a loss | Fixed |
+| [A restore forgets the accepted loss of a sealed segment](bugs/restore-forgets-loss.md) | Found later, a loss | Fixed |
+| [A restore takes a rehearsal's archived segment for the end of the live log](bugs/rehearsal-replaces-live-log.md) | Found by a tester, a loss | **Partly fixed** |
+| [One damaged object in an archive stops every restored log that shares it](bugs/bad-object-stops-restore.md) | Found by a tester, an outage | Fixed |
+| [A full deduplication table does not fit a frame between nodes](bugs/checkpoint-exceeds-frame.md) | Found later, a hang | Fixed |
+| [After a disk fails during a scrub, the node's next member never gets its vote](bugs/scrub-outlives-member.md) | Found later, a hang | Fixed |

@@ -24,11 +24,11 @@ The record is never deleted, since a backup may outlive the log. The command ref
 
 ## What is left
 
-Reading the record and deleting an object are two requests, so a deletion that is under way finishes after a takeover. It removes what the old cluster had already condemned.
+Reading the record and deleting an object are two requests, so a deletion that was under way could finish after a takeover. A takeover now [keeps a copy](bugs/archive-ownership.md) of each such segment.
 With one copy of the record, its loss made a rehearsal the owner if that touched the log before the live cluster's next scrub did. So there are two, and that now takes the loss of both.
 
 ## A database's snapshots
 
 A snapshot names its log, which a restore keeps, so a rehearsal that was given the live store replaced the live snapshots. An owner record would not do there: after a real restore the replicas must write to
-the store at once, to cross a gap. So each snapshot names its cluster instead. A replica may restore from any, its own cluster's first, and deletes, trims behind and builds on only those of its own.
+the store at once, to cross a gap. So each snapshot names its cluster instead. A replica may restore from its own cluster's and then from [its ancestors'](bugs/rehearsal-snapshots.md), and deletes, trims behind and builds on only those of its own.
 The price is that the old cluster's two snapshots stay until an operator deletes them, and that no files are collected until then.

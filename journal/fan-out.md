@@ -204,7 +204,7 @@ In the other runs of both builds the only handovers were rolls, swaps and two fo
 
 ## Limits
 
-- On a machine that is short of processor time a reader of history may get only its small share, and so may a follower that is more than 64 MiB behind. It then cannot catch up with a faster log until the load falls.
+- On a machine that is short of processor time a reader of history may get only its small share, unless it [follows the log](bugs/reader-never-catches-up.md).
 - Readers that are behind get unequal parts: the slowest had 410 entries a second and the fastest 13,000, and one got nothing for 3.5 s. A refused fetch backs off and tries again, and has no place in a queue.
 - While any log is in use, a node's readers of history start at 32 MiB/s and gain a factor of seven each second. A node that is short of processor time looks like one whose link is full. Neither cost was measured on one machine.
 - A share is never below 2 MiB/s, which is too much for a link of some tens of Mbit/s. The followers' 32 MiB/s are too much for one of some hundreds.

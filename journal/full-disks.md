@@ -26,4 +26,4 @@ The rest of a large checkpoint may not, so the new sequencer can fail at once, a
 It is not replaced while too few disks have room, or each replacement's begin would take a little more of the reserve.
 A ballast file that is deleted when the disk fills, as CockroachDB keeps, was considered and not built: whoever filled the disk would take that space too.
 
-Not handled: with less than 32 MiB free on most disks, a lost sequencer still gets no successor.
+Since [a failed write no longer spoils its copy](bugs/failed-write-spoils-copy.md), those three may use all of the reserve again. A successor that cannot write its begin answers tail checks all the same, in most cases of [disks with no room at all](bugs/no-space-stops-reads.md).

@@ -54,7 +54,7 @@ since lost, so it waited for `node vouch`, even on five nodes. And `retire --wai
 
 - **The size follows the nodes**: five voters from five nodes on, and three below that. Four voters on four nodes would also survive a death during a restart, but no
   loss of two machines at once, where three voters and a spare survive half of those. Zones come first: nodes spread 3, 1, 1 keep three voters, since five would stop with the large zone.
-- **An absent member is removed after `--repair-after`**, down to two voters. The price is that it is no fallback any more. A member that is up still goes only after its successor votes.
+- **An absent member is removed after `--repair-after`**, down to two voters, or [to four of five](bugs/store-shrinks-to-two.md). The price is that it is no fallback any more. A member that is up still goes only after its successor votes.
   For one that is down, adding first would gain nothing: four voters with one dead survive no further loss, and nor do two.
 - **The open segment is replaced after 2 s** rather than `--repair-after`, since that costs one handover and gives nothing up.
 - **A node that stops cleanly hurries both**, but only for machines that were down before it began to stop. Otherwise stopping a whole cluster at once would shrink it to whichever two were slowest.

@@ -14,7 +14,7 @@ up acknowledged entries. The simulator did not object, because it let the restor
 
 | It assumes that | It was false because | Now |
 |---|---|---|
-| A later segment has a majority of two or more | A log could be swapped to one replica | That swap is refused. A log can still be made with one, as on a one-node cluster, and waits for every machine |
+| A later segment has a majority of two or more | A log could be swapped to one replica | That swap is refused. A log can still be made with one, as on a one-node cluster, and [announces each segment](bugs/repeated-restores-wait.md) |
 | Both machines are known | A node could take a copy before any other had written its name down | Its record says that it is joining until a majority of the admitted nodes have saved their notes |
 | The other machine shows its copy | Its disk may be an older copy that only the missing one could refute | Each remaining disk must be vouched for, by the group or by its witnesses. `node vouch` ends the wait |
 | The other machine still has its file | Its `segments` may have been put back alone, beside a record that is vouched for | [It counts as a missing machine](#copies-that-have-vanished) |
@@ -38,11 +38,11 @@ Nodes are started in turn, so every restore passes through a moment with one mis
 ## Trying to refute it
 
 2,500 seeds that lost the store twice each, with one machine left off on purpose in many, found no wrong answer. One seed narrowed the promise. A restore that had heard from everyone copied the last segment to other nodes, and
-was lost before its first handover. The next restore missed one machine, and could not leave that segment to a seal, since its copies were no longer those of its description. Such a log waits for the machine.
+was lost before its first handover. The next restore missed one machine, and could not leave that segment to a seal, since its copies were no longer those of its description. A restore now [copies it back](bugs/repeated-restores-wait.md).
 
 A second reader then refuted it once, on paper first. Two handovers each leave a begin on one machine, and the second ends the segment one entry later than the first. A restore without the first machine shows that entry.
 If the store is lost again before any manifest is saved or the begin is copied, a restore without the second machine sees only the first begin, and dropped the entry. The guard against this looked for a rival begin, and so missed one that was itself hidden.
-`TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry` failed so. The log now waits if the segment has batches beyond an unproven begin from before an earlier restore's epoch, and manifests say which restore an epoch belongs to.
+`TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry` failed so. A restore now puts such a begin on a majority before it shows its boundary, and manifests say which restore an epoch belongs to.
 The seeds cannot find it, since they never lose the store again within milliseconds.
 
 ## Copies that have vanished

@@ -2,7 +2,8 @@
 
 - **Question.** How does a node that restarts prove that its disk has not gone back in time?
 - **Answer.** Other nodes keep a count that it tells them, and vouch for it if the disk is no older than that.
-- **Status.** It stands, with [a quorum of witnesses](witness-quorum.md) on five nodes or more.
+- **Status.** The count stands, with [a quorum of witnesses](witness-quorum.md) on five nodes or more. That a witness which was down may stand in for an absent node
+  [lost entries](bugs/older-disk-decides.md) and is gone, and a count [no longer vouches for a replica](bugs/disk-loses-last-writes.md) without that quorum.
 - **Commits.** The page is of `f12dbea`.
 
 Two scenarios must end differently. Everything loses power, one of three machines never returns, and the others resume. Or C is

@@ -42,3 +42,59 @@ On two cores the whole of `.ci/run` passed in 56 minutes, shortly before `6732ec
 | `TestHTTP`, of the documents | 1 of 31 failed, three at a time | The example waited for a retirement to be `done`, and then asked again. That answer includes a live check of the metadata store's voters, and one of them missed it | The example prints the answer that ended its wait |
 | `TestALogThatMayHaveBeenDeletedStaysDisabled` | 57 passed, three at a time | Not reproduced | |
 | `TestALogSwapsToStripesAndOutlivesItsNodes` | 98 passed, four at a time, ten of them on one core | Not reproduced | |
+
+## Fourteen that failed now and then
+
+A review of `66ff66f` traced these. No bound was loosened, and someone who had not written a replacement read it against the old test.
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestAReaderOfOneLogCannotStopAnother…`, `TestAFrozenClusterWakes…` | They timed their own thousands of clients under the race detector | They run without it, and alone. The first also counts the calls that the gate let through |
+| `TestMetricsCountWhatHappened`, `TestAFailoverIsShownAsItWas`, `TestArchivedHistoryOutlivesItsDisks…`, the documents' `TestHTTP` | They count segments, and a false failover adds one | Their nodes get the hidden `--least-silence`. No assertion changed. Its first form missed overdue heartbeats, and the first test failed once more |
+| `TestAnAccessTokenForEachService` | Its meter counted the heartbeats, and so the wall time | It subtracts as long a time without polls, and allows 6 ms a poll where it allowed 10 with them |
+| `TestACursorStormHoldsUpNoHandover`, `TestABadDiskIsAFailedMachine` | Their neighbours took the processor, or slowed the sound disks. The second is inferred | They run beside no other test of their package, which lessens the cause and does not remove it |
+| `TestTheLockAndElectionServices` | A call that was given up left its key | The services are [the database's own](../bugs/lock-deadlock.md), and the test waits for the key |
+| `TestNewMachinesTakeInTheLogsOfAnArchive` | [The system's fault](../bugs/expired-after-loss.md) | The test is unchanged |
+| `TestAccess` | It archived into a directory that was removed before the nodes had stopped | The directory outlives them |
+| `TestTutorial`, `TestProductionAndRunbooks` | They sampled `status` once | They wait for the same answer |
+
+`verify` no longer says "ok" of a promise that nothing in the run tested, fails if porcupine gives up or a backup or a rehearsal fails, and reads under a held fault. A data race in the documents' nodes fails their test.
+`TestEveryKindOfFaultHasATurn` gives each of `verify`'s kinds of fault a round, where `make test` drew seven. The three older tests of memory now also run with the heap policy that ships, which [found a bug](../bugs/modest-client-evicted.md).
+
+`TestReadsThatAreNeverTaken…` failed once when a node closed one of its greedy HTTP connections, whose handshake had taken 5 s under the race detector.
+**That stall is not explained**, and may be the node's. Under the race detector alone, the greedy client may now connect again once, and all 200 reads must still begin. `TestEveryCallPassesTheAdmissionGate` met the same limit once, on a swamped machine, and is unchanged.
+
+Two more failed once each. `TestAMemberOfTheEtcdProtocolIsSafeToRemove…` counts segments, and met a false failover, so it gets `--least-silence`.
+So does `TestTheOpenSegmentServesWhileTheMetadataStoreTakesNoWrites`, whose full segment a false failover replaced.
+
+## The stages in turn
+
+Each of five runs in a row lost a test of `test/e2e`, whose stage shared the machine with the packages' tests and the simulator, at a load of 90. The tests from outside now run first, and alone.
+The next runs were made beside other work, at a load of 100 to 160, and these failed.
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestALogFailsOverWhileEveryDiskIsSlow` | [The system's fault](../bugs/store-on-slow-disks.md) | The test is unchanged |
+| `TestABadDiskIsAFailedMachine` | [The system's fault](../bugs/new-member-meets-laggard.md) | The test is unchanged |
+| `TestReadsAndTailChecksOutlastDisksThatRefuseEveryWrite` | [The system's fault](../bugs/no-space-stops-reads.md) | It is no longer marked, and is unchanged |
+| `TestSmallFramesSurviveAFullSocket` | It kept a socket full for longer than the new limit on deaf peers | It lifts that limit |
+| `TestCapacityInMiniature` | The rig took a snapshot that its own fill had trimmed past for the one that it waits for | It waits for a later one |
+| `TestAReadIsNotKeptAtANode…` | After a false failover it swapped the log back to n1, but the new sequencer was the node that cannot reach n1 | It goes by way of n2, as does its twin |
+| `TestWritersThatAreReplacedAtEachTimeout…` | Inferred: starved clients time out more often, and it counts their connections | It runs alone, like the test that it was made from |
+| `TestLargeRequestsAreAtomicOnEveryReplica` | Twice it was still making progress when its minute ended. Alone it takes 14 s | It runs beside no other test of its package |
+| `TestAcceptLossKeepsWhatASurvivingMember…` | Inferred: the log failed over between its two kills | It freezes both nodes first |
+| `TestReplicasSaveWhatTheLogHasLost` | It counted the corrections that one replica applied, and that one had restored a later snapshot instead | It counts those of all three |
+| Seeds 739 and 1504, at `f50b3131` | The audit allowed no move of a recovering log's segment, and `accept-loss` now [copies what is left of one](../bugs/loss-drops-intact-entries.md) | It allows that move alone |
+| Seed 1612, at `a97ec8b3` | `accept-loss` kept the end of a segment whose start was missing, behind a hole that began before that start. The audit demanded the old start | It allows an earlier one that the hole covers |
+| `TestADamagedFirstBlockInTheArchive…` | [The system's fault](../bugs/rebuild-takes-salvaged-copies.md). And it waited for the nodes' copies to go by looking for more bytes in a row than a sector holds, so it did not wait | It looks for fewer. 24 of 24 runs passed, where 3 of 18 had failed |
+| `TestUnfinishedHandshakesKeepANodeWithinItsMemory` | [The system's fault](../bugs/strangers-at-peer-ports.md) | The test is unchanged |
+| `TestAnAccessTokenForEachService` | Inferred: it planted its tokens without checksums, as 0.1.0 would, and a late scrub had them rewritten while it measured a poll | They have checksums |
+
+**Not explained.** `TestReadsThatAreNeverTaken…` failed once with the plain binary too, and the node logged nothing. It is silent if it closes a connection that has sent no byte in 5 s, so the test's own process may be what stalled.
+`TestATailCheckIsNotKeptAtANode…` failed once, when its node said that it was not in touch. Neither has failed since the stages ran in turn.
+
+**Still to do.** `TestChaos`, in `replica`, now vouches for any replica that waits at a gap. Its second reader found that less strict, since a wrong wait passes: it should vouch only if two holders have restarted and stand apart.
+Three scenarios of `restore_loss_test.go` turn the chain's audit off, and count the entries behind a hole without comparing them. The recorder's slow disks no longer have a mode that slows only `fsync`.
+`TestWritersThatAreReplacedAtEachTimeout…` runs alone on an inferred cause, which its second reader called borderline.
+`verify` always runs with `--repair-after 1s`, so only `make promises` checks promise 6 at the default. No seed of the simulator fails when porcupine gives up.
+`TestWhatAHandoverAddsToTheWorstLatency`, in the simulator, passes with its own seeds and fails with 2 of 20 others, by 2 ms at most. In such a failover the seal's repair seems to queue behind an fsync that is under way.

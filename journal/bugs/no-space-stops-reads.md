@@ -1,0 +1,17 @@
+# With no space at all, tail checks and reads stop at the next handover
+
+REC6, a hang. **Partly fixed.**
+
+- **How it showed.** Another program left under 32 MiB on every disk. After a failover or a swap, tail checks and reads waited until space returned. With no byte free, so did reads of old entries.
+  It needs no lost node: the first disk to fill starts a handover, and the others fill before its begin. An append then timed out too, since its writer first needs a tail check.
+- **Cause.** A tail check needs a sequencer, whose begin was refused below an eighth of the reserve. A read first needs a tail check or the metadata store, which fails on a full disk too.
+- **Fix.** A begin and a seal's repair are now refused only by the file system, which is safe since [a failed write no longer spoils its copy](failed-write-spoils-copy.md). A new segment is prepared down to 2 MiB, and below that a swap is refused before it ends anything.
+  A successor whose begin fails all the same now *stands in*: it answers tail checks with its boundary, if the old sequencer had published that, until somebody ends it. Nobody does while the store takes no writes.
+- **Still open.** Two cases, both with the sequencer lost and no byte free.
+  - There is no successor, as after the standby's restart. Only the metadata store can name another, and it is on those disks.
+  - The seal finds a batch that the standby does not know to be published. If just one survivor has it, no answer is safe without a write: the lost node may have acknowledged it, or may lack it and return in that survivor's place.
+    If a majority has it, the lost sequencer could still return and close the segment below it.
+- **Tests.** In `test/sim`: `TestASuccessorsBeginMayTakeTheLastOfTheReserve`, `TestTailChecksOutliveTheSequencerOnDisksWithNoByteFree`, `TestReadsOutlastAHandoverThatBeginsAsTheDisksFill`, and three of standing in.
+  `TestTailChecksOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree` is marked. `TestReadsAndTailChecksOutlastDisksThatRefuseEveryWrite`, in `test/e2e`, met the bug in one run of five. `spec/successor.pml` has the rule.
+- **Attack.** Disks were filled during swaps, with stand-ins seen, and the recorder's `no-space` ran twice. Nothing broke.
+- **Cost.** A handover may take space that the metadata store would have had. The attempt after a failed begin first makes one more write to the store.

@@ -1,0 +1,15 @@
+# A retired machine's key still opens every port
+
+A4.7, access. **Fixed.**
+
+- **How it showed.** It was a known limit: a node's certificate stayed good until it expired, so the key on a machine that had left could write to the
+  metadata store and make access tokens.
+- **Cause.** Every port checked the authority and the unit, and none whether the node was still one of the cluster.
+- **Fix.** A name is never used again, so each node refuses the names that have retired: on new and open connections of the mesh, both etcds and HTTP,
+  and for `--as-node`. It begins 5 s after it hears, and keeps the list in its data directory. A database replica does not hear of retirements, so it
+  takes no node's certificate at all, which was never documented. The key can still pose as a server at its own hosts, to clients and to an etcd that
+  calls there, so a leaked key still calls for a new authority.
+- **Tests.** `TestARetiredMachinesKeyOpensNothing`, in `test/e2e`.
+- **Cost.** A further field in `node.json`. With certificates, a retired node that is started again waits for the store, where it used to exit with
+  the reason.
+- **Attack.** Traced through the mesh, both etcds, HTTP, gRPC and the direct transport: each refuses the name. A replica goes by the common name alone, so it let a node's certificate in if `--client-grant` had the same name. It no longer does.

@@ -1,0 +1,21 @@
+# A node that is cut off from the metadata store accepts a revoked access token
+
+A4.1, access. **Fixed.**
+
+- **How it showed.** It was a known limit. A node checks tokens against its mirror of the store, so one that had lost the store accepted a revoked
+  token for as long as the cut lasted, and so did a database replica that asked it.
+- **Cause.** Only the store's watch brought news of a revocation. A node cannot just refuse everyone when it loses the store, since appends must go on
+  while that is down for everybody.
+- **Fix.** Every 2 s each node compares its list of revoked tokens with the others', and withdraws those that it had not heard of, which cuts their streams. It then sends database replicas to another node.
+  A node that hears neither from the store nor from half of the nodes for four rounds refuses every token, and so does a replica that no node has answered for 10 s.
+  A larger group must go on, since it cannot tell its state from a store that is down for everybody. So `access revoke` succeeds only once a majority have the revocation, and any half includes one of those.
+  Those seconds cannot be zero: a node would have to ask the others at each call.
+- **Tests.** `TestANodeThatIsCutOffFromTheStoreHearsOfARevocationFromAnother`, `TestANodeThatReachesNobodyStopsAcceptingARevokedToken` and `TestMostNodesGoOnWithoutTheStoreAndARevocationWaitsForThem`, in `internal/meta/metastore`.
+  The second used to sleep for as long as its test loop allows, and so could never pass. It now allows 12 s, and cuts off reads too.
+  `TestANodeThatIsCutOffFromTheStoreRefusesARevokedToken` and `TestTheLastNodeAndItsDatabaseTakeNoAccessTokenUntilTheOthersAreBack`, in `test/e2e`.
+- **Cost.** A protocol: one more call between nodes, to each other node every 2 s, with access control only. With the store and most nodes down, the rest answer no call with a token, not even for `status` or metrics.
+  A node's certificate still works. A replica that reaches no node serves no serializable reads to a token.
+- **Attack.** A tester cut off two nodes of four, and then added a node or retired one. `access revoke` succeeded, while the two still counted themselves as half, and took the token.
+  Each node now keeps in its record which nodes it counts, and a revocation waits until no absent node could go on by its own count. That is a new field, and one write by each node when the nodes change.
+  `TestARevocationWaitsForHalfOfTheNodesAsTheyCountThem` and `TestARevocationDoesWithoutANodeThatHadHeardOfARetirement`, in `internal/meta/metastore`.
+  Retiring all of the absent nodes is the operator's word that they have stopped. Nobody else can tell them from dead ones, and without that word no revocation could succeed again.

@@ -1,0 +1,16 @@
+# One transaction stops every replica, and again at every start
+
+DB7, a hang. **Fixed.**
+
+- **How it showed.** A legal request of under 1 MB asked for 77,658 scans of all keys. Every replica stopped answering, serializable reads included,
+  and `db skip` did not get past it.
+- **Cause.** The limit of 128 bounded each path through nested transactions, not their total. A replica looked for a skip only after an entry had
+  failed.
+- **Fix.** A transaction that can go through more than 256 ranges of keys is refused before it reaches the log. A replica that starts looks for a
+  correction among the log's last 256 entries before it applies any.
+- **Tests.** `TestOneTransactionDoesNotStopEveryReplica`, in `configdb`;
+  `TestOneTransactionOfAUserDoesNotStopEveryReplicaOfTheDatabase`, in `test/e2e`;
+  `TestAReplicaThatStartsAfterASkipNeverTriesTheEntry`, in `replica`.
+- **Attack.** The bound on scans left the answer's size open, which is [now bounded too](unread-ranges-fill-replica.md).
+- **Cost.** Some nested transactions that etcd takes are refused. Each start reads 256 entries more. 256 scans of a large database still hold it up
+  for as long as they take.

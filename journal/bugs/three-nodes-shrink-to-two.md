@@ -1,0 +1,12 @@
+# On three nodes, one was cut off and another dies, and the two that are left do not serve
+
+LIM5 on three or four nodes, a hang. **Open.** It is a choice between two cases that exclude each other.
+
+- **How it showed.** n3 was cut off for `--repair-after`, and lost its vote. n1 died before the cut ended. n2 and n3 served nothing until n1 returned or the store was restored.
+- **Cause.** Three voters shrink to two, so that one of those can restart while the third machine is dead.
+- **Why both cannot be had.** Say that n2 may go on with a returning n3 when n1 is dead. Take a run in which n3 is dead and n2 restarts. Take another in which n3 returns while n1 is cut off,
+  n2 and n3 acknowledge a write, n3 dies, the cut ends, and n2 restarts on its disk from before n3 returned. n1 and n2 hold the same bytes in both, and hear the same.
+  If they serve in the first run, they lose that write in the second. So either n2 never goes on with n3 alone, or a restart while n3 is dead waits for `node vouch`.
+- **Fix.** None. Removing a member only for a spare was tried. It passes this test, and makes "one is dead and another restarts" wait for an operator. That case is commoner, and is promised, so it was kept. Five nodes have both.
+- **Tests.** `TestTwoOfThreeServeThoughOneOfThemHadBeenCutOff`, in `test/e2e`, is marked as expected to fail. `TestARestartNeedsNoOperatorOnceThreeNodesHaveShrunk` holds the other case.
+- **Cost.** None.

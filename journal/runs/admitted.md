@@ -1,0 +1,64 @@
+# What 0.1.0 admitted, and what became of it
+
+The documents and the journal of `66ff66f` listed many limits. A review took each as a possible bug. Those that were have a page in [the index](../README.md#the-bugs), which says whether they are fixed.
+The numbers are the review's, and the pages give them as A1.17 and so on.
+
+| No. | The limit | What became of it |
+|---|---|---|
+| 1.1 | One older disk, from when others were down | [A bug](../bugs/older-disk-decides.md) |
+| 1.2 to 1.4 | One disk loses its last writes | [A bug](../bugs/disk-loses-last-writes.md) |
+| 1.5 | Refuted disks count if all replicas answer | [A bug](../bugs/unvouched-disk-decides.md) |
+| 1.6 | A replica and a witness go back together | Two disks, so beyond the promise. Evidence that any node in reach still has is now used |
+| 1.7 | The same windows in Raft | [A bug](../bugs/raft-member-loses-last-write.md) |
+| 1.8 | An operator's own etcd goes back | [A bug](../bugs/own-etcd-goes-back.md) |
+| 1.9 to 1.11 | A token lands twice after the window, or after a loss | [A bug](../bugs/late-retry-lands-twice.md) |
+| 1.12 | A loss forgets a fence | [A bug](../bugs/loss-forgets-fence.md) |
+| 1.13, 1.26 | A late change reaches the next log, or revives a cursor | [A bug](../bugs/late-change.md) |
+| 1.14 | `accept-loss` drops intact entries | [A bug](../bugs/loss-drops-intact-entries.md) |
+| 1.15 | A restore without two machines moves unproven entries to a file | No fix is possible: those two may hold a successor that gave the positions to other entries |
+| 1.16, 1.17 | A restore undoes trims and cursors | [Two](../bugs/restore-undoes-trim.md) [bugs](../bugs/restore-loses-cursors.md) |
+| 1.18 | The last member's disk lacks changes | No fix is possible: one member of three need not have had a write. Entries are rebuilt from the disks |
+| 1.19 | A restore in the first moments forgets a log | [A bug](../bugs/restore-forgets-first-log.md) |
+| 1.20, 1.21 | Three machines hold all of some segment; an archive is one copy | Not bugs: no majority survives, and archiving without a mirror asks first |
+| 1.22 | An archive's owner | [A bug](../bugs/archive-ownership.md) |
+| 1.23 | An operator's untrue word | No fix is possible: it is asked for only where no node can know |
+| 1.24 | A diverged replica answers until the next check | Not a bug: no crash, pause or cut makes a replica diverge, only a state machine that breaks its contract, or bad memory. To catch that before an answer, each would have to wait for other replicas, and a lone one could give none |
+| 1.25 | The furthest replica is not chosen | [A bug](../bugs/replicas-one-entry-apart.md) |
+| 1.27 | An entry's time stands still | Not a bug: it would otherwise fall, or rest on one clock |
+| 1.28 | `status` is wrong | [Two](../bugs/status-false-outage.md) [bugs](../bugs/status-before-audit.md) |
+| 2.1 | The store shrinks to two voters | [Two](../bugs/store-shrinks-to-two.md) [bugs](../bugs/three-nodes-shrink-to-two.md) |
+| 2.2, 2.3, 2.8 | Waits for an operator | Not bugs: in each the disks may be those of a history that lost an entry, and a wait is better than a loss |
+| 2.4 | A swap's new machines are lost | [A bug](../bugs/successor-lost-in-swap.md) |
+| 2.5, 2.7 | Full disks | [Two](../bugs/no-space-stops-reads.md) [bugs](../bugs/repair-takes-last-space.md) |
+| 2.6 | A failed write spoils a copy | [A bug](../bugs/failed-write-spoils-copy.md) |
+| 2.10 | A log whose only copy is on a hung disk waits | Not a bug: it has no majority |
+| 2.13 | A reader never catches up | [A bug](../bugs/reader-never-catches-up.md) |
+| 2.14 | A client of several logs goes back and forth when no node reaches them all | Not a bug: it costs seconds, and no log starves. A log's sequencer reaches a majority, any two majorities share a node, and a client moves to the one that it left longest ago. `TestAClientThatGoesBackAndForthServesEachOfItsLogs` has a ring of five |
+| 2.16 | A request waits unread | [A bug](../bugs/request-waits-unread.md) |
+| 2.18 | Whoever may append to a database's log can stop its replicas | Not a bug: that grant is a replica's own, and can as well delete every key. A replica must stop on a command that it does not know, or it would diverge. `TestNoAppendEndsADatabase` shows that no grant on the database allows it, and that `db skip` mends it |
+| 3.1, 3.2 | etcd's mapped file, and its memory | [Two](../bugs/mapped-file-read-fails.md) [bugs](../bugs/etcd-overload-memory.md) |
+| 3.4 | The config database's quota can be passed | [A bug](../bugs/quota-in-flight.md) |
+| 3.7, 4.8 | The cost of one lookup on `etcd`; no encryption at rest and no audit log | Not bugs: nothing promises otherwise |
+| 4.1 | A revoked token at a node that is cut off | [A bug](../bugs/revoked-token-at-cut-off-node.md) |
+| 4.2 | A restore and `access confirm --all` bring revoked tokens back | [A bug](../bugs/restore-revives-token.md) |
+| 4.6 | A client certificate's expiry does not end a database's stream | [A bug](../bugs/expired-certificate-keeps-stream.md) |
+| 4.7 | A retired machine's key | [A bug](../bugs/retired-key.md) |
+| 4.9, 5.3 | A frozen reader's connection; four seeds of a scenario | Fixed before `66ff66f` |
+| 5.1 | Five tests failed in one run | [Traced](suite.md#fourteen-that-failed-now-and-then) |
+| 5.2 | Seed 10700007133 | [A bug](../bugs/scrub-starves-repair.md) |
+
+## Not settled
+
+Nobody has yet traced these, or shown that they are no bugs. They have no marked tests.
+
+- **Partial faults.** A member whose etcd ports alone are cut keeps its seat (2.11), though [its logs now move](../bugs/sequencer-without-store.md). A node that reaches neither the sequencer nor the store reads nothing (2.12). A sequencer that is slow only to receive stays (2.15). A starved store once answered nothing for a minute (2.17).
+- **Bounds.** The memory guard outside Linux (3.3). Seven small leaks of files and keys (3.5). `--retain-bytes` is passed by a third (3.6). No quota of bytes, floods within a share, and callers who share a principal (4.3 to 4.5).
+- **Read in the latest fixes.** A rehearsal's archived copy that is longer than every node's leaves the log read-only. If a filled segment is later moved to `striped`, a restore cannot tell a stale stripe from a current one.
+  A loss that is accepted during a restore reaches the manifests only at their next save. Behind a damaged first batch, an unproven batch goes to `given-up/` and not to the log.
+  A segment whose end `accept-loss` has kept may begin earlier in the chain than it did, behind its hole. A retry of `take-archives` whose answer was lost may take them from a cluster that has taken them back.
+  A disk that was rolled back, or replaced before it heard of a revocation, counts as one that knows when tokens are confirmed. More than eight followers that are far behind may not catch up on a very busy machine.
+  A segment that was kept from a remnant still names that remnant after a second restore, so a later `accept-loss` would look there, and give up intact entries unsaved. Left to try: clear it once the segment is placed.
+  If the copying of a remnant dies, and the log is restored again, a rebuild may cancel each new try. A rebuild may still take in such a copy while it lacks its first batch.
+  A lone database replica beyond a gap cannot be vouched for, so what only it holds is given up.
+- **Seen once, on a swamped machine.** With every sync at 250 ms, the recorder's appends waited 11 s. A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the second check](promises-again.md#what-nothing-reached).
+- **Old failures** of seeds, tests and runs that were never traced, or were closed on a guess (5.4 to 5.11).
