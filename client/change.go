@@ -20,7 +20,7 @@ var errStale = api.Errorf(api.Error_STALE, "stale")
 // errOvertaken takes its place after an attempt that had no answer. That one may have made the change,
 // and another caller have undone it since. With a new revision, one call would then make it twice.
 var errOvertaken = api.Errorf(api.Error_UNKNOWN, "the outcome is unknown: an attempt had no answer, and the same thing "+
-	"has been changed since; see how it stands, and repeat the call if it is still wanted")
+	"may have been changed since; see how it stands, and repeat the call if it is still wanted")
 
 // changeCluster is [change] for a call that takes an [api.Attempt].
 func changeCluster[T any](ctx context.Context, c *Client, call func(context.Context, *conn, *api.Attempt) (T, error)) (T, error) {

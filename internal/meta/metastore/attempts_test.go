@@ -60,6 +60,20 @@ func TestALateAttemptDoesNotMakeACursorAgainHoweverLittleTheNodeRemembers(t *tes
 	})
 }
 
+// The node that had the first attempt was killed, and the retry reaches it when it has started again.
+func TestARetryMakesACursorAtANodeThatHasJustStarted(t *testing.T) {
+	scenario(t, func(s *stage) {
+		c := s.a.Chain("log")
+		s.must(nil, s.b.DeleteCursor(s.Task, c, "reader"))
+		attempt := metastore.Attempt{Kind: metastore.CursorChange, Name: "log", Since: s.store.Revision()}
+		other := *c
+		other.ID++
+		s.must(nil, s.b.SetCursor(s.Task, &other, "reader", 0))
+		n := s.join("new")
+		require.NoError(t, n.Attempt(s.Task, attempt, func() error { return n.SetCursor(s.Task, c, "reader", 0) }))
+	})
+}
+
 func TestALateRetirementSparesANodeThatHasJoinedSince(t *testing.T) {
 	scenario(t, func(s *stage) {
 		attempt := metastore.Attempt{Kind: metastore.Retirement, Name: "new", Since: s.store.Revision()}

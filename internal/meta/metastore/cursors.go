@@ -53,7 +53,7 @@ func (s *Store) changeCursor(t *loop.Task, c *chain.Chain, name string, to *batc
 		switch {
 		case since != 0 && old.revision > since && to != nil && *to == old.position: // An earlier attempt may have set it.
 			return nil, nil
-		case since != 0 && (old.revision > since || to != nil && !exists && all.deletedAt(log, name) > since):
+		case since != 0 && (old.revision > since || to != nil && !exists && log.deletedAt(name) > since):
 			return nil, errStale
 		case old.revision > began:
 			// This node may have been frozen while the reader retried elsewhere and went on. A late deletion would

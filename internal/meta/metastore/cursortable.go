@@ -32,8 +32,6 @@ type Cursors struct {
 	mu    sync.RWMutex
 	logs  map[uint64]*logCursors // by ID, and none is empty
 	total int
-	// loaded is the revision at which the mirror last read all the keys, and so may have missed deletions.
-	loaded Revision
 }
 
 type logCursors struct {
@@ -45,8 +43,8 @@ type logCursors struct {
 }
 
 // deletedAt returns a revision after which a cursor has not been deleted. The lock is held.
-func (m *Cursors) deletedAt(log *logCursors, name string) Revision {
-	return max(m.loaded, log.forgotten, log.deleted[name])
+func (log *logCursors) deletedAt(name string) Revision {
+	return max(log.forgotten, log.deleted[name])
 }
 
 // noteDeletions takes the version key, whose value lists the cursors that its transaction deleted, if any.
@@ -92,15 +90,18 @@ func CursorOwner(name string) string {
 	return owner
 }
 
-func (m *Cursors) apply(pairs []Pair, revision Revision, whole bool) error {
+func (m *Cursors) apply(pairs []Pair, _ Revision, whole bool) error {
 	if whole { // That can take long, and the loop must not wait for the lock meanwhile.
 		fresh := new(Cursors)
 		if err := fresh.apply(pairs, 0, false); err != nil {
 			return err
 		}
+		for _, log := range fresh.logs {
+			log.forgotten = log.floor.revision // The mirror may have missed deletions, but each wrote the floor.
+		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.logs, m.total, m.loaded = fresh.logs, fresh.total, revision
+		m.logs, m.total = fresh.logs, fresh.total
 		return nil
 	}
 	m.mu.Lock()
@@ -165,7 +166,7 @@ func (m *Cursors) draft(id uint64) *Cursors {
 	own := &logCursors{named: map[string]storedPosition{}}
 	draft := &Cursors{logs: map[uint64]*logCursors{id: own}}
 	m.view(id, func(log *logCursors) {
-		draft.total, draft.loaded, own.floor = m.total, m.loaded, log.floor
+		draft.total, own.floor = m.total, log.floor
 		own.deleted, own.forgotten = maps.Clone(log.deleted), log.forgotten
 		maps.Copy(own.named, log.named)
 	})

@@ -319,8 +319,8 @@ async def _change(
             except errors.Stale as stale:
                 if not request.attempt.first or stale.value == 1:
                     raise errors.Unknown(
-                        "the outcome is unknown: an attempt had no answer, and the same thing has been changed since; "
-                        "see how it stands, and repeat the call if it is still wanted"
+                        "the outcome is unknown: an attempt had no answer, and the same thing may have been changed "
+                        "since; see how it stands, and repeat the call if it is still wanted"
                     ) from None
             request.ClearField("attempt")
             rounds += 1
