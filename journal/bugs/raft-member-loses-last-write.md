@@ -18,6 +18,7 @@ LIM2, Raft's half, a loss. **Fixed.**
 - **Tests.** In `test/e2e`: `TestAMemberOfTheEtcdProtocolThatLosesItsLastWriteLosesNoEntry`, and for both clusters `TestThreeMembersDoNotElectALeaderThatLacksAForgottenWrite`, `TestFiveMembers...`,
   `TestAMemberThatForgetsAWriteUnderALiveLeaderCatchesUp` and `TestAnOperatorsWordEndsTheWaitForTheNewestLog`. The second vote and the silent leader are staged by `TestRaftOutlivesADiskThatGoesBack`,
   which runs real Raft behind the gate and the comparison, under random faults. The case of a removal was found by reading, and no test stages it. The simulator now takes a member's log back with the rest of its disk, and `verify` by as little as a millisecond.
+  `spec/raft.pml` has the floor and the fence, and breaks without either.
 - **Attack.** `verify` with restarts and rollbacks, on three, four and five nodes, found that a member waited for ever to fence one that had been removed.
   `TestAMemberRestartsAfterAnotherWasRemovedWhileAThirdIsDead` has that case.
 - **Attack.** That randomized test passed 50,000 runs each on three, four and five voters, which do not change in it. It fails with each of 13 rules removed. It passes without four more, which seem to be margins:
