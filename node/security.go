@@ -76,25 +76,19 @@ func (r *incarnation) refuseRetired(t *loop.Task) {
 	store := r.engine.Store
 	store.OnNodes(changed.Broadcast)
 	store.AwaitLoaded(t)
-	for first := true; ; first = false {
-		// After a restore, the store may not know of a retirement. Only a node that has joined it undoes one, and not a backup's record.
+	for {
+		// After a restore, the store may not know of a retirement. Only its word that the node serves undoes one.
 		refused := r.dataDir.get().Retired
 		retired := slices.DeleteFunc(slices.Concat(refused, store.Retired()), func(name string) bool {
-			n, _ := store.Node(name)
-			return n.Swept != 0 && n.State != metastore.Retired || name == r.config.Name
+			n, known := store.Node(name)
+			return known && n.State != metastore.Retired || name == r.config.Name
 		})
 		slices.Sort(retired)
 		if retired = slices.Compact(retired); slices.Equal(retired, refused) {
 			changed.Wait(t)
 			continue
 		}
-		mayBeListening := func(name string) bool {
-			n, _ := store.Node(name)
-			return n.Swept != 0 && !slices.Contains(refused, name)
-		}
-		if !first && slices.ContainsFunc(retired, mayBeListening) {
-			t.Sleep(retirementGrace)
-		}
+		t.Sleep(retirementGrace)
 		r.identity.SetRetired(retired)
 		r.remember(t, func(m *memory) { m.Retired = retired })
 	}

@@ -3,15 +3,11 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 // The sequencer's writes queue for so long that each times out, while its pings and its begins get through. Any other node could serve.
 func TestALogOnEtcdLeavesASequencerWhoseUplinkIsSlow(t *testing.T) {
-	if knownbug.Open(t, "slow-uplink-stops-log") {
-		return
-	}
+	t.Parallel()
 	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.swapTo(centralName, "n1")
 		s.mending(s.net.addRule(func(m *message) bool {
@@ -24,5 +20,22 @@ func TestALogOnEtcdLeavesASequencerWhoseUplinkIsSlow(t *testing.T) {
 		}))
 		s.mending(s.task.Every(200*time.Millisecond, func() { s.start(s.n2) }).Cancel)
 		s.soon(30*time.Second, "the log has left n1", func() bool { return s.chain().Open().Sequencer != "n1" })
+	})
+}
+
+// The sequencer has queued more than its link carries in half a minute, and each begin of its own waits behind that.
+func TestALogLeavesASequencerThatCannotSucceedItself(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 7, busy: true, large: true}, func(s *scenario) {
+		s.swapTo("striped", "n1")
+		b := s.busy(0)
+		defer b.stop()
+		s.wait(2 * time.Second)
+		s.n1.link = &link{rate: busyRate / 10}
+		s.soon(10*time.Second, "the log has left n1", func() bool { return s.chain().Open().Sequencer != "n1" })
+		s.wait(2 * time.Second)
+		b.worstLag(time.Second) // The appends must go on.
+		s.n1.link = nil
+		clear(s.net.links) // What n1 sends next no longer waits for what it has queued.
 	})
 }

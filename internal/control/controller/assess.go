@@ -67,18 +67,18 @@ func (s *logState) assessOwn(own *sequencer.Sequencer) *cause {
 		if s.Since(own.Stopped) < timeouts.HalfDone && s.stuck == nil {
 			return nil
 		}
-		return &cause{Kind: chain.ForFailure, Reason: "a handover was left half done", Since: own.Stopped}
+		return s.breakdown(own, "a handover was left half done", own.Stopped)
 	case own.Err != nil:
 		// A sequencer whose appends have failed still serves readers. With no room anywhere the next
 		// would fail likewise, and each one's begin would take a little more of the disks' reserve.
 		if s.Since(s.log.Opened) < minLifetime || own.State() == sequencer.Failed && request == nil && s.noRoom() {
 			return nil
 		}
-		return &cause{Kind: chain.ForFailure, Reason: "the loglet failed", Since: own.Stopped}
+		return s.breakdown(own, logletFailed, own.Stopped)
 	case request == nil && s.relief(own) != "":
 		return &cause{Kind: chain.ForSlow, Reason: fmt.Sprintf("sequencer %s could not keep up", s.Name)}
 	case own.Stalled() > own.Patience():
-		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
+		return s.breakdown(own, logletStalled, s.Now().Add(-own.Stalled()))
 	case own.Started.IsZero():
 		return nil
 	case request != nil:

@@ -26,11 +26,11 @@ type takeOverRequest struct {
 	Blind bool `cbor:",omitempty"`
 }
 
-// nextSequencer names the node that should drive the handover. Only a working
-// sequencer gives its log away; anyone else keeps the pause short by staying put.
+// nextSequencer names the node that should drive the handover. A sequencer gives its log away if it
+// works, or if it has failed to mend the log before. Anyone else keeps the pause short by staying put.
 func (s *logState) nextSequencer(cause *cause) string {
 	own := s.sequencers.Sequencer(s.log)
-	if own == nil || own.Err != nil {
+	if own == nil || own.Err != nil && cause.Kind != chain.ForSlow {
 		return s.Name
 	}
 	if request := s.pendingSwap(); request != nil && len(request.Nodes) > 0 {
@@ -40,7 +40,7 @@ func (s *logState) nextSequencer(cause *cause) string {
 	}
 	if cause.Kind == chain.ForSlow {
 		defer s.pardon()
-		return cmp.Or(s.relief(own), s.Name)
+		return cmp.Or(s.relief(own), s.rescuer(own), s.Name)
 	}
 	if name := s.pinnedSequencer(); name != "" && (name != s.Name || !slices.Contains(own.Failing(), s.Name)) {
 		return name

@@ -2,12 +2,14 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -26,6 +28,14 @@ const (
 	rivals = 2
 	// A sequencer is slow once starvedLimit nodes have lately dropped out, or all the others if there are fewer.
 	starvedLimit = 3
+	// A segment that breaks within relapseLimit of mending the last is taken to have the same fault.
+	relapseLimit = 30 * time.Second
+)
+
+// These are the reasons for a handover that name no culprit.
+const (
+	logletFailed  = "the loglet failed"
+	logletStalled = "the loglet stalled"
 )
 
 // A symptom is the latest stretch of time in which a sequencer on this node seemed held back by its link.
@@ -85,6 +95,36 @@ func (s *logState) relief(own *sequencer.Sequencer) string {
 		if candidates := s.reliefs(); len(candidates) > 0 {
 			return candidates[0]
 		}
+	}
+	return ""
+}
+
+// breakdown is the cause for replacing this node's own segment, which has stopped taking appends.
+func (s *logState) breakdown(own *sequencer.Sequencer, reason string, since time.Time) *cause {
+	if s.rescuer(own) != "" {
+		return &cause{Kind: chain.ForSlow, Reason: fmt.Sprintf("the segments of sequencer %s kept failing", s.Name), Since: since}
+	}
+	return &cause{Kind: chain.ForFailure, Reason: reason, Since: since}
+}
+
+// rescuer names the node to which a broken log should go, if this one has tried in vain to mend it, or is empty.
+//
+// A link may carry pings and not batches. Its node would then succeed itself for ever, or fail to for ever, while the others
+// take it to be coping. A handover is due anyway. Only one node is asked, and ever more rarely, in case the fault is not this one's.
+func (s *logState) rescuer(own *sequencer.Sequencer) string {
+	open, last, request := own.Segment, s.log.Chain.Segment(own.Segment.Number-1), s.pendingSwap()
+	relapsed := last != nil && last.Sequencer == s.Name && s.Since(s.log.Opened) < relapseLimit &&
+		(open.Origin.Reason == logletFailed || open.Origin.Reason == logletStalled)
+	unmended := s.stuck != nil && s.Since(s.neededSince) > own.Patience()
+	if !relapsed && !unmended || !s.broken() || len(s.declined) > 0 || s.moves.Avoided(s.Now()) {
+		return ""
+	}
+	explained := slices.ContainsFunc(open.Placement.AllMembers(), func(m loglet.Member) bool {
+		return s.peers.Lost(m.Node, m.Incarnation, s.log.Opened) || s.degraded(m.Node) != nil
+	})
+	wanted := request != nil && len(request.Nodes) > 0 && request.Nodes[0] == s.Name
+	if candidates := s.reliefs(); !explained && !wanted && len(candidates) > 0 {
+		return candidates[0]
 	}
 	return ""
 }

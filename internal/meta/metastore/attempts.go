@@ -44,9 +44,6 @@ const (
 // their clients, so it stops only retries. The chain may have forgotten that it has met their request.
 const firstSwap ChangeKind = "first-swap"
 
-// withdrawal is the mark of any change that lowers a log's trim target. See [Store.RaiseFloor].
-const withdrawal ChangeKind = "withdrawal"
-
 // An Attempt is one request for a change.
 type Attempt struct {
 	Kind ChangeKind
@@ -93,7 +90,7 @@ func refusalKey(name string) string {
 
 // obsoleteMarks deletes the marks that a deleted log does not need, since the next one's making stands for them all.
 func obsoleteMarks(name string) (pairs []Pair) {
-	for _, kind := range []ChangeKind{TrimChange, PolicyChange, SwapChange, firstSwap, MoveChange, LossChange, withdrawal} {
+	for _, kind := range []ChangeKind{TrimChange, PolicyChange, SwapChange, firstSwap, MoveChange, LossChange} {
 		pairs = append(pairs, Pair{Key: (&Attempt{Name: name}).prefix() + string(kind)})
 	}
 	return pairs
