@@ -174,9 +174,10 @@ func newAccessConfirmCommand() *cobra.Command {
 		Use:   "confirm {ID... | --all}",
 		Short: "Enable access tokens that a restore has disabled",
 		Long: `Enable access tokens that a restore of the metadata has disabled. Those that were revoked
-after the backup stay revoked. But if most nodes have lost their disks, first revoke those
-again. If 0.1.0 took the backup, --all is refused, since the nodes may not know of those:
-give the IDs. Until one of your own is enabled, use --as-node.`,
+after the backup stay revoked. Only the nodes know of those, so start or retire any that is
+down. If most nodes' disks are gone or older copies, first revoke those tokens again. If 0.1.0
+took the backup, --all is refused, since it kept no such record: give the IDs. Until one of
+your own is enabled, use --as-node.`,
 		Example: `  switchyard access list --as-node certs/a
   switchyard access confirm --all --as-node certs/a`,
 		ValidArgsFunction: cobra.NoFileCompletions,

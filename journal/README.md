@@ -203,6 +203,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [An HTTP request that was never served was answered `200 OK`](bugs/http-ok-for-unserved.md) | CLT6, a wrong answer | Fixed |
 | [Over HTTP/1.0, a read that was cut short looked whole](bugs/http-read-cut-short.md) | CLT7, a wrong answer | Fixed |
 | [An HTTP reader that resumed was given the entries of the next log of the name](bugs/http-resume-in-next-log.md) | CLT8, a wrong answer | Fixed |
+| [A trim that was withdrawn at the wrong moment refused cursors at entries that stayed](bugs/withdrawn-trim-refuses-cursor.md) | Found in a review, a wrong answer | Fixed |
 | [A late swap silently undoes one that was confirmed](bugs/late-swap-undoes-swap.md) | CORE7, a wrong answer | Fixed |
 | [`archive` and `migrate` report success when another command has replaced their move](bugs/move-reports-anothers-success.md) | Found by a tester, a wrong answer | Fixed |
 | [Of two `log policy` commands at once, one undoes the other](bugs/policy-update-lost.md) | Found by a tester, a loss | Fixed |
@@ -250,7 +251,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Nothing bounds the logs that the admin of a prefix makes](bugs/unbounded-logs.md) | SEC14, a crash | Fixed |
 | [A `db-read` token's watches take an empty replica to 2 GB](bugs/watches-fill-replica.md) | SEC12, a crash | Fixed |
 | [A web page can use a database that has no certificates](bugs/web-page-uses-database.md) | SEC13, access | Fixed |
-| [A node that is cut off from the metadata store accepts a revoked access token](bugs/revoked-token-at-cut-off-node.md) | A4.1, access | Fixed |
+| [A node that is cut off from the metadata store accepts a revoked access token](bugs/revoked-token-at-cut-off-node.md) | A4.1, access | **Partly fixed** |
 | [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | Fixed |
 | [A log on `etcd` fills the disks to the last byte, and no trim revives the cluster](bugs/etcd-fills-disks.md) | CORE2 and STOR2, a hang | Fixed |
 | [One node with a slow uplink can stop a log on `etcd` for as long as that lasts](bugs/slow-uplink-stops-log.md) | Found later, an outage | Fixed |
@@ -299,7 +300,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [While replicas restart in turn, trims come late or not at all](bugs/restarts-put-snapshots-off.md) | Found later, a broken promise | Fixed |
 | [After a restore without one machine, logs go on seconds later than promised](bugs/restore-oversleeps.md) | Found later, a broken promise | Fixed |
 | [A client certificate's expiry does not end a database's stream](bugs/expired-certificate-keeps-stream.md) | A4.6, access | Fixed |
-| [A restore brings back an access token that was revoked after the backup](bugs/restore-revives-token.md) | A4.2, access | Fixed |
+| [A restore brings back an access token that was revoked after the backup](bugs/restore-revives-token.md) | A4.2, access | **Partly fixed** |
 | [One principal's connections lock out the others and `/livez`](bugs/principal-takes-every-connection.md) | Found by attacking SEC8, a hang | Fixed |
 | [A stranger takes a database replica to 4 GiB by large frames or a padded ClientHello](bugs/strangers-large-frames.md) | Found by attacking SEC1 and SEC7, a crash | Fixed |
 | [A modest client loses its connection along with the greedy ones](bugs/modest-client-evicted.md) | Found later, a broken promise | Fixed |

@@ -76,19 +76,25 @@ func (r *incarnation) refuseRetired(t *loop.Task) {
 	store := r.engine.Store
 	store.OnNodes(changed.Broadcast)
 	store.AwaitLoaded(t)
-	for {
-		// After a restore, the store may not know of a retirement. Only its word that the node serves undoes one.
+	for first := true; ; first = false {
+		// After a restore, the store may not know of a retirement. Only a node that has joined it undoes one, and not a backup's record.
 		refused := r.dataDir.get().Retired
 		retired := slices.DeleteFunc(slices.Concat(refused, store.Retired()), func(name string) bool {
-			n, known := store.Node(name)
-			return known && n.State != metastore.Retired || name == r.config.Name
+			n, _ := store.Node(name)
+			return n.Swept != 0 && n.State != metastore.Retired || name == r.config.Name
 		})
 		slices.Sort(retired)
 		if retired = slices.Compact(retired); slices.Equal(retired, refused) {
 			changed.Wait(t)
 			continue
 		}
-		t.Sleep(retirementGrace)
+		mayBeListening := func(name string) bool {
+			n, _ := store.Node(name)
+			return n.Swept != 0 && !slices.Contains(refused, name)
+		}
+		if !first && slices.ContainsFunc(retired, mayBeListening) {
+			t.Sleep(retirementGrace)
+		}
 		r.identity.SetRetired(retired)
 		r.remember(t, func(m *memory) { m.Retired = retired })
 	}

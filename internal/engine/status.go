@@ -79,7 +79,8 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 		s.found.say(Fault, "%v: wait for that", err)
 	}
 	if disabled := len(e.Store.DisabledAccessTokens(t)); disabled > 0 {
-		s.found.say(Fault, "%d access tokens come from a backup, and are disabled: if most nodes have new disks, revoke those that were revoked after it; then run 'switchyard access confirm'", disabled)
+		s.found.say(Fault, "%d access tokens come from a backup, and are disabled: start or retire any node that is down; "+
+			"if most nodes have new or older disks, revoke those that were revoked after it; then run 'switchyard access confirm'", disabled)
 	}
 	down := e.describeNodes(s, nodes, heard)
 	for i, h := range heard {

@@ -81,16 +81,6 @@ func (b *Recorder) predatesRestore() bool {
 	})
 }
 
-// oldNodes is for [metastore.Store.OldNodes]. A disk that came after an earlier restore is not old:
-// it may have taken the place of one that knew of a revocation, while the others that know were down.
-func (b *Recorder) oldNodes() int {
-	original := slices.ContainsFunc(b.manifest.Nodes, func(n NodeRecord) bool { return n.Name == b.Name && n.Since == 0 })
-	if !original || !b.predatesRestore() {
-		return 0
-	}
-	return len(slices.DeleteFunc(slices.Clone(b.manifest.Nodes), func(n NodeRecord) bool { return n.Since == b.logs.Store.Restoration().ID }))
-}
-
 // recordedBy has some nodes save their manifests, and reports whether so many of them have. It waits for no more than that.
 func (b *Recorder) recordedBy(t *loop.Task, needed int, nodes []string, request flushRequest, timeout time.Duration) bool {
 	var (

@@ -95,7 +95,6 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 	}
 	logs.Store.AccessTokens.Learn(b.manifest.Revoked)
 	logs.Store.SaveRevocations = func(t *loop.Task) error { b.Flush(t); return b.err }
-	logs.Store.OldNodes = b.oldNodes
 	logs.Store.OnNodes(b.ask)
 	logs.Store.OnChain(func(name string) {
 		if urgent(b.recorded[name], logs.Store.Chain(name)) {

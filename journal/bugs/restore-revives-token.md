@@ -1,19 +1,23 @@
 # A restore brings back an access token that was revoked after the backup
 
-A4.2, access. **Fixed.**
+A4.2, access. **Partly fixed.** No fix is possible if every disk that had the revocation is gone.
 
 - **How it showed.** It was a known limit. A token is revoked after a backup. A restore disables the backup's tokens, and `access confirm --all` enables that one with the rest.
 - **Cause.** Only the metadata store recorded a revocation on disk, and it is what was lost.
 - **Fix.** Each node keeps a fingerprint of every revoked token in its manifest, and [the nodes exchange their lists](revoked-token-at-cut-off-node.md), so a new disk gets them too. `access revoke` succeeds once a majority have saved it.
-  A node never takes a token that is on its list, and revokes it again in a restored store. `access confirm` first gathers the lists, and is refused while some nodes are silent, unless half of the old ones answer with their old disks.
+  A node never takes a token that is on its list, and revokes it again in a restored store. `access confirm` first gathers the lists, and is refused while any node is silent that an operator has not retired.
   If every disk that had a revocation is gone, what is left is the same as if it had never been made, so no fix can know of it. The backup's tokens therefore still wait for an operator.
 - **Tests.** `TestATokenThatWasRevokedAfterTheBackupStaysRevoked`, in `test/e2e`. `TestADatabaseFollowsTheAccessTokensThroughARestore` no longer revokes its token again.
+  `TestATokenStaysRevokedWhenEveryDiskThatKnewIsLost` is marked as expected to fail.
 - **Cost.** Each revocation takes 8 bytes of every node's memory and 11 of its manifest, for good, and waits for two fsyncs. The manifest has a new field.
-- **Attack.** A tester found that the majority which saved a revocation could be two silent nodes and one lost disk, and `access confirm` counted only the silent. It now counts the old disks that answer.
+  After a restore without some machine, the backup's tokens wait until that has been started or retired.
+- **Attack.** A tester found that the majority which saved a revocation could be two silent nodes and one lost disk, and `access confirm` counted only the silent. It then counted the old disks that answer.
   `TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrWiped`, in `test/e2e`.
   `TestADatabaseKeepsItsWritesThroughARestoreThatLacksItsToken` confirmed tokens in just that state, and now first retires the two machines that are gone.
 - **Attack.** A tester had 0.1.0 revoke a token after a backup, upgraded, and restored. `access confirm --all` enabled it. 0.1.0 left no record, so no node can know which token that was.
   A backup now says whether the nodes kept lists. If they did not, `--all` is refused, and the operator must name each token. `TestTheTokensOfABackupThatIsOlderThanTheListsAreConfirmedOnlyByID`, in `test/e2e`.
   Backups and tokens each have a new optional field.
-- **Attack.** A tester found that a second restore made the disk which was new in the first count as old, so `access confirm --all` enabled the token. Now only disks from before the cluster's first restore count.
-  `TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrWiped` restores twice. The cost: once most disks are newer than that, every absent node must be started or retired before tokens are confirmed.
+- **Attack.** A tester found that a second restore made the disk which was new in the first count as old, so `access confirm --all` enabled the token. Then only disks from before the cluster's first restore counted.
+  `TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrWiped` restores twice.
+- **Attack.** A review found that an older copy of a disk still counted, and so did one that was replaced before it had heard of the revocation. That was the third hole in the count, so the count is gone: every absent node must be started or retired.
+  `TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrRolledBack`, in `test/e2e`.

@@ -13,3 +13,6 @@ A4.7, access. **Fixed.**
 - **Cost.** A further field in `node.json`. With certificates, a retired node that is started again waits for the store, where it used to exit with
   the reason.
 - **Attack.** Traced through the mesh, both etcds, HTTP, gRPC and the direct transport: each refuses the name. A replica goes by the common name alone, so it let a node's certificate in if `--client-grant` had the same name. It no longer does.
+- **Attack.** A tester of the tools restored a backup from before a retirement. The nodes took its record for the store's word that the node serves, and let the key in for 5 s, in which it made an access token.
+  Now only a node that has joined the store is taken off the list. A node on a new disk also waited the 5 s, however old the retirement. It now waits only for one that happens while it runs.
+  `TestARetiredMachinesKeyOpensNothingAtANewDiskOrAfterARestore`, in `test/e2e`. A node whose disk is new in a restore still takes the key until the others' manifests have told it, if the backup does not.

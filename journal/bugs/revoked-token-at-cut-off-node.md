@@ -1,6 +1,6 @@
 # A node that is cut off from the metadata store accepts a revoked access token
 
-A4.1, access. **Fixed.**
+A4.1, access. **Partly fixed.** Half of the nodes or more that are cut off together still accept it.
 
 - **How it showed.** It was a known limit. A node checks tokens against its mirror of the store, so one that had lost the store accepted a revoked
   token for as long as the cut lasted, and so did a database replica that asked it.
@@ -19,3 +19,5 @@ A4.1, access. **Fixed.**
   Each node now keeps in its record which nodes it counts, and a revocation waits until no absent node could go on by its own count. That is a new field, and one write by each node when the nodes change.
   `TestARevocationWaitsForHalfOfTheNodesAsTheyCountThem` and `TestARevocationDoesWithoutANodeThatHadHeardOfARetirement`, in `internal/meta/metastore`.
   Retiring all of the absent nodes is the operator's word that they have stopped. Nobody else can tell them from dead ones, and without that word no revocation could succeed again.
+- **What is left.** Such a group sees just what it would if the store and the other nodes were down, and appends are promised to go on then. So no fix keeps both. `access revoke` fails and names the group,
+  unless all of it has been retired. `TestHalfOfTheNodesThatAreCutOffTogetherStopAcceptingARevokedToken`, in `internal/meta/metastore`, is marked as expected to fail.

@@ -56,7 +56,7 @@ Nobody has yet traced these, or shown that they are no bugs. They have no marked
 - **Read in the latest fixes.** A rehearsal's archived copy that is longer than every node's leaves the log read-only. If a filled segment is later moved to `striped`, a restore cannot tell a stale stripe from a current one.
   A loss that is accepted during a restore reaches the manifests only at their next save. Behind a damaged first batch, an unproven batch goes to `given-up/` and not to the log.
   A segment whose end `accept-loss` has kept may begin earlier in the chain than it did, behind its hole. A retry of `take-archives` whose answer was lost may take them from a cluster that has taken them back.
-  A disk that was rolled back, or replaced before it heard of a revocation, counts as one that knows when tokens are confirmed. More than eight followers that are far behind may not catch up on a very busy machine.
+  More than eight followers that are far behind may not catch up on a very busy machine.
   A segment that was kept from a remnant still names that remnant after a second restore, so a later `accept-loss` would look there, and give up intact entries unsaved. Left to try: clear it once the segment is placed.
   If the copying of a remnant dies, and the log is restored again, a rebuild may cancel each new try. A rebuild may still take in such a copy while it lacks its first batch.
   A lone database replica beyond a gap cannot be vouched for, so what only it holds is given up.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
@@ -63,6 +64,56 @@ func TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrWiped(t *test
 			return strings.Contains(err.Error(), "[n2 n3] do not answer")
 		})
 	}
+}
+
+// With the two that were down, the older copy makes a majority that remembers the cluster and not the revocation.
+func TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrRolledBack(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{Nodes: 5})
+	run, n1, backup := c.command(t), c.Node("n1"), filepath.Join(t.TempDir(), "backup")
+	run.ok("status", "--wait", "--as-node", n1.Certs)
+	revoked := c.issue(t, "guest", "read:orders")
+	run.ok("metadata", "backup", backup, "--as-node", n1.Certs)
+	c.Node("n4").Kill()
+	c.Node("n5").Kill()
+	putBack := must(n1.Snapshot())(t)
+	c.revoke(t, revoked)
+
+	c.Kill()
+	require.NoError(t, putBack())
+	c.restore(t, []*localcluster.Process{n1, c.Node("n4"), c.Node("n5")}, backup)
+	await(t, "it is refused for want of n2 and n3", func() bool {
+		err := c.confirm(t, &api.ConfirmAccessTokensRequest{All: true})
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "[n2 n3] do not answer")
+	})
+}
+
+// What is left is the same as if the token had never been revoked.
+func TestATokenStaysRevokedWhenEveryDiskThatKnewIsLost(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "restore-revives-token") {
+		return
+	}
+	c := startSecure(t, small)
+	c.createLog(t, "orders", nil)
+	run, n1, backup := c.command(t), c.Node("n1"), filepath.Join(t.TempDir(), "backup")
+	revoked := c.issue(t, "guest", "read:orders")
+	run.ok("metadata", "backup", backup, "--as-node", n1.Certs)
+	c.revoke(t, revoked)
+
+	c.Kill()
+	for _, p := range c.Nodes() {
+		require.NoError(t, os.RemoveAll(p.Dir))
+	}
+	c.restore(t, c.Nodes(), backup)
+	run.ok("access", "confirm", "--all", "--as-node", n1.Certs)
+	var code int
+	await(t, "n1 takes the token or refuses it for good", func() bool {
+		code, _ = c.fetch(t, n1, revoked, "GET /v1/logs", "")
+		return code == http.StatusOK || code == http.StatusUnauthorized
+	})
+	require.Equal(t, http.StatusUnauthorized, code)
 }
 
 func (c *secureCluster) confirm(t *testing.T, request *api.ConfirmAccessTokensRequest) error {

@@ -1,10 +1,16 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -53,4 +59,40 @@ func TestARetiredMachinesKeyOpensNothing(t *testing.T) {
 		await(t, name+" is shut after a restart", func() bool { return doors(leaked)[name](bounded(t)) != nil })
 	}
 	require.True(t, n1.Running())
+}
+
+func TestARetiredMachinesKeyOpensNothingAtANewDiskOrAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{Nodes: 4})
+	c.createLog(t, "orders", nil)
+	run, left, backup := c.command(t), c.Nodes()[:3], filepath.Join(t.TempDir(), "backup")
+	leaked := must(certs.Load(c.Node("n4").Certs, nil))(t).Config()
+	opens := func(p *localcluster.Process) bool {
+		conn := dialTLS(t, p.Endpoint, leaked)
+		defer conn.Close()
+		_, err := api.NewAccessClient(conn).MirrorAccessTokens(bounded(t), &api.MirrorAccessTokensRequest{Log: "orders"})
+		return err == nil
+	}
+	remembered := func() bool {
+		return !slices.ContainsFunc(left, func(p *localcluster.Process) bool {
+			return !bytes.Contains(must(os.ReadFile(filepath.Join(p.Dir, "node.json")))(t), []byte(`"retired"`))
+		})
+	}
+	require.True(t, opens(left[0]))
+	run.ok("metadata", "backup", backup, "--as-node", left[0].Certs)
+	_, complaint, code := run.run([]string{"node", "retire", "n4", "--wait", "--as-node", left[0].Certs})
+	require.Zero(t, code, complaint)
+	c.Node("n4").Kill()
+	await(t, "the others remember the retirement", remembered)
+
+	left[2].Kill()
+	require.NoError(t, left[2].Wipe())
+	c.restart(t, left[2])
+	assert.False(t, opens(left[2]), "a node on a new disk lets it in")
+	await(t, "that one remembers it again", remembered)
+
+	c.restore(t, left, backup)
+	for began := time.Now(); time.Since(began) < 7*time.Second; time.Sleep(100 * time.Millisecond) { // A node takes five to change its list.
+		require.False(t, slices.ContainsFunc(left, opens), "a restored node lets it in")
+	}
 }

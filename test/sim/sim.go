@@ -108,6 +108,9 @@ func (w *world) play(script func()) (result Result) {
 	for _, v := range report.Examples {
 		w.result.Violations = append(w.result.Violations, v.String())
 	}
+	if report.Undecided > 0 {
+		w.result.Violations = append(w.result.Violations, fmt.Sprintf("porcupine ran out of time on %d calls, so they are not known to be linearizable", report.Undecided))
+	}
 	w.result.Reached[Acknowledged] = report.Appends
 	w.result.Reached[SealInFlight] = report.SealsInFlight
 	return

@@ -44,6 +44,9 @@ const (
 // their clients, so it stops only retries. The chain may have forgotten that it has met their request.
 const firstSwap ChangeKind = "first-swap"
 
+// withdrawal is the mark of any change that lowers a log's trim target. See [Store.RaiseFloor].
+const withdrawal ChangeKind = "withdrawal"
+
 // An Attempt is one request for a change.
 type Attempt struct {
 	Kind ChangeKind
@@ -90,7 +93,7 @@ func refusalKey(name string) string {
 
 // obsoleteMarks deletes the marks that a deleted log does not need, since the next one's making stands for them all.
 func obsoleteMarks(name string) (pairs []Pair) {
-	for _, kind := range []ChangeKind{TrimChange, PolicyChange, SwapChange, firstSwap, MoveChange, LossChange} {
+	for _, kind := range []ChangeKind{TrimChange, PolicyChange, SwapChange, firstSwap, MoveChange, LossChange, withdrawal} {
 		pairs = append(pairs, Pair{Key: (&Attempt{Name: name}).prefix() + string(kind)})
 	}
 	return pairs

@@ -136,6 +136,52 @@ func TestATrimThatHasBeenWithdrawnRefusesNoCursor(t *testing.T) {
 	})
 }
 
+// The node was paused, or died, after it had raised the floor and before it raised the trim point.
+func TestAWithdrawalLeavesNoFloorAboveTheTrimPoint(t *testing.T) {
+	for name, withdraw := range map[string]func(*chain.Chain) *chain.Change{
+		"cancel": (*chain.Chain).CancelTrim,
+		"policy": func(c *chain.Chain) *chain.Change {
+			return c.SetPolicy(chain.Policy{Retain: chain.Limit{Bytes: 1 << 40}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(s *stage) {
+				s.must(nil, s.b.SetCursor(s.Task, s.b.Chain("log"), "reader", 2))
+				s.must(s.a.RaiseFloor(s.Task, s.update(s.a, func(c *chain.Chain) *chain.Change {
+					change := c.RequestTrim(3)
+					if change != nil && name == "policy" {
+						change.Head.TrimAsked = 0
+					}
+					return change
+				})))
+				s.must(s.b.Refresh(s.Task, "log"))
+				c := s.update(s.b, withdraw)
+				require.Equal(t, c.Trim, c.TrimTarget)
+				require.NoError(t, s.b.SetCursor(s.Task, c, "other", c.Trim))
+			})
+		})
+	}
+}
+
+// The chain is busy, so the floor is raised by a later try. The withdrawal comes at any moment of that.
+func TestAFloorDoesNotRiseAfterAWithdrawal(t *testing.T) {
+	for delay := time.Duration(0); delay < 20*time.Millisecond; delay += 200 * time.Microsecond {
+		scenario(t, func(s *stage) {
+			old := s.update(s.a, func(c *chain.Chain) *chain.Change { return c.RequestTrim(3) })
+			s.must(s.b.Refresh(s.Task, "log"))
+			other := loop.Spawn(s.Task, func(t *loop.Task) (*chain.Chain, error) {
+				s.must(s.b.Update(t, "log", old.ID, func(c *chain.Chain) (*chain.Change, error) { return &chain.Change{Head: c.Head}, nil }))
+				t.Sleep(delay)
+				return s.b.Update(t, "log", old.ID, func(c *chain.Chain) (*chain.Change, error) { return c.CancelTrim(), nil })
+			})
+			s.must(s.a.RaiseFloor(s.Task, old))
+			c, err := other.Wait(s.Task)
+			require.NoError(t, err)
+			require.NoError(t, s.b.SetCursor(s.Task, c, "reader", c.Trim), "withdrawn after %v", delay)
+		})
+	}
+}
+
 func TestAChainThatNeverRestsDoesNotHoldTheFloorBack(t *testing.T) {
 	scenario(t, func(s *stage) {
 		id := s.a.Chain("log").ID

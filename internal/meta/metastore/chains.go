@@ -47,7 +47,13 @@ func (s *Store) Update(t *loop.Task, name string, id uint64, edit func(*chain.Ch
 		if change == nil || err != nil {
 			return nil, err
 		}
-		return s.encodeChange(name, c, change)
+		settled := *change
+		floor := s.settleFloor(c, &settled.Head)
+		txn, err := s.encodeChange(name, c, &settled)
+		if err != nil {
+			return nil, err
+		}
+		return &Txn{If: append(txn.If, floor.If...), Then: append(txn.Then, floor.Then...)}, nil
 	})
 }
 
@@ -139,10 +145,13 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn,
 		refused := err == nil
 		err = Persist(t, func() error {
 			_, err := s.Refresh(t, name)
-			if err == nil && refused && s.versions[name] == version {
-				return s.Sync(t) // It was a node's record, or the etcd cluster's, that had changed.
+			switch {
+			case err != nil || !refused || s.versions[name] != version:
+				return err
+			case slices.ContainsFunc(txn.If, func(p Pair) bool { return strings.HasPrefix(p.Key, cursorPrefix) }):
+				return s.SyncCursors(t) // It was the floor that had changed.
 			}
-			return err
+			return s.Sync(t) // It was a node's record, or the etcd cluster's.
 		})
 		if err != nil {
 			return nil, err

@@ -104,10 +104,23 @@ func (s *Store) RestoreCursors(t *loop.Task, old *chain.Chain, name string, id u
 
 // RaiseFloor raises a log's floor as far towards the chain's trim target as the cursors allow, and returns how far the log may now be trimmed.
 //
-// The trim may have been withdrawn, and then the cursor deleted that held it back. So the first try needs the chain to be unchanged.
-// A busy chain would starve such tries, so the next go no further than the cursors then allowed, and by a chain that was read since.
+// The trim may be withdrawn meanwhile, so the first try needs the chain to be unchanged. A busy chain would
+// starve such tries, so the next need only that no withdrawal has left its mark since the chain was read again.
 func (s *Store) RaiseFloor(t *loop.Task, c *chain.Chain) (floor batch.Position, _ error) {
-	var allowed *batch.Position
+	var unwithdrawn *Pair
+	reread := func(t *loop.Task) error {
+		mark := Pair{Key: withdrawalKey(c.Name)}
+		found, _, err := s.kv.Range(t, mark.Key, 0)
+		if err != nil {
+			return unreachable(err)
+		} else if len(found) > 0 {
+			mark.Revision = found[0].Revision
+		}
+		if _, err = s.Refresh(t, c.Name); err == nil {
+			unwithdrawn = &mark
+		}
+		return err
+	}
 	err := s.updateCursors(t, c.ID, func(_ *Cursors, log *logCursors, _ Revision) (*cursorWrite, error) {
 		switch latest := s.chains[c.Name]; {
 		case latest == nil || latest.ID != c.ID:
@@ -116,19 +129,35 @@ func (s *Store) RaiseFloor(t *loop.Task, c *chain.Chain) (floor batch.Position, 
 			c = latest
 		}
 		floor = log.reach(c)
-		if allowed != nil {
-			floor = max(log.floor.position, min(floor, *allowed))
-		}
 		if floor == log.floor.position {
 			return nil, nil
 		}
 		write := log.floorWrite(c.ID, floor)
-		if allowed == nil {
-			write.chain, write.version, write.refreshed = c.Name, s.versions[c.Name], func() { allowed = new(floor) }
-		}
+		write.condition, write.reread = cmp.Or(unwithdrawn, &Pair{Key: headKey(c.Name), Revision: s.versions[c.Name]}), reread
 		return write, nil
 	})
 	return min(floor, c.TrimTarget), err
+}
+
+func withdrawalKey(log string) string { return (&Attempt{Name: log}).prefix() + string(withdrawal) }
+
+// settleFloor adds to a change that withdraws a trim what keeps the floor and the trim point together.
+//
+// A floor never falls, since a node that has raised it may yet trim to there. Left above the trim point, it would refuse cursors
+// at entries that stay. So what the floor has passed is too late to withdraw, and is trimmed now. The rest can no longer raise it.
+func (s *Store) settleFloor(c *chain.Chain, head *chain.Head) (txn Txn) {
+	if head.TrimTarget >= c.TrimTarget && head.Overrule >= c.Overrule {
+		return txn
+	}
+	s.Cursors.view(c.ID, func(log *logCursors) {
+		txn.If = []Pair{{Key: floorKey(c.ID), Revision: log.floor.revision}}
+		if !c.TrimPaused {
+			head.Trim = max(head.Trim, min(log.floor.position, c.TrimTarget))
+			head.TrimTarget = max(head.TrimTarget, head.Trim)
+		}
+	})
+	txn.Then = []Pair{{Key: withdrawalKey(c.Name), Value: []byte{'0' + format}}}
+	return txn
 }
 
 // A cursorWrite is a compare-and-swap on the key of a cursor or of a floor.
@@ -137,10 +166,9 @@ type cursorWrite struct {
 	value    []byte // nil deletes
 	replaces Revision
 	forwards bool // It moves a cursor forwards.
-	// chain, if set, names a log whose chain must still have that version. If the write loses, that is read again, and refreshed is called.
-	chain     string
-	version   Revision
-	refreshed func()
+	// condition, if set, is another key that must still have its revision. If the write loses, reread is called.
+	condition *Pair
+	reread    func(*loop.Task) error
 }
 
 func (log *logCursors) floorWrite(id uint64, floor batch.Position) *cursorWrite {
@@ -182,14 +210,14 @@ func (s *Store) commitCursors(t *loop.Task, writes ...*cursorWrite) (won bool, _
 	var (
 		txn     Txn
 		deleted []string
-		raise   *cursorWrite // the one that has a chain as a condition
+		raise   *cursorWrite // the one that has a condition
 	)
 	for _, w := range writes {
 		if w.value == nil {
 			deleted = append(deleted, w.key)
 		}
-		if w.chain != "" {
-			raise, txn.If = w, append(txn.If, Pair{Key: headKey(w.chain), Revision: w.version})
+		if w.condition != nil {
+			raise, txn.If = w, append(txn.If, *w.condition)
 		}
 		txn.If = append(txn.If, Pair{Key: w.key, Revision: w.replaces})
 		txn.Then = append(txn.Then, Pair{Key: w.key, Value: w.value})
@@ -204,10 +232,9 @@ func (s *Store) commitCursors(t *loop.Task, writes ...*cursorWrite) (won bool, _
 		return false, unreachable(err)
 	} else if revision == 0 {
 		if raise != nil {
-			if _, err := s.Refresh(t, raise.chain); err != nil {
+			if err := raise.reread(t); err != nil {
 				return false, err
 			}
-			raise.refreshed()
 		}
 		return false, s.SyncCursors(t)
 	}

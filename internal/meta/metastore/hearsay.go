@@ -28,8 +28,6 @@ type revokedRequest struct{ List bool }
 
 type revokedReply struct {
 	Sum uint64
-	// OldNodes is what [Store.OldNodes] says.
-	OldNodes int
 	rpc.Payload
 }
 
@@ -38,9 +36,6 @@ var revokedMethod = rpc.Method[revokedRequest, revokedReply]{Name: "metastore.re
 func (s *Store) serveRevoked(t *loop.Task, _ string, request *revokedRequest) (*revokedReply, error) {
 	revoked := s.AccessTokens.Revocations()
 	reply := &revokedReply{Sum: revoked.sum}
-	if s.OldNodes != nil {
-		reply.OldNodes = s.OldNodes()
-	}
 	if request.List {
 		s.Aside(t, func() { reply.Blobs = [][]byte{revoked.Encode()} })
 	}
@@ -48,7 +43,7 @@ func (s *Store) serveRevoked(t *loop.Task, _ string, request *revokedRequest) (*
 }
 
 // hearFrom returns once this node has every revocation that another had.
-func (s *Store) hearFrom(t *loop.Task, node string) (oldNodes int, _ error) {
+func (s *Store) hearFrom(t *loop.Task, node string) error {
 	reply, err := revokedMethod.Call(t, s.endpoint, node, &revokedRequest{}, hearsayTimeout)
 	if err == nil && reply.Sum != s.AccessTokens.Revocations().sum && reply.Sum != s.heardSums[node] {
 		if reply, err = revokedMethod.Call(t, s.endpoint, node, &revokedRequest{List: true}, listTimeout); err == nil {
@@ -57,11 +52,9 @@ func (s *Store) hearFrom(t *loop.Task, node string) (oldNodes int, _ error) {
 		}
 	}
 	if rpc.Unknown(err) { // 0.1.0 keeps no list.
-		return 0, nil
-	} else if err != nil {
-		return 0, err
+		return nil
 	}
-	return reply.OldNodes, nil
+	return err
 }
 
 // quorumNodes are those of which a majority must have a revocation. They leave out any that have not joined a restored store.
@@ -133,7 +126,7 @@ func (s *Store) FollowRevocations(t *loop.Task) {
 				asking[n.Name] = true
 				t.Go(func(t *loop.Task) {
 					defer delete(asking, n.Name)
-					if _, err := s.hearFrom(t, n.Name); err == nil {
+					if s.hearFrom(t, n.Name) == nil {
 						heard[n.Name] = true
 					}
 				})
@@ -159,26 +152,22 @@ func (s *Store) FollowRevocations(t *loop.Task) {
 }
 
 // GatherRevocations has a restored store revoke the access tokens that were revoked after its backup.
-// It fails while some nodes do not answer which, together with the disks that are lost, could be the majority that saved one.
+// It fails while any node does not answer that an operator has not given up. No count of the others would do instead:
+// each that saved a revocation with that node may since have retired, or lost its disk, or be on an older copy of it.
 func (s *Store) GatherRevocations(t *loop.Task) error {
 	if err := s.SyncAccessTokens(t); err != nil || len(s.DisabledAccessTokens(t)) == 0 {
 		return err
 	} else if err := s.Inventoried(); err != nil {
 		return err
 	}
-	var (
-		silent      []string
-		old, before int
-	)
+	var silent []string
 	_ = loop.Each(t, s.Nodes(), func(t *loop.Task, _ int, n Node) error {
-		if oldNodes, err := s.hearFrom(t, n.Name); oldNodes > 0 {
-			old, before = old+1, max(before, oldNodes)
-		} else if err != nil && n.State == Serving {
+		if s.hearFrom(t, n.Name) != nil && n.State == Serving {
 			silent = append(silent, n.Name)
 		}
 		return nil
 	})
-	if slices.Sort(silent); len(silent) > old || len(silent) > 0 && 2*old < before {
+	if slices.Sort(silent); len(silent) > 0 {
 		return api.Errorf(api.Error_REFUSED, "the nodes %v do not answer, and may know of access tokens that were revoked after the backup: start or retire them", silent)
 	}
 	return s.revokeAgain(t)

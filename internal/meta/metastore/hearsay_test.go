@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
@@ -129,6 +130,19 @@ func TestMostNodesGoOnWithoutTheStoreAndARevocationWaitsForThem(t *testing.T) {
 			require.Empty(t, refusing)
 		})
 	}
+}
+
+// They cannot tell that from a store and two nodes that are down, which must stop no append.
+func TestHalfOfTheNodesThatAreCutOffTogetherStopAcceptingARevokedToken(t *testing.T) {
+	if knownbug.Open(t, "revoked-token-at-cut-off-node") {
+		return
+	}
+	scenario(t, func(s *stage) {
+		refusing := s.cutOff(s.following(4), "c", "d")
+		s.revoke("1")
+		s.Sleep(time.Minute)
+		require.Equal(t, map[string]bool{"c": true, "d": true}, refusing)
+	})
 }
 
 // Those that are cut off do not hear of the change, and still count two of four.

@@ -66,8 +66,6 @@ type Store struct {
 	Offload func(work, done func())
 	// SaveRevocations, if set, returns once the node's disk has its [Revocations].
 	SaveRevocations func(*loop.Task) error
-	// OldNodes, if set, says how many nodes the cluster had before the store was last restored, or zero if this node's disk came after any restore.
-	OldNodes func() int
 	// OnCutOff, if set, is told away from the loop whether the node may be missing revocations. See hearsay.go.
 	OnCutOff func(bool)
 
