@@ -102,6 +102,7 @@ func New(config Config) *Engine {
 	e.Headroom = headroom.New(endpoint.Loop, e.Peers.Queued)
 	e.Store = metastore.New(endpoint, config.KV, config.Logger)
 	e.Store.Offload = config.Offload
+	e.Store.Intact = func(nodes []string) bool { return config.Witness == nil || config.Witness.Intact(nodes) }
 	e.Logs = virtuallog.New(endpoint.Loop, e.Store, config.Protocols(e), sequencer.Source{Endpoint: endpoint, Peers: e.Peers})
 	e.Logs.Headroom = e.Headroom
 	// Each of these hears of a change to a chain after those above it.

@@ -19,5 +19,8 @@ A4.1, access. **Partly fixed.** Half of the nodes or more that are cut off toget
   Each node now keeps in its record which nodes it counts, and a revocation waits until no absent node could go on by its own count. That is a new field, and one write by each node when the nodes change.
   `TestARevocationWaitsForHalfOfTheNodesAsTheyCountThem` and `TestARevocationDoesWithoutANodeThatHadHeardOfARetirement`, in `internal/meta/metastore`.
   Retiring all of the absent nodes is the operator's word that they have stopped. Nobody else can tell them from dead ones, and without that word no revocation could succeed again.
+- **Attack.** A review found that a node which had lost its disk, and with it the revocation, counted towards that half. One that has not yet read the store now counts only once its disk is vouched for.
+  `TestANodeOnAnEmptyDiskIsNoReasonToAcceptTokensAgain`, in `internal/meta/metastore`. The cost: two fields in the call, and with the store down, a node whose only company has restarted and waits for an operator refuses tokens too.
+  A node on a new disk that does reach the store counts, though the store forgets a revocation after a minute. That matters only while it reaches no other node that knows of it.
 - **What is left.** Such a group sees just what it would if the store and the other nodes were down, and appends are promised to go on then. So no fix keeps both. `access revoke` fails and names the group,
   unless all of it has been retired. `TestHalfOfTheNodesThatAreCutOffTogetherStopAcceptingARevokedToken`, in `internal/meta/metastore`, is marked as expected to fail.

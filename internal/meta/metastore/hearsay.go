@@ -24,10 +24,16 @@ const (
 )
 
 // A revokedRequest asks for the sum of a node's revocations, and perhaps for the list.
-type revokedRequest struct{ List bool }
+type revokedRequest struct {
+	List bool
+	// Nodes are those that the caller counts. One that has just started may know of none.
+	Nodes []string `cbor:",omitempty"`
+}
 
 type revokedReply struct {
 	Sum uint64
+	// Unsure is set if the node has started without the store, on a disk that may be empty or an older copy.
+	Unsure bool `cbor:",omitempty"`
 	rpc.Payload
 }
 
@@ -35,16 +41,17 @@ var revokedMethod = rpc.Method[revokedRequest, revokedReply]{Name: "metastore.re
 
 func (s *Store) serveRevoked(t *loop.Task, _ string, request *revokedRequest) (*revokedReply, error) {
 	revoked := s.AccessTokens.Revocations()
-	reply := &revokedReply{Sum: revoked.sum}
+	reply := &revokedReply{Sum: revoked.sum, Unsure: !s.loaded && (s.Intact == nil || !s.Intact(request.Nodes))}
 	if request.List {
 		s.Aside(t, func() { reply.Blobs = [][]byte{revoked.Encode()} })
 	}
 	return reply, nil
 }
 
-// hearFrom returns once this node has every revocation that another had.
-func (s *Store) hearFrom(t *loop.Task, node string) error {
-	reply, err := revokedMethod.Call(t, s.endpoint, node, &revokedRequest{}, hearsayTimeout)
+// hearFrom returns once this node has every revocation that another had. It reports whether that one is sure to have forgotten none.
+func (s *Store) hearFrom(t *loop.Task, node string) (sure bool, _ error) {
+	reply, err := revokedMethod.Call(t, s.endpoint, node, &revokedRequest{Nodes: s.quorumNodes()}, hearsayTimeout)
+	sure = err == nil && !reply.Unsure
 	if err == nil && reply.Sum != s.AccessTokens.Revocations().sum && reply.Sum != s.heardSums[node] {
 		if reply, err = revokedMethod.Call(t, s.endpoint, node, &revokedRequest{List: true}, listTimeout); err == nil {
 			s.Aside(t, func() { s.AccessTokens.Learn(slices.Concat(reply.Blobs...)) })
@@ -52,9 +59,9 @@ func (s *Store) hearFrom(t *loop.Task, node string) error {
 		}
 	}
 	if rpc.Unknown(err) { // 0.1.0 keeps no list.
-		return nil
+		return true, nil
 	}
-	return err
+	return sure && err == nil, err
 }
 
 // quorumNodes are those of which a majority must have a revocation. They leave out any that have not joined a restored store.
@@ -126,7 +133,7 @@ func (s *Store) FollowRevocations(t *loop.Task) {
 				asking[n.Name] = true
 				t.Go(func(t *loop.Task) {
 					defer delete(asking, n.Name)
-					if s.hearFrom(t, n.Name) == nil {
+					if sure, _ := s.hearFrom(t, n.Name); sure {
 						heard[n.Name] = true
 					}
 				})
@@ -162,7 +169,7 @@ func (s *Store) GatherRevocations(t *loop.Task) error {
 	}
 	var silent []string
 	_ = loop.Each(t, s.Nodes(), func(t *loop.Task, _ int, n Node) error {
-		if s.hearFrom(t, n.Name) != nil && n.State == Serving {
+		if _, err := s.hearFrom(t, n.Name); err != nil && n.State == Serving {
 			silent = append(silent, n.Name)
 		}
 		return nil

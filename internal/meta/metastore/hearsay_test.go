@@ -2,6 +2,7 @@ package metastore_test
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -116,6 +117,28 @@ func TestANodeThatReachesNobodyStopsAcceptingARevokedToken(t *testing.T) {
 			require.True(t, s.b.AccessTokens.Behind(), "it has heard of the revocation")
 		})
 	}
+}
+
+// The majority that saved the revocation is a, which is out of reach, and the disk that b has lost.
+func TestANodeOnAnEmptyDiskIsNoReasonToAcceptTokensAgain(t *testing.T) {
+	scenario(t, func(s *stage) {
+		all := s.following(3)
+		refusing := s.cutOff(all, "c")
+		s.revoke("1")
+		s.must(s.a.Spread(s.Task))
+		s.Sleep(12 * time.Second)
+		require.True(t, refusing["c"])
+
+		s.b.kv.Deaf, s.b.kv.Cut = true, true
+		wiped := metastore.New(s.Join("b"), s.b.kv, slog.New(slog.DiscardHandler))
+		s.Isolate("a")
+		s.Sleep(time.Minute)
+		require.True(t, refusing["c"])
+
+		wiped.Intact = func([]string) bool { return true }
+		s.Sleep(3 * time.Second)
+		require.False(t, refusing["c"], "a disk that is vouched for counts")
+	})
 }
 
 // They cannot tell that from a store that is down for everybody, so the revocation must not be acknowledged.

@@ -66,6 +66,8 @@ type Store struct {
 	Offload func(work, done func())
 	// SaveRevocations, if set, returns once the node's disk has its [Revocations].
 	SaveRevocations func(*loop.Task) error
+	// Intact reports whether the disk is known to hold all that it has saved together with any of some nodes.
+	Intact func(nodes []string) bool
 	// OnCutOff, if set, is told away from the loop whether the node may be missing revocations. See hearsay.go.
 	OnCutOff func(bool)
 
