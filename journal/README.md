@@ -301,6 +301,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [After a restore without one machine, logs go on seconds later than promised](bugs/restore-oversleeps.md) | Found later, a broken promise | Fixed |
 | [A client certificate's expiry does not end a database's stream](bugs/expired-certificate-keeps-stream.md) | A4.6, access | Fixed |
 | [A restore brings back an access token that was revoked after the backup](bugs/restore-revives-token.md) | A4.2, access | **Partly fixed** |
+| [One principal's appends fill the disks, and every log's appends are refused](bugs/appender-fills-disks.md) | A4.3, access | **Open** |
 | [One principal's connections lock out the others and `/livez`](bugs/principal-takes-every-connection.md) | Found by attacking SEC8, a hang | Fixed |
 | [A stranger takes a database replica to 4 GiB by large frames or a padded ClientHello](bugs/strangers-large-frames.md) | Found by attacking SEC1 and SEC7, a crash | Fixed |
 | [A modest client loses its connection along with the greedy ones](bugs/modest-client-evicted.md) | Found later, a broken promise | Fixed |

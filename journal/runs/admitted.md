@@ -37,22 +37,49 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 2.16 | A request waits unread | [A bug](../bugs/request-waits-unread.md) |
 | 2.18 | Whoever may append to a database's log can stop its replicas | Not a bug: that grant is a replica's own, and can as well delete every key. A replica must stop on a command that it does not know, or it would diverge. `TestNoAppendEndsADatabase` shows that no grant on the database allows it, and that `db skip` mends it |
 | 3.1, 3.2 | etcd's mapped file, and its memory | [Two](../bugs/mapped-file-read-fails.md) [bugs](../bugs/etcd-overload-memory.md) |
+| 3.3 | The memory guard outside Linux, in an embedded node, and with 15,000 gRPC connections | Not bugs. Outside Linux it does not know which socket holds most, but still closes connections until the memory is back: `TestMemoryThatNoEstimateSeesIsStillWonBack`. Production is documented for Linux alone. A program that embeds a node and sets no limit has none to keep. Connections that do not fit are closed as promised, and retry |
 | 3.4 | The config database's quota can be passed | [A bug](../bugs/quota-in-flight.md) |
+| 3.5 | Seven leaks | Not bugs: none changes an answer, and nothing promises that space. Copies that no description names, those on a machine that missed a restore and the old cluster's snapshots are kept on purpose, since a node cannot know that they are not the last. An archive's part and an empty prepared file take a crash in one moment, and cost one each. A wedged member's files go when its process ends. Only the names of deleted logs grew with what clients do, and [they are now bounded](../bugs/unbounded-logs.md) |
+| 3.6 | `--retain-bytes` is passed by a third | Not a bug: it says how much is kept at least, and is no quota. [The excess is documented](../../docs/production.md) for sizing the disks |
 | 3.7, 4.8 | The cost of one lookup on `etcd`; no encryption at rest and no audit log | Not bugs: nothing promises otherwise |
 | 4.1 | A revoked token at a node that is cut off | [A bug](../bugs/revoked-token-at-cut-off-node.md) |
 | 4.2 | A restore and `access confirm --all` bring revoked tokens back | [A bug](../bugs/restore-revives-token.md) |
+| 4.3 | No quota of bytes; no bound on connections and handshakes | [An open bug](../bugs/appender-fills-disks.md), and [two](../bugs/principal-takes-every-connection.md) [fixed ones](../bugs/idle-strangers.md). The rest is load, as in 4.4 |
+| 4.4 | Floods within a share raise another log's p99 | Not a bug: the other log is still served. The worst p99 was 79 ms on 24 cores, and 37 times the calm one on four, and no latency is promised under a flood |
+| 4.5 | Callers who share a principal hinder each other | Not a bug: what is promised holds between principals and between logs, and they are `REFUSED`, never answered wrongly |
 | 4.6 | A client certificate's expiry does not end a database's stream | [A bug](../bugs/expired-certificate-keeps-stream.md) |
 | 4.7 | A retired machine's key | [A bug](../bugs/retired-key.md) |
 | 4.9, 5.3 | A frozen reader's connection; four seeds of a scenario | Fixed before `66ff66f` |
 | 5.1 | Five tests failed in one run | [Traced](suite.md#fourteen-that-failed-now-and-then) |
 | 5.2 | Seed 10700007133 | [A bug](../bugs/scrub-starves-repair.md) |
+| 5.4 | Seeds that were never traced | [Each whose number was kept is now traced](#the-old-seeds) |
+| 5.5 | Five runs of `verify`, with inferred causes | Their evidence is gone, and real processes do not replay. The cause that was inferred for 30017 is fixed, and has a test. That of 31016 and 51031 is 2.1. The second stream that 51044 and 20118 are blamed on [no longer exists](../client.md#the-writer-that-hung-after-a-failed-send). `verify` and the recorder still fail on any such wait |
+| 5.6 | `EXPIRED` within 2 s, in one run of `verify` | Its history is gone too. Half of the window is what is promised, and [the one way that was found to break that](sweep.md) is fixed. The recorder checks it, as G7 |
+| 5.7 | A watch that a leap passed | Fixed before `66ff66f`, with `TestALeapCancelsEveryWatchFromBeforeIt` |
+| 5.8 | Three tests that failed once | [Not reproduced](suite.md#four-more-under-the-race-detector-on-two-cores), and their output was not kept. The one traced cause of `TestHTTP`'s failures is a starved store, 2.17 |
+| 5.9 | A SIGBUS whose stack was not kept | It came on a dead disk, and etcd's database is the only data that a node maps, so it is [3.1](../bugs/mapped-file-read-fails.md) |
+| 5.10 | Stalls of up to 4.3 s, and false failovers | Not bugs: each is within the 10 s of promise 6, and a false failover costs one handover |
+| 5.11 | The run at full size was not read back | Not a bug, but a measurement that is [still to be made](../README.md#what-is-left-open) |
+
+## The old seeds
+
+A seed replays only at its commit, so each was run there, and failed as it had. The numbers of the other seeds that 5.4 counts were never written down.
+Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-647500).
+
+| Seed | Commit | Cause | Outcome |
+|---|---|---|---|
+| 11601833 | `29dd59f` | A deletion waited for a silent standby, the store filled meanwhile, and it then sealed the log | Fixed in `aa01a64` |
+| 12516411 | `29dd59f` | A reader was told `TRIMMED` with a trim point that a read ahead had met, and that it had since reached | Fixed in `80c2b27` |
+| 14102901, `-restores 1` | `29dd59f` | Two members of the `etcd` protocol both got older disks in a restore, while the other three nodes stayed down | Two disks, as in 1.6 |
+| 12301602 | `29dd59f` | A swap's new sequencer and most of its new replicas were lost | [2.4](../bugs/successor-lost-in-swap.md) |
+| 13003038 | `29dd59f` | The plan's deduplication table of 4 KiB was full, and refused new writers | The check's fault: that refusal is promised |
+| 4353246 | `929951a` | After a power cut, a bit flipped in the only write of two copies, and a seal took that for a tear. Without those two flips it finds both batches. It had passed only because an unrelated fix changed its course | Like seed 4275932, [fixed by a checksum in each sector](../disk-format.md#a-checksum-in-each-sector) |
 
 ## Not settled
 
 Nobody has yet traced these, or shown that they are no bugs. They have no marked tests.
 
 - **Partial faults.** A member whose etcd ports alone are cut keeps its seat (2.11), though [its logs now move](../bugs/sequencer-without-store.md). A node that reaches neither the sequencer nor the store reads nothing (2.12). A sequencer that is slow only to receive stays (2.15). A starved store once answered nothing for a minute (2.17).
-- **Bounds.** The memory guard outside Linux (3.3). Seven small leaks of files and keys (3.5). `--retain-bytes` is passed by a third (3.6). No quota of bytes, floods within a share, and callers who share a principal (4.3 to 4.5).
 - **Read in the latest fixes.** A rehearsal's archived copy that is longer than every node's leaves the log read-only. If a filled segment is later moved to `striped`, a restore cannot tell a stale stripe from a current one.
   A loss that is accepted during a restore reaches the manifests only at their next save. Behind a damaged first batch, an unproven batch goes to `given-up/` and not to the log.
   A segment whose end `accept-loss` has kept may begin earlier in the chain than it did, behind its hole. A retry of `take-archives` whose answer was lost may take them from a cluster that has taken them back.
@@ -61,4 +88,3 @@ Nobody has yet traced these, or shown that they are no bugs. They have no marked
   If the copying of a remnant dies, and the log is restored again, a rebuild may cancel each new try. A rebuild may still take in such a copy while it lacks its first batch.
   A lone database replica beyond a gap cannot be vouched for, so what only it holds is given up.
 - **Seen once, on a swamped machine.** With every sync at 250 ms, the recorder's appends waited 11 s. A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the second check](promises-again.md#what-nothing-reached).
-- **Old failures** of seeds, tests and runs that were never traced, or were closed on a guess (5.4 to 5.11).

@@ -96,5 +96,5 @@ The next runs were made beside other work, at a load of 100 to 160, and these fa
 **Still to do.** `TestChaos`, in `replica`, now vouches for any replica that waits at a gap. Its second reader found that less strict, since a wrong wait passes: it should vouch only if two holders have restarted and stand apart.
 Three scenarios of `restore_loss_test.go` turn the chain's audit off, and count the entries behind a hole without comparing them. The recorder's slow disks no longer have a mode that slows only `fsync`.
 `TestWritersThatAreReplacedAtEachTimeout…` runs alone on an inferred cause, which its second reader called borderline.
-`verify` always runs with `--repair-after 1s`, so only `make promises` checks promise 6 at the default. No seed of the simulator fails when porcupine gives up.
+`verify` always runs with `--repair-after 1s`, so only `make promises` checks promise 6 at the default.
 `TestWhatAHandoverAddsToTheWorstLatency`, in the simulator, passes with its own seeds and fails with 2 of 20 others, by 2 ms at most. In such a failover the seal's repair seems to queue behind an fsync that is under way.
