@@ -48,6 +48,7 @@ type Network struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	cuts    map[Link]int // how many faults hold each link cut
+	narrows map[Link]*narrow
 	pids    map[string]int
 	relays  map[*relay]bool
 	tracing bool // one search of /proc at a time
@@ -75,7 +76,7 @@ func New() (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{ports: ports, cuts: map[Link]int{}, pids: map[string]int{}, relays: map[*relay]bool{}}
+	n := &Network{ports: ports, cuts: map[Link]int{}, narrows: map[Link]*narrow{}, pids: map[string]int{}, relays: map[*relay]bool{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n, nil
 }
@@ -132,8 +133,8 @@ func (n *Network) pump(r *relay, from, to net.Conn) {
 	buffer := make([]byte, 128<<10)
 	for {
 		size, err := from.Read(buffer)
-		if n.pass(r, from == r.caller) && err == nil {
-			if _, err := to.Write(buffer[:size]); err == nil {
+		if way, exists := n.pass(r, from == r.caller); exists && err == nil {
+			if way.write(to, buffer[:size]) == nil {
 				continue
 			}
 			// The other pump has met the same end, and passes it on if its link allows.
@@ -146,11 +147,11 @@ func (n *Network) pump(r *relay, from, to net.Conn) {
 	}
 }
 
-// pass waits until one direction of a relay is whole, and reports whether the relay still exists.
-func (n *Network) pass(r *relay, fromCaller bool) bool {
+// pass waits until one direction of a relay is whole. It returns what narrows that, if anything, and whether the relay still exists.
+func (n *Network) pass(r *relay, fromCaller bool) (*narrow, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for len(n.cuts) > 0 && r.link.From == "" && n.relays[r] {
+	for len(n.cuts)+len(n.narrows) > 0 && r.link.From == "" && n.relays[r] {
 		n.trace()
 	}
 	l := r.link
@@ -160,7 +161,7 @@ func (n *Network) pass(r *relay, fromCaller bool) bool {
 	for n.cuts[l] > 0 && n.relays[r] {
 		n.changed.Wait()
 	}
-	return n.relays[r]
+	return n.narrows[l], n.relays[r]
 }
 
 func (n *Network) drop(r *relay) {

@@ -3,6 +3,7 @@ package etcd
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -38,14 +39,16 @@ type gate struct {
 	slowdown *Slowdown
 	unticked time.Duration
 	// deaf, if set, says when to drop every message.
-	deaf func() bool
+	deaf   func() bool
+	logger *slog.Logger
 
 	mu       sync.Mutex
 	position Position
 	// syncedTerm is the last term that has reached the disk.
 	syncedTerm uint64
 	// floor is the furthest that the member may have got before its disk went back. Its entry is cleared once the log reaches it.
-	floor *Position
+	floor  *Position
+	tenure tenure
 }
 
 // newGate takes a node of which nothing has been asked yet, and the storage that it started from.
@@ -80,6 +83,7 @@ func (g *gate) relay() {
 func (g *gate) note(ready raft.Ready) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.tenure.note(ready)
 	g.position.Term = max(g.position.Term, ready.HardState.GetTerm())
 	if n := len(ready.Entries); n > 0 {
 		g.position.Last = EntryID{ready.Entries[n-1].GetTerm(), ready.Entries[n-1].GetIndex()}
@@ -134,6 +138,7 @@ func (g *gate) Tick() {
 		_ = g.ForgetLeader(context.Background()) // Without ticks it would hold to a dead leader for ever.
 		return
 	}
+	g.resignIfStalled()
 	g.Node.Tick()
 }
 
@@ -157,7 +162,7 @@ func (g *gate) Step(ctx context.Context, m *raftpb.Message) error {
 func (g *gate) judge(m *raftpb.Message) (pass bool, term uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.floor == nil {
+	if g.floor == nil || !g.tenure.hear(m) {
 		return false, 0
 	}
 	pass, term = true, g.floor.Term

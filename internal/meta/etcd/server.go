@@ -61,7 +61,7 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 	}
 	node := raftField[raft.Node](server, "Node")
 	g := newGate(*node, *raftField[*raft.MemoryStorage](server, "raftStorage"))
-	g.slowdown = m.config.Slowdown
+	g.slowdown, g.logger = m.config.Slowdown, m.config.Logger
 	g.deaf = func() bool { return overfull(server, m.config.Profile) }
 	*node = g
 	server.Start()
