@@ -44,8 +44,8 @@ type gate struct {
 
 	mu       sync.Mutex
 	position Position
-	// syncedTerm is the last term that has reached the disk.
-	syncedTerm uint64
+	// synced is as much of that as has reached the disk.
+	synced Position
 	// floor is the furthest that the member may have got before its disk went back. Its entry is cleared once the log reaches it.
 	floor  *Position
 	tenure tenure
@@ -58,7 +58,7 @@ func newGate(node raft.Node, storage *raft.MemoryStorage) *gate {
 	term, _ := storage.Term(index)
 	g := &gate{
 		Node: node, ready: make(chan raft.Ready), stopped: make(chan struct{}),
-		position: Position{state.GetTerm(), EntryID{term, index}},
+		position: Position{state.GetTerm(), EntryID{term, index}}, synced: Position{Last: EntryID{term, index}},
 	}
 	go g.relay()
 	return g
@@ -96,7 +96,7 @@ func (g *gate) Ready() <-chan raft.Ready { return g.ready }
 
 func (g *gate) Advance() {
 	g.mu.Lock()
-	g.syncedTerm = g.position.Term
+	g.synced = g.position
 	g.reached()
 	g.mu.Unlock()
 	g.Node.Advance()
@@ -107,9 +107,9 @@ func (g *gate) Stop() {
 	close(g.stopped)
 }
 
-// reached reports whether the log has reached the floor. It then has every committed entry that the member had lost, for good.
+// reached reports whether the log on the disk has reached the floor. It then has every committed entry that the member had lost, for good.
 func (g *gate) reached() bool {
-	if g.floor == nil || g.behind(g.position.Last) {
+	if g.floor == nil || g.behind(g.synced.Last) {
 		return false
 	}
 	g.floor.Last = EntryID{}
@@ -199,7 +199,7 @@ func (p Position) Fence() uint64 { return p.Term + 2 }
 func (m *Member) Position() (_ Position, syncedTerm uint64) {
 	m.gate.mu.Lock()
 	defer m.gate.mu.Unlock()
-	return m.gate.position, m.gate.syncedTerm
+	return m.gate.position, m.gate.synced.Term
 }
 
 // HoldTo lets a member that was started [MemberConfig.Shut] take part. It follows no leader from before the floor's term, and

@@ -49,6 +49,20 @@ func TestTheGateHoldsAMemberToItsFloor(t *testing.T) {
 	}
 }
 
+type idleNode struct{ raft.Node }
+
+func (idleNode) Advance() {}
+
+// If the write fails, the node starts the member again on what the disk has, and must still know its floor.
+func TestAFloorIsReachedOnlyOnceTheDiskHasIt(t *testing.T) {
+	g, floor := NewGated(idleNode{}, Position{3, EntryID{3, 10}}), Position{3, EntryID{3, 11}}
+	require.False(t, g.HoldTo(floor))
+	g.Note(raft.Ready{Entries: []*raftpb.Entry{{Term: &floor.Last.Term, Index: &floor.Last.Index}}})
+	require.False(t, g.HoldTo(floor), "while the entry is being written")
+	g.Advance()
+	require.True(t, g.HoldTo(floor))
+}
+
 // An upgrade of etcd that changed this line would let messages past the gate as a member starts.
 func TestEveryStreamReaderLogsTheLineAtWhichItIsHeld(t *testing.T) {
 	m := &Member{config: MemberConfig{
@@ -88,7 +102,7 @@ type Gated struct {
 }
 
 func NewGated(node raft.Node, p Position) Gated {
-	g := &gate{Node: node, position: p}
+	g := &gate{Node: node, position: p, synced: Position{Last: p.Last}}
 	return Gated{g, &Member{gate: g}}
 }
 
