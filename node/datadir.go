@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -291,17 +293,30 @@ func (f *dataDir) labelSegments(file string, text []byte) error {
 	return errors.Join(renameio.WriteFile(f.path(file), text, 0o600), disk.SyncDir(f.path(segmentsDir)))
 }
 
+// checksumField begins the last field of the file, which is the CRC of all that comes before. 0.1.0 wrote none.
+const checksumField = ",\n  \"checksum\": "
+
+func withChecksum(fields []byte) []byte {
+	return fmt.Appendf(slices.Clip(fields), "%s\"%08x\"\n}\n", checksumField, crc32.ChecksumIEEE(fields))
+}
+
 func (m *memory) parse(text []byte) error {
 	err := json.Unmarshal(text, m)
-	if err == nil && m.Format != dataDirFormat {
-		err = fmt.Errorf("it has format %d, and this version knows %d", m.Format, dataDirFormat)
+	if fields, _, summed := bytes.Cut(text, []byte(checksumField)); err == nil && summed && !bytes.Equal(text, withChecksum(fields)) {
+		err = errors.New("it fails its checksum")
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%s is damaged (%w): check that disk, move the file away, and start the node with --join, as a new one that keeps its copies", memoryFile, err)
+	}
+	if m.Format != dataDirFormat {
+		return fmt.Errorf("it has format %d, and this version knows %d", m.Format, dataDirFormat)
+	}
+	return nil
 }
 
 func (m *memory) text() []byte {
 	text, _ := json.MarshalIndent(m, "", "  ")
-	return append(text, '\n')
+	return withChecksum(bytes.TrimSuffix(text, []byte("\n}")))
 }
 
 // extents is for [vouch.Witness.Track].

@@ -98,3 +98,18 @@ func TestAMemoryFromBeforeTheDataDirHadAClusterIsAnOlderOneToo(t *testing.T) {
 	defer f.close()
 	require.NotEqual(t, first, f.get().Disk)
 }
+
+// Other nodes act on what the file says of the members, the marks and the etcd protocol.
+func TestNoFlippedBitChangesWhatADataDirRemembers(t *testing.T) {
+	want := memory{Format: dataDirFormat, Node: "a", Disk: 7, Retired: []string{"b"}}
+	want.Etcd.Cluster.Generation = 1
+	for bit := range 8 * len(want.text()) {
+		var got memory
+		text := want.text()
+		text[bit/8] ^= 1 << (bit % 8)
+		if got.parse(text) == nil {
+			require.Equal(t, want, got, "from %s", text)
+		}
+	}
+	require.NoError(t, new(memory).parse(want.text()))
+}
