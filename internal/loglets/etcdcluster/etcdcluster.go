@@ -122,15 +122,38 @@ func later(a, b metastore.EtcdCluster) bool {
 	return a.Generation > b.Generation || a.Generation == b.Generation && !a.Exists() && b.Exists()
 }
 
+// knowsBetter reports whether this node's memory should replace the store's record. It never
+// replaces one on which this store may have placed segments, since the node may be late for a restore.
+func (p *Part) knowsBetter(record metastore.EtcdCluster) bool {
+	if record.Exists() && !record.Recalled {
+		return false
+	}
+	if p.followed.Generation == record.Generation && p.followed.Token != record.Token { // 0.1.0 counted from one again after a restore.
+		return p.followed.Exists() && !record.Exists()
+	}
+	return later(p.followed, record)
+}
+
+// ended reports whether a record shows that no segment needs the data of the founding that this node has followed.
+func (p *Part) ended(record metastore.EtcdCluster) bool {
+	if record.Recalled {
+		return false
+	}
+	return record.Token == p.followed.Token && !record.Exists() || slices.Contains(record.Ended, p.followed.Token) ||
+		p.store.Restoration().ID == 0 && record.Generation > p.followed.Generation
+}
+
 // follow keeps this node on the founding that the store names.
 func (p *Part) follow(t *loop.Task) {
 	p.store.AwaitLoaded(t)
 	for {
 		switch record := p.store.EtcdCluster(); {
-		case later(p.followed, record):
+		case p.knowsBetter(record):
 			// The store began as a backup, which does not have the record, but the members still have the entries.
-			p.failure = p.store.ReplaceEtcdCluster(t, record, p.followed)
-		case later(record, p.followed) || record.Token != p.followed.Token:
+			recalled := p.followed
+			recalled.Recalled = true
+			p.failure = p.store.ReplaceEtcdCluster(t, record, recalled)
+		case record.Token != p.followed.Token || record.Exists() != p.followed.Exists():
 			p.failure = p.adopt(t, record)
 		default:
 			p.failure, p.config.Members.Unused = nil, true // Any founding from now on is news.
@@ -160,8 +183,9 @@ func (p *Part) await(t *loop.Task) {
 	p.changed.WaitFor(t, t.UntilBeat(time.Second))
 }
 
-// adopt gives up an earlier founding, with its data, for the one in the record.
+// adopt gives up another founding for the one in the record. It deletes the data only of one that has ended.
 func (p *Part) adopt(t *loop.Task, record metastore.EtcdCluster) error {
+	ended := p.ended(record)
 	if g := p.running.Load(); g != nil {
 		g.host.Stop(t)
 		g.client.Close()
@@ -170,15 +194,23 @@ func (p *Part) adopt(t *loop.Task, record metastore.EtcdCluster) error {
 	state := State{Cluster: record}
 	if record.Exists() {
 		state.Members.Size = len(record.InitialMembers)
-		state.Members.Founding = record.MayFound(p.config.Members.Member.Name, p.config.Disk)
+		// A node that has gone beyond this founding may have had a member in it, and has forgotten its votes.
+		state.Members.Founding = record.Generation > p.followed.Generation && record.MayFound(p.config.Members.Member.Name, p.config.Disk)
 		for _, f := range record.InitialMembers {
 			state.Members.Memberships = append(state.Members.Memberships, etcd.Membership{Name: f.Name, Peer: p.config.Members.Peer(f.Address)})
 		}
 	}
 	err := t.Block(diskTimeout, func(context.Context) error {
-		if p.followed.Token != "" {
-			if err := os.RemoveAll(p.dir(p.followed)); err != nil {
+		switch dir := p.dir(p.followed); {
+		case p.followed.Token == "":
+		case ended:
+			if err := os.RemoveAll(dir); err != nil {
 				return err
+			}
+		default:
+			if _, err := os.Stat(dir); err == nil {
+				p.config.Members.Logger.Warn("the restored cluster does not use this node's earlier member of the etcd protocol; "+
+					"its data has been kept, so remove that if no log lacks entries", "dir", dir)
 			}
 		}
 		return p.config.Save(func(s *State) { *s = state })

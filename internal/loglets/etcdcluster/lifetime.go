@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -16,11 +17,14 @@ import (
 // It is far longer than a new one takes to start and to get its first.
 const minIdle = 10 * time.Second
 
+// keptTokens bounds [metastore.EtcdCluster.Ended].
+const keptTokens = 16
+
 // Generation returns the generation on which new segments are placed. If there is
 // none it has one founded, and fails meanwhile with an error that is worth a retry.
 func (p *Part) Generation() (uint64, error) {
 	if p.store != nil {
-		if record := p.store.EtcdCluster(); record.Exists() && record.State == metastore.Serving {
+		if record := p.store.EtcdCluster(); record.Exists() && record.State == metastore.Serving && !record.Recalled {
 			return record.Generation, nil
 		}
 	}
@@ -39,10 +43,14 @@ func (p *Part) govern(t *loop.Task) {
 	for {
 		var err error
 		switch record := p.store.EtcdCluster(); {
-		case later(p.followed, record):
+		case p.knowsBetter(record):
 			t.Sleep(retryEvery) // follow is putting the record back.
 		case record.State == metastore.Retiring:
 			err = p.finishRetirement(t, record)
+		case record.Exists() && record.Recalled && p.wanted:
+			p.wanted = false
+			p.obstacle = p.confirm(t, record)
+			err = p.obstacle
 		case record.Exists():
 			p.wanted, p.obstacle = false, nil
 			err = p.retireIfIdle(t, record)
@@ -62,12 +70,29 @@ func (p *Part) govern(t *loop.Task) {
 	}
 }
 
+// confirm tries to make a recalled record the store's own.
+func (p *Part) confirm(t *loop.Task, record metastore.EtcdCluster) error {
+	if err := cmp.Or(p.store.Sync(t), p.store.Inventoried()); err != nil {
+		return err
+	}
+	if log := p.userFrom(t, record.Generation+1); log != "" {
+		return errInUse(log)
+	}
+	next := record
+	next.Recalled = false
+	return p.store.ReplaceEtcdCluster(t, record, next)
+}
+
+// errInUse follows a restore, since nothing else forgets a cluster that is in use. Its members would be of no use beside a new one.
+func errInUse(log string) error {
+	return fmt.Errorf("log %q has segments on an earlier cluster of the etcd protocol: start that cluster's members, "+
+		"or see 'switchyard log accept-loss'", log)
+}
+
 // found tries to record a new generation.
 func (p *Part) found(t *loop.Task, last metastore.EtcdCluster) error {
 	if log := p.user(t); log != "" {
-		// Only a restore forgets a cluster that is in use. A new one would have the old members delete the entries.
-		return fmt.Errorf("log %q has segments on an earlier cluster of the etcd protocol: start that cluster's members, "+
-			"or see 'switchyard log accept-loss'", log)
+		return errInUse(log)
 	}
 	if err := p.store.Inventoried(); err != nil {
 		return err
@@ -77,6 +102,12 @@ func (p *Part) found(t *loop.Task, last metastore.EtcdCluster) error {
 		return fmt.Errorf("the etcd protocol needs %d nodes for its members, a majority of them fit, and has %d, of which %d are", initialMembers, len(chosen), eligible)
 	}
 	next := metastore.EtcdCluster{Generation: last.Generation + 1, Token: fmt.Sprintf("%016x", t.NewID())}
+	if p.store.Restoration().ID != 0 {
+		next.Generation = max(next.Generation, uint64(max(0, t.Now().Unix())))
+	}
+	if last.Token != "" && !last.Recalled {
+		next.Ended = slices.Concat(last.Ended[max(0, len(last.Ended)+1-keptTokens):], []string{last.Token})
+	}
 	for _, n := range chosen {
 		next.InitialMembers = append(next.InitialMembers, metastore.InitialMember{Name: n.Name, Address: n.Address, Disk: n.Disk})
 	}
@@ -124,7 +155,7 @@ func (p *Part) ineligible(n metastore.Node) bool {
 func (p *Part) retireIfIdle(t *loop.Task, record metastore.EtcdCluster) error {
 	idle := p.user(t) == "" && !p.store.Holding() // A restore's chains may still lack segments.
 	for end := t.Now().Add(max(minIdle, p.config.Members.ReplaceAfter)); t.Now().Before(end); {
-		if now := p.store.EtcdCluster(); now.Token != record.Token || now.State != record.State {
+		if now := p.store.EtcdCluster(); now.Token != record.Token || now.State != record.State || now.Recalled != record.Recalled || now.Recalled && p.wanted {
 			return nil
 		}
 		p.changed.WaitFor(t, end.Sub(t.Now()))
@@ -144,21 +175,28 @@ func (p *Part) finishRetirement(t *loop.Task, record metastore.EtcdCluster) erro
 		return err
 	}
 	next := record
-	next.State = metastore.Retired
 	if p.user(t) != "" || p.store.Holding() {
 		next.State = metastore.Serving
+	} else {
+		next.State, next.Recalled = metastore.Retired, false
 	}
 	return p.store.ReplaceEtcdCluster(t, record, next)
 }
 
 // user names a log that has entries on the protocol, or is about to, if there is one.
-func (p *Part) user(t *loop.Task) string {
+func (p *Part) user(t *loop.Task) string { return p.userFrom(t, 0) }
+
+// userFrom is [Part.user] for the generations from one on.
+func (p *Part) userFrom(t *loop.Task, generation uint64) string {
 	seen := 0
+	on := func(p loglet.Placement) bool {
+		return p.Protocol == metastore.EtcdProtocol && metastore.EtcdGeneration(p) >= generation
+	}
 	for _, c := range p.store.Chains() {
 		for s := range c.All() {
 			seen++
 			t.Breathe(seen)
-			if s.Placement.Protocol == metastore.EtcdProtocol && !s.Empty() || s.Moving != nil && s.Moving.Protocol == metastore.EtcdProtocol {
+			if on(s.Placement) && !s.Empty() || s.Moving != nil && on(*s.Moving) {
 				return c.Name
 			}
 		}

@@ -16,7 +16,8 @@ const etcdClusterKey = livePrefix + "etcd"
 // its members are later on is for that cluster itself to say. The record is zero
 // until the protocol is first used.
 type EtcdCluster struct {
-	// Generation counts the foundings, from one. Each placement names its own.
+	// Generation counts the foundings, from one. Each placement names its own. A restored store may not know
+	// the last, so it goes on from the time in seconds.
 	Generation uint64 `json:"generation"`
 	// Token is random, and keeps the members of two foundings apart.
 	Token string `json:"token"`
@@ -25,6 +26,11 @@ type EtcdCluster struct {
 	// State is Retiring while it is being made sure that no segment needs the cluster,
 	// and Retired once its members may delete their data.
 	State NodeState `json:"state,omitempty"`
+	// Recalled is set while the record is only what some node remembered after a restore. Another may remember
+	// a later one, so no segment is placed on its word, and no data is deleted.
+	Recalled bool `json:"recalled,omitempty"`
+	// Ended has the tokens of the last few generations that have retired, for the nodes that were away.
+	Ended []string `json:"ended,omitempty"`
 
 	revision Revision
 }
@@ -99,7 +105,7 @@ func (s *Store) guardEtcdCluster(c *chain.Chain, change *chain.Change) (conditio
 			if generation == 0 || slices.ContainsFunc(before, func(old loglet.Placement) bool { return old.ID == p.ID }) {
 				continue
 			}
-			if s.etcdCluster.Generation != generation || s.etcdCluster.State != Serving {
+			if s.etcdCluster.Generation != generation || s.etcdCluster.State != Serving || s.etcdCluster.Recalled {
 				return nil, fmt.Errorf("generation %d of the etcd protocol's cluster has retired meanwhile", generation)
 			}
 			conditions = []Pair{{Key: etcdClusterKey, Revision: s.etcdCluster.revision}}
