@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -28,9 +27,9 @@ const (
 // checkRevisions is for a server that has not started. It has the index built again, as after a snapshot.
 func checkRevisions(server *etcdserver.EtcdServer, m *Member) error {
 	checked := checkedStore{server.KV(), m}
-	field := reflect.ValueOf(server).Elem().FieldByName("kv")
-	*reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*mvcc.WatchableKV) = checked
-	return checked.Restore(server.Backend())
+	*privateField(server, "kv").Addr().Interface().(*mvcc.WatchableKV) = checked
+	defer keepAppliedTwice(server)
+	return checked.restore(server.Backend(), true)
 }
 
 // mend returns some records, of which those with a wrong revision have been replaced.
@@ -106,7 +105,7 @@ func (m *Member) condemn(damage error) {
 	m.suspect.Store(true)
 }
 
-// These types only lead each of etcd's reads through [Member.mend].
+// These types only lead each of etcd's reads through [Member.mend], and its writes through the [tally].
 type (
 	checkedStore struct {
 		mvcc.WatchableKV
@@ -115,6 +114,7 @@ type (
 	checkedBackend struct {
 		backend.Backend
 		member *Member
+		tally  *tally
 	}
 	checkedRead struct {
 		backend.ReadTx
@@ -123,15 +123,21 @@ type (
 	checkedBatch struct {
 		backend.BatchTx
 		member *Member
+		tally  *tally
 	}
 )
 
-func (s checkedStore) Restore(b backend.Backend) error {
-	checked := checkedBackend{b, s.member}
+func (s checkedStore) Restore(b backend.Backend) error { return s.restore(b, false) }
+
+func (s checkedStore) restore(b backend.Backend, starting bool) error {
+	checked := checkedBackend{b, s.member, new(tally)}
 	s.member.databaseMu.Lock()
 	s.member.database = checked
 	s.member.databaseMu.Unlock()
-	return s.WatchableKV.Restore(checked)
+	if err := s.WatchableKV.Restore(checked); err != nil {
+		return err
+	}
+	return checked.checkTally(s.WatchableKV, starting)
 }
 
 func (b checkedBackend) ReadTx() backend.ReadTx { return checkedRead{b.Backend.ReadTx(), b.member} }
@@ -140,7 +146,9 @@ func (b checkedBackend) ConcurrentReadTx() backend.ReadTx {
 	return checkedRead{b.Backend.ConcurrentReadTx(), b.member}
 }
 
-func (b checkedBackend) BatchTx() backend.BatchTx { return checkedBatch{b.Backend.BatchTx(), b.member} }
+func (b checkedBackend) BatchTx() backend.BatchTx {
+	return checkedBatch{b.Backend.BatchTx(), b.member, b.tally}
+}
 
 func (r checkedRead) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
 	return r.member.checkedRange(r.ReadTx, bucket, key, end, limit)

@@ -68,10 +68,17 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 	return server, g, nil
 }
 
-// raftField points to a field that etcd does not export. Every test fails if an upgrade moves it or changes its type.
+// privateField follows fields that etcd does not export, from a pointer. Every test fails if an upgrade moves one or changes its type.
+func privateField(of any, path ...string) reflect.Value {
+	field := reflect.ValueOf(of)
+	for _, name := range path {
+		field = reflect.Indirect(field).FieldByName(name)
+	}
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
+}
+
 func raftField[T any](server *etcdserver.EtcdServer, name string) *T {
-	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName(name)
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
+	return privateField(server, "r", name).Addr().Interface().(*T)
 }
 
 // A readerHold keeps a new server from fetching its peers' messages before its gate is in place. The server
