@@ -178,6 +178,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [One of two voters is gone, and `status` names no way out](bugs/status-names-no-restore.md) | Found later, a broken promise | Fixed |
 | [A replica whose disk loses its last moments cuts acknowledged entries off the log](bugs/disk-loses-last-writes.md) | LIM2, a loss | Fixed |
 | [A member of the `etcd` protocol whose disk loses its last write loses an acknowledged entry](bugs/raft-member-loses-last-write.md) | LIM2, Raft's half, a loss | Fixed |
+| [A member whose disk lost a write, and then fails one, forgets its floor](bugs/floor-reached-before-sync.md) | Found in a review, leading to a loss | Fixed |
 | [A member that joins an idle cluster never gets its vote](bugs/idle-learner.md) | Found later, a hang | Fixed |
 | [A disk that the other nodes could refute decides a tail, if every replica answers](bugs/unvouched-disk-decides.md) | LIM3, a loss | Fixed |
 | [Five nodes are shut down in turn, and four of them never start again](bugs/store-shrinks-to-two.md) | LIM5, a hang | Fixed |
@@ -191,6 +192,9 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [An operator's own etcd goes back, the nodes believe it, and positions are given twice](bugs/own-etcd-goes-back.md) | LIM6, a loss | Fixed |
 | [One flipped bit in one embedded etcd member trims a log, or is spread to every copy](bugs/member-bit-rot.md) | STOR3, a loss | Fixed |
 | [One damaged etcd member stops a node, says that a key is absent, or applies a write alone](bugs/damaged-member-answers.md) | Found later, a loss | Fixed |
+| [One flipped bit hides a record in one etcd member, and an acknowledged entry is replaced](bugs/member-lacks-record.md) | Found by a tester, a loss | Fixed |
+| [A machine that is late for a restore makes every node delete the `etcd` protocol's entries](bugs/late-machine-erases-etcd.md) | Found by a tester, a loss | Fixed |
+| [One flipped bit in one `node.json` erases the `etcd` protocol on all nodes](bugs/flipped-node-json.md) | Found by a tester, a loss | Fixed |
 | [On six nodes, a disk that remembers an earlier five voters forks the metadata store](bugs/older-disk-earlier-voters.md) | Found later, a loss | Fixed |
 | [A bad block is never repaired, and status stays healthy](bugs/bad-block-not-repaired.md) | STOR5, leading to a loss | Fixed |
 | [Giving up one damaged batch destroys the intact rest of its segment](bugs/loss-drops-intact-entries.md) | LIM8, a loss | Fixed |
@@ -255,6 +259,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | Fixed |
 | [A log on `etcd` fills the disks to the last byte, and no trim revives the cluster](bugs/etcd-fills-disks.md) | CORE2 and STOR2, a hang | Fixed |
 | [One node with a slow uplink can stop a log on `etcd` for as long as that lasts](bugs/slow-uplink-stops-log.md) | Found later, an outage | Fixed |
+| [A Raft leader whose uplink is slow keeps the lead, and stops every log on `etcd`](bugs/slow-uplink-keeps-raft-lead.md) | Found by a tester, an outage | Fixed |
 | [After an overload of slow links, a log stays at a quarter of its rate](bugs/overload-collapse.md) | REC1, an outage | **Partly fixed** |
 | [Callers that replace their writer at each timeout keep a cluster stalled after the cause is gone](bugs/impatient-writers.md) | CLT12, a hang | Fixed |
 | [A follower that is far behind never catches up while round trips vary](bugs/reader-never-catches-up.md) | CLT4, a broken promise | Fixed |

@@ -44,7 +44,7 @@ change to a chain that brings in a placement is conditional on the record, so th
 place of the first step would lose entries to a handover that stalls between its prepare and its compare-and-swap.
 
 Generations use the same ports, so a client checks the cluster ID of every answer. A backup of the metadata does not have the record.
-Every node remembers it, and puts it back into a store that is behind.
+Every node remembers it, and puts it back into a store that is behind, [unless that has placed segments since](bugs/late-machine-erases-etcd.md).
 
 ## What the tests found
 

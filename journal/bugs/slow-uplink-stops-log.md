@@ -4,9 +4,9 @@ Found by a tester of the core, an outage. **Fixed.**
 
 - **How it showed.** One node of five could send only 2 Mbit/s, behind a queue of 100 ms, and a log on `etcd` took 300 KB/s. For about one node in five, no append was acknowledged until the limit was lifted, for up to 99 s.
   Every node failed to prepare a segment, because etcd timed out. A log on `quorum` once waited 25 s, through nine handovers of its sequencer to itself.
-- **Cause.** Two, of which only the first is confirmed, in the simulator.
+- **Cause.** Two.
   A sequencer whose loglet fails succeeds itself however often that happens (`nextSequencer`), since its small begins commit and its pings arrive.
-  And the slow node seems to have been the protocol's Raft leader, whose heartbeats get through while its entries do not. The lead is moved only for [a slow disk](limping-etcd-leader.md).
+  And the protocol's Raft leader kept the lead while its heartbeats got through, which has [a page of its own](slow-uplink-keeps-raft-lead.md).
 - **Fix.** A sequencer asks another node to take over if its segment breaks within 30 s of mending the last, or if it has been failing to replace it (`rescuer`).
   The second case was found while testing the first: on `striped`, each begin waited behind what the node had already queued. It does not ask if a replica's failure explains the break.
 - **Tests.** `TestALogOnEtcdLeavesASequencerWhoseUplinkIsSlow` and `TestALogLeavesASequencerThatCannotSucceedItself`, in `test/sim`.

@@ -1,0 +1,14 @@
+# One flipped bit hides a record in one etcd member, and an acknowledged entry is replaced
+
+Found by a tester of the core, a loss. **Fixed.**
+
+- **How it showed.** A bit was flipped in the count of one page of one stopped member's database. On the `etcd` protocol a seal through that member missed the last batch, and its position was given again.
+  In the metadata store a trim passed a cursor that the member lacked. `status` was healthy.
+- **Cause.** [Every check](member-bit-rot.md) was of the records that are there. etcd builds its index from those as it starts.
+- **Fix.** Each database has a tally, which is a sum over its keys and their revisions, and is committed with every change. A member whose index does not add up to it, at its start or after it is sent a database,
+  counts as damaged: it answers only if no other can, and is replaced. The index of the last applied entry, where a flipped bit would skip or repeat entries, is stored twice.
+  Comparing the members' hashes was rejected, since none could then answer before a majority had got to one revision.
+- **Tests.** `TestAMemberWhoseDatabaseLacksARecordAnswersNothing` and `TestTheTallyOutlastsWritesCompactionsAndABuildThatKeepsNone`, in `internal/meta/etcd`.
+- **Cost.** One lookup in memory for each key that is written, and two more of etcd's private fields. A database of 0.1.0 is tallied as it is found.
+  A member of 0.1.0 that is sent an idle database during the upgrade may be replaced afterwards for nothing.
+- **Not covered.** A record that a later one has replaced, or one that goes missing under a running member, can be missed by a watch that is catching up. No test has shown that.
