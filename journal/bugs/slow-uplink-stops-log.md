@@ -8,6 +8,6 @@ Found by a tester of the core, an outage. **Fixed.**
   A sequencer whose loglet fails succeeds itself however often that happens (`nextSequencer`), since its small begins commit and its pings arrive.
   And the protocol's Raft leader kept the lead while its heartbeats got through, which has [a page of its own](slow-uplink-keeps-raft-lead.md).
 - **Fix.** A sequencer asks another node to take over if its segment breaks within 30 s of mending the last, or if it has been failing to replace it (`rescuer`).
-  The second case was found while testing the first: on `striped`, each begin waited behind what the node had already queued. It does not ask if a replica's failure explains the break.
+  The second case was found while testing the first: on `striped`, each begin waited behind what the node had already queued. It does not ask if a replica's failure or an accepted loss explains the break.
 - **Tests.** `TestALogOnEtcdLeavesASequencerWhoseUplinkIsSlow` and `TestALogLeavesASequencerThatCannotSucceedItself`, in `test/sim`.
 - **Cost.** If the fault was not the sequencer's, the log moves for nothing, or waits up to 5 s for the one node that is asked. After such a move it stays for 8 s, then 32, and so on.

@@ -119,7 +119,7 @@ func (s *logState) rescuer(own *sequencer.Sequencer) string {
 	if !relapsed && !unmended || !s.broken() || len(s.declined) > 0 || s.moves.Avoided(s.Now()) {
 		return ""
 	}
-	explained := slices.ContainsFunc(open.Placement.AllMembers(), func(m loglet.Member) bool {
+	explained := s.log.Chain.Open().AcceptedEnd != nil || slices.ContainsFunc(open.Placement.AllMembers(), func(m loglet.Member) bool {
 		return s.peers.Lost(m.Node, m.Incarnation, s.log.Opened) || s.degraded(m.Node) != nil
 	})
 	wanted := request != nil && len(request.Nodes) > 0 && request.Nodes[0] == s.Name
