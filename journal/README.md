@@ -217,6 +217,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A restore forgets a log that was made in the cluster's first moments](bugs/restore-forgets-first-log.md) | LIM9, a loss | Fixed |
 | [A rehearsal can become an archive's owner, and a deletion can land after a takeover](bugs/archive-ownership.md) | A1.22, a loss | Fixed |
 | [Some restores with one machine missing wait until an operator gives entries up](bugs/repeated-restores-wait.md) | A2.9, a loss | Fixed |
+| [Two restores that each accept a loss go on at the same position](bugs/two-restores-one-position.md) | Found later, a wrong answer | Fixed |
 | [After an accepted loss, a plain `Append` could get `EXPIRED` at once](bugs/expired-after-loss.md) | SUITE4, a wrong answer | Fixed |
 | [`status --wait` passes a restarted node that has lost its copies](bugs/status-before-audit.md) | STOR13, a wrong answer | Fixed |
 | [Under a partial cut `status` says that a log does not serve, while it does](bugs/status-false-outage.md) | REC7, a wrong answer | Fixed |

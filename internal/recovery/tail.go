@@ -357,7 +357,7 @@ func (w *walk) judge() {
 		}
 	}
 	opened := cmp.Or(last.Origin.Time, w.Now())
-	w.recovery.Beyond = max(w.recovery.Beyond, chain.Beyond(max(last.Restored.Position, w.reached(), w.disownedTo), w.Since(opened)))
+	w.recovery.Beyond = max(w.recovery.Beyond, chain.ByTheClock(w.Now()), chain.Beyond(max(last.Restored.Position, w.reached(), w.disownedTo), w.Since(opened)))
 	for _, record := range w.records {
 		w.recovery.Beyond = max(w.recovery.Beyond, record.Resumes)
 	}

@@ -114,7 +114,7 @@ func (c *Chain) Resumes() batch.Position {
 
 // Resumed is where the log went on after the last gap, if that was the loss of its end, and otherwise zero.
 func (c *Chain) Resumed() batch.Position {
-	if c.LostTo%lossGap != 0 {
+	if c.LostTo < lossGap || c.LostTo%restoredRate != 0 {
 		return 0
 	}
 	return c.LostTo
@@ -122,11 +122,11 @@ func (c *Chain) Resumed() batch.Position {
 
 // Resumption is what [Chain.Resumes] is after a [Chain.AcceptLoss] with the same arguments.
 func (c *Chain) Resumption(end batch.Boundary, successorEnded bool) batch.Position {
-	reached := max(end.Position, c.Trim, c.LostTo)
-	if c.Recovery != nil {
-		reached = max(reached, c.Recovery.Beyond)
+	reached := max(end.Position, c.Trim, c.LostTo) / lossGap * lossGap
+	if c.Recovery != nil { // This is rounded only to the second, to keep restores apart: see [ByTheClock].
+		reached = max(reached, c.Recovery.Beyond/restoredRate*restoredRate)
 	}
-	return (reached/lossGap + 2*batch.Position(1+c.abandoned(successorEnded))) * lossGap
+	return reached + 2*batch.Position(1+c.abandoned(successorEnded))*lossGap
 }
 
 // Era rises whenever a log goes on after an accepted loss. Of two segments, the one

@@ -74,6 +74,13 @@ func Beyond(p batch.Position, d time.Duration) batch.Position {
 	return p + batch.Position(max(0, d.Seconds())*restoredRate)
 }
 
+// ByTheClock is a position that rises faster than any log's tail. A restored log that has lost its end goes on beyond it.
+//
+// An earlier restore may have done the same, on machines of which none is left. Nothing but the time tells the two apart.
+func ByTheClock(now time.Time) batch.Position {
+	return Beyond(0, now.Sub(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)))
+}
+
 // Restored returns the chain as a restore leaves it, given a commit point of its open
 // segment. With last, the operator has given their word that the segment had no successor.
 func (c *Chain) Restored(commitPoint batch.Boundary, last bool) *Chain {
