@@ -1,7 +1,7 @@
 # Journal
 
 Each key decision has one page. It opens with the question, the answer, whether that still stands, and the commits that hold the options. Then come every option, figure and wrong guess.
-A figure is of the build that it names, and [performance](../docs/performance.md) has the present ones. The first version that worked from end to end is [`a836454`](runs/baseline.md).
+A figure is of the build that it names (some between `66ff66f` and `4357a2b` are not in the history, which has that work by area), and [performance](../docs/performance.md) has the present ones. The first version that worked from end to end is [`a836454`](runs/baseline.md).
 
 ## The ten decisions that matter most
 

@@ -8,5 +8,5 @@ DB16, a wrong answer and a broken promise. **Fixed.**
 - **Fix.** (a) The jump counts from the correction's time in microseconds, if that is higher. Only a correction that is marked `Dated` does, as all
   new ones are, so a log with an older one replays as it did. (b) The stream polls again while such a request is owed.
 - **Tests.** `TestNoRevisionIsReusedAfterALossThatTakesTheImport` and `TestARequestForProgressIsAnsweredOnceTheReplicaReachesTheWatch`, in `configdb`.
-- **Cost.** A correction has a new field, and revisions after one are about 10^15. Replicas of the old and the new version diverge at a new
+- **Cost.** A correction has a new field, and revisions after one are about 10^15, or [more after a restore](two-restores-one-position.md). Replicas of the old and the new version diverge at a new
   correction, so upgrade them all first. An import whose own revision is beyond the microseconds of today is not covered.

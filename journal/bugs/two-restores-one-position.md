@@ -9,4 +9,5 @@ Found by a tester of the tools, a wrong answer. **Fixed.**
 - **What cannot be fixed.** The two clusters share nothing but the time, so this needs the second's clock to be later than the first's. And the second cannot know how many losses the first accepted.
   Each took that log up to two trillion further, so the second may come to those positions, though only after trillions of entries or by a rare chance.
 - **Tests.** `TestTwoRestoresThatKnowNothingOfEachOtherGiveNoPositionTwice`, in `internal/recovery`.
-- **Cost.** Such a log's positions have 15 digits or more. From 2054 they would be above 2^53.
+- **Cost.** Such a log's positions have 15 digits or more. From 2054 they would be above 2^53. The revisions of a config database on it are so at once, which a client that keeps them as floats would round.
+  A clock that wraps round would avoid that, but would let a later restore go on below an earlier one.
