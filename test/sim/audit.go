@@ -39,6 +39,9 @@ type auditor struct {
 	bySegment map[uint64]*dossier
 	// givenUpFrom has the position from which the operator first accepted the loss of a restored segment, by its ID.
 	givenUpFrom map[uint64]*batch.Position
+	// cutAt has the offset at which an accepted loss has ended a sealed segment, and widenedTo the start that one has given to a remnant.
+	cutAt     map[uint64]loglet.Offset
+	widenedTo map[uint64]batch.Position
 	// moved has the IDs of the placements to which segments have been moved.
 	moved map[uint64]bool
 	// lost has the chains of the last store that was lost, by name.
@@ -73,7 +76,7 @@ func newAuditor(w *world) *auditor {
 	a := &auditor{w: w, versions: map[version]*chain.Chain{}, gapEnds: map[gapEnd]bool{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
 	a.sealTimes, a.named = map[uint64]time.Duration{}, map[string]uint64{}
 	a.bySegment, a.lost = map[uint64]*dossier{}, map[string]*chain.Chain{}
-	a.givenUpFrom = map[uint64]*batch.Position{}
+	a.givenUpFrom, a.cutAt, a.widenedTo = map[uint64]*batch.Position{}, map[uint64]loglet.Offset{}, map[uint64]batch.Position{}
 	a.corrupted, a.moved = map[stripeOf][]string{}, map[uint64]bool{}
 	a.watchStore()
 	w.watchRelays()
@@ -108,6 +111,9 @@ func (a *auditor) chainChanged(name string) {
 		d := a.dossiers[s.Placement.ID]
 		d.log, d.logID, d.segment, d.forStandby = name, c.ID, &s.Segment, s.Origin.Kind == ""
 		w.tracef(Outline, name, "records a successor on %s: %s on %v", s.Sequencer, s.Placement.Protocol, s.Placement.Nodes())
+	}
+	if log != nil && log.chain.Rebuild == c.Rebuild && len(a.givenUpFrom) > 0 {
+		a.noteLosses(log.chain, c)
 	}
 	if a.restoring(log, c) {
 		return
@@ -158,7 +164,7 @@ func (a *auditor) chainChanged(name string) {
 // revised checks a change to where a sealed segment lives.
 func (a *auditor) revised(log string, was, s *chain.Segment) {
 	w := a.w
-	if !sameSpan(s, was) {
+	if at, cut := a.cutAt[s.ID]; !sameSpan(s, was) && !(cut && s.Start == was.Start && s.End.Offset == at) {
 		w.violate("sealed segment %d of log %s has changed its span", s.Number, log)
 	}
 	moved := s.Placement.ID != was.Placement.ID

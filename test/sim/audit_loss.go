@@ -151,3 +151,39 @@ func (a *auditor) checkLoss(name string, remnants []*remnant) {
 		}
 	}
 }
+
+// noteLosses checks the bounds that an accepted loss has just given to sealed segments, and remembers them for the restores to come.
+func (a *auditor) noteLosses(old, c *chain.Chain) {
+	for s := range c.Segments.All() {
+		was, from, d := old.Segment(s.Number), a.givenUpFrom[s.ID], a.bySegment[s.ID]
+		switch {
+		case was == nil || was.End == nil || s.End == nil || from == nil || d == nil:
+		case s.End.Offset < was.End.Offset:
+			if a.cutAt[s.ID] = s.End.Offset; s.End.Position < min(*from, was.End.Position) && s.End.Position > c.Trim || c.LostTo < was.End.Position {
+				a.w.violate("segment %d of log %s is cut at %d, and the operator gave it up from %d", s.Number, c.Name, s.End.Position, *from)
+			}
+		case was.Unplaced() && !s.Unplaced():
+			// A stand-in whose remnant has been kept begins with a hole, which also covers what was missing before the segment.
+			covered := *from <= max(s.Start, c.Trim) && s.Holes.From == s.Start && d.segment.Start <= s.Holes.To
+			trimmed := max(s.Start, d.segment.Start) <= c.Trim
+			if a.widenedTo[s.ID] = s.Start; s.Start != d.segment.Start && !trimmed && !(covered && s.Start < d.segment.Start) {
+				a.w.violate("segment %d of log %s began at %d, and its remnant begins at %d", s.Number, c.Name, d.segment.Start, s.Start)
+			}
+		}
+	}
+}
+
+// widened reports whether a segment has the start that it got when its remnant was kept.
+func (a *auditor) widened(s *chain.Segment) bool {
+	start, ok := a.widenedTo[s.ID]
+	return ok && start == s.Start
+}
+
+// followedByRemnant reports whether what a sealed segment had beyond its end went into the hole with which a remnant begins.
+func (a *auditor) followedByRemnant(c *chain.Chain, s *chain.Segment) bool {
+	next := c.Segment(s.Number + 1)
+	for next.Empty() {
+		next = c.Segment(next.Number + 1)
+	}
+	return a.widened(next) && next.Start == s.End.Position
+}

@@ -188,10 +188,7 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 		if s.Empty() || s.Unplaced() {
 			continue
 		}
-		// A stand-in whose remnant has been kept begins with a hole, which also covers what was missing before the segment.
-		widened := d != nil && s.Salvages > 0 && a.givenUpFrom[s.ID] != nil && *a.givenUpFrom[s.ID] <= max(s.Start, c.Trim) &&
-			s.Holes.From == s.Start && s.Start < d.segment.Start && d.segment.Start <= s.Holes.To
-		if d == nil || d.segment.Number != s.Number || d.segment.Start != s.Start && !widened {
+		if d == nil || d.segment.Number != s.Number || d.segment.Start != s.Start && !a.widened(s) {
 			w.violate("a rebuild gave log %s a segment %d that it never had", c.Name, s.Number)
 			return
 		}
@@ -206,7 +203,7 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 		if s.End == nil {
 			end = s.Restored
 		}
-		switch {
+		switch cutAt, cut := a.cutAt[s.ID]; {
 		case end == nil:
 			a.checkNoLater(c)
 		case s.End == nil && decided:
@@ -214,9 +211,13 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 			a.checkLast(c, d, truth)
 		case s.End != nil && !decided && end.Position <= c.Trim:
 			// A begin that may not have committed is believed here, since what it adds has no entries, and cannot be read.
+		case cut && end.Offset > cutAt && c.Recovery == nil:
+			w.violate("a rebuild shows %d batches of segment %d of log %s, and all but %d had been given up", end.Offset, s.Number, c.Name, cutAt)
+		case cut && end.Offset < cutAt && c.Recovery == nil:
+			w.violate("a rebuild ends segment %d of log %s at offset %d, and its loss had left it %d batches", s.Number, c.Name, end.Offset, cutAt)
 		case end.Offset > max(truth, d.decided, d.linked):
 			w.violate("a rebuild shows %d batches of segment %d of log %s, and only %d were in the log", end.Offset, s.Number, c.Name, truth)
-		case s.End != nil && end.Offset < truth && c.Recovery == nil && !a.gapEndsAt(c, c.Segment(s.Number+1).Start):
+		case s.End != nil && end.Offset < truth && c.Recovery == nil && !a.gapEndsAt(c, c.Segment(s.Number+1).Start) && !a.followedByRemnant(c, s):
 			w.violate("a rebuild ends segment %d of log %s at offset %d, and it had ended at %d", s.Number, c.Name, end.Offset, truth)
 		case s.End != nil && c.Recovery == nil:
 			a.checkReadable(s)

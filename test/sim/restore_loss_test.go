@@ -174,19 +174,39 @@ func (s *scenario) damage(m *machine, victims ...batch.Batch) {
 	m.start()
 }
 
-// readsAllBut requires LOST at some positions, and an entry at every other.
+// giveUp accepts the loss of what cannot be read of a segment, from a position on.
+func (s *scenario) giveUp(number uint64, from batch.Position) {
+	s.audit.givenUpFrom[s.chain().Segment(number).ID] = &from
+	s.operate(func(t *loop.Task, e *engine.Engine) error {
+		_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, number, &from)
+		return err
+	})
+}
+
+// written returns the entries of the append that was answered with a position.
+func (s *scenario) written(p batch.Position) []byte {
+	return s.sendings[slices.IndexFunc(s.sendings, func(a sending) bool { return a.answered() && a.position() == p })].record.Entries
+}
+
+// readsAllBut requires LOST at some positions, and at every other the entry that was written there.
 func (s *scenario) readsAllBut(lost ...batch.Position) {
 	for p := s.chain().Trim; p < s.tail; p++ {
-		got, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (count int, _ error) {
+		got, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (entries [][]byte, _ error) {
 			for chunk, err := range n.engine.Gateway.Read(t, n.engine.Logs.Get(s.name), gateway.Range{From: &p, To: new(p + 1)}) {
-				if count += chunk.Count; err != nil {
-					return count, err
+				for _, piece := range chunk.Pieces {
+					entries = slices.AppendSeq(entries, piece.All())
+				}
+				if err != nil {
+					return entries, err
 				}
 			}
-			return count, nil
+			return entries, nil
 		})
-		gone := slices.Contains(lost, p)
-		s.expect(gone && api.AsError(err).GetCode() == api.Error_LOST || !gone && got == 1 && err == nil, "position %d gives %d entries and %v", p, got, err)
+		if slices.Contains(lost, p) {
+			s.expect(len(got) == 0 && api.AsError(err).GetCode() == api.Error_LOST, "position %d was given up, and gives %q and %v", p, got, err)
+		} else {
+			s.expect(err == nil && bytes.Equal(batch.PackEntries(got), s.written(p)), "position %d gives %q and %v", p, got, err)
+		}
 	}
 }
 
@@ -199,10 +219,7 @@ func TestASegmentWithAHoleOutlivesARestore(t *testing.T) {
 					s.restore(nil)
 					s.wait(15 * time.Second)
 				}
-				s.operate(func(t *loop.Task, e *engine.Engine) error {
-					_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Holding(lost).Number, &lost)
-					return err
-				})
+				s.giveUp(s.chain().Holding(lost).Number, lost)
 				s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Refusal() == nil })
 				s.wait(15 * time.Second)
 				s.readsAllBut(lost)
@@ -233,11 +250,7 @@ func TestARestoreKeepsToALossThatWasAcceptedBeforeIt(t *testing.T) {
 				if kind == "a backup from before the loss" {
 					backup = s.backUpMetadata(s.task)
 				}
-				s.audit.logs[s.chain().ID].lossAccepted = true // Or else no sealed segment may change its end.
-				s.operate(func(t *loop.Task, e *engine.Engine) error {
-					_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Holding(lost).Number, &lost)
-					return err
-				})
+				s.giveUp(s.chain().Holding(lost).Number, lost)
 				s.wait(5 * time.Second) // The damaged copy is deleted.
 				if kind == "a trim into the gap" {
 					s.swapToOnly(s.n3)
@@ -281,10 +294,7 @@ func TestWhatWasGivenUpDoesNotComeBackWithAMachineThatReturnsInARestore(t *testi
 				s.damage(s.n1, victim)
 				s.damage(s.n2, victim)
 				s.wait(30 * time.Second) // Repair has set out to replace n3.
-				s.operate(func(t *loop.Task, e *engine.Engine) error {
-					_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, old.Number, &lost)
-					return err
-				})
+				s.giveUp(old.Number, lost)
 				if kind == "it is late" {
 					s.restore(backup, s.n3)
 				} else {
@@ -340,11 +350,7 @@ func TestASegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {
 		s.sealAndDamage(lost, true)
 		s.restore(nil)
 		s.wait(15 * time.Second)
-		s.audit.logs[s.chain().ID].lossAccepted = true // Or else the stand-in may get no placement.
-		s.operate(func(t *loop.Task, e *engine.Engine) error {
-			_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Holding(lost).Number, &unproven)
-			return err
-		})
+		s.giveUp(s.chain().Holding(lost).Number, unproven)
 		for range 2 {
 			s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
 			s.wait(15 * time.Second)
@@ -367,11 +373,7 @@ func TestATrimmedSegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {
 		s.sealAndDamage(damaged, true)
 		s.restore(nil)
 		s.wait(15 * time.Second)
-		s.audit.logs[s.chain().ID].lossAccepted = true // Or else the stand-in may get no placement.
-		s.operate(func(t *loop.Task, e *engine.Engine) error {
-			_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Holding(kept).Number, &kept)
-			return err
-		})
+		s.giveUp(s.chain().Holding(kept).Number, kept)
 		s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
 		s.wait(15 * time.Second)
 		s.readsAllBut()

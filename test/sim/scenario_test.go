@@ -28,6 +28,8 @@ type scenario struct {
 	n1, n2, n3, n4, n5 *machine
 	// mends end the faults that the scenario began.
 	mends []func()
+	// sendings are the appends that it has started.
+	sendings []sending
 	// over is set by a scenario that has given up entries, after which the log cannot be read through.
 	over bool
 }
@@ -175,6 +177,7 @@ func (s *scenario) start(m *machine) sending {
 		for !w.flush(t, m, forever) {
 		}
 	})
+	s.sendings = append(s.sendings, a)
 	return a
 }
 
