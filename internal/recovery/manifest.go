@@ -1,9 +1,12 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"slices"
 
@@ -122,6 +125,9 @@ func ReadManifest(saved []byte) (n Manifest, _ error) {
 	if len(saved) == 0 {
 		return n, nil
 	}
+	if len(saved) > sumSize && bytes.HasPrefix(saved, []byte(sumPrefix)) && string(saved[:sumSize]) != sumOf(saved[sumSize:]) {
+		return Manifest{}, errors.New("the recovery manifest fails its checksum")
+	}
 	if err := json.Unmarshal(saved, &n); err != nil {
 		return Manifest{}, err
 	}
@@ -137,8 +143,17 @@ func (n Manifest) encode() []byte {
 	if err != nil {
 		panic(err)
 	}
-	return text
+	return append([]byte(sumOf(text[1:])), text[1:]...)
 }
+
+// A saved manifest begins with a field that has the checksum of the rest, since a restore believes any one manifest's
+// trim points and deletions. Version 0.1.0 ignores that field, and writes none.
+const (
+	sumPrefix = `{"sum":"`
+	sumSize   = len(sumPrefix + `01234567",`)
+)
+
+func sumOf(rest []byte) string { return fmt.Sprintf(`%s%08x",`, sumPrefix, crc32.ChecksumIEEE(rest)) }
 
 // withDeletion returns a list that has one more deletion, in place of any earlier one of the same log.
 func withDeletion(deletions []Deletion, d Deletion) []Deletion {
