@@ -2557,7 +2557,9 @@ type AcceptLossRequest struct {
 	// the call fails, and changes nothing, if any earlier position would be.
 	GiveUpFrom *uint64 `protobuf:"varint,4,opt,name=give_up_from,json=giveUpFrom,proto3,oneof" json:"give_up_from,omitempty"`
 	// See Log.Identify.
-	LogId         uint64   `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// The call also fails, and changes nothing, if it would give up a position and kept_entries would be below this.
+	KeepEntries   uint64   `protobuf:"varint,6,opt,name=keep_entries,json=keepEntries,proto3" json:"keep_entries,omitempty"`
 	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2617,6 +2619,13 @@ func (x *AcceptLossRequest) GetGiveUpFrom() uint64 {
 func (x *AcceptLossRequest) GetLogId() uint64 {
 	if x != nil {
 		return x.LogId
+	}
+	return 0
+}
+
+func (x *AcceptLossRequest) GetKeepEntries() uint64 {
+	if x != nil {
+		return x.KeepEntries
 	}
 	return 0
 }
@@ -2935,13 +2944,14 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x16\n" +
-	"\x14TakeArchivesResponse\"\xc6\x01\n" +
+	"\x14TakeArchivesResponse\"\xe9\x01\n" +
 	"\x11AcceptLossRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12%\n" +
 	"\fgive_up_from\x18\x04 \x01(\x04H\x00R\n" +
 	"giveUpFrom\x88\x01\x01\x12\x15\n" +
-	"\x06log_id\x18\x05 \x01(\x04R\x05logId\x120\n" +
+	"\x06log_id\x18\x05 \x01(\x04R\x05logId\x12!\n" +
+	"\fkeep_entries\x18\x06 \x01(\x04R\vkeepEntries\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattemptB\x0f\n" +
 	"\r_give_up_fromJ\x04\b\x03\x10\x04\"\xb5\x01\n" +
 	"\x12AcceptLossResponse\x12\x12\n" +

@@ -79,8 +79,8 @@ type AdminClient interface {
 	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else
 	// ever does. Those positions then give LOST, and are never used again.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
-	// ConfirmLog gives the caller's word that a restored log was not deleted, and that
-	// its policy and its cursors are right. That enables it, and lets it be trimmed again.
+	// ConfirmLog enables a log that a restore has disabled. For any other restored log it gives the
+	// caller's word that its policy and its cursors are right, which lets it be trimmed again.
 	ConfirmLog(ctx context.Context, in *ConfirmLogRequest, opts ...grpc.CallOption) (*ConfirmLogResponse, error)
 	// TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
 	// restored cluster only reads them, and afterwards the cluster that owned them does.
@@ -306,8 +306,8 @@ type AdminServer interface {
 	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else
 	// ever does. Those positions then give LOST, and are never used again.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
-	// ConfirmLog gives the caller's word that a restored log was not deleted, and that
-	// its policy and its cursors are right. That enables it, and lets it be trimmed again.
+	// ConfirmLog enables a log that a restore has disabled. For any other restored log it gives the
+	// caller's word that its policy and its cursors are right, which lets it be trimmed again.
 	ConfirmLog(context.Context, *ConfirmLogRequest) (*ConfirmLogResponse, error)
 	// TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
 	// restored cluster only reads them, and afterwards the cluster that owned them does.

@@ -120,17 +120,23 @@ func (l *Log) EditPolicy(ctx context.Context, edit func(*api.Policy), options ..
 // Loss returns what cannot be read of the segment with a number: a range of positions,
 // which may be empty, and the batches that held them or held no entries. It changes nothing.
 func (l *Log) Loss(ctx context.Context, segment uint64) (*api.AcceptLossResponse, error) {
-	return l.acceptLoss(ctx, segment, nil)
+	return l.acceptLoss(ctx, segment, nil, 0)
 }
 
 // AcceptLoss gives that up for good, and returns it. It fails instead if the
 // range has grown, to start before giveUpFrom.
 func (l *Log) AcceptLoss(ctx context.Context, segment, giveUpFrom uint64) (*api.AcceptLossResponse, error) {
-	return l.acceptLoss(ctx, segment, &giveUpFrom)
+	return l.acceptLoss(ctx, segment, &giveUpFrom, 0)
 }
 
-// Confirm gives the caller's word that a restored log was not deleted, and that its policy
-// and its cursors are right. That enables it, if the restore disabled it, and lets it be trimmed again.
+// AcceptLossKeeping is [Log.AcceptLoss], and also fails if fewer entries would stay behind
+// lost ones than [Log.Loss] has shown, because another node or an archive has failed since.
+func (l *Log) AcceptLossKeeping(ctx context.Context, segment, giveUpFrom, keptEntries uint64) (*api.AcceptLossResponse, error) {
+	return l.acceptLoss(ctx, segment, &giveUpFrom, keptEntries)
+}
+
+// Confirm enables a log that a restore has disabled. For any other restored log it gives the
+// caller's word that its policy and its cursors are right, which lets it be trimmed again.
 func (l *Log) Confirm(ctx context.Context) error {
 	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, _ *api.Attempt) (*api.ConfirmLogResponse, error) {
 		return api.NewAdminClient(to).ConfirmLog(ctx, &api.ConfirmLogRequest{Log: l.name, LogId: id})
@@ -138,8 +144,8 @@ func (l *Log) Confirm(ctx context.Context) error {
 	return err
 }
 
-func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64) (*api.AcceptLossResponse, error) {
-	request := &api.AcceptLossRequest{Log: l.name, Segment: segment, GiveUpFrom: giveUpFrom}
+func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64, keep uint64) (*api.AcceptLossResponse, error) {
+	request := &api.AcceptLossRequest{Log: l.name, Segment: segment, GiveUpFrom: giveUpFrom, KeepEntries: keep}
 	return repeatable(ctx, l.client, func() (*api.AcceptLossResponse, error) {
 		return changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.AcceptLossResponse, error) {
 			request.LogId, request.Attempt = cmp.Or(request.LogId, id), a
@@ -151,10 +157,17 @@ func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64
 // TakeArchives makes a restored cluster the owner of its logs' segments in every archive, so that it can add to
 // them and delete them. It must be [Confirmed] if another cluster owns any. If several do, from names one of them.
 func (c *Client) TakeArchives(ctx context.Context, from string, options ...ChangeOption) error {
-	_, err := repeatable(ctx, c, func() (*api.TakeArchivesResponse, error) {
-		return changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.TakeArchivesResponse, error) {
-			return api.NewAdminClient(to).TakeArchives(ctx, &api.TakeArchivesRequest{From: from, Attempt: a, Confirmed: confirmed(options)})
-		})
+	var first error // An attempt that an archive has failed stops its retries too.
+	_, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.TakeArchivesResponse, error) {
+		response, err := api.NewAdminClient(to).TakeArchives(ctx, &api.TakeArchivesRequest{From: from, Attempt: a, Confirmed: confirmed(options)})
+		if a.First {
+			first = err
+		}
+		return response, err
 	})
+	if err == errOvertaken {
+		return api.Errorf(api.Error_UNKNOWN, "some archives may have been taken, and another cluster owns some now: see how it stands, "+
+			"and repeat the call if it is still wanted (its first attempt ended with: %s)", api.AsError(first).GetMessage())
+	}
 	return err
 }

@@ -194,6 +194,18 @@ func (s *Store) CheckAttempt(t *loop.Task) error {
 	return err
 }
 
+// MarkAttempt makes every other attempt late, unless this one is. It comes before a change that is made outside the store.
+func (s *Store) MarkAttempt(t *loop.Task) error {
+	revision, err := s.commit(t, Txn{})
+	switch {
+	case err != nil && !errors.Is(err, errStale):
+		return unreachable(err)
+	case revision == 0:
+		return errStale
+	}
+	return nil
+}
+
 // unmarked returns the conditions on which an attempt is not late.
 func (s *Store) unmarked(t *loop.Task, a *Attempt) ([]Pair, error) {
 	if a == nil || a.Since == 0 {

@@ -64,7 +64,7 @@ func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest)
 		case len(owners) == 1 && !req.Confirmed:
 			return nil, unconfirmed("%s; if that cluster still runs, as it does during a rehearsal, this one will delete entries that it needs", describeOwners(owned))
 		case len(owners) == 1:
-			if err = s.Engine.Store.CheckAttempt(t); err == nil {
+			if err = s.Engine.Store.MarkAttempt(t); err == nil {
 				_, err = s.Engine.Repairer.ClaimArchives(t, owners[0])
 			}
 		}

@@ -2,6 +2,7 @@ package grpcapi_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // losingAnswer returns a client that loses the first answer of a method, and is paused meanwhile.
@@ -113,3 +117,40 @@ func (d *bareConn) dropFirstSegments(c *client.Client, log string) error {
 }
 
 func second[T any](_ T, err error) error { return err }
+
+func TestARetirementWhoseAnswerIsLostIsAskedForOnce(t *testing.T) {
+	d := start(t)
+	ctx, other := d.ctx, d.cluster.Client()
+	cancel := func() { require.NoError(t, other.CancelRetirement(ctx, "n3")) } // The node's copies have nowhere to go, so it is still retiring.
+	require.NoError(t, d.losingAnswer("RetireNode", func() {}).RetireNode(ctx, "n3"))
+	cancel()
+	require.ErrorIs(t, d.losingAnswer("RetireNode", cancel).RetireNode(ctx, "n3"), client.ErrUnknown)
+	require.ErrorContains(t, second(other.Retirement(ctx, "n3")), "is not retiring")
+}
+
+// A rehearsal takes the archives by mistake, and the live cluster takes them back before the rehearsal's client has its answer.
+func TestArchivesThatWereTakenBackAreNotTakenAgainByARetry(t *testing.T) {
+	d := start(t)
+	ctx, c, dir := d.ctx, d.cluster.Client(), t.TempDir()
+	require.NoError(t, c.Log("log").SetPolicy(ctx, &api.Policy{ArchiveTo: "file://" + dir}, client.Confirmed))
+	require.NoError(t, c.TakeArchives(ctx, ""))
+	identity, err := d.Identify(ctx, &api.IdentifyRequest{Log: "log"})
+	require.NoError(t, err)
+
+	l := loop.Start()
+	t.Cleanup(l.Stop)
+	live, site := archive.New(l.Loop, "live"), chain.Archived{Log: identity.LogId}.At(0, "file://"+dir)
+	claim := func(from string) error {
+		return second(loop.Run(ctx, l, func(task *loop.Task) (any, error) { return nil, live.Claim(task, site, from) }))
+	}
+	takeBack := func() {
+		owner, owned := errors.AsType[*chain.NotOwnerError](claim(""))
+		require.True(t, owned)
+		require.NoError(t, claim(owner.Owner))
+	}
+	takeBack()
+	require.NoError(t, d.losingAnswer("TakeArchives", func() {}).TakeArchives(ctx, "", client.Confirmed))
+	takeBack()
+	require.ErrorIs(t, d.losingAnswer("TakeArchives", takeBack).TakeArchives(ctx, "", client.Confirmed), client.ErrUnknown)
+	require.NoError(t, claim(""))
+}

@@ -1218,6 +1218,7 @@ class AcceptLossRequest(_message.Message):
     SEGMENT_FIELD_NUMBER: _builtins.int
     GIVE_UP_FROM_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
+    KEEP_ENTRIES_FIELD_NUMBER: _builtins.int
     ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     segment: _builtins.int
@@ -1228,6 +1229,8 @@ class AcceptLossRequest(_message.Message):
     """
     log_id: _builtins.int
     """See Log.Identify."""
+    keep_entries: _builtins.int
+    """The call also fails, and changes nothing, if it would give up a position and kept_entries would be below this."""
     @_builtins.property
     def attempt(self) -> _log_pb2.Attempt: ...
     def __init__(
@@ -1237,11 +1240,12 @@ class AcceptLossRequest(_message.Message):
         segment: _builtins.int = ...,
         give_up_from: _builtins.int | None = ...,
         log_id: _builtins.int = ...,
+        keep_entries: _builtins.int = ...,
         attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from", "attempt", b"attempt", "give_up_from", b"give_up_from"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from", "attempt", b"attempt", "give_up_from", b"give_up_from", "log", b"log", "log_id", b"log_id", "segment", b"segment"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from", "attempt", b"attempt", "give_up_from", b"give_up_from", "keep_entries", b"keep_entries", "log", b"log", "log_id", b"log_id", "segment", b"segment"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__give_up_from: _TypeAlias = _typing.Literal["give_up_from"]  # noqa: Y015
     _WhichOneofArgType__give_up_from: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from"]  # noqa: Y015

@@ -228,8 +228,8 @@ class AdminServicer:
         raise NotImplementedError('Method not implemented!')
 
     def ConfirmLog(self, request, context):
-        """ConfirmLog gives the caller's word that a restored log was not deleted, and that
-        its policy and its cursors are right. That enables it, and lets it be trimmed again.
+        """ConfirmLog enables a log that a restore has disabled. For any other restored log it gives the
+        caller's word that its policy and its cursors are right, which lets it be trimmed again.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

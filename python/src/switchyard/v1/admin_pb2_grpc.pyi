@@ -75,8 +75,8 @@ class AdminStub:
     ever does. Those positions then give LOST, and are never used again.
     """
     ConfirmLog: _grpc.UnaryUnaryMultiCallable[_admin_pb2.ConfirmLogRequest, _admin_pb2.ConfirmLogResponse]
-    """ConfirmLog gives the caller's word that a restored log was not deleted, and that
-    its policy and its cursors are right. That enables it, and lets it be trimmed again.
+    """ConfirmLog enables a log that a restore has disabled. For any other restored log it gives the
+    caller's word that its policy and its cursors are right, which lets it be trimmed again.
     """
     TakeArchives: _grpc.UnaryUnaryMultiCallable[_admin_pb2.TakeArchivesRequest, _admin_pb2.TakeArchivesResponse]
     """TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
@@ -130,8 +130,8 @@ class AdminAsyncStub(AdminStub):
     ever does. Those positions then give LOST, and are never used again.
     """
     ConfirmLog: _aio.UnaryUnaryMultiCallable[_admin_pb2.ConfirmLogRequest, _admin_pb2.ConfirmLogResponse]  # type: ignore[assignment]
-    """ConfirmLog gives the caller's word that a restored log was not deleted, and that
-    its policy and its cursors are right. That enables it, and lets it be trimmed again.
+    """ConfirmLog enables a log that a restore has disabled. For any other restored log it gives the
+    caller's word that its policy and its cursors are right, which lets it be trimmed again.
     """
     TakeArchives: _aio.UnaryUnaryMultiCallable[_admin_pb2.TakeArchivesRequest, _admin_pb2.TakeArchivesResponse]  # type: ignore[assignment]
     """TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
@@ -272,8 +272,8 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         request: _admin_pb2.ConfirmLogRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_admin_pb2.ConfirmLogResponse, _abc.Awaitable[_admin_pb2.ConfirmLogResponse]]:
-        """ConfirmLog gives the caller's word that a restored log was not deleted, and that
-        its policy and its cursors are right. That enables it, and lets it be trimmed again.
+        """ConfirmLog enables a log that a restore has disabled. For any other restored log it gives the
+        caller's word that its policy and its cursors are right, which lets it be trimmed again.
         """
 
     @_abc_1.abstractmethod
