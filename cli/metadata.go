@@ -164,7 +164,8 @@ func newConfirmLogCommand() *cobra.Command {
 
 A restore disables a log that may have been deleted. It also pauses all trimming of every
 log, since cursors and the last change to a policy may have been lost with missing machines.
-This ends both. First check the cursors and the policy, because trimming resumes at once.`,
+This enables a log that is disabled. For any other it ends the pause: first check the cursors
+and the policy, because trimming resumes at once.`,
 		Example: `  switchyard log confirm orders`,
 		Args:    takes("LOG"),
 	}

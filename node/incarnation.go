@@ -220,7 +220,7 @@ func (r *incarnation) startEngine() error {
 				r.replica.Serve(e.Endpoint)
 				fast := quorum.New(e.Endpoint, e.Peers)
 				archives := archive.New(t.Loop, self.Cluster)
-				archives.Inherited = e.Store.MayHaveInherited
+				archives.Inherited, archives.Ancestors = e.Store.MayHaveInherited, self.Ancestors
 				protocols := virtuallog.Protocols{
 					"quorum": fast, "striped": striped.New(t.Loop, "quorum", fast), "etcd": etcdLoglet, api.ArchiveProtocol: archives,
 				}

@@ -145,6 +145,17 @@ func (a assembly) tail(copies int) loglet.Offset {
 	return a.firstGap(func(stripe []foundCopy) loglet.Offset { return reach(stripe, copies) })
 }
 
+// extent is the offset after the last batch that any copy holds, even behind a hole.
+func (a assembly) extent() loglet.Offset {
+	extent := a.tail(1)
+	for i, copies := range a.stripes {
+		for _, c := range copies {
+			extent = max(extent, (c.Stored[len(c.Stored)-1].To-1)*loglet.Offset(len(a.stripes))+loglet.Offset(i)+1)
+		}
+	}
+	return extent
+}
+
 // commit is the highest commit point that was recorded with the batches. A stripe may
 // commit beyond another's gap, so only the lowest of their commit points is the segment's.
 func (a assembly) commit() loglet.Offset {
@@ -165,6 +176,7 @@ func (a assembly) commit() loglet.Offset {
 // best returns the assembly that reaches furthest towards a length. A move leaves two that
 // reach it. The one with a majority of its copies is then the one that the chain had,
 // and if both have, the source is: the target may not have been read back yet.
+// A rehearsal may have archived the segment too, and its copy is taken only if no other reaches as far.
 // Two copies that are left of five are no majority, even if the log has had three replicas since.
 func best(all []assembly, length loglet.Offset, replicas int, known, original loglet.Placement) (assembly, bool) {
 	if len(all) == 0 {
@@ -181,10 +193,13 @@ func best(all []assembly, length loglet.Offset, replicas int, known, original lo
 	}
 	return slices.MaxFunc(all, func(a, b assembly) int {
 		return cmp.Or(cmp.Compare(min(a.tail(1), length), min(b.tail(1), length)),
-			cmp.Compare(onMajority(a), onMajority(b)),
-			compareBools(a.resembles(original), b.resembles(original)), compareBools(a.stored == nil, b.stored == nil))
+			compareBools(!a.foreign(), !b.foreign()), cmp.Compare(onMajority(a), onMajority(b)),
+			compareBools(a.resembles(original), b.resembles(original)), compareBools(a.stored == nil, b.stored == nil),
+			compareBools(a.stored != nil && a.resembles(known), b.stored != nil && b.resembles(known)))
 	}), true
 }
+
+func (a assembly) foreign() bool { return a.stored != nil && a.stored.foreign }
 
 // resembles reports whether the assembly is a placement, or the same kind of thing with other members.
 func (a assembly) resembles(p loglet.Placement) bool {

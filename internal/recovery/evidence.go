@@ -58,6 +58,8 @@ type logEvidence struct {
 	described []*traces
 	// disownedTo is the highest start of those that have been left out as a rehearsal's.
 	disownedTo batch.Position
+	// withheld is set if some of those named no restore, and may be the log's own.
+	withheld bool
 	// archives are the places that only this log is known to have used.
 	archives []chain.Destination
 	// records are oldest first.
@@ -330,13 +332,14 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
 		l := e.logs[id]
 		l.disown()
+		l.withhold()
 		// Another cluster's log in a shared archive must not come under this one's control by accident.
 		invited := slices.ContainsFunc(l.described, func(s *traces) bool {
 			return slices.ContainsFunc(s.stored, func(p stored) bool { return slices.Contains(store.Restoration().Archives, p.Location) })
 		})
 		// A deletion that was only asked for may not have happened, and the log's segments may be anywhere that has not answered.
 		allAnswered := len(e.silent) == 0 && !slices.ContainsFunc(slices.Concat(e.anyLog, l.archives), e.silentPlace)
-		vanished := len(l.described) == 0 && l.known == nil && (len(l.records) == 0 || l.deleted() && allAnswered)
+		vanished := len(l.described) == 0 && !l.withheld && l.known == nil && (len(l.records) == 0 || l.deleted() && allAnswered)
 		if l.wanted(store) && (l.ours || invited) && !vanished {
 			byName[l.name] = append(byName[l.name], l)
 		}

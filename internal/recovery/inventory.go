@@ -199,6 +199,8 @@ type stored struct {
 	description *chain.Description
 	// remnantOf is the segment's ID, in the place of a description that is damaged.
 	remnantOf uint64
+	// foreign is set if another cluster owns it than those that the log has been in. That one may delete it.
+	foreign bool
 	// exact is unset if the placement may hold more.
 	exact bool
 }
@@ -264,6 +266,11 @@ func inspect(t *loop.Task, store loglet.Store, p loglet.Placement) (stored, erro
 	}
 	if _, owned := store.(chain.Archive); owned && err == nil {
 		found.Placement = chain.Archived{Log: found.description.Log, Mirror: chain.ArchivedOf(p).Mirror}.At(p.ID, p.Location)
+	}
+	if owned, ok := store.(interface {
+		Foreign(*loop.Task, loglet.Placement) (bool, error)
+	}); ok && err == nil {
+		found.foreign, err = owned.Foreign(t, found.Placement)
 	}
 	found.exact = failure == nil && err == nil
 	return found, cmp.Or(failure, err)

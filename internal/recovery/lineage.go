@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -47,12 +48,69 @@ func (l *logEvidence) disown() {
 	})
 }
 
-// disownArchived leaves out the archived copies of a segment that can have had no successor, unless they have more than the nodes do.
-// Only a sealed segment is archived. So a rehearsal on copies of the disks sealed this one, and its description is the live one.
-func (s *traces) disownArchived() {
+// A rehearsal by version 0.1.0 named no restore. But a segment is only in an archive once it has been sealed, and its copies have been deleted.
+// Whoever deleted one had first recorded a later segment. So if the nodes that could have held it have answered, and none has got beyond
+// it, it is not the log's. Until then it may be either, and no chain must have it: an entry that has been shown cannot be taken back.
+
+// withhold leaves out the archived segments that name no restore, and that no node or chain has got as far as.
+// It does not if an operator has just said that they are the log's own.
+func (l *logEvidence) withhold() {
+	var seen []*chain.Segment
+	for _, record := range l.records {
+		if record.Open.ID != 0 {
+			seen = append(seen, &chain.Segment{Number: record.Open.Number, ID: record.Open.ID, Start: record.Open.End.Position})
+		}
+	}
+	if len(seen) == 0 || l.known != nil && l.known.Recovery.Withheld && l.known.Recovery.Disabled == "" {
+		return
+	}
+	if l.known != nil {
+		seen = append(seen, l.known.Open())
+	}
+	for _, s := range l.described {
+		if !s.onlyArchived() || s.description.Restore != 0 {
+			seen = append(seen, &s.description.Segment)
+		}
+	}
+	furthest, ids := slices.MaxFunc(seen, compareNumbers), map[uint64]bool{}
+	for _, s := range seen {
+		ids[s.ID] = true
+	}
+	l.described = slices.DeleteFunc(l.described, func(s *traces) bool {
+		own := &s.description.Segment
+		if ids[own.ID] || compareNumbers(own, furthest) < 0 {
+			return false
+		}
+		l.withheld, l.disownedTo = true, max(l.disownedTo, own.Start)
+		return true
+	})
+}
+
+// compareNumbers orders two segments of a log as [later] does, but for their attempts.
+func compareNumbers(a, b *chain.Segment) int {
+	return cmp.Or(cmp.Compare(a.Era(), b.Era()), cmp.Compare(a.Number, b.Number))
+}
+
+// heardAll reports whether every node has answered from the disk that it had, and every place has.
+func (w *walk) heardAll() bool {
+	return w.e.remembers && len(w.e.missing()) == 0 && len(w.silentPlaces()) == 0
+}
+
+// askAboutWithheld disables the log if the segments that have been withheld may be its own, since an accepted loss would give them up.
+func (w *walk) askAboutWithheld() {
+	if w.withheld && w.recovery.Undecided != "" && !w.recovery.Sealable && !w.heardAll() {
+		w.recovery.Withheld, w.recovery.Disabled = true, cmp.Or(w.recovery.Disabled, "an archive has later segments of it than any node that has answered remembers")
+	}
+}
+
+// disownArchived leaves out the archived copies of a segment that can have had no successor. Only a sealed segment is archived. So a rehearsal on copies
+// of the disks sealed this one, and its description is the live one. A copy stays if it has more than the nodes do, and they may have deleted theirs.
+func (w *walk) disownArchived(s *traces) {
 	var held loglet.Offset
 	for _, a := range (&traces{copies: s.copies}).assemblies(endless, s.description.Segment.Placement) {
 		held = max(held, a.tail(1))
 	}
-	s.stored = slices.DeleteFunc(s.stored, func(p stored) bool { return p.Protocol == api.ArchiveProtocol && p.Tail <= held })
+	own := &s.description.Segment
+	undeleted := held > 0 && len(w.records) > 0 && !slices.ContainsFunc(w.records, func(record LogRecord) bool { return record.Open.ID != own.ID && record.Open.Number >= own.Number })
+	s.stored = slices.DeleteFunc(s.stored, func(p stored) bool { return p.Protocol == api.ArchiveProtocol && (p.Tail <= held || undeleted) })
 }

@@ -47,9 +47,14 @@ type epochRequest struct {
 
 type epochReply struct{ Unvouched bool }
 
-// oneMissing names the machine that may have a copy which no inventory shows, if there is exactly one and the rest are a majority.
+// missing names the machines that may have a copy which no inventory shows.
+func (e *evidence) missing() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.silent, e.diskLost, e.uncompared, e.blind))))
+}
+
+// oneMissing names the missing machine, if there is exactly one and the rest are a majority.
 func (e *evidence) oneMissing() (name string, ok bool) {
-	missing := slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.silent, e.diskLost, e.uncompared, e.blind))))
+	missing := e.missing()
 	if len(missing) != 1 || len(e.roster) < 3 || !e.remembers {
 		return "", false
 	}
@@ -127,7 +132,7 @@ func (w *walk) canReopen(last *traces) bool {
 	if w.e.epoch == 0 || last.description == nil || !w.replicated(last.description) && w.mayHaveGoneOnAlone(&last.description.Segment) {
 		return false
 	}
-	return len(w.silentPlaces()) == 0 && !w.deletedBeyond(&last.description.Segment) && w.e.sound(last.description.Segment.Placement, false)
+	return len(w.silentPlaces()) == 0 && !w.deletedBeyond(&last.description.Segment) && w.e.sound(last.description.Segment.Placement, 0)
 }
 
 // neverWritten reports whether all that is known of a log is that it was made. If its first begin had

@@ -9,7 +9,7 @@
 //	inventory.go              what a node's disk, an archive or the etcd protocol holds
 //	compare.go                whether an inventory may be that of an older copy of a disk
 //	evidence.go               all the answers, sorted by log and by segment
-//	lineage.go                which archived segments are a rehearsal's
+//	lineage.go                which archived segments are a rehearsal's, or may be
 //	assemble.go               the best placement for a segment, from the copies that were found
 //	walk.go                   the chain
 //	relink.go                 the links that an accepted loss has changed since they were written
@@ -168,7 +168,7 @@ func (r *Rebuilder) round(t *loop.Task) error {
 	}
 	r.askPlaces(t, e)
 	if !e.remembers && len(store.Chains()) == 0 && len(store.Restoration().Archives) == 0 {
-		return errors.New("no node that has answered remembers the old cluster: restore and start its nodes, or restore with a backup or with --archive")
+		return errors.New("no node that has answered remembers the old cluster: restore and start its nodes, or restore with --archive or a backup that has logs (if it had none, start a new cluster)")
 	}
 
 	// A node that remembers nothing takes the store's nodes for the old cluster, and more of those may have come meanwhile.

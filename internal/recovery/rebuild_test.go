@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/engine"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -54,7 +54,8 @@ type shelf struct {
 type archive struct {
 	loglet.Store
 	shelves map[uint64][]*shelf
-	down    string
+	// down is a location that does not answer, and foreign one that a rehearsal owns.
+	down, foreign string
 }
 
 func (a *archive) find(p loglet.Placement) *shelf {
@@ -64,6 +65,10 @@ func (a *archive) find(p loglet.Placement) *shelf {
 		}
 	}
 	return new(shelf)
+}
+
+func (a *archive) Foreign(_ *loop.Task, p loglet.Placement) (bool, error) {
+	return p.Location == a.foreign, nil
 }
 
 func (a *archive) Locations() []string { return nil }
@@ -330,24 +335,71 @@ func TestTheSegmentsThatFollowedAnEarlierRestoreAreTheLogsOwn(t *testing.T) {
 	})
 }
 
-func TestARehearsalByAnOlderVersionDeletesNothingOfTheLiveLog(t *testing.T) {
-	tell(t, func(s *scenario) {
-		s.rehearse(0)
-		s.restore()
-		s.Sleep(12 * time.Second)
-		require.ErrorContains(t, s.engine.Store.Chain("log").Refusal(), "is in an archive")
-		require.Len(t, s.archive.shelves, 2)
-	})
-}
-
 func TestARehearsalByAnOlderVersionIsNoPartOfTheLog(t *testing.T) {
-	if knownbug.Open(t, "rehearsal-replaces-live-log") {
-		return
-	}
 	tell(t, func(s *scenario) {
 		s.rehearse(0)
 		s.restore()
 		s.expect("0-6", "")
+		require.Len(t, s.archive.shelves, 2)
+	})
+}
+
+// This one ran on copies of the disks, and so gave nothing up.
+func TestARehearsalThatWentOnFromTheLiveLogsEndIsNoPartOfIt(t *testing.T) {
+	tell(t, func(s *scenario) {
+		live := s.write(chain.Description{}, 6)
+		s.manifest.Logs[0].Open = chain.Link{ID: live.description.Segment.ID, End: live.batches[3].End()}
+		next := live.next(4)
+		next.Trim = 2
+		s.write(next, 5)
+		s.unheard = true
+		s.restore()
+		require.Error(t, s.expect("0-5", "is disabled, because an archive has later segments").Readable())
+		s.unheard = false
+		require.Zero(t, s.expect("0-6", "").Trim)
+		require.Len(t, s.archive.shelves, 2)
+	})
+}
+
+// The only node that is left had been away, and those that archived the later segments are gone.
+func TestArchivedSegmentsThatNoNodeRemembersAreTheLogsOwnIfAnOperatorSaysSo(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.manifest.Nodes = append(s.manifest.Nodes, recovery.NodeRecord{Name: "b"})
+		first := s.write(chain.Description{}, 6)
+		s.manifest.Logs[0].Open = chain.Link{ID: first.description.Segment.ID, End: first.batches[3].End()}
+		s.write(first.next(6), 5).commit = 6
+		s.restore()
+		s.expect("0-5", "switchyard log confirm log")
+
+		ref := engine.Ref{Name: "log"}
+		require.NoError(t, s.engine.ConfirmLog(s.Task, ref))
+		_, err := s.engine.AcceptLoss(s.Task, ref, 0, new(batch.Position))
+		require.ErrorContains(t, err, "is being rebuilt")
+		require.True(t, s.expect("0-6 6-11", "b may hold a later part").TrimPaused)
+	})
+}
+
+func TestNoSettingOfARecoveringLogIsChangedOrConfirmedBeforeItIsKnown(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 6)
+		next := first.next(6)
+		next.Policy.Retain.Age = time.Minute
+		s.write(next, 2).location, s.archive.down = there, there
+		s.manifest.Logs[0].Archives = append(s.manifest.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
+		s.restore()
+		s.expect("0-5", "may hold a later part")
+
+		ref := engine.Ref{Name: "log"}
+		require.ErrorContains(t, s.engine.SetPolicy(s.Task, ref, chain.Policy{}), "read-only")
+		require.ErrorContains(t, s.engine.DeleteCursor(s.Task, ref, "reader"), "read-only")
+		_, err := s.engine.MoveSegments(s.Task, "log", chain.Destination{}, nil, "")
+		require.ErrorContains(t, err, "read-only")
+
+		require.NoError(t, s.engine.ConfirmLog(s.Task, ref))
+		s.archive.down = ""
+		c := s.expect("0-6 6-8", "")
+		require.Equal(t, next.Policy, c.Policy)
+		require.True(t, c.TrimPaused, "the operator has not seen this policy")
 	})
 }
 
@@ -646,6 +698,25 @@ func TestARehearsalsFillersDoNotTakeThePlaceOfEntries(t *testing.T) {
 	}
 }
 
+// The rehearsal has moved a live segment to an archive that the live cluster lists too. It may delete its copy at any time.
+func TestARehearsalsCopyOfASealedSegmentIsNotPreferredToTheLiveOne(t *testing.T) {
+	for live, rehearsals := range map[string]string{here: there, there: here} {
+		t.Run(live, func(t *testing.T) {
+			tell(t, func(s *scenario) {
+				s.manifest.Logs[0].Archives = append(s.manifest.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
+				first := s.write(chain.Description{}, 6)
+				s.write(first.next(6), 2).location, s.archive.foreign = live, rehearsals
+				delete(s.archive.shelves, first.description.Segment.ID)
+				for id, location := range []string{live, rehearsals} {
+					s.archive.shelves[uint64(1+id)] = []*shelf{{location: location, batches: first.batches, commit: 7}}
+				}
+				s.restore()
+				require.Equal(t, live, s.expect("0-6 6-8", "").Segment(0).Placement.Location)
+			})
+		})
+	}
+}
+
 func TestACopyWithFillersCountsOnlyIfItsLossWasAccepted(t *testing.T) {
 	for _, kind := range []string{"accepted", "accepted, and only the old copy is found", "the attempt failed"} {
 		t.Run(kind, func(t *testing.T) {
@@ -666,5 +737,31 @@ func TestACopyWithFillersCountsOnlyIfItsLossWasAccepted(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The second of four segments was missing, and the third had lost its description. Its copy begins at the first one's commit point. Now all are found.
+func TestASegmentHasTheStartOfTheCopiesThatCount(t *testing.T) {
+	for want, accepted := range map[string]bool{"0-3 3-12 12-14": true, "0-6 6-8 8-12 12-14": false} {
+		for _, id := range []uint64{1, math.MaxUint64} {
+			t.Run(fmt.Sprint(accepted, id), func(t *testing.T) {
+				tell(t, func(s *scenario) {
+					first := s.write(chain.Description{}, 6)
+					third := s.write(s.write(first.next(6), 2).next(2), 4)
+					s.write(third.next(4), 2)
+
+					standIn, own := first.next(3), third.description.Segment
+					standIn.Name, standIn.Salvages, standIn.Segment.Number, standIn.Segment.ID = "log", 1, own.Number, own.ID
+					batches := slices.Clone(third.batches)
+					batches[0] = batch.Hole{From: standIn.Segment.Beginning(), To: batches[0].End()}.Filler(own.ID, 0, standIn.Encode())
+					s.archive.shelves[id] = []*shelf{{location: here, batches: batches, commit: 5}}
+					if accepted {
+						s.manifest.Logs[0].Salvages = map[uint64]int{own.ID: 1}
+					}
+					s.restore()
+					s.expect(want, "")
+				})
+			})
+		}
 	}
 }

@@ -405,7 +405,7 @@ func (b *Recorder) recordLogs(t *loop.Task) {
 		}
 		if store.Restoring() && !store.Deleted(record.Name) {
 			if c := recorded[record.Name]; c != nil && c.ID == record.ID {
-				record.Salvages = withSalvages(t, record.Salvages, c) // Those are no guesses.
+				record = withLosses(t, record, c)
 			}
 			logs = append(logs, record)
 		} else {
@@ -421,6 +421,15 @@ func (b *Recorder) recordLogs(t *loop.Task) {
 	})
 	slices.SortFunc(logs, func(a, b LogRecord) int { return cmp.Compare(a.ID, b.ID) })
 	b.manifest.Logs, b.manifest.Deletions, b.recorded = logs, deletions, recorded
+}
+
+// withLosses adds to a record the losses that a recovering chain has had accepted. Those are no guesses.
+func withLosses(t *loop.Task, record LogRecord, c *chain.Chain) LogRecord {
+	record.Salvages, record.Resumes = withSalvages(t, record.Salvages, c), max(record.Resumes, c.Resumes())
+	if c.Recovery.Inventoried && !c.Recovery.Misfit && c.LostTo > 0 {
+		record.LostTo, record.Relinks = max(record.LostTo, c.LostTo), withRelinks(record.Relinks, relinksOf(t, c))
+	}
+	return record
 }
 
 func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRecord {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
@@ -17,7 +18,8 @@ type Relink struct {
 	Previous *chain.Link `json:"previous,omitempty"`
 }
 
-// relinksOf has one for each segment of a chain that follows a gap, or a segment that was cut.
+// relinksOf has one for each segment of a chain that follows a gap, or a segment that was cut. A stand-in
+// has none: it has the ID of the last of the segments that it covers, and another start.
 func relinksOf(t *loop.Task, c *chain.Chain) (all []Relink) {
 	var (
 		previous  *chain.Segment
@@ -30,7 +32,7 @@ func relinksOf(t *loop.Task, c *chain.Chain) (all []Relink) {
 			shortened = shortened || s.Shortened
 			continue
 		}
-		if shortened || reached < s.Start {
+		if (shortened || reached < s.Start) && !s.Unplaced() {
 			relink := Relink{ID: s.ID}
 			if previous != nil {
 				relink.Previous = &chain.Link{Number: previous.Number, ID: previous.ID, End: *previous.End}
@@ -44,8 +46,20 @@ func relinksOf(t *loop.Task, c *chain.Chain) (all []Relink) {
 	return all
 }
 
+// withRelinks returns a list that has the earlier link for each segment of two.
+func withRelinks(recorded, more []Relink) []Relink {
+	all := slices.Clone(recorded)
+	for _, r := range more {
+		if i := slices.IndexFunc(all, func(old Relink) bool { return old.ID == r.ID }); i < 0 {
+			all = append(all, r)
+		} else if endsSooner(r.Previous, all[i].Previous) {
+			all[i] = r
+		}
+	}
+	return all
+}
+
 // relink returns the earliest link that any manifest has for a segment, since losses and trims only take away.
-// A stand-in has none: it has the ID of the last of the segments that it covers, and another start.
 func (l *logEvidence) relink(s *chain.Segment) (link *chain.Link, found bool) {
 	for _, record := range l.records {
 		for _, r := range record.Relinks {

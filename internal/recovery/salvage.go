@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -25,24 +26,59 @@ func withSalvages(t *loop.Task, recorded map[uint64]int, c *chain.Chain) map[uin
 	return all
 }
 
-// current returns those of a segment's copies that have been through as many salvages as it has. Those that have been
-// through more count only in the place of ones that are not whole. A placement from before the last salvage is taken from the segment.
-func (w *walk) current(s *chain.Segment, found *traces, length loglet.Offset, original loglet.Placement) *traces {
-	salvages := s.Salvages
+// counted returns how many salvages those copies of a segment have been through that count, given a number that it is known to have had.
+// Those that have been through more count only in the place of ones that are not whole.
+func (w *walk) counted(id uint64, salvages int, length loglet.Offset, original loglet.Placement) int {
 	for _, record := range w.records {
-		salvages = max(salvages, record.Salvages[s.ID])
+		salvages = max(salvages, record.Salvages[id])
 	}
+	found, whole := w.e.segment(id), func(a assembly) bool { return a.tail(1) >= length }
 	for _, n := range found.salvages() {
-		whole := func(a assembly) bool { return a.tail(1) >= length }
-		if n >= salvages && slices.ContainsFunc(found.after(n, length, original).assemblies(length, original), whole) {
-			salvages = n
-			break
+		candidates := found.after(n, length, original)
+		if n > salvages { // A remnant does not make an unfinished copy whole.
+			candidates.copies = slices.DeleteFunc(candidates.copies, func(c foundCopy) bool { return c.Salvages != n })
+		}
+		if n >= salvages && slices.ContainsFunc(candidates.assemblies(length, original), whole) {
+			return n
 		}
 	}
-	if salvages > s.Salvages {
+	return salvages
+}
+
+// current returns those of a segment's copies that count. A placement from before the last salvage is taken from the segment.
+func (w *walk) current(s *chain.Segment, length loglet.Offset, original loglet.Placement) *traces {
+	if salvages := w.counted(s.ID, s.Salvages, length, original); salvages > s.Salvages {
 		s.Salvages, s.Placement, s.Whole = salvages, loglet.Placement{}, false
 	}
-	return found.after(salvages, length, original)
+	return w.e.segment(s.ID).after(s.Salvages, length, original)
+}
+
+// redescribe gives a sealed segment the description of the copies that count, and returns it. That matters for a copy that was made of a
+// remnant, which has its stand-in's start and link. If such a copy does not count, and no other has a description, there is none.
+func (w *walk) redescribe(link chain.Link, salvages int) *chain.Description {
+	found := w.e.segment(link.ID)
+	if found.description == nil {
+		return nil
+	}
+	salvages = w.counted(link.ID, salvages, link.End.Offset, found.description.Segment.Placement)
+	if found.description.Salvages == salvages {
+		return found.description
+	}
+	var all []*chain.Description
+	for _, c := range found.copies {
+		if d := new(chain.Description); len(c.Description) > 0 && json.Unmarshal(c.Description, d) == nil {
+			all = append(all, d)
+		}
+	}
+	for _, p := range found.stored {
+		all = append(all, p.description)
+	}
+	if i := slices.IndexFunc(all, func(d *chain.Description) bool { return d.Salvages == salvages }); i >= 0 {
+		found.description = all[i]
+	} else if found.description.Salvages > salvages && found.description.Segment.Unplaced() {
+		return nil
+	}
+	return found.description
 }
 
 // salvages lists the counts that the copies have, lowest first.

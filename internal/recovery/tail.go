@@ -79,13 +79,13 @@ func (w *walk) endLast(last *chain.Segment) {
 	w.segments = []*chain.Segment{last}
 	known, found := w.inKnown(last.Number, last.ID), w.e.segment(last.ID)
 	w.reopening = w.reopening && w.canReopen(found)
-	if known != nil && known.End == nil && known.ID == w.recovery.Last && !w.deleted() {
+	if known != nil && known.End == nil && known.ID == w.recovery.Last && !w.deleted() && !w.withheld {
 		w.reopening = false
 		last.Restored = nil // By the operator's word it is as the lost store had it, and an ordinary seal ends it.
 		return
 	}
-	if w.reopening {
-		found.disownArchived()
+	if w.reopening || w.heardAll() && found.description != nil && len(found.copies) > 0 {
+		w.disownArchived(found)
 	}
 	end := w.committed(last)
 	last.End, last.Restored, last.Sealed = nil, &end, time.Time{}
@@ -112,7 +112,11 @@ func (w *walk) endLast(last *chain.Segment) {
 	if w.mayHaveBeenPassedOver(last) || slices.ContainsFunc(w.described, rival) {
 		w.leaveUnresolved("two segments claim to be its last")
 	}
-	if a.tail(1) < end.Offset || !w.e.moved(found, original) && !w.e.sound(original, end.Offset > 0 && !w.reopening) {
+	committed := end.Offset
+	if w.reopening {
+		committed = 0
+	}
+	if a.tail(1) < end.Offset || !w.e.moved(found, original) && !w.e.sound(original, committed) {
 		w.leaveUnresolved("too few copies of its last segment were found")
 	}
 	archived := a.stored != nil && a.stored.Protocol == api.ArchiveProtocol
@@ -197,10 +201,10 @@ func (e *evidence) moved(s *traces, original loglet.Placement) bool {
 }
 
 // sound reports whether each batch that a majority of a placement had acknowledged is sure to have been
-// found. Of each stripe, a majority must not have lost anything. If the segment is known to have committed
-// something, a majority must also have its file: only one that was sealed as empty may be half deleted.
-func (e *evidence) sound(p loglet.Placement, committed bool) bool {
-	return !slices.ContainsFunc(groups(p), func(members []loglet.Member) bool {
+// found. Of each stripe, a majority must not have lost anything. If it has one of the batches that are known to have committed, a
+// majority must also have its file. Otherwise that may have gone because it was never used, or with a segment that was sealed as empty.
+func (e *evidence) sound(p loglet.Placement, committed loglet.Offset) bool {
+	for stripe, members := range groups(p) {
 		present, unharmed := 0, 0
 		for _, m := range members {
 			if node := e.answered[m.Node]; node != nil && node.disk == m.Disk {
@@ -213,8 +217,11 @@ func (e *evidence) sound(p loglet.Placement, committed bool) bool {
 				}
 			}
 		}
-		return unharmed <= len(members)/2 || committed && present <= len(members)/2
-	})
+		if unharmed <= len(members)/2 || loglet.Offset(stripe) < committed && present <= len(members)/2 {
+			return false
+		}
+	}
+	return true
 }
 
 // committed returns the highest boundary of a segment that is known to have been in the chain.
@@ -235,11 +242,13 @@ func (w *walk) committed(s *chain.Segment) batch.Boundary {
 		}
 	}
 	for _, a := range w.e.segment(s.ID).assemblies(endless, s.Placement) {
-		if commit := min(a.commit(), a.tail(1)); commit > end.Offset {
-			copied := *s
-			copied.End = nil
-			copied.Placement, _ = w.e.place(a, commit, w.head.Layout.Replicas, w.NewID)
-			raise(w.highestReadable(&copied, end.Offset, commit))
+		for _, commit := range slices.Compact([]loglet.Offset{min(a.commit(), a.tail(1)), min(a.commit(), a.extent())}) {
+			if commit > end.Offset {
+				copied := *s
+				copied.End = nil
+				copied.Placement, _ = w.e.place(a, commit, w.head.Layout.Replicas, w.NewID)
+				raise(w.highestReadable(&copied, end.Offset, commit))
+			}
 		}
 	}
 	return end

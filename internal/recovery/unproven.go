@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -22,21 +23,23 @@ func (w *walk) recordUnproven() {
 		return
 	}
 	recorded := map[uint64]loglet.Offset{} // how far, by segment ID
-	for i, found := range w.described {
+	for i, own := range w.traced() {
 		w.t.Breathe(i)
-		own := &found.description.Segment
 		owner, from := w.givenUpWith(segments, own.Number, own.ID)
-		if owner == nil || !owner.Unplaced() && own.Era() < owner.Era() {
+		if owner == nil || !owner.Unplaced() && own.Era() < owner.Era() || owner.Remnant != nil && owner.ID == own.ID {
 			continue
 		}
-		a, ok := best(found.assemblies(endless, own.Placement), endless, w.head.Layout.Replicas, own.Placement, own.Placement)
-		if !ok || a.tail(1) <= from {
-			continue
+		found, u := w.e.segment(own.ID), chain.Unproven{Number: own.Number, ID: own.ID, From: from}
+		if a, ok := best(found.assemblies(endless, own.Placement), endless, w.head.Layout.Replicas, own.Placement, own.Placement); ok {
+			// Nothing is written under this placement, so it needs no IDs of its own, and every round comes to the same.
+			u.To = a.extent()
+			u.Placement, _ = w.e.place(a, u.To, w.head.Layout.Replicas, func() uint64 { return own.ID }, own.Placement)
+		} else if len(found.remnants) > 0 {
+			u.Placement, u.To = found.remnants[0], endless
 		}
-		// Nothing is written under this placement, so it needs no IDs of its own, and every round comes to the same.
-		p, _ := w.e.place(a, a.tail(1), w.head.Layout.Replicas, func() uint64 { return own.ID }, own.Placement)
-		owner.Unproven = append(owner.Unproven, chain.Unproven{Number: own.Number, ID: own.ID, Placement: p, From: from, To: a.tail(1)})
-		recorded[own.ID] = a.tail(1)
+		if u.From < u.To {
+			owner.Unproven, recorded[own.ID] = append(owner.Unproven, u), u.To
+		}
 	}
 	if w.known == nil {
 		return
@@ -50,6 +53,21 @@ func (w *walk) recordUnproven() {
 			}
 		}
 	}
+}
+
+// traced lists the log's segments that have a description, and those without one that some node last saw open.
+func (w *walk) traced() (all []*chain.Segment) {
+	for _, record := range w.records {
+		open := record.Open
+		if open.ID != 0 && w.e.segment(open.ID).description == nil && !slices.ContainsFunc(all, func(s *chain.Segment) bool { return s.ID == open.ID }) {
+			all = append(all, &chain.Segment{Number: open.Number, ID: open.ID, Start: open.End.Position})
+		}
+	}
+	for _, found := range w.described {
+		all = append(all, &found.description.Segment)
+	}
+	slices.SortStableFunc(all, func(a, b *chain.Segment) int { return cmp.Compare(a.Number, b.Number) })
+	return all
 }
 
 // givenUpWith returns the one of a chain's segments whose loss would give up batches of the segment

@@ -75,6 +75,7 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 			w.reopen()
 		}
 	}
+	w.askAboutWithheld()
 	next, err := w.chain()
 	if err != nil { // The other logs must not wait for this one.
 		w.segments, w.recovery.Undecided = w.segments[:1], "its segments do not fit together ("+err.Error()+")"
@@ -117,7 +118,7 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 // the numbers of the lost segments again, and a node that was away then may still have those. Of two
 // successors with one number, the later attempt replaced the earlier, which had then taken over nothing.
 func later(a, b *chain.Segment) bool {
-	return cmp.Or(cmp.Compare(a.Era(), b.Era()), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Attempt, b.Attempt)) > 0
+	return cmp.Or(compareNumbers(a, b), cmp.Compare(a.Attempt, b.Attempt)) > 0
 }
 
 // findLast returns a copy of the latest segment that is known to have been written to. One that was only
@@ -202,6 +203,8 @@ func (w *walk) makeHead(last *chain.Segment) {
 	h.ID, h.TrimTarget, h.TrimAsked, h.Overrule = w.id, h.Trim, 0, 0
 	if w.known == nil || !w.known.Recovery.Inventoried {
 		h.Swap, h.TrimPaused = nil, true
+	} else if h.Policy != w.known.Policy {
+		h.TrimPaused = true // An operator has confirmed another.
 	}
 }
 
@@ -235,7 +238,7 @@ func (w *walk) walkBack() {
 			w.bridge(*link)
 			continue
 		}
-		if known := w.inKnown(s.Number, s.ID); known != nil && w.e.segment(next.ID).description == nil {
+		if known := w.inKnown(s.Number, s.ID); known != nil && w.e.segment(next.ID).description == nil && next.Salvages == 0 {
 			s.Restored = known.Restored // An end that an earlier round took from a commit point is no more exact now.
 		}
 		if _, relinked := w.relink(next); relinked {
@@ -252,14 +255,14 @@ func (w *walk) walkBack() {
 // The chain in the store comes first, since it has the losses that an operator has accepted.
 func (w *walk) previous(s *chain.Segment) *chain.Link {
 	var described *chain.Link
-	if d := w.e.segment(s.ID).description; d != nil {
+	if d := w.e.segment(s.ID).description; d != nil && d.Segment.Start == s.Start { // Or else one of the two is a remnant's.
 		described = d.Previous
 	}
 	relink, relinked := w.relink(s)
 	if relinked {
 		described = relink
 	}
-	if w.inKnown(s.Number, s.ID) == nil || w.known.Recovery.Misfit || relinked && relink == nil {
+	if known := w.inKnown(s.Number, s.ID); known == nil || known.Start != s.Start || w.known.Recovery.Misfit || relinked && relink == nil {
 		return described
 	}
 	givenUp := false
@@ -285,11 +288,15 @@ func (w *walk) previous(s *chain.Segment) *chain.Link {
 
 // linked returns a copy of the segment that a link names, or nil if nothing is known of it.
 func (w *walk) linked(link chain.Link) *chain.Segment {
-	if s := w.inKnown(link.Number, link.ID); s != nil {
-		return new(*s)
+	known, salvages := w.inKnown(link.Number, link.ID), 0
+	if known != nil {
+		salvages = known.Salvages
 	}
-	if d := w.e.segment(link.ID).description; d != nil {
-		return new(d.Segment)
+	switch d := w.redescribe(link, salvages); {
+	case d != nil && (known == nil || d.Salvages > salvages && d.Segment.Start != known.Start && w.counted(link.ID, salvages, link.End.Offset, known.Placement) == d.Salvages):
+		return new(d.Segment) // In the second case its remnant has been kept since the chain was made.
+	case known != nil:
+		return new(*known)
 	}
 	return nil
 }
@@ -329,7 +336,7 @@ func (w *walk) locate(s *chain.Segment, length loglet.Offset) assembly {
 		original = found.description.Segment.Placement
 	}
 	s.Moving = nil
-	if found = w.current(s, found, length, original); s.Salvages > 0 {
+	if found = w.current(s, length, original); s.Salvages > 0 {
 		original = loglet.Placement{} // Its members have what was given up.
 	}
 	a, ok := best(found.assemblies(length, original), length, w.head.Layout.Replicas, s.Placement, original)
@@ -427,7 +434,8 @@ func (w *walk) bridge(link chain.Link) {
 // findRemnant gives a stand-in the copies of its segment that have lost the description, if there are any.
 func (w *walk) findRemnant(gap *chain.Segment) {
 	found := w.e.segment(gap.ID)
-	a, ok := best(found.assemblies(gap.End.Offset, loglet.Placement{}), gap.End.Offset, w.head.Layout.Replicas, loglet.Placement{}, loglet.Placement{})
+	undescribed := &traces{copies: slices.DeleteFunc(slices.Clone(found.copies), func(c foundCopy) bool { return c.Salvages > 0 })}
+	a, ok := best(undescribed.assemblies(gap.End.Offset, loglet.Placement{}), gap.End.Offset, w.head.Layout.Replicas, loglet.Placement{}, loglet.Placement{})
 	switch {
 	case len(found.remnants) > 0:
 		gap.Remnant = &found.remnants[0]

@@ -46,6 +46,8 @@ const (
 type Store struct {
 	// Inherited, if set, reports whether a log may have used some archive before this cluster was restored.
 	Inherited func(log uint64, isArchive func(location string) bool) bool
+	// Ancestors are the clusters that this one was restored from.
+	Ancestors []string
 
 	loop    *loop.Loop
 	cluster string

@@ -85,6 +85,22 @@ func (s *Store) Claim(t *loop.Task, site loglet.Placement, from string) error {
 	return nil
 }
 
+// Foreign reports whether a log's part of a location belongs to a cluster that is neither this one nor an ancestor, such as a rehearsal.
+func (s *Store) Foreign(t *loop.Task, site loglet.Placement) (bool, error) {
+	blobs, err := s.open(t, site)
+	if err != nil {
+		return false, err
+	}
+	return loop.Block(t, readTimeout, func(ctx context.Context) (bool, error) {
+		for _, name := range ownerNames(site) {
+			if owner, err := readOwner(ctx, blobs, name); err != nil || owner != "" {
+				return owner != "" && owner != s.cluster && !slices.Contains(s.Ancestors, owner), err
+			}
+		}
+		return false, nil
+	})
+}
+
 func readOwner(ctx context.Context, blobs blob.Store, name string) (string, error) {
 	r, err := blobs.Get(ctx, name)
 	if errors.Is(err, blob.ErrNotFound) {

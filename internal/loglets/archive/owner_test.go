@@ -44,3 +44,17 @@ func TestNoDeletionOfTheOldOwnerLandsAfterATakeover(t *testing.T) {
 		return err
 	}), "the segment was there when the log was taken over")
 }
+
+func TestALogsPartOfAnArchiveIsForeignUnlessThisClusterOrAnAncestorOwnsIt(t *testing.T) {
+	restored := startNodeOf(t, "restored")
+	restored.Store.(*archive.Store).Ancestors = []string{"old"}
+	for owner, want := range map[string]bool{"": false, "restored": false, "old": false, "rehearsal": true} {
+		site := chain.Archived{Log: 7}.At(1, "file://"+t.TempDir())
+		if n := startNodeOf(t, owner); owner != "" {
+			require.NoError(t, n.Loop.Do(t.Context(), func(task *loop.Task) error { return n.Store.(*archive.Store).Claim(task, site, "") }))
+		}
+		foreign, err := loop.Run(t.Context(), restored.Loop, func(task *loop.Task) (bool, error) { return restored.Store.(*archive.Store).Foreign(task, site) })
+		require.NoError(t, err)
+		require.Equal(t, want, foreign, owner)
+	}
+}

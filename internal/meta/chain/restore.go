@@ -30,6 +30,8 @@ type Recovery struct {
 	// Disabled says why the log may have been deleted. It cannot even be read until an operator has Confirmed it.
 	Disabled  string `json:"disabled,omitempty"`
 	Confirmed bool   `json:"confirmed,omitempty"`
+	// Withheld is set if the chain lacks archived segments that may be a rehearsal's. The log is disabled then, and a rebuild adds them once it is confirmed.
+	Withheld bool `json:"withheld,omitempty"`
 	// Undecided says why the tail cannot be decided, if it cannot. Unanswered names the nodes and
 	// archives that may hold more of the log, and have told no node whether they do.
 	Undecided  string   `json:"undecided,omitempty"`
@@ -111,16 +113,15 @@ func (c *Chain) Provisional(s *Segment) bool {
 	return s.Unplaced() || s.End != nil && s.Restored != nil || s.Unseen && c.Recovery != nil
 }
 
-// Confirm takes an operator's word that a restored log was not deleted, and that its
-// policy and its cursors are as they should be.
+// Confirm takes an operator's word that a disabled log is wanted, or else that a restored log's policy and its cursors
+// are as they should be. One word does not do for both, since neither can be put right until the log has gone on.
 func (c *Chain) Confirm() *Change {
 	disabled := c.Recovery != nil && c.Recovery.Disabled != ""
 	if !disabled && !c.TrimPaused {
 		return nil
 	}
 	change := &Change{Head: c.Head}
-	change.Head.TrimPaused = false
-	if disabled {
+	if change.Head.TrimPaused = c.TrimPaused && disabled; disabled {
 		recovery := *c.Recovery
 		recovery.Disabled, recovery.Confirmed = "", true
 		change.Head.Recovery = &recovery
@@ -130,7 +131,7 @@ func (c *Chain) Confirm() *Change {
 
 // Readable fails if the log may have been deleted.
 func (c *Chain) Readable() error {
-	if c.Recovery != nil && (c.Recovery.Disabled != "" || !c.Recovery.Inventoried) {
+	if c.Recovery != nil && (c.Recovery.Disabled != "" || c.Recovery.Withheld || !c.Recovery.Inventoried) {
 		return c.Refusal()
 	}
 	return nil
@@ -143,8 +144,11 @@ func (c *Chain) Refusal() error {
 	}
 	var text string
 	switch h, open := c.Recovery, c.Open(); {
-	case !h.Inventoried:
+	case !h.Inventoried, h.Withheld && h.Disabled == "":
 		text = "is being rebuilt from its copies"
+	case h.Withheld:
+		text = fmt.Sprintf("is disabled, because %s: restore and start the other nodes. If they are gone for good, "+
+			"and no rehearsal has written to the log's archive, run 'switchyard log confirm %s'", h.Disabled, c.Name)
 	case h.Disabled != "":
 		text = fmt.Sprintf("is disabled, because %s: if you still want it, run 'switchyard log confirm %s', and otherwise delete it", h.Disabled, c.Name)
 	case h.Sealable && h.Missing != nil:
@@ -160,4 +164,13 @@ func (c *Chain) Refusal() error {
 		text = "is about to go on after its restore"
 	}
 	return api.Errorf(api.Error_REFUSED, "log %q %s", c.Name, text)
+}
+
+// Unsettled fails while a change to the log's policy or its cursors might not last. A node that has yet to answer may
+// remember others, and no manifest records a restored log until it has gone on.
+func (c *Chain) Unsettled() error {
+	if c.Recovery == nil || c.Recovering() {
+		return c.Refusal()
+	}
+	return api.Errorf(api.Error_REFUSED, "log %q has not yet gone on after its restore", c.Name)
 }

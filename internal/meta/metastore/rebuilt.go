@@ -136,7 +136,7 @@ func (s *Store) Replace(t *loop.Task, old, next *chain.Chain, leftovers []loglet
 		// A repairer may still be about to revise a placement that an earlier rebuild chose, and that
 		// this one has given up. So each gets a version that no earlier chain can have had.
 		if segment.End != nil && len(segment.Placements()) > 0 {
-			segment = segment.Revised(func(s *chain.Segment) { s.Version += int(unchanged.Revision) })
+			segment = segment.Revised(func(s *chain.Segment) { s.Version, s.Salvager = s.Version+int(unchanged.Revision), segment.Salvager })
 		}
 		pairs = append(pairs, Pair{Key: segmentKey(next.Name, head, segment.Number), Value: encode(segment)})
 	}
