@@ -22,8 +22,8 @@ func newAcceptLossCommand() *cobra.Command {
 		Long: `Give up the entries of a range that cannot be read, acknowledged or not. This is the
 last resort: bringing a node back, even with a damaged disk, loses less. Without
 --yes it only says what would be lost. 'switchyard status' names the ranges.
-With --yes the range must be exactly one of those that were shown, so that a node or
-an archive which has failed since cannot add to the loss.
+With --yes the range must be exactly one of those that were shown, and --keep entries
+must stay, so that a node or an archive which has failed since cannot add to the loss.
 
 Entries that are intact stay in the log, even between lost ones. A lost position is
 never used again, and a reader that comes to one gets an error with the position at
@@ -47,6 +47,7 @@ A log whose open segment is lost can be deleted only after this.`,
 	}
 	from := cmd.Flags().Uint64("from", 0, "the first `position` to consider")
 	to := cmd.Flags().Uint64("to", 0, "the `position` to stop before (default: include the open segment)")
+	keep := cmd.Flags().Uint64("keep", 0, "how many intact `entries` must stay behind lost ones")
 	yes := cmd.Flags().Bool("yes", false, "do it")
 	must(cmd.MarkFlagRequired("from"))
 	flags := addLogFlags(cmd)
@@ -59,13 +60,15 @@ A log whose open segment is lost can be deleted only after this.`,
 		if err != nil {
 			return err
 		}
-		named := loss{from: *from, to: *to, open: !cmd.Flags().Changed("to")}
+		named := loss{from: *from, to: *to, open: !cmd.Flags().Changed("to"), kept: *keep}
+		shown := map[uint64]uint64{} // how many entries each segment keeps
 		ask := func(segment uint64, giveUp *uint64) (answer *api.AcceptLossResponse, _ error) {
 			err := flags.call(cmd, func(ctx context.Context, c *client.Client) (err error) {
 				if giveUp != nil {
-					answer, err = c.Log(args[0]).AcceptLoss(ctx, segment, *giveUp)
+					answer, err = c.Log(args[0]).AcceptLossKeeping(ctx, segment, *giveUp, shown[segment])
 				} else {
 					answer, err = c.Log(args[0]).Loss(ctx, segment)
+					shown[segment] = answer.GetKeptEntries()
 				}
 				return err
 			})
@@ -97,6 +100,8 @@ type loss struct {
 	from, to uint64
 	open     bool // it reaches into the open segment
 	segments []*api.Segment
+	kept     uint64 // the intact entries behind lost ones in those
+	holed    bool   // some of them are inside the range, which then does not say what is lost
 }
 
 // Losses are all that cannot be read in some segments.
@@ -164,7 +169,7 @@ func (l loss) accept(log string, found losses, ask askLoss) (given losses, _ err
 }
 
 func (l loss) names(found loss) bool {
-	return l.from == found.from && (l.open && found.open || !l.open && l.to == found.to)
+	return l.from == found.from && l.kept <= found.kept && (l.kept > 0 || !found.holed) && (l.open && found.open || !l.open && l.to == found.to)
 }
 
 func (all *losses) add(s *api.Segment, next *api.AcceptLossResponse) {
@@ -172,6 +177,7 @@ func (all *losses) add(s *api.Segment, next *api.AcceptLossResponse) {
 	if next.SavedEntries > 0 {
 		all.saved = append(all.saved, next)
 	}
+	holed := next.KeptEntries > max(s.GetEnd(), next.To)-next.To
 	switch n := len(all.ranges) - 1; {
 	case next.From == next.To:
 		if next.Batches > 0 {
@@ -180,8 +186,9 @@ func (all *losses) add(s *api.Segment, next *api.AcceptLossResponse) {
 	case n >= 0 && all.ranges[n].to == next.From:
 		last := &all.ranges[n]
 		last.to, last.open, last.segments = next.To, s.End == nil, append(last.segments, s)
+		last.kept, last.holed = last.kept+next.KeptEntries, last.holed || holed
 	default:
-		all.ranges = append(all.ranges, loss{next.From, next.To, s.End == nil, []*api.Segment{s}})
+		all.ranges = append(all.ranges, loss{next.From, next.To, s.End == nil, []*api.Segment{s}, next.KeptEntries, holed})
 	}
 }
 
@@ -224,6 +231,9 @@ func (all losses) describe(log string, accepted bool) string {
 		to := ""
 		if !l.open {
 			to = fmt.Sprint(" --to ", l.to)
+		}
+		if l.kept > 0 {
+			to += fmt.Sprint(" --keep ", l.kept)
 		}
 		fmt.Fprintf(&text, "  switchyard log accept-loss %s --from %d%s --yes\n", log, l.from, to)
 	}

@@ -74,3 +74,19 @@ func TestAcceptLossGivesUpNoPositionAlongWithBatchesThatHeldNone(t *testing.T) {
 	require.ErrorContains(t, err, "more is lost")
 	require.Empty(t, log.cut)
 }
+
+func TestAcceptLossGivesUpNoMoreInsideARangeThanItsAdviceWasFor(t *testing.T) {
+	log, named := &damagedLog{lost: map[uint64]*api.AcceptLossResponse{1: {From: 4, To: 8, Batches: 2, KeptEntries: 2}}}, loss{from: 4, to: 8, kept: 2}
+	found, err := named.findLoss(damagedSegments, log.ask)
+	require.NoError(t, err)
+	require.Contains(t, found.describe("orders", false), "--from 4 --to 8 --keep 2 --yes")
+	_, err = loss{from: 4, to: 8}.accept("orders", found, log.ask)
+	require.ErrorContains(t, err, "must name exactly")
+
+	log.lost[1].KeptEntries = 0 // The node that has those has failed since.
+	found, err = named.findLoss(damagedSegments, log.ask)
+	require.NoError(t, err)
+	_, err = named.accept("orders", found, log.ask)
+	require.ErrorContains(t, err, "must name exactly")
+	require.Empty(t, log.cut)
+}

@@ -13,8 +13,6 @@ func (e *Engine) SetCursor(t *loop.Task, ref Ref, name string, p batch.Position)
 	switch {
 	case err != nil:
 		return err
-	case c.Recovering(): // A node that has not answered may show that the position had been trimmed.
-		return c.Refusal()
 	case p < c.Trim:
 		return c.Trimmed(p)
 	}
@@ -45,5 +43,5 @@ func (e *Engine) chainOfCursor(t *loop.Task, ref Ref, name string) (*chain.Chain
 	if err != nil {
 		return nil, err
 	}
-	return log.Chain, nil
+	return log.Chain, log.Chain.Unsettled()
 }

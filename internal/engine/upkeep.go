@@ -27,6 +27,9 @@ func (e *Engine) works(t *loop.Task, log *virtuallog.Log) bool {
 // log, which swaps too if it can. The zero destination cancels.
 func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, before *batch.Position, by string) (none repair.Order, _ error) {
 	log, err := e.Logs.Latest(t, name)
+	if err == nil {
+		err = log.Chain.Refusal() // A node that has yet to answer the restore may remember another target.
+	}
 	if err != nil {
 		return none, err
 	}
@@ -83,6 +86,9 @@ func (e *Engine) Moving(t *loop.Task, name string, order repair.Order) (repair.P
 // SetPolicy replaces a log's policy.
 func (e *Engine) SetPolicy(t *loop.Task, ref Ref, policy chain.Policy) error {
 	log, err := e.latest(t, ref)
+	if err == nil {
+		err = log.Chain.Unsettled()
+	}
 	if err == nil && policy.Archive != (chain.Destination{}) {
 		err = e.Repairer.Check(log, policy.Archive)
 	}
@@ -110,9 +116,14 @@ func (e *Engine) ConfirmLog(t *loop.Task, ref Ref) error {
 	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Confirm(), nil })
 }
 
-// AcceptLoss is [repair.Repairer.AcceptLoss] for the segment with a number. Nothing
+// AcceptLoss is [Engine.AcceptLossKeeping] for a caller who does not say how many entries must stay.
+func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.Position) (repair.Loss, error) {
+	return e.AcceptLossKeeping(t, ref, number, giveUp, 0)
+}
+
+// AcceptLossKeeping is [repair.Repairer.AcceptLoss] for the segment with a number. Nothing
 // is lost of one that has been trimmed away, or is open and works.
-func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.Position) (lost repair.Loss, err error) {
+func (e *Engine) AcceptLossKeeping(t *loop.Task, ref Ref, number uint64, giveUp *batch.Position, keep uint64) (lost repair.Loss, err error) {
 	log, err := e.latest(t, ref)
 	if err != nil {
 		return lost, err
@@ -120,16 +131,19 @@ func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.
 	sealed := number < log.Chain.Open().Number
 	works := number == log.Chain.Open().Number && (!log.Chain.Recovering() && e.works(t, log) || decided(log.Chain))
 	if s := log.Chain.Segment(number); s != nil && !works {
-		if lost, err = e.Repairer.AcceptLoss(t, log, s, giveUp); err == nil && giveUp != nil && s.End == nil {
+		if lost, err = e.Repairer.AcceptLoss(t, log, s, giveUp, keep); err == nil && giveUp != nil && s.End == nil {
 			e.works(t, log) // It may need more nodes first, which is for status to say.
-			e.fillHoles(t, log, number, giveUp)
+			e.fillHoles(t, log, number, giveUp, lost.Kept)
 		}
 	}
 	if err == nil && !lost.Any() && giveUp != nil {
 		// An earlier attempt, whose answer the caller never got, may have given positions up. "Nothing is lost" would be false.
 		lost.From, lost.To = log.Chain.GivenUp(number)
 	}
-	if err == nil && giveUp != nil && lost.Any() && sealed && log.Chain.Recovery == nil {
+	if err == nil && giveUp != nil && lost.Any() && sealed {
+		if log.Chain.Recovery != nil { // The nodes that were brought in for a restore have no record of the log until it has gone on.
+			_ = e.Recorder.FlushEverywhere(t)
+		}
 		err = e.Recorder.Record(t) // No description says that a sealed segment has been cut.
 	}
 	return lost, err
@@ -137,7 +151,7 @@ func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.
 
 // fillHoles finishes the loss of an open segment with holes, which can be filled only once the log has gone on. It outlives the caller.
 // If it fails, repair says that it cannot read the segment, and the operator gives the command again.
-func (e *Engine) fillHoles(t *loop.Task, log *virtuallog.Log, number uint64, giveUp *batch.Position) {
+func (e *Engine) fillHoles(t *loop.Task, log *virtuallog.Log, number uint64, giveUp *batch.Position, keep uint64) {
 	if s := log.Chain.Segment(number); s == nil || s.FirstHole == nil {
 		return
 	}
@@ -147,7 +161,7 @@ func (e *Engine) fillHoles(t *loop.Task, log *virtuallog.Log, number uint64, giv
 				log.Changed.WaitFor(t, time.Second)
 			}
 			if s := log.Chain.Segment(number); s != nil && s.End != nil {
-				_, _ = e.Repairer.AcceptLoss(t, log, s, giveUp)
+				_, _ = e.Repairer.AcceptLoss(t, log, s, giveUp, keep)
 			}
 			done(nil)
 		})

@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -29,6 +30,8 @@ const maxFillers = 4096
 type remains struct {
 	end   batch.Boundary
 	holes []batch.Hole
+	// unread are all the batches that could not be read, in the holes and beyond the end.
+	unread []loglet.Span
 	// kept counts the entries behind the first lost position.
 	kept uint64
 	// fence and generation are the last that an append behind a hole had.
@@ -38,14 +41,23 @@ type remains struct {
 // survey looks for intact entries between a boundary, up to which a segment can be read, and an offset.
 func (k *Repairer) survey(t *loop.Task, c *chain.Chain, s *chain.Segment, from batch.Boundary, to loglet.Offset) (remains, error) {
 	left, lostSome, worthKeeping := remains{end: from}, false, false
+	next := from.Offset
 	for batches, unsure := range k.intact(t, s.Remains(), from.Offset, to) {
 		if unsure != nil {
 			return left, k.mayBeIntact(s.Number, unsure)
 		}
+		if next < batches[0].Start().Offset {
+			left.unread = append(left.unread, loglet.Span{From: next, To: batches[0].Start().Offset})
+		}
+		next = batches[len(batches)-1].End().Offset
 		for _, b := range batches {
 			if left.end.Offset < b.Start().Offset {
+				// A stand-in begins where the segment that was found before it ends, or else at the trim point, which may lie inside a batch.
+				if s.Unplaced() && s.Number == c.First && left.end.Offset == 0 && left.end.Position < b.End().Position && s.Start <= c.Trim {
+					left.end.Position = min(left.end.Position, b.Start().Position)
+				}
 				if !(batch.Hole{From: left.end, To: b.Start()}).Fillable() {
-					continue // A stand-in begins at the trim point, or where the segment that was found before it ends.
+					continue
 				}
 				left.holes = append(left.holes, batch.Hole{From: left.end, To: b.Start()})
 				lostSome = lostSome || left.end.Position < b.Start().Position
@@ -65,9 +77,14 @@ func (k *Repairer) survey(t *loop.Task, c *chain.Chain, s *chain.Segment, from b
 			}
 		}
 	}
+	if next < to && to == math.MaxInt64 {
+		left.unread = append(left.unread, loglet.Span{From: next, To: next + 1})
+	} else if next < to {
+		left.unread = append(left.unread, loglet.Span{From: next, To: to})
+	}
 	switch {
 	case !worthKeeping:
-		return remains{end: from}, nil
+		return remains{end: from, unread: left.unread}, nil
 	case s.End != nil && left.end != *s.End:
 		left.holes, left.end = append(left.holes, batch.Hole{From: left.end, To: *s.End}), *s.End
 	}
@@ -94,6 +111,24 @@ func (r remains) loss(s *chain.Segment, resumption batch.Position) Loss {
 	return lost
 }
 
+// probes lists unread batches for the other nodes to try. If the copies are on nodes, those have said what they hold, and
+// the first will do. Otherwise they are both ends of each span and then all that is between, or an even sample of that.
+func (r remains) probes(p loglet.Placement) (offsets []loglet.Offset) {
+	var unread loglet.Offset
+	for _, span := range r.unread {
+		if len(p.AllMembers()) > 0 {
+			return []loglet.Offset{span.From}
+		}
+		offsets, unread = append(offsets, span.From, span.To-1), unread+span.To-span.From
+	}
+	for _, span := range r.unread {
+		for at := span.From + 1; at < span.To-1; at += unread/maxProbes + 1 {
+			offsets = append(offsets, at)
+		}
+	}
+	return slices.Compact(offsets)
+}
+
 // noteIn tells an open segment what the next sequencer needs in order to do without the batches from the first hole on.
 func (r remains) noteIn(open *chain.Segment) {
 	if open.FirstHole = nil; len(r.holes) > 0 {
@@ -113,10 +148,24 @@ func (k *Repairer) beingSalvaged(s *chain.Segment) bool {
 	return s.Salvager != nil && k.peers.Get(s.Salvager.Node).Up && k.peers.Get(s.Salvager.Node).Incarnation == s.Salvager.Incarnation
 }
 
+// endSettled fails if a segment is followed by a missing stretch whose loss has not been accepted. Until then
+// it may have intact batches beyond its end, which a copy with fillers would lack.
+func endSettled(c *chain.Chain, s *chain.Segment) error {
+	next := c.Segment(s.Number + 1)
+	for next != nil && next.Empty() {
+		next = c.Segment(next.Number + 1)
+	}
+	if s.Restored == nil || next == nil || !next.Unplaced() || next.End == nil {
+		return nil
+	}
+	return api.Errorf(api.Error_INVALID, "where segment %d ends is not known, so nothing of it was given up: first bring back what follows it, "+
+		"or see 'switchyard log accept-loss %s --from %d --to %d'", s.Number, c.Name, next.Start, next.End.Position)
+}
+
 // fillHoles moves a sealed segment to a copy that has fillers in its holes.
 // It goes on if the caller is cancelled, since a large segment may outlast any one request.
 func (k *Repairer) fillHoles(t *loop.Task, log *virtuallog.Log, s *chain.Segment, holes []batch.Hole, lost Loss) error {
-	if err := k.logs.Store.CheckAttempt(t); err != nil {
+	if err := cmp.Or(endSettled(log.Chain, s), k.logs.Store.CheckAttempt(t)); err != nil {
 		return err
 	}
 	return t.Wait(func(done func(error)) {
@@ -142,7 +191,7 @@ func (k *Repairer) moveWithFillers(t *loop.Task, log *virtuallog.Log, s *chain.S
 			candidates = append(candidates, c.Member)
 		}
 	}
-	target, err := k.place(chain.Destination{Protocol: salvageProtocol}, w.Chain, candidates)
+	target, err := k.place(chain.Destination{Protocol: salvageProtocol}, w.Chain, 0, candidates)
 	if err != nil {
 		return err
 	}
@@ -163,9 +212,14 @@ func (k *Repairer) moveWithFillers(t *loop.Task, log *virtuallog.Log, s *chain.S
 		return errOvertaken
 	}
 	reachable := target.Filter(k.present)
-	if err = k.copyWithFillers(t, w.Chain, s, holes, reachable); err == nil {
+	copied := *s
+	copied.Start = min(s.Start, holes[0].From.Position)
+	if err = k.copyWithFillers(t, w.Chain, &copied, holes, reachable); err == nil {
 		err = ifOwn(func(c *chain.Chain, now *chain.Segment) *chain.Change {
-			return c.Salvage(now, len(reachable.Members) == len(target.Members), given)
+			if now.Start != s.Start || *now.End != *s.End {
+				return nil // A rebuild has learned better bounds than those of the copy.
+			}
+			return c.Salvage(now, copied.Start, len(reachable.Members) == len(target.Members), given)
 		})
 	}
 	_ = ifOwn(func(c *chain.Chain, now *chain.Segment) *chain.Change { // It fails only if the log is gone.
@@ -199,8 +253,11 @@ func (k *Repairer) copyWithFillers(t *loop.Task, c *chain.Chain, s *chain.Segmen
 		}
 		return nil, fmt.Errorf("%w batch %d", errUnreadable, from)
 	})
-	if err := k.logs.Protocols[salvageProtocol].Fill(t, to, s.End.Offset, source.Shared(4*maxChunkBytes)); err != nil {
-		return err
+	// The first batch goes alone, since a restore would take a copy without it for one of the old ones.
+	for _, length := range []loglet.Offset{1, s.End.Offset} {
+		if err := k.logs.Protocols[salvageProtocol].Fill(t, to, length, source.Shared(4*maxChunkBytes)); err != nil {
+			return err
+		}
 	}
 	end := s.Beginning()
 	for batches := range k.readable(t, &chain.Segment{ID: s.ID, End: s.End, Placement: to}, 0, s.End.Offset) {
@@ -217,6 +274,7 @@ func (k *Repairer) describeCopy(t *loop.Task, c *chain.Chain, s *chain.Segment) 
 	opened := *s
 	opened.End, opened.Moving, opened.Salvager, opened.Whole, opened.Restored = nil, nil, nil, false, nil
 	opened.AcceptedEnd, opened.FirstHole, opened.Holes, opened.Salvages, opened.Version = nil, nil, chain.Holes{}, 0, 0
+	opened.Remnant, opened.Unproven = nil, nil
 	d := c.Describe(&opened)
 	for first := range k.readable(t, s, 0, 1) {
 		if own, err := chain.ReadDescription(first[0]); err == nil {

@@ -44,9 +44,9 @@ func (l Loss) Any() bool { return l.From < l.To || l.Batches > 0 }
 
 // AcceptLoss returns what is lost if a segment keeps only the batches that
 // can be read. Given a position from which all may be given up, it makes
-// that so. Only an operator calls it: no node can tell a machine that is gone from
+// that so, if at least keep entries stay behind lost ones. Only an operator calls it: no node can tell a machine that is gone from
 // one that is cut off.
-func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position) (lost Loss, err error) {
+func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position, keep uint64) (lost Loss, err error) {
 	rebuild := log.Chain.Rebuild
 	if err := k.inventoried(log.Chain); err != nil {
 		return Loss{}, err
@@ -64,24 +64,27 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	}
 	// An earlier accepted loss has allowed for a successor that it gave up, and for any that came after one.
 	end, limit := k.salvage(t, log, s, !ended && successor.AcceptedEnd == nil && !s.Contested)
-	if s.End != nil && end == *s.End {
+	// A restored log that is no longer recovering needs no seal to end its last segment.
+	decided := s.End == nil && s.AcceptedEnd == nil && s.Restored != nil && log.Chain.Recovery == nil && ended && !s.Contested
+	if s.End != nil && end == *s.End || decided && end == *s.Restored {
 		return Loss{From: end.Position, To: end.Position}, nil
 	}
 	if err := k.sureOfLoss(s.Remains()); err != nil {
 		return Loss{}, err
 	}
-	if end.Offset < limit {
-		if err := k.othersCannotRead(t, s.Remains(), end.Offset); err != nil {
-			return Loss{}, err
-		}
-	}
 	left, err := k.survey(t, log.Chain, s, end, limit)
+	if err == nil && len(left.unread) > 0 {
+		err = k.othersCannotRead(t, s.Remains(), left.probes(s.Remains().Placement))
+	}
 	if err != nil {
 		return Loss{}, err
 	}
 	lost = left.loss(s, log.Chain.Resumption(left.end, ended))
 	if giveUp != nil && lost.From < min(lost.To, *giveUp) {
 		return Loss{}, api.Errorf(api.Error_INVALID, "positions %d to %d cannot be read either, so nothing of segment %d was given up", lost.From, min(lost.To, *giveUp), s.Number)
+	}
+	if giveUp != nil && lost.From < lost.To && lost.Kept < keep {
+		return Loss{}, api.Errorf(api.Error_INVALID, "only %d entries behind position %d can be read now, and not %d, so nothing of segment %d was given up", lost.Kept, lost.From, keep, s.Number)
 	}
 	saved, path, err := k.saveIntact(t, log.Chain, leftOut(s, left), giveUp != nil)
 	if err != nil {
@@ -154,13 +157,10 @@ func (k *Repairer) sureOfLoss(s *chain.Segment) error {
 	return nil
 }
 
-// othersCannotRead fails unless the batch at an offset is lost to every node that is up. This one may only have lost the mount of
-// an archive, its credentials, or its way to the etcd protocol's members. The last batch is tried too, in case the first is damaged as well.
-func (k *Repairer) othersCannotRead(t *loop.Task, s *chain.Segment, at loglet.Offset) error {
-	asked := &someBatches{*s, []loglet.Offset{at}}
-	if s.End != nil && s.End.Offset-1 > at && k.isArchive(s.Placement.Protocol) && !k.readsAny(t, &someBatches{*s, []loglet.Offset{s.End.Offset - 1}}) {
-		asked.Offsets = append(asked.Offsets, s.End.Offset-1)
-	}
+// othersCannotRead fails unless some batches are lost to every node that is up. This one may only have lost
+// the mount of an archive or of its mirror, its credentials, or its way to the etcd protocol's members.
+func (k *Repairer) othersCannotRead(t *loop.Task, s *chain.Segment, offsets []loglet.Offset) error {
+	asked := &someBatches{*s, offsets}
 	return loop.Each(t, k.others(), func(t *loop.Task, _ int, name string) error {
 		switch reads, err := readsMethod.Call(t, k.Endpoint, name, asked, 2*readsTimeout); {
 		case err != nil && k.peers.Get(name).Up:
@@ -175,6 +175,9 @@ func (k *Repairer) othersCannotRead(t *loop.Task, s *chain.Segment, at loglet.Of
 // readsTimeout allows for an archive that hangs, and then for its mirror.
 const readsTimeout = 8 * time.Second
 
+// A node is asked for about maxProbes batches of a segment, and reads probesAtOnce together.
+const maxProbes, probesAtOnce = 1024, 32
+
 type someBatches struct {
 	Segment chain.Segment
 	Offsets []loglet.Offset
@@ -184,11 +187,17 @@ var readsMethod = rpc.Method[someBatches, bool]{Name: "repair.reads"}
 
 func (k *Repairer) readsAny(t *loop.Task, some *someBatches) (reads bool) {
 	_ = t.Within(readsTimeout, func(t *loop.Task) error {
-		return loop.Each(t, some.Offsets, func(t *loop.Task, _ int, at loglet.Offset) error {
-			_, err := k.read(t, &some.Segment, loglet.Range{From: at, To: at + 1, Limit: 1}, 0)
-			reads = reads || err == nil
-			return nil
-		})
+		for offsets := range slices.Chunk(some.Offsets, probesAtOnce) {
+			_ = loop.Each(t, offsets, func(t *loop.Task, _ int, at loglet.Offset) error {
+				_, err := k.read(t, &some.Segment, loglet.Range{From: at, To: at + 1, Limit: 1}, 0)
+				reads = reads || err == nil
+				return nil
+			})
+			if reads {
+				break
+			}
+		}
+		return nil
 	})
 	return reads
 }

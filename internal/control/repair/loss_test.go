@@ -335,3 +335,81 @@ func TestACopyWithFillersThatItsNodeLeavesHalfDoneLosesNothing(t *testing.T) {
 		r.requireReadable()
 	})
 }
+
+// Repair wants to replace the node that is down, and would call the copy off for that.
+func TestRepairLeavesASegmentAloneWhileItIsCopiedWithFillers(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.create(chain.Layout{}, "n2", "n3", "n4")
+		r.grow(1, 60, "n1", "n4", "n5")
+		r.awaitRepaired()
+		for _, name := range []string{"n2", "n3", "n4"} {
+			r.kill(name)
+			r.nodes[name].damage(20)
+		}
+		r.start("n3")
+		r.start("n4")
+		r.Sleep(2 * repairAfter)
+		r.delayed = "quorum.fill"
+		_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		require.NoError(t, err)
+		require.Equal(t, 1, r.sealed()[0].Salvages)
+	})
+}
+
+// One stripe is gone for good. The node of the other is only away, and the first lost position is the same without it.
+func TestNothingIsGivenUpThatTheOperatorWasToldWouldStay(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.create(chain.Layout{Protocol: "striped", Replicas: 1, Stripes: 2}, "n2", "n3")
+		r.grow(1, 20, "n1", "n4")
+		r.awaitRepaired()
+		stripes := r.sealed()[0].Placement.Children
+		r.kill(stripes[0].Nodes()[0])
+		r.Sleep(2 * time.Second)
+		shown, err := r.home().AcceptLoss(r.Task, theLog, 0, nil)
+		require.NoError(t, err)
+		require.NotZero(t, shown.Kept)
+
+		r.kill(stripes[1].Nodes()[0])
+		r.Sleep(2 * time.Second)
+		_, err = r.home().AcceptLossKeeping(r.Task, theLog, 0, new(batch.Position), shown.Kept)
+		require.ErrorContains(t, err, "nothing of segment 0 was given up")
+		r.start(stripes[1].Nodes()[0])
+		r.Sleep(2 * time.Second)
+		for range 2 {
+			_, err = r.home().AcceptLossKeeping(r.Task, theLog, 0, new(batch.Position), shown.Kept)
+			require.NoError(t, err)
+		}
+	})
+}
+
+// The second and fourth of six blocks are damaged in both locations. Another is intact only in the mirror, which the node that is asked cannot see.
+func TestNoHoleIsGivenUpThatAnotherNodeCanRead(t *testing.T) {
+	for name, block := range map[string]int{"between two that are lost": 2, "later": 4} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+				r.create(chain.Layout{})
+				r.grow(1, 156)
+				dir, mirror := t.TempDir(), t.TempDir()
+				to := chain.Destination{Protocol: "archive", Location: "file://" + dir, Mirror: "file://" + mirror}
+				_, err := r.home().MoveSegments(r.Task, "log", to, &r.tail, "")
+				require.NoError(t, err)
+				r.await("it is archived", func() bool { return to.Holds(r.sealed()[0].Placement) })
+				for dir, blocks := range map[string][]int{dir: {1, 3, block}, mirror: {1, 3}} {
+					parts, _ := filepath.Glob(filepath.Join(dir, "*", "*.000000"))
+					data, err := os.ReadFile(parts[0])
+					require.NoError(t, err)
+					for _, i := range blocks {
+						data[(2*i+1)*len(data)/12]++
+					}
+					require.NoError(t, os.WriteFile(parts[0], data, 0o600))
+				}
+				r.home().lacksMirrors = true
+				_, err = r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+				require.ErrorContains(t, err, "can read what n1 cannot")
+				r.home().lacksMirrors = false
+				_, err = r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+				require.NoError(t, err)
+			})
+		})
+	}
+}

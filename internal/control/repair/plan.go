@@ -119,7 +119,11 @@ func (k *Repairer) target(c *chain.Chain, s *chain.Segment) (*loglet.Placement, 
 		return new(k.improve(s.Placement)), nil
 	}
 	if to := k.destination(c, s); to != (chain.Destination{}) {
-		return k.place(to, c, k.candidates())
+		stripes := c.Layout.Stripes
+		if s.Salvages > 0 { // A restore tells its copies from those with what was given up by their first batch, so each must have that.
+			stripes = 1
+		}
+		return k.place(to, c, stripes, k.candidates())
 	}
 	if k.spreadable(c, s) {
 		return new(k.spread(c, s.Placement)), nil
@@ -160,7 +164,7 @@ func (k *Repairer) improve(p loglet.Placement) loglet.Placement {
 }
 
 // place chooses a placement at a destination.
-func (k *Repairer) place(to chain.Destination, c *chain.Chain, candidates []loglet.Member) (*loglet.Placement, error) {
+func (k *Repairer) place(to chain.Destination, c *chain.Chain, stripes int, candidates []loglet.Member) (*loglet.Placement, error) {
 	store, err := k.logs.Protocols.Store(to.Protocol)
 	if err != nil {
 		return nil, err
@@ -173,7 +177,7 @@ func (k *Repairer) place(to chain.Destination, c *chain.Chain, candidates []logl
 		return &p, nil
 	}
 	request := loglet.Request{
-		Replicas: c.Layout.Replicas, Stripes: c.Layout.Stripes, Location: to.Location,
+		Replicas: c.Layout.Replicas, Stripes: stripes, Location: to.Location,
 		Candidates: candidates, Zones: map[string]string{},
 	}
 	for _, n := range k.logs.Store.Nodes() {

@@ -31,6 +31,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/loop/looptest"
 )
@@ -59,6 +60,8 @@ type rig struct {
 	isolated string
 	// lost is a method whose requests between nodes are lost.
 	lost string
+	// delayed is one whose requests take half a second.
+	delayed string
 	// older names a node whose version has no probe of archives.
 	older string
 	// givenUp is what accepted losses have written to files.
@@ -74,6 +77,29 @@ type node struct {
 	incarnation *incarnation
 	// clockError is how wrong the wall clock of its next incarnation will be.
 	clockError time.Duration
+	// lacksMirrors is set if it reads only the first location of an archive.
+	lacksMirrors bool
+}
+
+// Mounts are the archives as one node sees them.
+type mounts struct {
+	*archive.Store
+	node *node
+}
+
+func (m mounts) visible(p loglet.Placement) loglet.Placement {
+	if m.node.lacksMirrors {
+		return chain.Sites(p)[0]
+	}
+	return p
+}
+
+func (m mounts) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
+	return m.Store.Read(t, m.visible(p), r)
+}
+
+func (m mounts) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) ([]loglet.Span, error) {
+	return m.Store.Held(t, m.visible(p), from)
 }
 
 // scenario starts a node for each zone given, named n1, n2 and so on.
@@ -143,7 +169,13 @@ type port struct {
 }
 
 func (p *port) Send(to string, f rpc.Frame) {
-	p.incarnation.After(100*time.Microsecond, func() {
+	delay := 100 * time.Microsecond
+	if p.delayed != "" {
+		if _, _, method, _ := f.Parse(); string(method) == p.delayed {
+			delay = 500 * time.Millisecond
+		}
+	}
+	p.incarnation.After(delay, func() {
 		if _, _, method, _ := f.Parse(); p.lost != "" && string(method) == p.lost {
 			return
 		}
@@ -179,7 +211,7 @@ func (r *rig) start(name string) {
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
 			(&quorum.Replica{Incarnation: e.Incarnation, Disk: n.identity, Store: store}).Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
-			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": archive.New(l, "cluster")}
+			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": mounts{archive.New(l, "cluster"), n}}
 		},
 	})
 	require.NoError(r.t, n.Join(r.Task))

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
+	"slices"
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -66,16 +68,30 @@ func (s *Store) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) (held
 			if batches, err = readBlocks(t, blobs, site, x, loglet.Range{From: at, To: math.MaxInt64, Limit: maxRead}); err == nil {
 				held = append(held, loglet.Span{From: at, To: at + loglet.Offset(len(batches))})
 				at, failures = held[len(held)-1].To, 0
-			} else if !errors.Is(err, context.DeadlineExceeded) {
-				if err, failures = nil, failures+1; failures == attempts {
-					at, failures = x.covering(at, at+1, 0)[0].To, 0
-				}
-			} else if _, gone := fetchIndex(t, blobs, site); gone == nil { // Or else the whole location hangs, and may for good.
-				return nil, fmt.Errorf("%s answers, but not in time for %s: %w", site.Location, partName(site, int(x.covering(at, at+1, 0)[0].Part)), err)
+				continue
+			}
+			block := x.covering(at, at+1, 0)[0]
+			if failures++; failures < attempts && !errors.Is(err, context.DeadlineExceeded) {
+				err = nil
+			} else if damaged(t, blobs, site, block, err) {
+				at, failures, err = block.To, 0, nil
+			} else if _, gone := fetchIndex(t, blobs, site); gone == nil { // Or else the whole location fails, and may for good.
+				return nil, fmt.Errorf("%s answers, but does not send %s (remove that if it is lost): %w", site.Location, partName(site, int(block.Part)), err)
 			}
 		}
 	}
 	return held, nil
+}
+
+// damaged reports whether a block's read has failed for a reason that will last, and not because the store is busy or out of reach.
+func damaged(t *loop.Task, blobs blob.Store, site loglet.Placement, block entry, err error) bool {
+	if failure, ok := errors.AsType[*fs.PathError](err); ok && failure.Op == "read" || errors.Is(err, blob.ErrNotFound) || errors.Is(err, chain.ErrDamagedObject) {
+		return true
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		return false
+	}
+	copies, err := list(t, blobs, partName(site, int(block.Part)))
+	return err == nil && !slices.ContainsFunc(copies, func(o blob.Object) bool { return o.Size >= int64(block.Position)+int64(block.Size) })
 }
 
 // write puts every part, and then the index.

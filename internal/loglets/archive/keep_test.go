@@ -108,3 +108,30 @@ func TestASegmentOutlivesItsOldOwnersDeletionWhereverATakeoverMeetsThat(t *testi
 		require.Empty(t, left)
 	}
 }
+
+// An accepted loss gives up whatever is not held.
+func TestAPartThatTheStoreOnlyRefusesToSendIsNotTakenForLost(t *testing.T) {
+	var refuse atomic.Bool
+	location := interceptedBucket(t, func(r *http.Request) bool { return !refuse.Load() || !strings.HasSuffix(r.URL.Path, ".000000") })
+	n, p := startNode(t), chain.Archived{Log: 7}.At(1, location)
+	_, err := loop.Run(t.Context(), n.Loop, func(task *loop.Task) (any, error) {
+		return nil, n.Store.Fill(task, p, 1, func(*loop.Task, loglet.Offset, loglet.Offset) ([][]byte, error) {
+			return [][]byte{[]byte("batch")}, nil
+		})
+	})
+	require.NoError(t, err)
+	held := func() ([]loglet.Span, error) {
+		return loop.Run(t.Context(), n.Loop, func(task *loop.Task) ([]loglet.Span, error) { return loglet.Held(task, n.Store, p, 0) })
+	}
+	refuse.Store(true)
+	_, err = held()
+	require.ErrorContains(t, err, "answers, but")
+
+	refuse.Store(false)
+	blobs, err := blob.Open(t.Context(), location)
+	require.NoError(t, err)
+	require.NoError(t, blobs.Put(t.Context(), "00/0000000000000001.000000", strings.NewReader("b")))
+	spans, err := held()
+	require.NoError(t, err, "a part that has been cut short is lost")
+	require.Empty(t, spans)
+}

@@ -42,11 +42,12 @@ type Holes struct {
 }
 
 // Salvage switches a sealed segment to the placement that it is moving to, which has fillers in some more holes.
-func (c *Chain) Salvage(s *Segment, whole bool, holes Holes) *Change {
+// Its start is lower than before only in a stand-in that began at the trim point.
+func (c *Chain) Salvage(s *Segment, start batch.Position, whole bool, holes Holes) *Change {
 	holes.Batches += s.Holes.Batches
 	change := c.Revise([]*Segment{s.Revised(func(s *Segment) {
 		s.Placement, s.Moving, s.Whole, s.Restored, s.Holes = *s.Moving, nil, whole, nil, holes
-		s.Salvages, s.Remnant, s.Unproven = s.Salvages+1, nil, nil
+		s.Start, s.Salvages, s.Remnant, s.Unproven = start, s.Salvages+1, nil, nil
 	})})
 	if change != nil {
 		change.Head.LostTo = max(c.LostTo, holes.To)

@@ -134,7 +134,7 @@ func (s *Server) ConfirmLog(ctx context.Context, req *api.ConfirmLogRequest) (*a
 // AcceptLoss implements [api.AdminServer].
 func (s *Server) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return change(ctx, s, metastore.LossChange, req.Log, req.Attempt, func(t *loop.Task) (*api.AcceptLossResponse, error) {
-		lost, err := s.Engine.AcceptLoss(t, ref(req), req.Segment, (*batch.Position)(req.GiveUpFrom))
+		lost, err := s.Engine.AcceptLossKeeping(t, ref(req), req.Segment, (*batch.Position)(req.GiveUpFrom), req.KeepEntries)
 		return &api.AcceptLossResponse{
 			From: uint64(lost.From), To: uint64(lost.To), Batches: lost.Batches, KeptEntries: lost.Kept, SavedEntries: lost.Saved, SavedTo: lost.File,
 		}, err
