@@ -217,7 +217,7 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 			w.violate("a rebuild ends segment %d of log %s at offset %d, and its loss had left it %d batches", s.Number, c.Name, end.Offset, cutAt)
 		case end.Offset > max(truth, d.decided, d.linked):
 			w.violate("a rebuild shows %d batches of segment %d of log %s, and only %d were in the log", end.Offset, s.Number, c.Name, truth)
-		case s.End != nil && end.Offset < truth && c.Recovery == nil && !a.gapEndsAt(c, c.Segment(s.Number+1).Start) && !a.followedByRemnant(c, s):
+		case s.End != nil && end.Offset < truth && c.Recovery == nil && !a.restGivenUp(c, s):
 			w.violate("a rebuild ends segment %d of log %s at offset %d, and it had ended at %d", s.Number, c.Name, end.Offset, truth)
 		case s.End != nil && c.Recovery == nil:
 			a.checkReadable(s)

@@ -494,7 +494,11 @@ func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
 			if err := e.ConfirmLog(t, ref); err != nil {
 				return err
 			}
+			var later error
 			for s := range held.Segments.All() {
+				if s.End == nil && later != nil {
+					return later
+				}
 				lost, err := e.AcceptLoss(t, ref, s.Number, nil)
 				if lost.From < lost.To {
 					kept = min(kept, lost.From)
@@ -505,7 +509,9 @@ func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
 					}
 					_, err = e.AcceptLoss(t, ref, s.Number, &lost.From)
 				}
-				if err != nil {
+				if err != nil && strings.Contains(err.Error(), "first bring back what follows it") {
+					later = err
+				} else if err != nil {
 					return err
 				}
 			}

@@ -176,11 +176,7 @@ func (s *scenario) damage(m *machine, victims ...batch.Batch) {
 
 // giveUp accepts the loss of what cannot be read of a segment, from a position on.
 func (s *scenario) giveUp(number uint64, from batch.Position) {
-	s.audit.givenUpFrom[s.chain().Segment(number).ID] = &from
-	s.operate(func(t *loop.Task, e *engine.Engine) error {
-		_, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, number, &from)
-		return err
-	})
+	s.succeed(s.tryToGiveUp(s.task, number, from))
 }
 
 // written returns the entries of the append that was answered with a position.
@@ -337,6 +333,32 @@ func TestARehearsalsCopyOfTheOpenSegmentDoesNotStopARestoreWithoutOneMachine(t *
 			})
 		})
 	}
+}
+
+// The rehearsal's seal found a batch that only the missing machine has.
+func TestARehearsalsCopyThatIsLongerThanEveryNodesDoesNotStopARestore(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.swapTo("quorum", "n2", "n1", "n3")
+		s.write(s.n1)
+		s.wait(15 * time.Second)
+		mend := s.drop(messages("quorum.append", "n2", ""))
+		w := s.newWriter(true)
+		w.add(checker.Batch{Entries: 1}, 0)
+		w.flush(s.task, s.n2, 20*time.Millisecond)
+		batches := slices.Clone(s.open().batches)
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
+			p := loglet.Placement{Protocol: archiveName, ID: t.NewID()}
+			return e.Logs.Protocols[archiveName].Fill(t, p, loglet.Offset(len(batches)), func(_ *loop.Task, from, _ loglet.Offset) ([][]byte, error) {
+				return [][]byte{batches[from]}, nil
+			})
+		})
+		s.expect(s.chain().Open().Number == 1 && int(s.open().committed) < len(batches), "the last batch has committed")
+		s.restore(nil, s.n2)
+		mend()
+		s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+		s.readKept(s.task, s.tail)
+		s.over = true
+	})
 }
 
 func TestASegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {

@@ -412,3 +412,13 @@ func TestANodeThatRemembersNothingDoesNotTakeItselfForTheWholeCluster(t *testing
 		s.over = true
 	})
 }
+
+// A replica removes the file of a stripe that has had no batch for a minute.
+func TestAStripedLogThatHasBeenIdleSinceItsLastHandoverGoesOnAfterARestore(t *testing.T) {
+	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
+		s.swapTo("striped")
+		s.wait(90 * time.Second)
+		s.restore(nil)
+		s.expect(s.awaitRebuild(s.task), "the log does not go on: %v", s.chain().Refusal())
+	})
+}

@@ -1,0 +1,312 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// In these scenarios a restore meets a damaged batch, and an accepted loss must keep the intact entries around it.
+
+// writeBatch is write, and returns the batch that has the entry.
+func (s *scenario) writeBatch() batch.Batch {
+	s.write(s.n1)
+	batches := s.open().batches
+	return slices.Clone(batches[len(batches)-1])
+}
+
+func (s *scenario) awaitGoingOn() {
+	s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+	s.wait(15 * time.Second)
+}
+
+// tryToGiveUp is giveUp for a command that may fail.
+func (s *scenario) tryToGiveUp(t *loop.Task, number uint64, from batch.Position) error {
+	s.audit.givenUpFrom[s.chain().Segment(number).ID] = &from
+	_, err := ask(t, s.n1, forever, func(t *loop.Task, n *node) (repair.Loss, error) {
+		return n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, number, &from)
+	})
+	return err
+}
+
+// expectSaved requires the files of accepted losses to have the entries at just some positions.
+func (s *scenario) expectSaved(want ...batch.Position) {
+	saved := map[batch.Position]bool{}
+	for _, lines := range s.unproven {
+		for line := range bytes.Lines(lines) {
+			var e repair.UnprovenEntry
+			s.succeed(json.Unmarshal(line, &e))
+			saved[e.Position] = true
+			s.expect(bytes.Equal(batch.PackEntries([][]byte{e.Data}), s.written(e.Position)), "position %d is saved as %q", e.Position, e.Data)
+		}
+	}
+	got := slices.Sorted(maps.Keys(saved))
+	s.expect(slices.Equal(got, want), "positions %v are saved, and not %v", got, want)
+}
+
+// restoreARemnant leaves segment 1 on n2 without its description and position 1. It returns the batch of position 3.
+// The log ends up with so many replicas, which the remnant's copy will have too.
+func (s *scenario) restoreARemnant(replicas int) batch.Batch {
+	s.swapToOnly(s.n2)
+	s.write(s.n1)
+	s.write(s.n1)
+	third := s.writeBatch()
+	s.write(s.n1)
+	s.sealAndDamage(1, true)
+	s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{Protocol: "quorum", Replicas: replicas}}, forever))
+	s.wait(time.Second)
+	s.restore(nil)
+	s.wait(15 * time.Second)
+	return third
+}
+
+// keptOfARemnant is the end of a scenario that began with restoreARemnant. Position 0 may have been proven only by the lost description.
+func (s *scenario) keptOfARemnant(lost ...batch.Position) {
+	s.awaitGoingOn()
+	unproven := []batch.Position{0}[s.chain().Segment(1).Start:]
+	s.readsAllBut(slices.Concat(unproven, []batch.Position{1}, lost)...)
+	s.expectSaved(unproven...)
+	for segment := range s.chain().Segments.All() {
+		s.expect(!s.chain().Provisional(segment), "segment %d is still provisional", segment.Number)
+	}
+	s.readKept(s.task, 0)
+	s.over = true
+}
+
+func TestASegmentThatWasKeptFromARemnantKeepsItsEntriesInALaterLoss(t *testing.T) {
+	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+		third := s.restoreARemnant(1)
+		s.giveUp(1, 0)
+		s.awaitGoingOn()
+		s.restore(nil)
+		s.awaitGoingOn()
+		s.damage(s.machine(s.chain().Segment(1).Placement.Nodes()[0]), third)
+		s.wait(5 * time.Second)
+		s.giveUp(1, 0)
+		s.keptOfARemnant(3)
+	})
+}
+
+func TestARemnantIsKeptThoughTheFirstCopyOfItWasCutShortByARestore(t *testing.T) {
+	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+		s.restoreARemnant(3)
+		begun := false
+		mend := s.drop(func(m *message) bool {
+			begun = begun || m.method == "quorum.fill"
+			return begun && (m.method == "quorum.read" || m.method == "quorum.bulkread")
+		})
+		s.inBackground(func(t *loop.Task) error { return s.tryToGiveUp(t, 1, 0) })
+		s.soon(time.Minute, "the copy has begun", func() bool { return begun })
+		s.wait(100 * time.Millisecond)
+		s.restore(nil)
+		mend()
+		s.wait(15 * time.Second)
+		s.expect(s.chain().Segment(1).Unplaced(), "the segment has the description of a copy that was never finished")
+		s.giveUp(1, 0)
+		s.keptOfARemnant()
+	})
+}
+
+// Only its first batch tells a rebuild that a copy has fillers, and is yet to be accepted.
+func TestACopyWithFillersNeverLacksItsFirstBatch(t *testing.T) {
+	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+		s.restoreARemnant(3)
+		var target loglet.Member
+		s.at(messages("quorum.fill", "", "n3"), func() bool {
+			target = s.chain().Segment(1).Moving.On("n3").Members[0]
+			return true
+		})
+		attempt := s.inBackground(func(t *loop.Task) error { return s.tryToGiveUp(t, 1, 0) })
+		for ; attempt.Running(); s.wait(10 * time.Millisecond) {
+			if target.Copy != 0 {
+				held := s.n3.durable(target.Copy)
+				s.expect(len(held) == 0 || held[0].From == 0, "the copy has only %v", held)
+			}
+		}
+		s.expect(target.Copy != 0, "no write was lost")
+		s.giveUp(1, 0)
+		s.keptOfARemnant()
+	})
+}
+
+func TestAMachineThatAnswersARestoreDoesNotCancelACopyWithFillers(t *testing.T) {
+	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+		lost := s.loseTheMiddleOfASegment()
+		s.restore(nil, s.n3)
+		s.wait(15 * time.Second)
+		number, rebuild := s.chain().Holding(lost).Number, s.chain().Rebuild
+		release := s.hold(messages("quorum.fill", "", ""))
+		s.inBackground(func(t *loop.Task) error { return s.tryToGiveUp(t, number, lost) })
+		s.soon(time.Minute, "the copy has begun", func() bool { return s.chain().Segment(number).Salvager != nil })
+		s.bringBack([]*machine{s.n3})
+		s.soon(time.Minute, "the chain is rebuilt", func() bool { return s.chain().Rebuild != rebuild })
+		s.wait(200 * time.Millisecond)
+		release()
+		s.awaitGoingOn()
+		s.readsAllBut(lost)
+		s.readKept(s.task, lost)
+		s.over = true
+	})
+}
+
+func TestARemnantKeepsTheBatchThatHasTheTrimPoint(t *testing.T) {
+	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+		s.swapToOnly(s.n2)
+		damaged := s.write(s.n1).position()
+		w := s.newWriter(true)
+		w.add(checker.Batch{Entries: 3}, 0)
+		s.expect(w.flush(s.task, s.n1, forever), "the append has no answer")
+		trim := s.tail - 2
+		s.succeed(s.trim(s.task, s.n1, trim, forever))
+		s.sealAndDamage(damaged, true)
+		s.restore(nil)
+		s.wait(15 * time.Second)
+		s.giveUp(1, trim)
+		for range 2 {
+			s.awaitGoingOn()
+			s.succeed(s.read(s.task, s.n1, gateway.Range{From: &trim}, forever, new(batch.Position)))
+			s.restore(nil)
+		}
+		s.awaitGoingOn()
+		s.expectSaved()
+		s.over = true
+	})
+}
+
+// The manifests are from before these appends, so only the copy's own commit point proves them.
+func TestTheLastSegmentOfARestoredLogKeepsWhatCommittedBehindALostBatch(t *testing.T) {
+	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+		s.swapToOnly(s.n2)
+		victim := s.writeBatch()
+		s.write(s.n1)
+		s.write(s.n1)
+		last := s.write(s.n1).position()
+		s.damageAndRestore(s.n2, victim)
+		s.giveUp(1, 1)
+		s.awaitGoingOn()
+		s.readsAllBut(1, last)
+		s.expectSaved(last)
+		s.readKept(s.task, 1)
+		s.over = true
+	})
+}
+
+func (s *scenario) damageAndRestore(m *machine, victims ...batch.Batch) {
+	s.damage(m, victims...)
+	s.restore(nil)
+	s.wait(15 * time.Second)
+}
+
+func TestTheEntriesOfALastSegmentThatHasLostItsDescriptionAreSaved(t *testing.T) {
+	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+		s.swapToOnly(s.n2)
+		s.write(s.n1)
+		s.write(s.n1)
+		s.swapToOnly(s.n3)
+		s.write(s.n1)
+		s.write(s.n1)
+		s.wait(15 * time.Second)
+		s.damageAndRestore(s.n3, s.open().batches[0])
+		s.giveUp(s.chain().Open().Number, 2)
+		s.awaitGoingOn()
+		s.expectSaved(2, 3, 4)
+		s.readKept(s.task, 2)
+		s.over = true
+	})
+}
+
+func TestASegmentBeforeAMissingOneKeepsWhatIsIntactBehindALostBatch(t *testing.T) {
+	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+		s.swapToOnly(s.n2)
+		victim := s.writeBatch()
+		s.write(s.n1)
+		unproven := s.write(s.n1).position()
+		s.swapToOnly(s.n3)
+		missing := s.write(s.n1).position()
+		gone := slices.Clone(s.open().batches)
+		s.swapToOnly(s.n1)
+		s.write(s.n1)
+		s.wait(15 * time.Second)
+		s.damage(s.n3, gone...)
+		s.damageAndRestore(s.n2, victim)
+
+		// A copy with fillers would not have the batch that is unproven.
+		err := s.tryToGiveUp(s.task, 1, 1)
+		s.expect(err != nil && strings.Contains(err.Error(), "--from 3 --to 5"), "the first loss ends with %v", err)
+		s.giveUp(2, unproven)
+		s.giveUp(1, 1)
+		s.awaitGoingOn()
+		s.readsAllBut(1, unproven, missing)
+		s.expectSaved(unproven)
+		s.readKept(s.task, 1)
+		s.over = true
+	})
+}
+
+func TestALossThatIsAcceptedDuringARestoreOutlivesTheNext(t *testing.T) {
+	tell(t, setting{nodes: 5, replicas: 1}, func(s *scenario) {
+		s.swapToOnly(s.n4)
+		lost := s.write(s.n1).position()
+		s.swapToOnly(s.n1)
+		s.write(s.n1)
+		s.wait(15 * time.Second)
+		s.restore(nil, s.n4, s.n5)
+		s.wait(15 * time.Second)
+		s.giveUp(1, 0)
+		s.restore(nil)
+		s.awaitGoingOn()
+		s.readsAllBut(0, lost)
+		s.readKept(s.task, 0)
+		s.over = true
+	})
+}
+
+// The segment had been moved, so no description names the stripe that the returning machine has.
+func TestWhatWasGivenUpDoesNotComeBackWithAStripe(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.swapTo("quorum")
+		victim := s.writeBatch()
+		for range 8 {
+			s.write(s.n1)
+		}
+		striped := func() bool { return s.chain().Segment(1).Placement.Protocol == "striped" && s.chain().Segment(1).Whole }
+		s.moveAll(s.n1, "striped")
+		s.soon(time.Minute, "the segment is striped", striped)
+		s.wait(15 * time.Second)
+		old := s.chain().Segment(1).Placement
+		holders := slices.Sorted(slices.Values(old.Children[1].Nodes()))
+		away := s.machine(slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return name == "n1" })[0])
+		away.cutPower()
+		away.lossy = true
+		for _, name := range holders {
+			if name != away.name {
+				s.damage(s.machine(name), victim)
+			}
+		}
+		s.wait(30 * time.Second)
+		s.giveUp(1, 1)
+		s.soon(time.Minute, "the segment is striped again", striped)
+		s.wait(15 * time.Second)
+		s.restore(nil)
+		s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+		now := s.chain().Segment(1).Placement
+		s.expect(!slices.ContainsFunc(old.AllMembers(), now.Has), "the segment has an old copy again: %v", now)
+		s.wait(5 * time.Second)
+		s.readsAllBut(1)
+		s.readKept(s.task, 1)
+		s.over = true
+	})
+}
