@@ -326,7 +326,20 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [During a restore, `GetChain` gives sealed segments other bounds than they had](bugs/provisional-segment-bounds.md) | Found later, a wrong answer | Fixed |
 | [A restore admits a node that only one other had recorded](bugs/restore-admits-unrecorded-node.md) | Found later, a loss | Fixed |
 | [A restore forgets the accepted loss of a sealed segment](bugs/restore-forgets-loss.md) | Found later, a loss | Fixed |
-| [A restore takes a rehearsal's archived segment for the end of the live log](bugs/rehearsal-replaces-live-log.md) | Found by a tester, a loss | **Partly fixed** |
+| [A restore takes a rehearsal's archived segment for the end of the live log](bugs/rehearsal-replaces-live-log.md) | Found by a tester, a loss | Fixed |
+| [A restore prefers a rehearsal's archived copy of a segment to the live one](bugs/restore-prefers-rehearsals-copy.md) | Found by a tester, a loss | Fixed |
+| [A second `accept-loss` gave up the entries that the first had kept of a remnant](bugs/kept-remnant-lost-again.md) | Found in a review, a loss | Fixed |
+| [A restore takes a segment's start from a copy that does not count](bugs/unfinished-copy-describes-segment.md) | Found in a review, a loss | Fixed |
+| [A node that answers a restore cancels the copying of an accepted loss](bugs/rebuild-cancels-salvage.md) | Found in a review, a hang | Fixed |
+| [A stripe with entries that were given up comes back in a restore](bugs/stale-stripe-returns.md) | Found in a review, a wrong answer | Fixed |
+| [A loss that was accepted during a restore is forgotten by the next](bugs/loss-in-restore-forgotten.md) | Found in a review, a wrong answer | Fixed |
+| [After a restore, `accept-loss` drops intact entries behind a damaged batch](bugs/restore-drops-entries-behind-damage.md) | Found in a review, a loss | Fixed |
+| [A striped log that has been idle stays read-only after a restore with every disk](bugs/idle-striped-log-not-restored.md) | Found in a review, a hang | Fixed |
+| [One flipped bit in one manifest makes a restore trim a log](bugs/flipped-manifest.md) | Found by a tester, a loss | Fixed |
+| [A policy that is set while a restored log is read-only goes back, and retention trims](bugs/policy-reverts-in-restore.md) | Found by a tester, a loss | Fixed |
+| [A retry of `take-archives` takes them from a cluster that has taken them back](bugs/archives-taken-twice.md) | Found in a review, leading to a loss | Fixed |
+| [A node that stops after the dry run of `accept-loss` adds to the loss](bugs/loss-grows-inside-range.md) | Found in a review and by a tester, a loss | Fixed |
+| [`accept-loss` gives up a part of an archive that can still be read](bugs/loss-gives-up-readable-holes.md) | Found by a tester and in a review, a loss | Fixed |
 | [One damaged object in an archive stops every restored log that shares it](bugs/bad-object-stops-restore.md) | Found by a tester, an outage | Fixed |
 | [A full deduplication table does not fit a frame between nodes](bugs/checkpoint-exceeds-frame.md) | Found later, a hang | Fixed |
 | [After a disk fails during a scrub, the node's next member never gets its vote](bugs/scrub-outlives-member.md) | Found later, a hang | Fixed |

@@ -11,7 +11,7 @@ LIM8, a loss. **Fixed.**
   A replica crosses the holes as it does any gaps, 8,192 to a correction.
 - **Not chosen.** A list of holes in the chain: a lost stripe has one at every other batch. Splitting the segment: its successor's description names it, and its number. Filling the holes in place: a node that returns would bring entries back.
 - **Tests.** In `internal/control/repair`: `TestTheIntactEntriesBehindALostBatchStayInTheLog`, `TestWhatIsIntactBehindALostBatchIsSaved` (two holes, a lost stripe, a damaged archive), `TestAnOpenSegmentKeepsWhatIsIntactBehindALostBatch`,
-  `TestAFenceThatWasRaisedBehindALostBatchHolds`, `TestWhatWasGivenUpInsideASegmentDoesNotComeBack` and `TestACopyWithFillersThatItsNodeLeavesHalfDoneLosesNothing`.
+  `TestAFenceThatWasRaisedBehindALostBatchHolds`, `TestWhatWasGivenUpInsideASegmentDoesNotComeBack`, `TestRepairLeavesASegmentAloneWhileItIsCopiedWithFillers` and `TestACopyWithFillersThatItsNodeLeavesHalfDoneLosesNothing`.
   `TestASegmentWithAHoleOutlivesARestore`, in `test/sim`. `TestReplicasApplyWhatIsLeftBetweenTheHolesOfASegment`, in `replica`. `TestAcceptingTheLossOfOneBatchKeepsTheIntactEntriesBehindIt`, in `test/e2e`.
 - **Attack.** Of the first fix, which saved the entries to a file: requests to a node that was up were lost during the command, which then took its intact batches for lost too. It now refuses: `TestNothingIsGivenUpWhileWhatLiesBehindALostBatchIsOnlyOutOfReach`.
   It also refuses if an archive answers and one object times out, which has no test.

@@ -8,4 +8,5 @@ Found by a tester of the operator's tools, a wrong refusal. **Fixed.**
 - **Tests.** `TestABackupOfAnAncestorIsNotForeignThoughAllItsLogsAreGone`, in `node`. A second tester scripted the case, and it passes.
 - **Attack.** A wrong backup that an empty directory had taken, and that was then replaced, left its cluster among the ancestors. Its backups were accepted from then on: `TestARestoreThatIsRepeatedForgetsTheFirstBackup`.
   A restore by 0.1.0 recorded no ancestors, so a later node cannot tell a backup from before it from another cluster's, and still refuses. Take a backup after the upgrade.
+  That breaks no promise. It takes a backup of which every log has since been deleted, so a restore without it, as the refusal advises, keeps every entry.
 - **Cost.** None.

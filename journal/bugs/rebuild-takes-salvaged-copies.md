@@ -7,5 +7,6 @@ Found by the suite, a loss. **Fixed.**
   The first node's placement had then left the chain, so it was deleted, and the copies with it.
 - **Fix.** A rebuild leaves out the copies that an accepted loss has written during the same restore. The chain says whether they count.
 - **Tests.** `TestACopyThatAnAcceptedLossWritesDuringARestoreIsNoEvidenceForIt`, in `internal/recovery`.
-- **Attack.** Only read. It holds for a stale chain and for a copier that dies. Three gaps nearby are [not settled](../runs/admitted.md#not-settled).
-- **Cost.** None.
+- **Attack.** Only read. It holds for a stale chain and for a copier that dies. But only its first batch marks such a copy, and later ones could land without that.
+  The first is now written alone: `TestACopyWithFillersNeverLacksItsFirstBatch`, in `test/sim`. [Two](unfinished-copy-describes-segment.md) [more](kept-remnant-lost-again.md) bugs were nearby.
+- **Cost.** One more round trip for each copy.

@@ -16,6 +16,7 @@ A2.9, a loss. **Fixed.**
     Unless most nodes remember it, it is disabled first, since it may have been deleted.
 - **No fix is possible** if the missing machine may really hold acknowledged entries that no other has: a log with one replica had just been announced there, or the last segment has no majority on the remaining disks.
   The disks that answer are the same whether or not it does. So are they for an unwritten log on `etcd` and one whose `etcd` has come back empty, and for two rival begins after a restore by 0.1.0, which recorded no choice.
+  None of these breaks a promise: the log waits and gives no wrong answer, and the guarantees of 0.1.0 left each of them out too.
 - **Tests.** In `test/sim`: `TestALogWithOneReplicaGoesOnWithoutAMachineThatHoldsNoneOfIt`, `TestALogWithOneReplicaDoesNotGoOnWithoutTheMachineThatItHasJustMovedTo`, `TestALogThatLacksOlderEntriesKeepsItsLastOnes`,
   `TestALogGoesOnWithAllThatAnInterruptedRestoreHadCopiedElsewhere` and `TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry`. The seeds have lost their excuses for those, but make no log with one replica.
   Also `TestALogThatWasNeverWrittenGoesOnWithoutOneMachine` and `TestALogWithOneReplicaIsNotTakenForUnwrittenWithoutItsMachine`, there, and `TestALogGoesOnThoughAnEarlierRestoreMayHavePassedOverItsLastBegin`, in `internal/recovery`.

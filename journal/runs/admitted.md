@@ -16,6 +16,8 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 1.13, 1.26 | A late change reaches the next log, or revives a cursor | [A bug](../bugs/late-change.md) |
 | 1.14 | `accept-loss` drops intact entries | [A bug](../bugs/loss-drops-intact-entries.md) |
 | 1.15 | A restore without two machines moves unproven entries to a file | No fix is possible: those two may hold a successor that gave the positions to other entries |
+| 1.15 | The last batch before a segment whose first batch is damaged goes to a file | Not a bug: only that batch said where its predecessor ended, so nothing proves the entries final. The operator names them, and they are saved |
+| 1.15 | A segment that was kept from a remnant begins earlier in the chain than it did | Not a bug: its start was lost with its first batch. An accepted loss changes bounds, and each position that it gains gives `LOST` or `TRIMMED` |
 | 1.16, 1.17 | A restore undoes trims and cursors | [Two](../bugs/restore-undoes-trim.md) [bugs](../bugs/restore-loses-cursors.md) |
 | 1.18 | The last member's disk lacks changes | No fix is possible: one member of three need not have had a write. Entries are rebuilt from the disks |
 | 1.19 | A restore in the first moments forgets a log | [A bug](../bugs/restore-forgets-first-log.md) |
@@ -80,11 +82,7 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 Nobody has yet traced these, or shown that they are no bugs. They have no marked tests.
 
 - **Partial faults.** A member whose etcd ports alone are cut keeps its seat (2.11), though [its logs now move](../bugs/sequencer-without-store.md). A node that reaches neither the sequencer nor the store reads nothing (2.12). A sequencer that is slow only to receive stays (2.15). A starved store once answered nothing for a minute (2.17).
-- **Read in the latest fixes.** A rehearsal's archived copy that is longer than every node's leaves the log read-only. If a filled segment is later moved to `striped`, a restore cannot tell a stale stripe from a current one.
-  A loss that is accepted during a restore reaches the manifests only at their next save. Behind a damaged first batch, an unproven batch goes to `given-up/` and not to the log.
-  A segment whose end `accept-loss` has kept may begin earlier in the chain than it did, behind its hole. A retry of `take-archives` whose answer was lost may take them from a cluster that has taken them back.
+- **Read in the latest fixes.**
   More than eight followers that are far behind may not catch up on a very busy machine.
-  A segment that was kept from a remnant still names that remnant after a second restore, so a later `accept-loss` would look there, and give up intact entries unsaved. Left to try: clear it once the segment is placed.
-  If the copying of a remnant dies, and the log is restored again, a rebuild may cancel each new try. A rebuild may still take in such a copy while it lacks its first batch.
   A lone database replica beyond a gap cannot be vouched for, so what only it holds is given up.
 - **Seen once, on a swamped machine.** With every sync at 250 ms, the recorder's appends waited 11 s. A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the second check](promises-again.md#what-nothing-reached).
