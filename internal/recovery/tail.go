@@ -157,6 +157,33 @@ func (w *walk) endLast(last *chain.Segment) {
 	last.Restored = &tail
 }
 
+// endInRemnant begins the chain with a stand-in, if a node saw a later segment than the last that was found, and that
+// one's copies have lost its description. It is read no further than it is known to have committed, and only an accepted loss ends it.
+func (w *walk) endInRemnant(last *chain.Segment) bool {
+	var latest *chain.Segment
+	for _, s := range w.traced() {
+		found := w.e.segment(s.ID)
+		damaged := len(found.remnants) > 0 || slices.ContainsFunc(found.copies, func(c foundCopy) bool { return c.Damaged })
+		if found.description == nil && damaged && (compareNumbers(s, last) > 0 || last.Unplaced()) && (latest == nil || compareNumbers(s, latest) > 0) {
+			latest = s
+		}
+	}
+	if latest == nil {
+		return false
+	}
+	end := w.committed(latest)
+	gap, before, whole := w.standIn(chain.Link{Number: latest.Number, ID: latest.ID, End: end})
+	if w.findRemnant(gap); gap.Remnant == nil || end.Offset == 0 || end.Position <= gap.Start {
+		return false
+	}
+	gap.End, gap.Restored, gap.Sequencer, gap.Fence, gap.Generation = nil, &end, last.Sequencer, last.Fence, last.Generation
+	w.segments, w.reopening, w.recovery.Missing = []*chain.Segment{gap}, false, &gap.Start
+	w.prependBefore(before, whole)
+	w.leaveUnresolved("the first batch of its last segment is damaged")
+	w.ruleOutSuccessor()
+	return true
+}
+
 // setAsideUnproven ends a log that is unresolved one segment earlier, unless the last is known to have taken over.
 //
 // A successor seals the open segment, finds a batch that is on one replica, and writes its begin, which reaches

@@ -26,7 +26,7 @@ func (w *walk) recordUnproven() {
 	for i, own := range w.traced() {
 		w.t.Breathe(i)
 		owner, from := w.givenUpWith(segments, own.Number, own.ID)
-		if owner == nil || !owner.Unplaced() && own.Era() < owner.Era() || owner.Remnant != nil && owner.ID == own.ID {
+		if owner == nil || !owner.Unplaced() && own.Era() < owner.Era() {
 			continue
 		}
 		found, u := w.e.segment(own.ID), chain.Unproven{Number: own.Number, ID: own.ID, From: from}
@@ -74,7 +74,7 @@ func (w *walk) traced() (all []*chain.Segment) {
 // with a number and an ID, and the offset of the first such batch. It is nil if there is none.
 func (w *walk) givenUpWith(segments []*chain.Segment, number, id uint64) (owner *chain.Segment, from loglet.Offset) {
 	at := min(len(segments)-1, sort.Search(len(segments), func(i int) bool { return segments[i].Number >= number }))
-	if s := segments[at]; s.ID == id && !s.Unplaced() {
+	if s := segments[at]; s.ID == id && (!s.Unplaced() || s.Remnant != nil) {
 		if s.Restored == nil {
 			return nil, 0 // Its successor says where it ends.
 		}

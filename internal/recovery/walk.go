@@ -32,8 +32,10 @@ func (r *Rebuilder) walkLog(t *loop.Task, e *evidence, l *logEvidence, reopening
 	w := &walk{Rebuilder: r, logEvidence: l, e: e, t: t, reopening: reopening}
 	last := w.findLast()
 	w.makeHead(last)
-	w.endLast(last)
-	w.setAsideUnproven()
+	if !w.endInRemnant(last) {
+		w.endLast(last)
+		w.setAsideUnproven()
+	}
 	w.walkBack()
 	w.judge()
 	w.recordUnproven()
@@ -170,7 +172,7 @@ func (w *walk) inKnown(number, id uint64) *chain.Segment {
 	if w.known == nil {
 		return nil
 	}
-	if s := w.known.Segment(number); s != nil && s.ID == id && (!s.Unplaced() || s.End == nil) {
+	if s := w.known.Segment(number); s != nil && s.ID == id && (!s.Unplaced() || s.End == nil && s.Remnant == nil) {
 		return s
 	}
 	return nil
@@ -390,8 +392,28 @@ func (w *walk) awaited(p loglet.Placement) bool {
 }
 
 // bridge crosses a stretch of segments of which nothing was found, the last of which a link names.
-// The segment before that stretch has lost its successor, so it is trusted only up to its commit point.
 func (w *walk) bridge(link chain.Link) {
+	gap, before, whole := w.standIn(link)
+	if gap.Start < link.End.Position { // Or else the stretch had no entries.
+		w.findRemnant(gap)
+		w.prepend(gap)
+		w.recovery.Missing = &gap.Start
+	}
+	w.prependBefore(before, whole)
+}
+
+func (w *walk) prependBefore(before *chain.Segment, whole bool) {
+	if before != nil {
+		w.prepend(before)
+		if !whole {
+			w.recovery.Missing = &before.Start
+		}
+	}
+}
+
+// standIn returns one for such a stretch, and the segment before it as [walk.sealed] does, if there is one.
+// That has lost its successor, so it is trusted only up to its commit point.
+func (w *walk) standIn(link chain.Link) (gap, before *chain.Segment, whole bool) {
 	var earlier []*chain.Segment
 	for _, s := range w.described {
 		earlier = append(earlier, &s.description.Segment)
@@ -404,11 +426,7 @@ func (w *walk) bridge(link chain.Link) {
 	})
 	slices.SortStableFunc(earlier, func(a, b *chain.Segment) int { return compareBools(later(b, a), later(a, b)) })
 
-	gap := &chain.Segment{Number: link.Number, ID: link.ID, Start: w.head.Trim, End: &link.End}
-	var (
-		before *chain.Segment
-		whole  bool
-	)
+	gap = &chain.Segment{Number: link.Number, ID: link.ID, Start: w.head.Trim, End: &link.End}
 	for _, s := range earlier {
 		if end := w.committed(s); end.Offset > 0 && end.Position <= link.End.Position {
 			if end.Position > w.head.Trim {
@@ -418,17 +436,7 @@ func (w *walk) bridge(link chain.Link) {
 			break
 		}
 	}
-	if gap.Start < link.End.Position { // Or else the stretch had no entries.
-		w.findRemnant(gap)
-		w.prepend(gap)
-		w.recovery.Missing = &gap.Start
-	}
-	if before != nil {
-		w.prepend(before)
-		if !whole {
-			w.recovery.Missing = &before.Start
-		}
-	}
+	return gap, before, whole
 }
 
 // findRemnant gives a stand-in the copies of its segment that have lost the description, if there are any.

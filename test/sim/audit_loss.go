@@ -181,12 +181,6 @@ func (a *auditor) widened(s *chain.Segment) bool {
 
 // restGivenUp reports whether what a sealed segment had beyond its end is in a gap, or in the hole with which a remnant begins.
 func (a *auditor) restGivenUp(c *chain.Chain, s *chain.Segment) bool {
-	next := c.Segment(s.Number + 1)
-	if a.gapEndsAt(c, next.Start) {
-		return true
-	}
-	for next.Empty() {
-		next = c.Segment(next.Number + 1)
-	}
-	return next.Start > s.End.Position && a.gapEndsAt(c, next.Start) || next.Start == s.End.Position && a.widened(next)
+	next := c.NextWritten(s)
+	return a.gapEndsAt(c, c.Segment(s.Number+1).Start) || next.Start > s.End.Position && a.gapEndsAt(c, next.Start) || next.Start == s.End.Position && a.widened(next)
 }

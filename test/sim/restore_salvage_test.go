@@ -14,6 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -210,22 +211,42 @@ func (s *scenario) damageAndRestore(m *machine, victims ...batch.Batch) {
 	s.wait(15 * time.Second)
 }
 
-func TestTheEntriesOfALastSegmentThatHasLostItsDescriptionAreSaved(t *testing.T) {
-	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
-		s.swapToOnly(s.n2)
-		s.write(s.n1)
-		s.write(s.n1)
-		s.swapToOnly(s.n3)
-		s.write(s.n1)
-		s.write(s.n1)
-		s.wait(15 * time.Second)
-		s.damageAndRestore(s.n3, s.open().batches[0])
-		s.giveUp(s.chain().Open().Number, 2)
-		s.awaitGoingOn()
-		s.expectSaved(2, 3, 4)
-		s.readKept(s.task, 2)
-		s.over = true
-	})
+// Only the lost description proved position 2 final, and nothing proves position 5.
+func TestALastSegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {
+	for _, kind := range []string{"no backup", "a backup from before its first append"} {
+		t.Run(kind, func(t *testing.T) {
+			tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+				s.swapToOnly(s.n2)
+				s.write(s.n1)
+				s.write(s.n1)
+				s.swapToOnly(s.n3)
+				var backup *metastore.Backup
+				unproven := []batch.Position{2, 5}
+				if kind != "no backup" {
+					backup, unproven = s.backUpMetadata(s.task), unproven[1:]
+				}
+				s.write(s.n1)
+				s.wait(15 * time.Second)
+				s.write(s.n1)
+				s.write(s.n1)
+				s.damage(s.n3, s.open().batches[0])
+				s.restore(backup)
+				s.wait(15 * time.Second)
+				s.readRecovering(s.task)
+				s.giveUp(2, 2)
+				for range 2 {
+					s.awaitGoingOn()
+					s.readsAllBut(unproven...)
+					s.expect(!s.chain().Provisional(s.chain().Segment(1)), "the segment before it is still provisional")
+					s.restore(nil)
+				}
+				s.awaitGoingOn()
+				s.expectSaved(unproven...)
+				s.readKept(s.task, 2)
+				s.over = true
+			})
+		})
+	}
 }
 
 func TestASegmentBeforeAMissingOneKeepsWhatIsIntactBehindALostBatch(t *testing.T) {

@@ -151,15 +151,19 @@ func (k *Repairer) beingSalvaged(s *chain.Segment) bool {
 // endSettled fails if a segment is followed by a missing stretch whose loss has not been accepted. Until then
 // it may have intact batches beyond its end, which a copy with fillers would lack.
 func endSettled(c *chain.Chain, s *chain.Segment) error {
-	next := c.Segment(s.Number + 1)
-	for next != nil && next.Empty() {
-		next = c.Segment(next.Number + 1)
-	}
-	if s.Restored == nil || next == nil || !next.Unplaced() || next.End == nil {
+	if now := c.Segment(s.Number); now == nil || now.End == nil || s.Restored == nil {
 		return nil
 	}
+	next := c.NextWritten(s)
+	if !next.Unplaced() || next.AcceptedEnd != nil {
+		return nil
+	}
+	to := ""
+	if next.End != nil {
+		to = fmt.Sprint(" --to ", next.End.Position)
+	}
 	return api.Errorf(api.Error_INVALID, "where segment %d ends is not known, so nothing of it was given up: first bring back what follows it, "+
-		"or see 'switchyard log accept-loss %s --from %d --to %d'", s.Number, c.Name, next.Start, next.End.Position)
+		"or see 'switchyard log accept-loss %s --from %d%s'", s.Number, c.Name, next.Start, to)
 }
 
 // fillHoles moves a sealed segment to a copy that has fillers in its holes.

@@ -32,7 +32,7 @@ type UnprovenEntry struct {
 // leftOut lists the batches that may be given up if a segment keeps only its remains.
 func leftOut(s *chain.Segment, left remains) []chain.Unproven {
 	if s.Remnant != nil {
-		skipped := chain.Unproven{Number: s.Number, ID: s.ID, Placement: *s.Remnant, To: s.End.Offset}
+		skipped := chain.Unproven{Number: s.Number, ID: s.ID, Placement: *s.Remnant, To: cmp.Or(s.End, s.AcceptedEnd, s.Restored).Offset}
 		if len(left.holes) > 0 {
 			skipped.To = left.holes[0].To.Offset
 		}

@@ -110,7 +110,16 @@ func (s *Segment) Unplaced() bool { return s.Placement.ID == 0 && !s.Empty() }
 
 // Provisional reports whether a segment's bounds are a rebuild's guess, which a node that answers later may correct.
 func (c *Chain) Provisional(s *Segment) bool {
-	return s.Unplaced() || s.End != nil && s.Restored != nil || s.Unseen && c.Recovery != nil
+	return s.Unplaced() || s.End != nil && s.Restored != nil && (c.Recovery != nil || c.NextWritten(s).Unplaced()) || s.Unseen && c.Recovery != nil
+}
+
+// NextWritten returns the first segment after a sealed one that is not empty.
+func (c *Chain) NextWritten(s *Segment) *Segment {
+	next := c.Segment(s.Number + 1)
+	for next.Empty() {
+		next = c.Segment(next.Number + 1)
+	}
+	return next
 }
 
 // Confirm takes an operator's word that a disabled log is wanted, or else that a restored log's policy and its cursors
