@@ -18,10 +18,11 @@ func newDBVouchCommand() *cobra.Command {
 		Long: `After an accepted loss, go on from a replica whose state no other can confirm. It works
 for any database that is built on package replica.
 
-Replicas wait for this if they hold commands that the log has lost, but are too far
-apart to compare their states, or contradict each other with no majority. Each logs its
-name and its position. Choose the furthest, unless you doubt it: all take its state, and
-what only replicas further on hold is lost.`,
+Replicas wait for this if one holds commands that the log has lost, but is alone, is too
+far ahead of the others to compare states, or is in a tie. They also wait for a replica
+that is not heard: start that one if you can. Those that wait log the names and positions.
+Choose the furthest, unless you doubt it: all take its state, and what only replicas
+further on hold is lost.`,
 		Example: `  switchyard db vouch config db1/10.0.0.9:2379`,
 		Args:    takes("LOG", "REPLICA"),
 	}

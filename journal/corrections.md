@@ -27,7 +27,7 @@ The first design had a second kind of entry, which named the snapshot to go on f
 The choice could have been an operator's command. It is automatic because the operator has already accepted the loss, and because the best state is usually in the memory of replicas that are
 still running, which only they can save. A timer, `RecoveryDelay`, decides how long the others listen for them. It cannot make replicas differ, since the first correction in the log binds all.
 
-The furthest replica is not chosen if it is alone. That gives up writes which it acknowledged, but the alternative is a snapshot that nobody has confirmed.
+At first the furthest replica was not chosen if it was alone, which gave up writes that it had acknowledged. Now [all wait for it, or for the operator](bugs/lone-holder-taken-back.md).
 
 ## The config database's revision
 

@@ -51,10 +51,12 @@ type appliedPosition struct {
 	// more often than a snapshot falls due would never take one, and never trim.
 	SinceSnapshot int64  `json:",omitempty"`
 	Recent        recent `json:",omitempty"`
+	// Peers has the position of each other named replica's last report. See [holders].
+	Peers map[string]uint64 `json:",omitempty"`
 }
 
 func (b *appliedPosition) encode() []byte {
-	encoded, _ := json.Marshal(appliedPosition{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot, b.Recent.last(durableBytes)})
+	encoded, _ := json.Marshal(appliedPosition{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot, b.Recent.last(durableBytes), b.Peers})
 	return encoded
 }
 
@@ -71,7 +73,7 @@ func (r *Replica[R]) reopen(ctx context.Context) (bool, error) {
 	if err != nil || len(encoded) == 0 {
 		return false, err
 	}
-	var mark appliedPosition
+	mark := appliedPosition{Peers: map[string]uint64{}}
 	if err := json.Unmarshal(encoded, &mark); err != nil {
 		return false, fmt.Errorf("%w: its applied position is malformed: %w", ErrWrongState, err)
 	}

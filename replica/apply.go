@@ -179,7 +179,7 @@ func (r *Replica[R]) hear(k kind, body []byte) {
 			r.hearBehind(message)
 		}
 	case kindStuck:
-		if message, ok := parseMessage[stuck](body); ok && r.Position > r.startTail {
+		if message, ok := parseMessage[stuck](body); ok && r.heardLive() {
 			r.help(message)
 		}
 	}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -89,6 +90,8 @@ type slot struct {
 	// suspect is set from when the state may be wrong, and silenced from when the replica has said so.
 	suspect, silenced atomic.Bool
 	life              atomic.Pointer[life]
+	// resumedAt is how many commands the state on disk had when the replica last started.
+	resumedAt atomic.Uint64
 	// answered counts the right answers, and failures the replicas that stopped on an entry.
 	answered, failures atomic.Uint64
 	failure            atomic.Pointer[replica.EntryError]
@@ -176,6 +179,8 @@ func (c *chaos) live(s *slot) error {
 			s.stored.losePower()
 		}
 	}
+	s.resumedAt.Store(l.Count)
+	s.faults.count.Store(l.Count)
 	r, err := replica.Start(c.load, machine, config)
 	if err != nil {
 		return err
@@ -450,6 +455,12 @@ func (c *chaos) loseEntries(s *slot, atTail bool) {
 	if !atTail {
 		c.secure()
 	}
+	for _, s := range c.slots {
+		if s.stored != nil {
+			s.stored.crossing.Store(true)
+			defer s.stored.crossing.Store(false)
+		}
+	}
 	lost := c.lose()
 	require.NotEmpty(c, lost)
 	c.witness.lost = append(c.witness.lost, lost...)
@@ -464,15 +475,19 @@ func (c *chaos) loseEntries(s *slot, atTail bool) {
 	c.awaitTrimmed()
 }
 
-// vouch plays the operator. If the only two replicas that hold lost entries restart at different
-// positions, they may no longer have the commands between them, and then they must wait for one.
+// vouch plays the operator, but only where the replicas cannot do without one: a single replica is furthest,
+// and a restart has left it without some of the commands that the next lacks. Any other wait fails the test.
 func (c *chaos) vouch(ctx context.Context) {
-	for sleep.For(ctx, testTimeout/4) {
+	const keptCommands = (2 << 10) / (20 + 108 + 32) // with the entry's header, and the replica's own notes
+	for sleep.For(ctx, time.Second) {
+		counts := map[*slot]uint64{}
 		for _, s := range c.slots {
-			if replica.Vouch(ctx, c.config.Log, s.name) == nil { // It refuses a replica that is not waiting.
-				c.Log("vouched for", s.name)
-				break
-			}
+			counts[s] = s.faults.count.Load()
+		}
+		ranked := slices.SortedFunc(maps.Keys(counts), func(a, b *slot) int { return cmp.Compare(counts[b], counts[a]) })
+		furthest, next := ranked[0], counts[ranked[1]]
+		if furthest.resumedAt.Load() > next+keptCommands && replica.Vouch(ctx, c.config.Log, furthest.name) == nil {
+			c.Log("vouched for", furthest.name, "with", counts[furthest], "commands, where the next has", next)
 		}
 	}
 }

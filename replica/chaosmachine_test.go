@@ -46,7 +46,11 @@ func (a answer) before(b answer) bool {
 }
 
 // machineFaults each befall the next command.
-type machineFaults struct{ drop, fail, panic atomic.Bool }
+type machineFaults struct {
+	drop, fail, panic atomic.Bool
+	// count shows the test how many commands the state has, even while its replica waits at a gap.
+	count atomic.Uint64
+}
 
 var (
 	errInjected = errors.New("injected failure")
@@ -73,6 +77,7 @@ func (l *chaosMachine) Apply(batch *replica.Batch[answer]) error {
 			l.IDs, l.Count, l.Sum, l.Position = append(l.IDs, id), l.Count+1, l.Sum*1_000_003+id, c.Position
 		}
 		l.broken, c.Result = false, l.answer
+		l.faults.count.Store(l.Count)
 	}
 	return nil
 }
@@ -95,6 +100,7 @@ func (l *chaosMachine) Restore(from *replica.Source) error {
 		return err
 	}
 	l.books, l.broken = books{parts[0].(answer), parts[1].([]uint64)}, false
+	l.faults.count.Store(l.Count)
 	return nil
 }
 
@@ -102,6 +108,7 @@ func init() { gob.Register(answer{}) }
 
 func (l *chaosMachine) Reset() error {
 	l.books, l.broken = books{}, false
+	l.faults.count.Store(0)
 	return nil
 }
 
@@ -109,7 +116,9 @@ func (l *chaosMachine) Reset() error {
 type storedChaosMachine struct {
 	*chaosMachine
 	appliedPosition []byte
-	synced          struct {
+	// crossing is set while the replicas find their way past a loss, which must take nothing from this one.
+	crossing atomic.Bool
+	synced   struct {
 		books
 		appliedPosition []byte
 	}
@@ -131,7 +140,19 @@ func (s *storedChaosMachine) Apply(batch *replica.Batch[answer]) error {
 	return nil
 }
 
+func (s *storedChaosMachine) Restore(from *replica.Source) error {
+	defer s.checkKept(s.Count)
+	return s.chaosMachine.Restore(from)
+}
+
+func (s *storedChaosMachine) checkKept(had uint64) {
+	if s.Count < had && s.crossing.Load() {
+		s.witness.violation("nothing lost", "a replica had %d commands, and a loss takes it back to %d", had, s.Count)
+	}
+}
+
 func (s *storedChaosMachine) Reset() error {
+	defer s.checkKept(s.Count)
 	s.appliedPosition = nil
 	defer s.sync()
 	return s.chaosMachine.Reset()

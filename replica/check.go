@@ -36,6 +36,8 @@ type report struct {
 	// counts against nobody, or two wrong replicas could silence a right one as soon
 	// as the rest of the majority was away.
 	Outvoted bool `json:",omitempty"`
+	// Named says that the name was given, and so outlasts a restart.
+	Named bool `json:",omitempty"`
 }
 
 func (c *check) outvoted() bool { return c != nil && c.Against > c.For }
@@ -104,7 +106,7 @@ func (cs checks) turnout() (most int) {
 func (r *Replica[R]) checksum() uint64 { return fold(r.History, r.digest.Sum) }
 
 func (r *Replica[R]) ownReport() report {
-	return report{r.Position, r.checksum(), r.digest.Version, r.config.Name, r.proposals.proposer, r.Checks.dispute().outvoted()}
+	return report{r.Position, r.checksum(), r.digest.Version, r.config.Name, r.proposals.proposer, r.Checks.dispute().outvoted(), r.named}
 }
 
 // openCheck takes part in the check whose entry has just been passed.
@@ -120,6 +122,7 @@ func (r *Replica[R]) openCheck() {
 
 // count adds a report to its check, and acts on the verdict. The lock is held for writing.
 func (r *Replica[R]) count(other report) {
+	r.notePeer(other)
 	c := r.countIn(r.Checks, other)
 	if c == nil {
 		return

@@ -114,6 +114,9 @@ func (r *Replica[R]) awaitReports(ctx, trust context.Context, count func() tally
 	for waited := false; ; {
 		t := count()
 		err, tie := t.mayWrite(trust), t.dispute()
+		if r.vouched.Load() && (err == nil || errors.Is(err, ErrUnconfirmed)) {
+			return nil
+		}
 		undecided := errors.Is(err, ErrUnconfirmed) && !waited && tie.For+tie.Against < t.turnout()
 		if !undecided && (err != nil || enough(t, waited)) {
 			return err

@@ -176,6 +176,7 @@ func (r *Replica[R]) passCorrection(body []byte, hash uint64, at time.Time) erro
 	r.config.Logger.Warn("entries have been left out of the database", "omitted", fmt.Sprint(c.Omit), "correction", c.Position)
 	r.Plan, r.History = r.Plan.from(r.Position), fold(r.History, hash)
 	r.unchecked, r.turn.urgent, r.Recent = true, true, nil
+	r.vouched.Store(false)
 	clear(r.damaged)
 	r.proposals.skipTo(r.Position, errCorrected)
 	r.batch.Correction = c.Position

@@ -24,26 +24,29 @@ import (
 //  1. A replica that comes to the gap says that it is stuck, and gives its checksum.
 //  2. Replicas that hold lost entries write a snapshot, if another confirms their
 //     state. They keep saying so, and the stuck replicas wait for them. Those that have
-//     stopped apart first pass each other their [recent] commands. Failing that, they wait for [Vouch].
+//     stopped apart first pass each other their [recent] commands.
 //  3. After RecoveryDelay with nothing to wait for, a stuck replica appends a
-//     correction that leaves out what is lost after the newest snapshot.
+//     correction that leaves out what is lost after the newest snapshot. If any replica
+//     may hold some of that (see [holders]), it waits for [Vouch] instead.
 //
 // The delay decides only how much is saved. The first correction in the log binds
 // every replica, whoever was slow. If a snapshot reaches beyond the gap, the stuck
 // replicas restore it, and the database has lost nothing.
 
-// stuck is the message of step 1.
+// stuck is the message of step 1. A replica beyond the gap answers with one, as a report.
 type stuck struct {
 	report
 	// Since is the log's tail when the replica came to the gap.
 	Since uint64
 	// Unusable is the furthest snapshot that the replica has tried in vain.
 	Unusable uint64 `json:",omitempty"`
-	// Asks says that another holds lost entries, and that it wants any commands that follow History.
+	// Asks says that it wants any commands that follow History.
 	Asks    bool   `json:",omitempty"`
 	History uint64 `json:",omitempty"`
-	// Waits says that it keeps all from going on, until it is confirmed or there is a [Vouch].
+	// Waits says that nothing is left to try but another replica, or a [Vouch].
 	Waits bool `json:",omitempty"`
+	// Unheard names the replicas that it knows of, and that have not said where they are.
+	Unheard []string `json:",omitempty"`
 }
 
 // saved says that a replica has written a confirmed snapshot, or is writing it.
@@ -65,11 +68,17 @@ type announcement struct {
 
 // hearSaved needs the lock held for writing.
 func (r *Replica[R]) hearSaved(s saved) {
+	if s.Vouched == r.config.Name && r.heardLive() {
+		r.vouched.Store(true)
+	}
 	r.SnapshotSize = cmp.Or(max(s.Size, 0), r.SnapshotSize)
 	if !s.Intended && s.Position > 0 && r.Position > r.startTail && s.Position >= r.announced.position {
 		r.announced = announcement{s.Position, time.Now()}
 	}
 }
+
+// heardLive reports whether the message that has just been passed is news. The replica may have waited at a gap for hours.
+func (r *Replica[R]) heardLive() bool { return r.Position > max(r.startTail, r.crossedAt) }
 
 // recoveryRounds divides RecoveryDelay. The delay is counted in round trips through
 // the log, so time in which a replica could not have heard the others does not count.
@@ -80,6 +89,8 @@ func (r *Replica[R]) help(other stuck) {
 	if r.config.Snapshots == nil {
 		return
 	}
+	own := r.ownReport()
+	r.tell(kindReport, stuck{report: own, Since: other.Since, Waits: other.Waits && !own.Outvoted})
 	r.passOn(other)
 	useless := max(other.Position, other.Unusable)
 	if position := r.saved.Load(); position > useless {
@@ -115,14 +126,13 @@ type crossing[R any] struct {
 	// agrees says, by name, whether each stuck replica at this position has this checksum.
 	agrees map[string]bool
 	// parts has the commands that others have passed on so far, by sender.
-	parts map[uint64]*part
-	// others has the position of each other replica that has been heard, but for those that are outvoted.
-	others map[string]uint64
+	parts  map[uint64]*part
+	others holders
 	// quiet counts the rounds since there was last anything to wait for.
 	quiet    int
 	unusable uint64
-	// vouched says that an operator has confirmed the replica's state.
-	vouched bool
+	// chosen says that an operator has vouched for the replica's state.
+	chosen bool
 	// promised is the furthest snapshot that was announced in this round.
 	promised uint64
 	// saving is the replica's position from when it begins a snapshot, unless that fails.
@@ -141,10 +151,11 @@ func (r *Replica[R]) crossGap() error {
 		r.Position = min(omitted.To, next)
 		return nil
 	}
-	c := &crossing[R]{Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}, others: map[string]uint64{}, parts: map[uint64]*part{}}
-	if err := c.ahead.extend(r.ctx, r.config.Log, nil); err != nil {
+	c := &crossing[R]{Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}, others: holders{}, parts: map[uint64]*part{}}
+	if err := c.callRoll(); err != nil {
 		return unlessTrimmed(err)
 	}
+	defer func() { r.crossedAt = c.ahead.next }()
 	c.since = c.ahead.next
 	r.config.Logger.Warn("the log has lost entries that this replica needs", "from", c.gap.From, "to", c.gap.To)
 
@@ -168,7 +179,9 @@ func (r *Replica[R]) crossGap() error {
 		if holding && err == nil {
 			c.save(ctx, &writing)
 		}
-		err = cmp.Or(err, c.exchange(holding, err == nil && (c.quiet >= recoveryRounds || c.quiet > 0 && r.config.SingleReplica)))
+		due := err == nil && (c.quiet >= recoveryRounds || c.quiet > 0 && r.config.SingleReplica)
+		waits := due && c.mustWait()
+		err = cmp.Or(err, c.exchange(holding, waits, due && !waits))
 		c.quiet++
 		switch {
 		case errors.Is(err, client.ErrTrimmed), r.ctx.Err() != nil:
@@ -179,15 +192,13 @@ func (r *Replica[R]) crossGap() error {
 			}
 			c.quiet = 0
 			r.config.Logger.Warn("cannot get past the lost entries yet; trying again", "error", err)
-		case c.waits():
-			if c.quiet = 0; round%recoveryRounds == 0 {
-				r.config.Logger.Error("replicas hold lost entries, but cannot confirm each other's states; start any others, or choose one, usually the furthest",
-					"position", c.Position, "others", c.others, "to_choose_this_one", fmt.Sprintf("switchyard db vouch %s %s", r.config.Log.Name(), r.config.Name))
-			}
-		case c.promised > c.lost[0].From:
+		case c.promised > c.lost[0].From && c.promised >= c.Position:
 			c.quiet = 0
 			r.config.Logger.Info("waiting for a snapshot that holds lost entries; if replicas do not share a store, copy it here",
 				"snapshot", fmt.Sprintf(snapshotName, c.promised))
+		case waits && c.quiet%recoveryRounds == 1:
+			r.config.Logger.Error("a replica may hold lost entries that no other can confirm; start those that are unheard, or choose the one to go on from, usually the furthest",
+				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(), "to_choose_one", fmt.Sprintf("switchyard db vouch %s NAME", r.config.Log.Name()))
 		}
 		if len(c.ahead.plan().without(r.Plan)) == 0 {
 			sleep.For(r.ctx, r.config.RecoveryDelay/recoveryRounds)
@@ -246,6 +257,9 @@ func (c *crossing[R]) lookAtStore() (moved bool, err error) {
 		base = c.Position
 	}
 	if c.lost == nil || base != c.base {
+		if err := c.readRoll(); err != nil {
+			return false, err
+		}
 		fromBase := lookahead{next: base}
 		if err := fromBase.extend(c.ctx, c.config.Log, nil); err != nil {
 			return false, err
@@ -285,7 +299,7 @@ func (c *crossing[R]) holds() bool {
 }
 
 func (c *crossing[R]) canSave() bool {
-	return c.config.Snapshots != nil && c.lost != nil && len(c.Plan) == 0 && c.Checks.dispute() == nil
+	return c.config.Snapshots != nil && c.lost != nil && len(c.Plan) == 0 && !c.Checks.dispute().outvoted()
 }
 
 func (c *crossing[R]) confirmed() bool {
@@ -297,20 +311,20 @@ func (c *crossing[R]) confirmed() bool {
 			tally.Against++
 		}
 	}
-	return c.vouched || tally.For > tally.Against && (tally.For > 1 || c.config.SingleReplica)
+	return c.chosen || c.Checks.dispute() == nil && tally.For > tally.Against && (tally.For > 1 || c.config.SingleReplica)
 }
 
-// waits reports whether the replica keeps all from going on. To give its lost entries
-// up would lose acknowledged commands, and to take its word might give all a wrong state.
-func (c *crossing[R]) waits() bool { return c.holds() && c.anotherHolds() && !c.confirmed() }
+// mustWait reports whether a correction could take commands from this replica or another. To give them
+// up would lose acknowledged commands, and to take one replica's word might give all a wrong state.
+// With no store they could not be kept, for no other replica could ever start.
+func (c *crossing[R]) mustWait() bool {
+	i := slices.IndexFunc(c.lost, func(s span) bool { return !c.Plan.omits(s.To - 1) })
+	return c.config.Snapshots != nil && !c.chosen && (c.holds() || i >= 0 && c.others.anyBeyond(c.lost[i].From))
+}
 
-// asks reports whether the replica wants the others' commands. It still does once a snapshot has its own, for a further replica may come late.
+// asks reports whether the replica wants the others' commands. One that has none to save gives a snapshot time to come first.
 func (c *crossing[R]) asks() bool {
-	return (c.holds() || c.canSave() && c.base > 0 && c.base == c.Position) && c.anotherHolds()
-}
-
-func (c *crossing[R]) anotherHolds() bool {
-	return slices.Max(append(slices.Collect(maps.Values(c.others)), 0)) > c.lost[0].From
+	return c.holds() || c.canSave() && c.quiet > recoveryRounds/2
 }
 
 // save starts to write a snapshot of the state, unless that is under way.
@@ -332,12 +346,15 @@ func (c *crossing[R]) save(ctx context.Context, writing *sync.WaitGroup) {
 }
 
 // exchange is one round trip through the log: the replica has its say, and hears the others.
-func (c *crossing[R]) exchange(holding, decide bool) error {
-	own, newest, waits := c.ownReport(), max(c.base, c.saving.Load()), c.waits()
-	if holding || waits { // The others wait even while the store fails.
+func (c *crossing[R]) exchange(holding, waits, decide bool) error {
+	own, newest := c.ownReport(), max(c.base, c.saving.Load())
+	if holding { // The others wait even while the store fails.
 		newest = c.Position
 	}
-	messages := [][]byte{encodeMessage(kindStuck, stuck{own, c.since, c.unusable, c.asks(), c.History, waits}), encodeMessage(kindSaved, saved{Position: newest, Intended: waits})}
+	messages := [][]byte{
+		encodeMessage(kindStuck, stuck{own, c.since, c.unusable, c.asks(), c.History, waits && !own.Outvoted, c.others.unheard()}),
+		encodeMessage(kindSaved, saved{Position: newest}),
+	}
 	if decide && newest <= c.lost[0].From {
 		messages = [][]byte{encodeMessage(kindCorrection, correction{Omit: c.Plan.nextToOmit(c.lost), MadeAt: c.ahead.next, Dated: true})}
 	}
@@ -349,24 +366,21 @@ func (c *crossing[R]) exchange(holding, decide bool) error {
 		switch k {
 		case kindSaved:
 			if other, ok := parseMessage[saved](body); ok {
-				c.promised, c.vouched = max(c.promised, other.Position), c.vouched || other.Vouched == own.Name
+				c.promised, c.chosen = max(c.promised, other.Position), c.chosen || other.Vouched == own.Name
 				if other.Part != nil {
 					c.hearPart(other.Part)
 				}
 			}
 		case kindStuck, kindReport: // A report comes from beyond the gap.
 			other, ok := parseMessage[stuck](body)
-			if !ok || other.Name == own.Name || other.Outvoted {
+			if !ok || other.Name == own.Name {
 				return
 			}
-			if other.Position == own.Position && other.Version == own.Version {
+			if other.Position == own.Position && other.Version == own.Version && !other.Outvoted {
 				c.agrees[other.Name] = other.Checksum == own.Checksum
 			}
 			c.passOn(other)
-			if _, known := c.others[other.Name]; !known && c.lost != nil && other.Position > c.lost[0].From {
-				c.quiet = 0 // It holds lost entries, and needs time to save them.
-			}
-			c.others[other.Name] = other.Position
+			c.note(k, other)
 		}
 	})
 }

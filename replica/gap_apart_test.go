@@ -17,7 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/replica"
 )
 
-// docs/restore.md: the replicas "keep the writes that the log has lost if two of them still hold those."
+// docs/restore.md: the replicas "keep the writes that the log has lost if one of them still holds those."
 func TestReplicasThatStoppedAnEntryApartKeepWhatAllOfThemHold(t *testing.T) {
 	t.Parallel()
 	db := newFragile(t, replica.Config{Snapshots: blob.Directory(t.TempDir()), RecoveryDelay: 3 * time.Second})
@@ -186,7 +186,7 @@ func TestReplicasThatCannotCompareTheirStatesWaitForTheOperator(t *testing.T) {
 	}
 }
 
-// docs/replica.md: a replica at the gap "listens for such others for RecoveryDelay". After half of it, two that agree have saved their state.
+// After half of the RecoveryDelay, two that agree have saved their state.
 func TestAReplicaThatComesAfterTheOthersHaveSavedTheirStatePassesOnItsCommands(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()

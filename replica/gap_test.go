@@ -165,9 +165,9 @@ func TestReplicasSaveWhatTheLogHasLost(t *testing.T) {
 	db.lose()
 	db.await("both have come to the gap", func() bool { return a.Trust().Err() != nil && b.Trust().Err() != nil })
 
-	fresh := db.start(new(tally))
+	restarted, fresh := db.startLater("d", d), db.start(new(tally))
 	db.awaitServing(a, b)
-	db.requireAlike(7, a, b, fresh, db.startDisk("d", d))
+	db.requireAlike(7, a, b, fresh, restarted())
 	// Any one of them may restore a snapshot from after the correction, in place of applying that.
 	require.Equal(t, 1, max(a.tally.corrections, b.tally.corrections, fresh.tally.corrections))
 	for _, m := range []member{a, b} {
@@ -186,9 +186,14 @@ func TestAStateThatNobodyConfirmsIsNotChosen(t *testing.T) {
 	b.Close()
 	a.add(2)
 	db.lose()
-	db.awaitServing(a)
-	db.requireAlike(5, a)
+	db.awaitWaiting("")
+	require.Equal(t, 1, db.snapshotCount())
 	a.Close()
+	started := db.startLater("next", &disk{tally: new(tally)})
+	db.vouchFor("next")
+	next := started()
+	db.requireAlike(5, next)
+	next.Close()
 
 	// A replica that lacks the chosen snapshot says so, and does not choose again.
 	shared := db.config.Snapshots.(blob.Directory)

@@ -35,7 +35,7 @@ type Config struct {
 	Log *client.Log
 	// Name is what other replicas call this one. It should differ from theirs, and
 	// stay the same across restarts. The default is random, which will not do for a
-	// [Durable] machine.
+	// [Durable] machine. After a loss, the others wait for a replica that has a name: see [Vouch].
 	Name string
 	// SingleReplica says that the database has no other replica, so that this one
 	// writes snapshots and trims with nobody to confirm its state.
@@ -97,6 +97,7 @@ type Replica[R any] struct {
 	trust            atomic.Pointer[trust]
 	// startTail is the log's tail when the replica started.
 	startTail uint64
+	named     bool // See [report].
 	logID     uint64
 	lineage   atomic.Pointer[lineage]
 	// saved is the position of the newest snapshot that the replica knows its store to
@@ -109,6 +110,8 @@ type Replica[R any] struct {
 	// ownTurn is where the last turn began in which this replica wrote the snapshot.
 	ownTurn atomic.Uint64
 	hashed  hashedFiles
+	// vouched says that an operator's word confirms the next snapshot.
+	vouched atomic.Bool
 	// catchingUp counts the start and the restore, while they are under way.
 	catchingUp atomic.Int32
 	// beforeRestore is the status while a restore holds the lock, which may be for hours.
@@ -143,6 +146,8 @@ type Replica[R any] struct {
 	announced announcement
 	// singly is the entries of a batch that has failed as a whole, which are applied one at a time.
 	singly span
+	// crossedAt is how far the replica had read the log when it last left a gap.
+	crossedAt uint64
 }
 
 // Start brings machine up to the log's tail, and then keeps it there. Unless it is
@@ -158,6 +163,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	if _, durable := machine.(Durable); durable && config.Name == "" {
 		return nil, errors.New("a durable replica needs a name, or it would take its own earlier reports for another's")
 	}
+	named := config.Name != ""
 	config.Name = cmp.Or(config.Name, rand.Text()[:8])
 	config.Cursor = cmp.Or(config.Cursor, api.SnapshotsCursor)
 	config.SnapshotInterval = cmp.Or(config.SnapshotInterval, 5*time.Minute)
@@ -173,8 +179,9 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	r := &Replica[R]{
 		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
 		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
-		behind: map[string]time.Time{}, damaged: map[string]bool{},
+		behind: map[string]time.Time{}, damaged: map[string]bool{}, named: named,
 	}
+	r.Peers = map[string]uint64{}
 	r.proposals.init()
 	r.judge()
 	r.turn.since = time.Now()

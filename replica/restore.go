@@ -230,9 +230,10 @@ func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
 
 // startFrom notes that the machine's state has been replaced. The lock is held for writing.
 func (r *Replica[R]) startFrom(p point) {
-	r.appliedPosition = appliedPosition{point: p, Plan: r.Plan.from(p.Position), SnapshotSize: r.SnapshotSize}
+	r.appliedPosition = appliedPosition{point: p, Plan: r.Plan.from(p.Position), SnapshotSize: r.SnapshotSize, Peers: r.Peers}
 	r.digest, r.corrupt, r.unchecked = r.machine.Digest(), nil, true
 	r.turn = turn{since: time.Now()}
+	r.vouched.Store(false)
 	clear(r.diverged)
 	r.publish()
 }

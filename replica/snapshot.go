@@ -35,6 +35,7 @@ type header struct {
 type capture struct {
 	header
 	image Image
+	roll  []string
 	err   error
 }
 
@@ -50,7 +51,7 @@ func (r *Replica[R]) capture() capture {
 		release = sync.OnceFunc(image.Release)
 	}
 	image.Release = release
-	return capture{header{Format: snapshotFormat, Cluster: r.lineage.Load().own, Point: r.point, Digest: r.digest}, image, err}
+	return capture{header{Format: snapshotFormat, Cluster: r.lineage.Load().own, Point: r.point, Digest: r.digest}, image, r.roll(), err}
 }
 
 // An attempt is filled in when the replica comes to its own claim, and that has won.
@@ -111,6 +112,7 @@ func (r *Replica[R]) snapshot(ctx context.Context, wanted func() bool) (position
 		return 0, err
 	}
 	r.ownTurn.Store(a.Point.Position)
+	defer r.vouched.Store(false)
 	if err := stillSound(); err != nil {
 		return 0, err
 	}
@@ -162,6 +164,9 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 		return fmt.Errorf("the store has a snapshot at position %d that may be another cluster's", c.Point.Position)
 	}
 	began := time.Now()
+	if err := r.writeRoll(ctx, c.roll); err != nil {
+		return fmt.Errorf("write the replicas' names: %w", err)
+	}
 	u, err := r.upload(ctx, c.image.Dir, c.Point.Position)
 	if err != nil {
 		return fmt.Errorf("write a snapshot's files: %w", err)

@@ -79,7 +79,8 @@ func (r *Replica[R]) takeTurns() {
 		urgent := false
 		due := func() bool {
 			urgent = r.turn.urgent
-			return r.turn.began == began && r.turn.due(&r.config, r.SnapshotSize, r.anyBehind()) && r.Checks.mayWrite(r.Trust()) == nil
+			wanted := r.turn.due(&r.config, r.SnapshotSize, r.anyBehind()) && r.Checks.mayWrite(r.Trust()) == nil
+			return r.turn.began == began && (wanted || r.vouched.Load() && r.distrust() == nil)
 		}
 		if !r.awaitHeadStart(began, due) {
 			continue

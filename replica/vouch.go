@@ -3,29 +3,45 @@ package replica
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
-// Vouch lets a database go on from the state of a replica that no other can confirm. After an accepted loss, replicas
-// wait for it if they hold lost commands but are too far apart to compare their states, or are tied. Commands
-// that only replicas further on hold are given up.
+// vouchPatience is a few of the rounds in which a waiting replica says so. A busy log soon buries its last word.
+const vouchPatience = 3 * DefaultRecoveryDelay / recoveryRounds
+
+// Vouch lets a database go on from the state of one replica. After an accepted loss, replicas wait for it if one holds
+// lost commands that no other can confirm, or if one that may hold some is not heard. Commands that only replicas
+// further on hold are given up. It fails unless that replica waits at the gap, or is beyond it while another waits.
 func Vouch(ctx context.Context, log *client.Log, name string) error {
 	bounds, err := log.Bounds(ctx)
 	if err != nil {
 		return err
 	}
-	waits, end := false, lookahead{next: max(bounds.TrimPoint, bounds.Tail-min(bounds.Tail, lately))}
-	err = end.extend(ctx, log, func(_ uint64, k kind, body []byte) {
-		if other, ok := parseMessage[stuck](body); ok && k == kindStuck && other.Name == name {
-			waits = other.Waits
+	log = log.Only(bounds.LogId)
+	var last stuck
+	end := lookahead{next: max(bounds.TrimPoint, bounds.Tail-min(bounds.Tail, lately))}
+	for began := time.Now(); ; {
+		err := end.extend(ctx, log, func(_ uint64, k kind, body []byte) {
+			if k != kindStuck && k != kindReport {
+				return
+			}
+			if other, ok := parseMessage[stuck](body); ok && other.Name == name {
+				last = other
+			}
+		})
+		switch {
+		case err != nil:
+			return err
+		case last.Waits && last.Since >= end.afterCorrection:
+			writer := log.NewWriter()
+			defer writer.Close()
+			_, err := writer.Append(ctx, client.Batch{Entries: [][]byte{encodeMessage(kindSaved, saved{Vouched: name})}})
+			return err
+		case time.Since(began) >= vouchPatience || !sleep.For(ctx, pollInterval):
+			return fmt.Errorf("no replica named %q is waiting at lost entries, or is waited for; those that wait log the names", name)
 		}
-	})
-	if err != nil {
-		return err
-	} else if !waits {
-		return fmt.Errorf("no replica named %q is waiting at lost entries; one that is logs its name", name)
 	}
-	_, err = log.Append(ctx, encodeMessage(kindSaved, saved{Vouched: name}))
-	return err
 }

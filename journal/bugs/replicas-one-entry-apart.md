@@ -9,7 +9,7 @@ DB9, a loss. **Fixed.**
   If two hold lost commands and neither can be confirmed, all wait, and log the `db vouch` that chooses one.
 - **Why they wait.** Take two states at different positions, without the commands between. Whichever has gone wrong since the last check, or neither, the replicas see the same.
   So any rule either can spread a wrong state or gives up acknowledged commands.
-  `TestChaos` came to such a wait once, with one replica inside the gap and one beyond it, and had no operator. It now vouches for a replica that still waits after 15 s.
+  `TestChaos` came to such a wait once, with one replica inside the gap and one beyond it, and had no operator. It now vouches, but only for the furthest, and only if a restart has cost that the commands which the next lacks.
 - **Tests.** All of `replica/gap_apart_test.go`, such as `TestAWrongReplicaThatStoppedFurthestAndRestartedDoesNotSpreadItsState` and `TestReplicasThatCannotCompareTheirStatesWaitForTheOperator`.
 - **Attack.** Two earlier fixes let the furthest replica save its state unconfirmed, as a last resort. A replica that had gone wrong and stopped furthest gave its state to the others. That rule is gone.
 - **Attack.** A tester found that the furthest replica's commands were dropped if it came 5 to 10 s after the others: up to 71 acknowledged puts. The others had saved a snapshot by then, and so asked for no more.

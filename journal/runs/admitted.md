@@ -84,5 +84,4 @@ Nobody has yet traced these, or shown that they are no bugs. They have no marked
 - **Partial faults.** A member whose etcd ports alone are cut keeps its seat (2.11), though [its logs now move](../bugs/sequencer-without-store.md). A node that reaches neither the sequencer nor the store reads nothing (2.12). A sequencer that is slow only to receive stays (2.15). A starved store once answered nothing for a minute (2.17).
 - **Read in the latest fixes.**
   More than eight followers that are far behind may not catch up on a very busy machine.
-  A lone database replica beyond a gap cannot be vouched for, so what only it holds is given up.
 - **Seen once, on a swamped machine.** With every sync at 250 ms, the recorder's appends waited 11 s. A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the second check](promises-again.md#what-nothing-reached).

@@ -1,0 +1,234 @@
+package replica_test
+
+// No correction takes a command from a replica that may still have it, unless the operator says so.
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/replica"
+)
+
+func newFragileWithStore(t *testing.T) *fragile {
+	return newFragile(t, replica.Config{Snapshots: blob.Directory(t.TempDir()), RecoveryDelay: time.Second})
+}
+
+// startLater starts a replica that will wait at a gap. The function that it returns waits until that serves.
+func (db *fragile) startLater(name string, d *disk) func() member {
+	var m member
+	var err error
+	var starting sync.WaitGroup
+	starting.Go(func() { m, err = db.tryDisk(name, d) })
+	db.Cleanup(starting.Wait)
+	return func() member {
+		starting.Wait()
+		require.NoError(db, err)
+		db.awaitServing(m)
+		return m
+	}
+}
+
+// awaitWaiting follows the log until a replica, or any if the name is empty, says that it waits for the operator.
+func (db *fragile) awaitWaiting(name string) {
+	db.Helper()
+	for e, err := range db.config.Log.Read(db.ctx, client.From(db.tail()), client.Follow()) {
+		require.NoError(db, err)
+		require.False(db, bytes.HasPrefix(e.Data, []byte("\xffSR\x05")), "a replica has given commands up: %s", e.Data)
+		if bytes.Contains(e.Data, []byte(`"Waits":true`)) && bytes.Contains(e.Data, fmt.Appendf(nil, `"Name":"%s`, name)) {
+			return
+		}
+	}
+}
+
+func (db *fragile) vouchFor(name string) {
+	db.Helper()
+	db.await("it can be vouched for", func() bool { return replica.Vouch(db.ctx, db.config.Log, name) == nil })
+}
+
+// addLarge proposes a command that is too large to be kept through a restart.
+func (m member) addLarge() {
+	_, err := m.Propose(m.db.ctx, make([]byte, 64<<10))
+	require.NoError(m.db, err)
+}
+
+func TestALoneReplicaBeyondAGapPassesOnWhatOnlyItHolds(t *testing.T) {
+	t.Parallel()
+	db := newFragileWithStore(t)
+	lone := db.startAs("lone", new(tally))
+	passALoss(db, lone)
+	fresh := db.start(new(tally))
+	db.awaitServing(lone, fresh)
+	db.requireAlike(7, lone, fresh)
+}
+
+func TestTheOperatorCanChooseALoneReplicaBeyondAGap(t *testing.T) {
+	t.Parallel()
+	db, d := newFragileWithStore(t), &disk{tally: new(tally)}
+	lone := db.startDisk("lone", d)
+	db.expose()
+	lone.addLarge()
+	db.secure()
+	lone.add(1)
+	lone.Close()
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3")
+
+	fresh := db.startLater("fresh", &disk{tally: new(tally)})
+	db.awaitWaiting("fresh") // while the other is down
+	lone = db.startDisk("lone", d)
+	db.awaitWaiting("lone")
+	require.Zero(t, db.snapshotCount(), "nobody has confirmed its state")
+	_, err := db.config.Log.Append(db.ctx, make([][]byte, 1000)...) // It serves, and so its last word is soon buried.
+	require.NoError(t, err)
+	db.vouchFor("lone")
+	db.requireAlike(2, fresh(), lone)
+}
+
+func TestALoneReplicaInsideAGapWaits(t *testing.T) {
+	t.Parallel()
+	for way, goOn := range map[string]func(*fragile){
+		"for the operator":    func(db *fragile) { db.vouchFor("lone") },
+		"for another replica": func(db *fragile) { db.start(new(tally)) },
+	} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			db := newFragileWithStore(t)
+			lone := db.startAs("lone", new(tally))
+			db.expose()
+			lone.add(3)
+			db.lose()
+			db.awaitWaiting("lone")
+			goOn(db)
+			db.awaitServing(lone)
+			db.requireAlike(3, lone, db.start(new(tally)))
+		})
+	}
+}
+
+func TestReplicasThatAgreeWaitForAFurtherOneHoweverLate(t *testing.T) {
+	t.Parallel()
+	for name, tooFar := range map[string]bool{"it passes its commands on": false, "it is vouched for": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			db := newFragileWithStore(t)
+			disks := map[string]*disk{"a": {tally: new(tally)}, "b": {tally: new(tally)}, "late": {tally: new(tally)}}
+			a, b, late := db.startDisk("a", disks["a"]), db.startDisk("b", disks["b"]), db.startDisk("late", disks["late"])
+			db.expose()
+			db.await("they know of each other", func() bool { a.add(1); return a.Supporters() == 3 })
+			a.add(1)
+			count := b.count()
+			a.Close()
+			b.Close()
+			if tooFar {
+				late.addLarge()
+			} else {
+				late.add(1)
+			}
+			late.Close()
+			db.lose()
+
+			first, second := db.startLater("a", disks["a"]), db.startLater("b", disks["b"])
+			db.awaitWaiting("a")
+			third := db.startLater("late", disks["late"])
+			if tooFar {
+				db.vouchFor("late")
+			}
+			db.requireAlike(count+1, first(), second(), third())
+		})
+	}
+}
+
+func TestTheOperatorCanGoOnWithoutAReplicaThatIsGone(t *testing.T) {
+	t.Parallel()
+	db := newFragileWithStore(t)
+	a, b, gone := db.startAs("a", new(tally)), db.startAs("b", new(tally)), db.startAs("gone", new(tally))
+	db.expose()
+	db.await("they know of each other", func() bool { a.add(1); return a.Supporters() == 3 })
+	count := b.count()
+	gone.Close()
+	db.lose()
+	db.awaitWaiting("a")
+	require.ErrorContains(t, replica.Vouch(db.ctx, db.config.Log, "gone"), "no replica")
+	db.vouchFor("b")
+	db.awaitServing(a, b)
+	db.requireAlike(count, a, b)
+	require.ErrorContains(t, replica.Vouch(db.ctx, db.config.Log, "a"), "no replica", "it has waited, but no longer does")
+}
+
+func TestTheOperatorCannotChooseAReplicaThatStillListensForOthers(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{Snapshots: blob.Directory(t.TempDir()), RecoveryDelay: time.Hour})
+	lone := db.startAs("lone", new(tally))
+	db.expose()
+	lone.add(3)
+	db.lose()
+	db.await("it has said that it is stuck", func() bool {
+		for e, err := range db.config.Log.Read(db.ctx, client.From(db.tail()-2)) {
+			if err == nil && bytes.HasPrefix(e.Data, []byte("\xffSR\x06")) {
+				return true
+			}
+		}
+		return false
+	})
+	tail := db.tail()
+	require.ErrorContains(t, replica.Vouch(db.ctx, db.config.Log, "lone"), "no replica")
+	require.Equal(t, tail, db.tail())
+}
+
+func TestReplicasThatWereTiedBeforeALossCanBeVouchedFor(t *testing.T) {
+	t.Parallel()
+	for where, beyond := range map[string]bool{"inside the gap": false, "beyond it": true} {
+		t.Run(where, func(t *testing.T) {
+			t.Parallel()
+			db := newFragileWithStore(t)
+			d := &disk{tally: new(tally)}
+			right, wrong := db.startDisk("right", d), db.startAs("wrong", fullAt(2))
+			db.expose()
+			right.addLarge()
+			right.add(2)
+			db.await("they are tied", func() bool { return right.Status().Disputed && wrong.Status().Disputed })
+			right.add(1)
+			if beyond {
+				db.secure()
+				right.add(1)
+				wrong.Close()
+			}
+			count := right.count()
+			right.Close()
+			db.lose()
+			db.nodes.Restart("n1", "n2", "n3")
+
+			restarted, fresh := db.startLater("right", d), db.startLater("fresh", &disk{tally: new(tally)})
+			db.awaitWaiting("right")
+			db.vouchFor("right")
+			require.Equal(t, count, restarted().count())
+			require.Equal(t, count, fresh().count())
+		})
+	}
+}
+
+func TestAReplicaThatStartsFromASnapshotInsideTheGapWaitsForThoseThatWroteIt(t *testing.T) {
+	t.Parallel()
+	db, d := newFragileWithStore(t), &disk{tally: new(tally)}
+	a, late := db.startAs("a", new(tally)), db.startDisk("late", d)
+	db.expose()
+	db.await("they know of each other", func() bool { a.add(1); return a.Supporters() == 2 })
+	a.snapshot()
+	a.Close()
+	late.add(2)
+	count := late.count()
+	late.Close()
+	db.lose()
+
+	first := db.startLater("a", &disk{tally: new(tally)})
+	db.awaitWaiting("a")
+	second := db.startLater("late", d)
+	db.requireAlike(count, first(), second())
+}
