@@ -108,6 +108,7 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	config.ProgressInterval = cmp.Or(config.ProgressInterval, DefaultProgressInterval)
 	config.QuotaBytes = cmp.Or(config.QuotaBytes, DefaultQuotaBytes)
 	config.LogTimeout = cmp.Or(config.LogTimeout, DefaultLogTimeout)
+	config.Replica.CommandVersion = commandVersion
 	config.MaxRequestBytes = cmp.Or(config.MaxRequestBytes, DefaultMaxRequestBytes)
 	if config.MaxRequestBytes > LargestRequestBytes {
 		return nil, fmt.Errorf("a request can be at most %d MiB", LargestRequestBytes>>20)

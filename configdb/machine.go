@@ -21,7 +21,7 @@ import (
 
 // A command is one of these bytes, and then etcd's own request, already validated.
 // That of opExpire is a list of terms: a lease and a position, 8 bytes each. For
-// opPart, opRun and opImport see large.go.
+// opPart, opRun and opImport see large.go, and for opWithin quota.go.
 type op byte
 
 const (
@@ -38,9 +38,13 @@ const (
 	opImport
 	opAddMember
 	opRemoveMember
+	opWithin
 	// opUnknown and above come from a later version.
 	opUnknown
 )
+
+// commandVersion is raised with each new op. At 1 came opWithin.
+const commandVersion = 1
 
 type result struct {
 	response response
@@ -85,19 +89,25 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 	}
 	defer m.writes.End()
 	for c := range batch.Commands() {
-		if len(c.Data) > 0 && op(c.Data[0]) >= opUnknown {
-			return fmt.Errorf("its operation is number %d, which needs a newer version", c.Data[0])
+		condition, command := cutCondition(c.Data)
+		if len(command) > 0 && op(command[0]) >= opUnknown {
+			return fmt.Errorf("its operation is number %d, which needs a newer version", command[0])
 		}
-		c.Result = m.apply(c)
+		if m.hasRoom(condition) {
+			c.Result = m.apply(c, command)
+		} else {
+			c.Result = m.refuse(command)
+		}
 	}
 	return nil
 }
 
-func (m *machine) apply(c *replica.Command[result]) result {
-	if len(c.Data) == 0 {
+// apply runs what an entry's command comes to, once that is unwrapped or put together.
+func (m *machine) apply(c *replica.Command[result], command []byte) result {
+	if len(command) == 0 {
 		return result{err: errMalformed}
 	}
-	op, body := op(c.Data[0]), c.Data[1:]
+	op, body := op(command[0]), command[1:]
 	if op != opPut && op != opDeleteRange && op != opTxn {
 		m.writes.End()
 	}
@@ -132,7 +142,7 @@ func (m *machine) apply(c *replica.Command[result]) result {
 		}
 	case opRun:
 		if request, ok := m.assemble(body); ok {
-			return m.apply(&replica.Command[result]{Position: c.Position, Time: c.Time, Data: request, Awaited: c.Awaited})
+			return m.apply(c, request)
 		}
 		return result{err: errPartsMissing}
 	case opImport:
@@ -200,20 +210,28 @@ func propose[Response response](ctx context.Context, db *DB, op op, req proto.Me
 
 // admit appends a request's command to a buffer, unless there is no room for the request.
 func (db *DB) admit(buffer []byte, op op, req proto.Message) ([]byte, error) {
-	command, err := proto.MarshalOptions{}.MarshalAppend(append(buffer, byte(op)), req)
-	switch size := len(command); {
-	case err != nil:
+	size := 1 + proto.Size(req)
+	switch {
 	case size > db.config.MaxRequestBytes:
-		err = rpctypes.ErrGRPCRequestTooLarge
-	case grows(req) && !db.quota.admit(int64(size)):
-		err = rpctypes.ErrGRPCNoSpace
+		return buffer, rpctypes.ErrGRPCRequestTooLarge
+	case !grows(req):
+	case !db.quota.admit(int64(size)):
+		return buffer, rpctypes.ErrGRPCNoSpace
+	case db.replica.AllUpgraded():
+		buffer = appendNumbers(append(buffer, byte(opWithin)), uint64(db.quota.limit-int64(size)))
 	}
-	return command, err
+	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(append(buffer, byte(op)), req)
 }
 
-func (db *DB) submit(ctx context.Context, command []byte) (result, error) {
+func (db *DB) submit(ctx context.Context, command []byte) (r result, err error) {
 	if len(command) > replica.MaxCommand {
-		return db.proposeLarge(ctx, bytes.NewReader(command))
+		r, err = db.proposeLarge(ctx, command)
+	} else {
+		r, err = db.replica.Propose(ctx, command)
 	}
-	return db.replica.Propose(ctx, command)
+	if errors.Is(r.err, rpctypes.ErrGRPCNoSpace) {
+		db.measure()
+		db.quota.refusedAt.Store(db.quota.used.Load())
+	}
+	return r, err
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -38,6 +39,8 @@ type report struct {
 	Outvoted bool `json:",omitempty"`
 	// Named says that the name was given, and so outlasts a restart.
 	Named bool `json:",omitempty"`
+	// Commands is its [Config.CommandVersion].
+	Commands uint64 `json:",omitempty"`
 }
 
 func (c *check) outvoted() bool { return c != nil && c.Against > c.For }
@@ -95,6 +98,13 @@ func (cs checks) essential() checks {
 	return recent
 }
 
+// forgetClosed drops the replicas whose last report, at the given position, is on a check that is no longer open.
+func (cs checks) forgetClosed(reported map[string]uint64) {
+	if len(cs) == openChecks { // The first may be an old dispute.
+		maps.DeleteFunc(reported, func(_ string, position uint64) bool { return position < cs[1].Position })
+	}
+}
+
 // turnout is the most replicas that any open check has counted.
 func (cs checks) turnout() (most int) {
 	for _, c := range cs {
@@ -106,7 +116,7 @@ func (cs checks) turnout() (most int) {
 func (r *Replica[R]) checksum() uint64 { return fold(r.History, r.digest.Sum) }
 
 func (r *Replica[R]) ownReport() report {
-	return report{r.Position, r.checksum(), r.digest.Version, r.config.Name, r.proposals.proposer, r.Checks.dispute().outvoted(), r.named}
+	return report{r.Position, r.checksum(), r.digest.Version, r.config.Name, r.proposals.proposer, r.Checks.dispute().outvoted(), r.named, r.config.CommandVersion}
 }
 
 // openCheck takes part in the check whose entry has just been passed.
@@ -123,6 +133,7 @@ func (r *Replica[R]) openCheck() {
 // count adds a report to its check, and acts on the verdict. The lock is held for writing.
 func (r *Replica[R]) count(other report) {
 	r.notePeer(other)
+	r.noteVersion(other)
 	c := r.countIn(r.Checks, other)
 	if c == nil {
 		return

@@ -80,9 +80,7 @@ func (r *Replica[R]) notePeer(other report) {
 	if other.Named && other.Name != r.config.Name {
 		r.Peers[other.Name] = other.Position
 	}
-	if len(r.Checks) == openChecks { // The first may be an old dispute.
-		maps.DeleteFunc(r.Peers, func(_ string, position uint64) bool { return position < r.Checks[1].Position })
-	}
+	r.Checks.forgetClosed(r.Peers)
 }
 
 // rollName is the object in the store that names the replicas as of the last snapshot. If that lies

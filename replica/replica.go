@@ -43,6 +43,8 @@ type Config struct {
 	// It is off because a state that has gone wrong would then be saved with nobody to contradict it. Set it only if there will be
 	// no second replica. No gain in speed was measured. See journal/outvoting.md.
 	SingleReplica bool
+	// CommandVersion is raised when the machine learns a new command. See [Replica.AllUpgraded].
+	CommandVersion uint64
 
 	// Snapshots is where snapshots are kept, apart from any other database's.
 	// Replicas that share a store take turns to write them. Without one, a replica
@@ -111,7 +113,8 @@ type Replica[R any] struct {
 	ownTurn atomic.Uint64
 	hashed  hashedFiles
 	// vouched says that an operator's word confirms the next snapshot.
-	vouched atomic.Bool
+	vouched  atomic.Bool
+	anyOlder atomic.Bool
 	// catchingUp counts the start and the restore, while they are under way.
 	catchingUp atomic.Int32
 	// beforeRestore is the status while a restore holds the lock, which may be for hours.
@@ -135,6 +138,8 @@ type Replica[R any] struct {
 	checked   time.Time
 	diverged  map[string]uint64
 	turn      turn
+	// older has the position of the last report of each replica that knows fewer commands.
+	older map[string]uint64
 	// behind has when each replica that is catching up last said so.
 	behind   map[string]time.Time
 	restores int
@@ -179,7 +184,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	r := &Replica[R]{
 		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
 		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
-		behind: map[string]time.Time{}, damaged: map[string]bool{}, named: named,
+		behind: map[string]time.Time{}, damaged: map[string]bool{}, older: map[string]uint64{}, named: named,
 	}
 	r.Peers = map[string]uint64{}
 	r.proposals.init()
