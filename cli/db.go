@@ -176,7 +176,7 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	defer web.Close()
 	forHTTP, forGRPC, split := identity.Split(connections.Listen(listener, false))
 	go func() { failed <- server.Serve(forGRPC) }()
-	go func() { failed <- web.Serve(forHTTP) }()
+	go func() { failed <- web.Serve(configdb.HTTPListener(forHTTP)) }()
 	go func() { failed <- split() }()
 	logger.Info("serving", "listen", listener.Addr(), "position", db.Status().Position)
 	select {

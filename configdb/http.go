@@ -20,6 +20,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/switchyard-log/switchyard/internal/transport/ping"
 )
 
 // NewHandler returns etcd's HTTP endpoints: /health, /readyz, /livez, /version,
@@ -55,6 +57,10 @@ func (db *DB) NewHandler(opts ...grpc.ServerOption) (http.Handler, error) {
 	return mux, nil
 }
 
+// HTTPListener is to [DB.NewHandler] what [Creds] is to the gRPC server. Its connections must speak
+// only HTTP/1, with any TLS beneath it.
+func HTTPListener(l net.Listener) net.Listener { return ping.Listen(l) }
+
 func writeJSON(w http.ResponseWriter, code int, body any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(code)
@@ -65,6 +71,7 @@ func (db *DB) newGateway(opts []grpc.ServerOption) (http.Handler, error) {
 	listener := bufconn.Listen(256 << 10)
 	conn, err := grpc.NewClient("passthrough:gateway",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }),
+		grpc.WithUnaryInterceptor(ping.Forward),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	if err != nil {
 		return nil, err

@@ -81,6 +81,9 @@ func (c *conn) Write(p []byte) (int, error) {
 	return secured.Write(p)
 }
 
+// NetConn returns the connection beneath TLS.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 // CloseWrite lets an HTTP server end its answer to a request that it will not read.
 func (c *conn) CloseWrite() error {
 	secured, err := c.secured()

@@ -53,6 +53,8 @@ func Shown(connection net.Conn) *x509.Certificate {
 		if secured, err := c.secured(); err == nil && len(secured.ConnectionState().VerifiedChains) > 0 {
 			return secured.ConnectionState().VerifiedChains[0][0]
 		}
+	} else if wrapper, ok := connection.(interface{ NetConn() net.Conn }); ok {
+		return Shown(wrapper.NetConn())
 	}
 	return nil
 }

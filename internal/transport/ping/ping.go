@@ -23,8 +23,11 @@ func Credentials(handshake credentials.TransportCredentials) credentials.Transpo
 }
 
 // Caller returns nil if a call had not been given up when it was asked. The call's
-// connection must be TCP, and come from [Credentials]. Otherwise it goes by what the server has heard so far.
+// connection must be TCP, and come from [Credentials] or [Listen]. Otherwise it goes by what the server has heard so far.
 func Caller(call context.Context) error {
+	if err := pingForwarded(call); err != nil {
+		return err
+	}
 	if p, ok := peer.FromContext(call); ok {
 		if found, ok := open.Load(p.Addr); ok {
 			c, answered := found.(*conn), make(chan struct{})
@@ -40,6 +43,7 @@ func Caller(call context.Context) error {
 }
 
 // open has the connections by the pointer to their remote address, which gRPC gives to their calls.
+// Those of HTTP/1 go by the pointer to their local address, and by the name of a call that is being forwarded.
 var open sync.Map
 
 type pingable struct {

@@ -45,3 +45,15 @@ func Traffic(socket syscall.RawConn) (read, written int64, known bool) {
 	})
 	return read, written, known
 }
+
+// Unacknowledged returns how many of the bytes written to a connection its peer has yet to acknowledge.
+func Unacknowledged(conn *net.TCPConn) (bytes int, connected bool) {
+	if socket, err := conn.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) { // It fails only if the connection is closed.
+			bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+			_, err := unix.Getpeername(int(fd)) // A reset leaves no peer.
+			connected = err == nil
+		})
+	}
+	return bytes, connected
+}

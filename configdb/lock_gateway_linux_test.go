@@ -1,0 +1,87 @@
+package configdb_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/configdb"
+)
+
+// A slowNetwork delivers the requests that ask for it only once it is released, and never the news that their callers have gone.
+type slowNetwork struct {
+	net.Listener
+	held, released chan struct{}
+}
+
+type slowConn struct {
+	net.Conn
+	network *slowNetwork
+	slow    bool
+}
+
+func (n *slowNetwork) Accept() (net.Conn, error) {
+	conn, err := n.Listener.Accept()
+	return &slowConn{Conn: conn, network: n}, err
+}
+
+func (c *slowConn) NetConn() net.Conn { return c.Conn }
+
+func (c *slowConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if bytes.Contains(p[:n], []byte("Slow: yes")) {
+		c.slow = true
+		c.network.held <- struct{}{}
+		<-c.network.released
+	} else if c.slow && err != nil {
+		c.slow = false
+		<-c.network.held
+	}
+	return n, err
+}
+
+func TestAnUnlockInJSONThatTheNetworkHoldsUpSparesTheNextLock(t *testing.T) {
+	t.Parallel()
+	db, endpoint := serveDB(t, newLog(t, startCluster(t)), configdb.Config{LogTimeout: testTimeout})
+	handler, handled := must(db.NewHandler())(t), make(chan struct{}, 1)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if handler.ServeHTTP(w, req); req.Header.Get("Slow") != "" {
+			handled <- struct{}{}
+		}
+	}))
+	network := &slowNetwork{server.Listener, make(chan struct{}), make(chan struct{})}
+	server.Listener = configdb.HTTPListener(network)
+	server.Start()
+	defer server.Close()
+	defer close(network.held)
+
+	s := newSession(t, endpoint)
+	for path, take := range map[string]locker{"/v3/lock/unlock": byLockService, "/v3/kv/deleterange": byMutexRecipe} {
+		key, _ := take(t, s)
+		body := fmt.Sprintf(`{"key": %q}`, base64.StdEncoding.EncodeToString([]byte(key)))
+		caller := must(net.Dial("tcp", server.Listener.Addr().String()))(t)
+		must(fmt.Fprintf(caller, "POST %s HTTP/1.1\r\nHost: db\r\nSlow: yes\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body))(t)
+		<-network.held
+		caller.Close()
+		take(t, s)
+		network.released <- struct{}{}
+		<-handled
+		require.True(t, holds(t, s, key), "the lock is free, though its holder has not unlocked it")
+		network.held <- struct{}{}
+
+		// A caller that waits sees an ordinary response, and can use its connection again.
+		resp := must(server.Client().Post(server.URL+path, "application/json", strings.NewReader(body)))(t)
+		answer := must(io.ReadAll(resp.Body))(t)
+		require.NoError(t, resp.Body.Close())
+		require.Equal(t, http.StatusOK, resp.StatusCode, "%s", answer)
+		require.False(t, holds(t, s, key))
+	}
+}
