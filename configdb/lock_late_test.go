@@ -119,3 +119,29 @@ func TestAHoldersSecondLockCallThatIsGivenUpFreesNothing(t *testing.T) {
 	s.settle()
 	s.requireHeld(string(held.Key))
 }
+
+// The recipes do not clean up after their first transaction.
+func TestARecipesLockThatLandsAfterTheUnlockLeavesTheLockFree(t *testing.T) {
+	t.Parallel()
+	for name, take := range map[string]recipe{"mutex": byMutex, "election": byElection} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newLockScene(t)
+			caller := s.lease()
+			key, doomed := fmt.Sprintf("door/%x", caller), s.session(s.doomed, caller)
+			s.holdAppends()
+			for range 2 {
+				soon, cancel := context.WithTimeout(s.ctx, 500*time.Millisecond)
+				require.Error(t, take(soon, doomed))
+				cancel()
+			}
+			require.NoError(t, take(testContext(t), s.session(s.healthy, caller)))
+			must(s.healthy.Delete(testContext(t), key))(t)
+			if name == "election" { // That removes every trace of the key.
+				must(s.healthy.Compact(testContext(t), must(s.healthy.Put(testContext(t), "other", ""))(t).Header.Revision))(t)
+			}
+			s.settle()
+			require.Empty(t, must(s.healthy.Get(testContext(t), key))(t).Kvs, "nobody holds the lock, and nobody can get it")
+		})
+	}
+}

@@ -3,6 +3,7 @@ package configdb
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 
@@ -45,13 +46,38 @@ func takenKey(req *pb.TxnRequest) []byte {
 }
 
 // take runs such a transaction, and puts the key as it is if it is there.
+//
+// Suppose that it lands after its caller has given up, has taken the lock elsewhere, and has unlocked it. It would
+// make a key that nobody deletes. So it is void if the key has been put or deleted since the caller was last known to wait.
+// No comparison sees a deletion, hence opTake: a transaction whose last comparison says that instead.
 func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	again := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, IgnoreValue: true, IgnoreLease: true}}}
-	resp, err := propose[*pb.TxnResponse](ctx, db, opTxn, &pb.TxnRequest{Compare: req.Compare, Success: req.Success, Failure: append([]*pb.RequestOp{again}, req.Failure...)})
-	if err == nil && !resp.Succeeded {
-		resp.Responses = resp.Responses[1:]
+	for {
+		op, txn := opTxn, &pb.TxnRequest{Compare: req.Compare, Success: req.Success, Failure: append([]*pb.RequestOp{again}, req.Failure...)}
+		if db.replica.AllUpgraded() {
+			op, txn.Compare = opTake, []*pb.Compare{req.Compare[0], notPutAfter(key, db.store.Stats().Revision)}
+		}
+		if err := ping.Caller(ctx); err != nil {
+			return nil, etcdError(err)
+		}
+		resp, err := propose[*pb.TxnResponse](ctx, db, op, txn)
+		if errors.Is(err, errLookAgain) {
+			continue
+		} else if err == nil && !resp.Succeeded {
+			resp.Responses = resp.Responses[1:]
+		}
+		return resp, err
 	}
-	return resp, err
+}
+
+func (m *machine) take(req *pb.TxnRequest, answer bool) (response, error) {
+	if len(req.Compare) != 2 {
+		return nil, errMalformed
+	} else if !m.store.UnchangedFrom(req.Compare[1].Key, req.Compare[1].GetModRevision()) {
+		return nil, errLookAgain
+	}
+	req.Compare = req.Compare[:1]
+	return m.writes.Txn(req, answer)
 }
 
 // lockKeyAt returns the revision at the log's tail if a request deletes a lock's key, and otherwise 0.

@@ -21,7 +21,7 @@ import (
 
 // A command is one of these bytes, and then etcd's own request, already validated.
 // That of opExpire is a list of terms: a lease and a position, 8 bytes each. For
-// opPart, opRun and opImport see large.go, and for opWithin quota.go.
+// opPart, opRun and opImport see large.go, for opWithin quota.go, and for opTake lockkeys.go.
 type op byte
 
 const (
@@ -39,11 +39,12 @@ const (
 	opAddMember
 	opRemoveMember
 	opWithin
+	opTake
 	// opUnknown and above come from a later version.
 	opUnknown
 )
 
-// commandVersion is raised with each new op. At 1 came opWithin.
+// commandVersion is raised with each new op. At 1 came opWithin and opTake.
 const commandVersion = 1
 
 type result struct {
@@ -118,6 +119,8 @@ func (m *machine) apply(c *replica.Command[result], command []byte) result {
 		return run(body, decode, func(req *pb.DeleteRangeRequest) (response, error) { return m.writes.DeleteRange(req, c.Awaited), nil })
 	case opTxn:
 		return run(body, m.decoder.txn, func(req *pb.TxnRequest) (response, error) { return m.writes.Txn(req, c.Awaited) })
+	case opTake:
+		return run(body, decode, func(req *pb.TxnRequest) (response, error) { return m.take(req, c.Awaited) })
 	case opCompact:
 		return run(body, decode, func(req *pb.CompactionRequest) (response, error) { return m.store.Compact(req.Revision) })
 	case opGrant:

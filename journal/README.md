@@ -225,6 +225,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A lock has two holders after a cut mends](bugs/lock-two-holders.md) | DB5, a wrong answer | Fixed |
 | [A lock of etcd's client recipes has two holders after a cut mends](bugs/client-recipe-frees-lock.md) | Found beside DB5, a wrong answer | **Partly fixed** |
 | [After two `Lock` calls were given up at a cut-off replica, nobody can get the lock](bugs/lock-nobody-holds.md) | Found later, a hang | Fixed |
+| [A client recipe's lock comes back after its unlock, and nobody holds it](bugs/recipe-lock-nobody-holds.md) | Found by a tester of the clients, a hang | Fixed |
 | [A policy that limits cursors trims a database's log past its newest snapshot](bugs/trim-passes-snapshot.md) | DB8, a loss | Fixed |
 | [A rehearsal's snapshot stops the live database, or silently replaces it](bugs/rehearsal-snapshots.md) | DB2, a loss, a wrong answer and a crash | Fixed |
 | [Healthy replicas take acknowledged writes back, long after a loss that they had passed](bugs/writes-beyond-gap-taken-back.md) | DB4, a loss | Fixed |

@@ -122,6 +122,15 @@ func (s *state) stats() Stats {
 
 func (s *state) liveSize() int64 { return s.liveBytes + recordOverhead*s.liveKeys }
 
+// UnchangedFrom reports whether a key is known not to have been put or deleted at a revision or after it. All
+// replicas say the same, since it goes only by history that none can have pruned.
+func (s *Store) UnchangedFrom(key []byte, revision int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r := s.records[string(key)]
+	return revision > s.compacted && (r == nil || r.versions[len(r.versions)-1].modified < revision)
+}
+
 // Watches counts the watches.
 func (s *Store) Watches() int64 {
 	s.mu.RLock()
