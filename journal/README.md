@@ -209,6 +209,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [An HTTP reader that resumed was given the entries of the next log of the name](bugs/http-resume-in-next-log.md) | CLT8, a wrong answer | Fixed |
 | [A trim that was withdrawn at the wrong moment refused cursors at entries that stayed](bugs/withdrawn-trim-refuses-cursor.md) | Found in a review, a wrong answer | Fixed |
 | [A late swap silently undoes one that was confirmed](bugs/late-swap-undoes-swap.md) | CORE7, a wrong answer | Fixed |
+| [A swap that was given up undoes a later one](bugs/given-up-swap-undoes-later.md) | Found by a tester of the clients, a wrong answer | Fixed |
 | [`archive` and `migrate` report success when another command has replaced their move](bugs/move-reports-anothers-success.md) | Found by a tester, a wrong answer | Fixed |
 | [Of two `log policy` commands at once, one undoes the other](bugs/policy-update-lost.md) | Found by a tester, a loss | Fixed |
 | [An accepted loss forgets a fence that was raised before the lost positions](bugs/loss-forgets-fence.md) | CORE8, a wrong answer | Fixed |

@@ -34,15 +34,13 @@ const (
 	SwapChange   ChangeKind = "swap"
 	MoveChange   ChangeKind = "move"
 	LossChange   ChangeKind = "loss"
+	// Migration is both a swap and a move.
+	Migration ChangeKind = "migrate"
 	// CursorChange needs no mark, since each cursor has a key of its own.
 	CursorChange  ChangeKind = "cursor"
 	Retirement    ChangeKind = "retire"
 	ArchiveChange ChangeKind = "archives"
 )
-
-// firstSwap is the mark of a first attempt at a swap. Swaps queue, and each would send all those behind it back to
-// their clients, so it stops only retries. The chain may have forgotten that it has met their request.
-const firstSwap ChangeKind = "first-swap"
 
 // withdrawal is the mark of any change that lowers a log's trim target. See [Store.RaiseFloor].
 const withdrawal ChangeKind = "withdrawal"
@@ -76,14 +74,23 @@ func (a *Attempt) prefix() string {
 	return markPrefix + "logs/" + a.Name + "/"
 }
 
-func (a *Attempt) mark() Pair {
-	key := a.prefix() + string(a.Kind)
-	if a.absent {
-		key = refusalKey(a.Name)
-	} else if a.Kind == SwapChange && !a.retried() {
-		key = a.prefix() + string(firstSwap)
+// keys are those of the marks of the attempt's kind.
+func (a *Attempt) keys() []Pair {
+	if a.Kind == Migration {
+		return []Pair{{Key: a.prefix() + string(MoveChange)}, {Key: a.prefix() + string(SwapChange)}}
 	}
-	return Pair{Key: key, Value: []byte{'0' + format}}
+	return []Pair{{Key: a.prefix() + string(a.Kind)}}
+}
+
+func (a *Attempt) marks() []Pair {
+	marks := a.keys()
+	if a.absent {
+		marks[0].Key = refusalKey(a.Name)
+	}
+	for i := range marks {
+		marks[i].Value = []byte{'0' + format}
+	}
+	return marks
 }
 
 // refusalKey is the mark of a creation that made no log. All names share 256 of them, so that they cannot fill the store.
@@ -93,7 +100,7 @@ func refusalKey(name string) string {
 
 // obsoleteMarks deletes the marks that a deleted log does not need, since the next one's making stands for them all.
 func obsoleteMarks(name string) (pairs []Pair) {
-	for _, kind := range []ChangeKind{TrimChange, PolicyChange, SwapChange, firstSwap, MoveChange, LossChange, withdrawal} {
+	for _, kind := range []ChangeKind{TrimChange, PolicyChange, SwapChange, MoveChange, LossChange, withdrawal} {
 		pairs = append(pairs, Pair{Key: (&Attempt{Name: name}).prefix() + string(kind)})
 	}
 	return pairs
@@ -220,10 +227,8 @@ func (s *Store) unmarked(t *loop.Task, a *Attempt) ([]Pair, error) {
 		return nil, errStale
 	}
 	// The mark of a log's creation keeps every attempt from the next log of the name.
-	conditions := []Pair{{Key: a.prefix() + string(a.Kind)}, {Key: a.prefix() + string(Creation)}}
-	if a.Kind == SwapChange && a.retried() {
-		conditions = append(conditions, Pair{Key: a.prefix() + string(firstSwap)})
-	} else if a.Kind == Creation {
+	conditions := append(a.keys(), Pair{Key: a.prefix() + string(Creation)})
+	if a.Kind == Creation {
 		conditions[0].Key = refusalKey(a.Name)
 		refusals, _, err := s.kv.Range(t, conditions[0].Key, 0)
 		if err != nil {
@@ -254,7 +259,7 @@ func (s *Store) commit(t *loop.Task, txn Txn) (Revision, error) {
 	txn.If = append(txn.If, conditions...)
 	marks := a != nil && a.leavesMark()
 	if marks {
-		txn.Then = append(txn.Then, a.mark())
+		txn.Then = append(txn.Then, a.marks()...)
 	}
 	revision, err := s.kv.Commit(t, txn)
 	if marks && err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
@@ -103,6 +104,39 @@ func TestAChangeWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
 	// Of two that race to make a log, the loser is told so.
 	loser := d.losingAnswer("CreateLog", func() { require.ErrorIs(t, create(d.losingAnswer("CreateLog", func() {}), "log"), client.ErrLogExists) })
 	require.ErrorIs(t, create(loser, "log"), client.ErrLogExists)
+}
+
+// A call is given up, and its only attempt reaches the node after another call has succeeded.
+func TestASwapOrMigrationThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
+	d := start(t)
+	changes := map[string]func(c *client.Client, log, protocol string) error{
+		"Swap": func(c *client.Client, log, protocol string) error {
+			return second(c.Log(log).Swap(d.ctx, &api.Layout{Protocol: protocol}))
+		},
+		"MoveSegments": func(c *client.Client, log, protocol string) error {
+			return c.Log(log).Migrate(d.ctx, protocol, client.Confirmed)
+		},
+	}
+	for early, giveUp := range changes {
+		for later, confirm := range changes {
+			var deliver func() error
+			hold := func(ctx context.Context, called string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+				if !strings.HasSuffix(called, "/"+early) {
+					return invoke(ctx, called, req, reply, conn, opts...)
+				}
+				deliver = func() error { return invoke(d.ctx, called, req, reply, conn, opts...) }
+				return client.ErrInvalid // The client does not try again.
+			}
+			slow, other, log := d.cluster.Client(client.WithDialOptions(grpc.WithUnaryInterceptor(hold))), d.cluster.Client(), early+"-"+later
+			require.NoError(t, other.CreateLog(d.ctx, log, nil))
+			require.Error(t, giveUp(slow, log, "striped"))
+			require.NoError(t, confirm(other, log, "quorum"))
+			assert.Equal(t, api.Error_STALE, api.AsError(deliver()).GetCode(), log)
+			chain, err := other.Log(log).Chain(d.ctx)
+			require.NoError(t, err)
+			assert.Equal(t, "quorum", chain.Layout.Protocol, log)
+		}
+	}
 }
 
 // dropFirstSegments trims a log of two entries until its chain has only the open segment.

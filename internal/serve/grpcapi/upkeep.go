@@ -27,7 +27,11 @@ func (s *Server) RetireNode(ctx context.Context, req *api.RetireNodeRequest) (*a
 
 // MoveSegments implements [api.AdminServer].
 func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest) (*api.MoveSegmentsResponse, error) {
-	return change(ctx, s, metastore.MoveChange, req.Log, req.Attempt, func(t *loop.Task) (*api.MoveSegmentsResponse, error) {
+	kind := metastore.MoveChange
+	if req.Before == nil && req.Protocol != "" && req.Protocol != api.ArchiveProtocol {
+		kind = metastore.Migration
+	}
+	return change(ctx, s, kind, req.Log, req.Attempt, func(t *loop.Task) (*api.MoveSegmentsResponse, error) {
 		if err := s.mayArchive(ctx, t, req.Log, req.Location, req.Mirror); err != nil {
 			return nil, err
 		}
