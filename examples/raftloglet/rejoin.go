@@ -13,8 +13,9 @@ import (
 )
 
 // Raft trusts a server's disk. One that is given an older copy has forgotten entries and votes, and cannot tell.
-// So at every start a server first asks the others how far they are: enough of them to include another member of
-// any majority that it was part of. It then takes no part in their terms' elections, or in any for a shorter log.
+// So at every start a server first asks the others how far they are. It then takes no part in their terms' elections,
+// or in any for a shorter log. It must hear from all: any may be a leader or a candidate that
+// has counted this server's word, and has yet to tell anybody else.
 
 // A standing is how far a server's disk has come.
 type standing struct {
@@ -54,7 +55,7 @@ func standingOf(store *raftboltdb.BoltStore, snapshots raft.SnapshotStore) (own 
 	return own, errors.Join(err, listErr, termErr)
 }
 
-// askOthers returns the furthest that enough of the other servers have come, once they have answered or ctx has ended.
+// askOthers returns the furthest that the other servers have come, once all have answered or ctx has ended.
 func askOthers(ctx context.Context, others []string) (furthest standing) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -69,8 +70,7 @@ func askOthers(ctx context.Context, others []string) (furthest standing) {
 			}
 		}()
 	}
-	majority := (len(others)+1)/2 + 1
-	for range min(len(others), len(others)-(majority-1)+1) {
+	for range others {
 		select {
 		case answer := <-answers:
 			furthest.include(answer)

@@ -6,8 +6,9 @@ DB11, a loss. **Fixed.**
   although two of three disks survived.
 - **Cause.** Every start bootstrapped a directory that had no state, and trusted one that had.
 - **Fix.** `Bootstrap`, or `raftd -bootstrap`, is a step of its own, which exits. A server refuses to start on a directory with no state. With state, it first asks
-  enough of the others how far they are to reach every majority that it was part of. It then votes neither in their terms nor for a shorter log.
+  all the others how far they are. It then votes neither in their terms nor for a shorter log.
 - **Tests.** `TestAServerWithAnEmptyDiskCostsNoAcknowledgedAppend` and `TestAServerWithAnOlderDiskCostsNoAcknowledgedAppend`, in `examples/raftloglet`.
 - **Attack.** The first fix only refused an empty disk. A server on an older copy of its disk still voted, and lost the same append.
-- **Cost.** One more step before the first start. Of three servers, one that starts while another is down waits for it, or for `raftd -vouch`.
+  Found in a review: of five servers it then asked only three, and could miss a leader that had counted its word for an entry which nobody else had yet: `TestAServerThatStartsHearsFromTheLeaderHoweverManyOthersAnswer`.
+- **Cost.** One more step before the first start. A server that starts while another is down waits for it, or for `raftd -vouch`.
   The example cannot replace a server that has lost its disk.
