@@ -40,8 +40,10 @@ The way back is 'etcdctl snapshot save' on any replica, and 'etcdutl snapshot re
 		log := cluster.Log(args[0])
 		reach, cancel := context.WithTimeoutCause(cmd.Context(), flags.timeout, errNoProgress)
 		defer cancel()
-		if _, err := log.Tail(reach); err != nil {
+		if bounds, err := log.Bounds(reach); err != nil {
 			return flags.explain(reach, err)
+		} else if bounds.LostTo > 0 { // This replica must have no say in what is given up.
+			return fmt.Errorf("log %q has lost entries; import into a new one", args[0])
 		}
 		db, err := configdb.Start(cmd.Context(), configdb.Config{Replica: replica.Config{Log: log, Logger: slog.New(slog.DiscardHandler)}, HistoryBytes: math.MaxInt64 / 4})
 		if errors.Is(err, replica.ErrNoSnapshot) {

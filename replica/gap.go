@@ -86,12 +86,12 @@ const recoveryRounds = 10
 
 // help answers a stuck replica from beyond the gap. The lock is held for writing.
 func (r *Replica[R]) help(other stuck) {
+	own := r.ownReport()
+	r.tell(kindReport, stuck{report: own, Since: other.Since, Waits: other.Waits && !own.Outvoted && r.config.Snapshots != nil})
+	r.passOn(other)
 	if r.config.Snapshots == nil {
 		return
 	}
-	own := r.ownReport()
-	r.tell(kindReport, stuck{report: own, Since: other.Since, Waits: other.Waits && !own.Outvoted})
-	r.passOn(other)
 	useless := max(other.Position, other.Unusable)
 	if position := r.saved.Load(); position > useless {
 		r.tell(kindSaved, saved{Position: position})
@@ -128,6 +128,8 @@ type crossing[R any] struct {
 	// parts has the commands that others have passed on so far, by sender.
 	parts  map[uint64]*part
 	others holders
+	// written is the furthest snapshot that the log tells of. elsewhere is the furthest that is known, if it is beyond those in the store.
+	written, elsewhere uint64
 	// quiet counts the rounds since there was last anything to wait for.
 	quiet    int
 	unusable uint64
@@ -198,7 +200,8 @@ func (r *Replica[R]) crossGap() error {
 				"snapshot", fmt.Sprintf(snapshotName, c.promised))
 		case waits && c.quiet%recoveryRounds == 1:
 			r.config.Logger.Error("a replica may hold lost entries that no other can confirm; start those that are unheard, or choose the one to go on from, usually the furthest",
-				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(), "to_choose_one", fmt.Sprintf("switchyard db vouch %s NAME", r.config.Log.Name()))
+				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(), "snapshot_elsewhere", c.elsewhere,
+				"to_choose_one", fmt.Sprintf("switchyard db vouch %s NAME", r.config.Log.Name()))
 		}
 		if len(c.ahead.plan().without(r.Plan)) == 0 {
 			sleep.For(r.ctx, r.config.RecoveryDelay/recoveryRounds)
@@ -252,6 +255,9 @@ func (c *crossing[R]) lookAtStore() (moved bool, err error) {
 	}
 	if len(held.unreadable) > 0 && held.unreadable[0] > base { // It may hold what a correction would give up.
 		return false, held.failure
+	}
+	if err := c.lookElsewhere(held); err != nil {
+		return false, err
 	}
 	if base < bounds.TrimPoint { // Nobody could rebuild any other state than this replica's.
 		base = c.Position
@@ -314,12 +320,12 @@ func (c *crossing[R]) confirmed() bool {
 	return c.chosen || c.Checks.dispute() == nil && tally.For > tally.Against && (tally.For > 1 || c.config.SingleReplica)
 }
 
-// mustWait reports whether a correction could take commands from this replica or another. To give them
+// mustWait reports whether a correction could take commands from this replica, another, or a snapshot. To give them
 // up would lose acknowledged commands, and to take one replica's word might give all a wrong state.
 // With no store they could not be kept, for no other replica could ever start.
 func (c *crossing[R]) mustWait() bool {
 	i := slices.IndexFunc(c.lost, func(s span) bool { return !c.Plan.omits(s.To - 1) })
-	return c.config.Snapshots != nil && !c.chosen && (c.holds() || i >= 0 && c.others.anyBeyond(c.lost[i].From))
+	return c.config.Snapshots != nil && !c.chosen && (c.holds() || i >= 0 && (c.elsewhere > c.lost[i].From || c.others.anyBeyond(c.lost[i].From)))
 }
 
 // asks reports whether the replica wants the others' commands. One that has none to save gives a snapshot time to come first.
@@ -367,6 +373,7 @@ func (c *crossing[R]) exchange(holding, waits, decide bool) error {
 		case kindSaved:
 			if other, ok := parseMessage[saved](body); ok {
 				c.promised, c.chosen = max(c.promised, other.Position), c.chosen || other.Vouched == own.Name
+				c.noteWritten(other)
 				if other.Part != nil {
 					c.hearPart(other.Part)
 				}

@@ -4,6 +4,7 @@ package replica_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -231,4 +232,42 @@ func TestAReplicaThatStartsFromASnapshotInsideTheGapWaitsForThoseThatWroteIt(t *
 	db.awaitWaiting("a")
 	second := db.startLater("late", d)
 	db.requireAlike(count, first(), second())
+}
+
+// The replicas have saved what the log has lost, and have stopped. They have no names, so nobody knows of them.
+func TestAReplicaThatLacksTheOthersSnapshotsGivesNothingUp(t *testing.T) {
+	t.Parallel()
+	for name, store := range map[string]blob.Store{"it has no store": nil, "it has one of its own": blob.Directory(t.TempDir())} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			db := newFragileWithStore(t)
+			a, b := db.start(new(tally)), db.start(new(tally))
+			passALoss(db, a, b)
+			a.snapshot()
+			a.snapshot() // Its claim follows the word that the first is written.
+			a.Close()
+			b.Close()
+
+			config, from := db.config, db.tail()
+			config.Snapshots, config.Cursor = store, "snapshots.own"
+			ctx, stop := context.WithCancel(db.ctx)
+			var starting sync.WaitGroup
+			defer starting.Wait()
+			defer stop()
+			starting.Go(func() {
+				if r, err := replica.Start(ctx, new(tally), config); err == nil {
+					r.Close()
+				}
+			})
+			rounds := 0
+			for e, err := range db.config.Log.Read(db.ctx, client.From(from), client.Follow()) {
+				require.NoError(t, err)
+				require.False(t, bytes.HasPrefix(e.Data, []byte("\xffSR\x05")), "it has given commands up: %s", e.Data)
+				if rounds += bytes.Count(e.Data, []byte("\xffSR\x06")); rounds > 15 { // It would decide after ten.
+					break
+				}
+			}
+			require.Equal(t, 7, db.start(new(tally)).count())
+		})
+	}
 }

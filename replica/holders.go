@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 )
 
@@ -47,19 +48,45 @@ func (h holders) heard() map[string]uint64 {
 // callRoll reads the log from the gap to the tail, and finds out which replicas to expect. The
 // words of stuck replicas are there too, so a restart of this one forgets nobody.
 func (c *crossing[R]) callRoll() error {
-	if c.config.SingleReplica {
-		return c.ahead.extend(c.ctx, c.config.Log, nil)
+	if !c.config.SingleReplica {
+		c.expectAll(c.roll())
 	}
-	c.expectAll(c.roll())
 	return c.ahead.extend(c.ctx, c.config.Log, func(_ uint64, k kind, body []byte) {
-		if k != kindStuck && k != kindReport {
-			return
-		}
-		// A replica without a name may have reported long before the loss, and will not come back under that one.
-		if other, ok := parseMessage[stuck](body); ok && other.Name != c.config.Name && (other.Named || other.Since > 0) {
-			c.note(k, other)
+		switch {
+		case k == kindSaved:
+			other, _ := parseMessage[saved](body)
+			c.noteWritten(other)
+		case (k == kindStuck || k == kindReport) && !c.config.SingleReplica:
+			// A replica without a name may have reported long before the loss, and will not come back under that one.
+			if other, ok := parseMessage[stuck](body); ok && other.Name != c.config.Name && (other.Named || other.Since > 0) {
+				c.note(k, other)
+			}
 		}
 	})
+}
+
+func (c *crossing[R]) noteWritten(s saved) {
+	if s.Size > 0 {
+		c.written = max(c.written, s.Position)
+	}
+}
+
+var errNoStore = errors.New("the database has snapshots, and this replica has no store: give it theirs, or start a replica that has one")
+
+// lookElsewhere goes by the log and its cursors to find the furthest snapshot that this replica's store may lack.
+func (c *crossing[R]) lookElsewhere(held holdings) error {
+	cursors, err := c.config.Log.Cursors(c.ctx, api.SnapshotsCursor)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(cursors, func(name string, _ uint64) bool { return !api.GuardsSnapshots(name) })
+	if c.config.Snapshots == nil && (len(cursors) > 0 || c.written > 0) {
+		return errNoStore
+	}
+	if c.elsewhere = slices.Max(append(slices.Collect(maps.Values(cursors)), c.written)); c.elsewhere <= held.newest() {
+		c.elsewhere = 0
+	}
+	return nil
 }
 
 // note takes in another replica's word.

@@ -7,7 +7,9 @@ Found in a review, a loss. **Fixed.**
 - **Cause.** Replicas waited only while two of them held lost commands, and said so. Otherwise a timer decided.
 - **Fix.** No replica appends a correction while it, or another that is not outvoted, may be further on than what the correction keeps. A replica beyond the gap says where it is, and passes on its commands
   even to one that has none of the lost ones. It can be vouched for, and then writes one snapshot unconfirmed. Each replica remembers the named ones that reported on its last 64 checks, tells the others, saves the names beside each snapshot, and waits until those are heard.
-- **What it does not cover.** With no store for snapshots, no other replica could ever start from the state, so the commands go as before. A replica that nobody knows of has only `--recovery-delay` to speak:
+- **Attack.** A tester of the clients found that a replica which lacked the others' snapshots gave up what those held, once the others were stopped: one with a new `--dir`, or the one inside a `db import` that was then refused.
+  Now a replica waits if the log or its cursors tell of a further snapshot, one with no store decides nothing in a database that has any, and `db import` refuses a log with a gap.
+- **What it does not cover.** If no replica has a store for snapshots, no other replica could ever start from the state, so the commands go as before. A replica that nobody knows of has only `--recovery-delay` to speak:
   one without a `Config.Name`, which `switchyard db` always sets, or one that no other has seen a report of.
 - **Tests.** All of `replica/gap_holders_test.go`. `TestChaos` now fails if a loss takes a command from a replica with state on disk.
 - **Cost.** After a loss, a database that lacks a replica waits for that one or for `db vouch`, and so does a lone replica that is not set to be the single one. Reports and the messages at a gap have new optional fields,
