@@ -86,6 +86,7 @@ The next runs were made beside other work, at a load of 100 to 160, and these fa
 | `TestReplicasSaveWhatTheLogHasLost` | It counted the corrections that one replica applied, and that one had restored a later snapshot instead | It counts those of all three |
 | Seeds 739 and 1504, at `f50b3131` | The audit allowed no move of a recovering log's segment, and `accept-loss` now [copies what is left of one](../bugs/loss-drops-intact-entries.md) | It allows that move alone |
 | Seed 1612, at `a97ec8b3` | `accept-loss` kept the end of a segment whose start was missing, behind a hole that began before that start. The audit demanded the old start | It allows an earlier one that the hole covers |
+| Seed 500797, with restores | A disk went back, by less than anyone had heard, to before its member of the `etcd` protocol was founded. The simulator's model of those members forgot that at the founding, and blamed the witnesses. The floor held | It remembers. Its check of elections is unchanged |
 | `TestADamagedFirstBlockInTheArchive…` | [The system's fault](../bugs/rebuild-takes-salvaged-copies.md). And it waited for the nodes' copies to go by looking for more bytes in a row than a sector holds, so it did not wait | It looks for fewer. 24 of 24 runs passed, where 3 of 18 had failed |
 | `TestUnfinishedHandshakesKeepANodeWithinItsMemory` | [The system's fault](../bugs/strangers-at-peer-ports.md) | The test is unchanged |
 | `TestAnAccessTokenForEachService` | Inferred: it planted its tokens without checksums, as 0.1.0 would, and a late scrub had them rewritten while it measured a poll | They have checksums |

@@ -55,7 +55,7 @@ func (e *etcdMembers) step() {
 	)
 	for i, m := range machines {
 		if m.ready() && !m.etcd.adopted {
-			m.etcd = etcdDataDir{adopted: true}
+			m.etcd = etcdDataDir{adopted: true, irrefutable: m.etcd.irrefutable} // It may have gone back to before this.
 			if e.record.MayFound(m.name, m.disk) {
 				m.etcd.disk = m.disk
 				if m.disk != e.record.InitialMembers[i].Disk {
