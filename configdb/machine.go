@@ -59,6 +59,8 @@ type machine struct {
 	store   *mvcc.Store
 	decoder decoder
 	writes  mvcc.Run
+	// settled is the revision before the first displaced command, until the correction, and otherwise 0.
+	settled int64
 }
 
 // digestVersion is raised whenever [mvcc.Store.Digest] changes.
@@ -73,10 +75,17 @@ func (m *machine) Snapshot() (replica.Image, error) {
 	return replica.Image{Write: write, Release: release}, nil
 }
 
-func (m *machine) Restore(from *replica.Source) error { return m.store.Restore(from) }
+func (m *machine) Restore(from *replica.Source) error {
+	err := m.store.Restore(from)
+	if err == nil {
+		m.settled = 0
+	}
+	return err
+}
 
 func (m *machine) Reset() error {
 	m.store.Reset()
+	m.settled = 0
 	return nil
 }
 
@@ -86,7 +95,16 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 	// before the correction can have reached this one. An import starts from another
 	// database's revision, and may be left out too. No database has outrun the microseconds.
 	if batch.Correction != 0 {
-		m.store.Leap(max(0, batch.CorrectionTime.UnixMicro()), 1+maxExpiries*int64(batch.Correction+1))
+		base, beyond := max(0, batch.CorrectionTime.UnixMicro()), 1+maxExpiries*int64(batch.Correction+1)
+		if m.settled != 0 {
+			m.store.Renumber(m.settled, base, beyond)
+		}
+		m.store.Leap(base, beyond)
+	}
+	if !batch.Displaced {
+		m.settled = 0
+	} else if m.settled == 0 {
+		m.settled = m.store.Stats().Revision
 	}
 	defer m.writes.End()
 	for c := range batch.Commands() {

@@ -244,6 +244,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A lease ends while full disks keep its holder from renewing](bugs/lease-expires-beside-renewal.md) | DB17, a wrong answer | Fixed |
 | [An observer at a replica that is cut off keeps the old leader](bugs/observer-keeps-old-leader.md) | DB13, a wrong answer | Fixed |
 | [Revisions are reused after a loss that takes the import, and a request for progress gets no answer](bugs/revisions-reused.md) | DB16, a wrong answer and a broken promise | Fixed |
+| [After a loss or a skip, later writes take revisions that were given out](bugs/displaced-writes-reuse-revisions.md) | Found by a tester of the clients, a wrong answer | Fixed |
 | [One unreadable snapshot makes the whole store useless](bugs/unreadable-snapshot.md) | DB14, a hang | Fixed |
 | [A damaged snapshot beyond a gap keeps new replicas from starting](bugs/damaged-snapshot-beyond-gap.md) | DB15, a hang | Fixed |
 | [A stranger sends 1.2 MB, and a node or a database replica grows past 1.5 GiB](bugs/unread-refusals.md) | SEC1, a crash | Fixed |

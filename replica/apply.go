@@ -111,11 +111,13 @@ func (r *Replica[R]) applyAll(chunk client.Chunk) error {
 		if k != kindCorrection && r.Plan.omits(r.Position) {
 			k = kindForeign
 		}
-		if k != kindForeign && k != kindCommand && k != kindReport || r.singly.From <= r.Position && r.Position <= r.singly.To {
+		displaced := r.Plan.displaces(r.Position)
+		if k != kindForeign && k != kindCommand && k != kindReport || r.singly.From <= r.Position && r.Position <= r.singly.To || displaced != r.batch.Displaced {
 			if err := r.flush(); err != nil {
 				return err
 			}
 		}
+		r.batch.Displaced = displaced && (k == kindCommand || len(r.batch.commands) > 0)
 		err := r.step(k, body, entry)
 		if err == nil && k == kindClaim { // The log may soon be trimmed to here.
 			err = r.saveAppliedPosition()
@@ -198,6 +200,7 @@ func (r *Replica[R]) saveAppliedPosition() error {
 	if _, durable := r.machine.(Durable); !durable {
 		return nil
 	}
+	r.batch.Displaced = r.Plan.displaces(r.Position)
 	return r.applyBatch()
 }
 

@@ -21,7 +21,7 @@ type correction struct {
 	// MadeAt is how far the author had read the log. The correction is void if another
 	// has landed since, so of several replicas that decide at once, the first wins.
 	MadeAt uint64
-	// Dated passes the entry's time on to the machine. What a correction without it does to a state must stay as it is.
+	// Dated passes the entry's time on to the machine, and tells it what is displaced. What a correction without it does to a state must stay as it is.
 	Dated bool `json:",omitempty"`
 	// Position is the entry's own. The log does not hold it, but an applied position does.
 	Position uint64 `json:",omitempty"`
@@ -57,6 +57,13 @@ func (p plan) omitted(position uint64) (span, bool) {
 func (p plan) omits(position uint64) bool {
 	_, ok := p.omitted(position)
 	return ok
+}
+
+// displaces is [Batch.Displaced] for the entry at a position.
+func (p plan) displaces(position uint64) bool {
+	return slices.ContainsFunc(p, func(c correction) bool {
+		return c.Dated && slices.ContainsFunc(c.Omit, func(s span) bool { return s.From < position })
+	})
 }
 
 // maxOmit is how many spans fit a correction's entry, with room to spare.
@@ -179,7 +186,7 @@ func (r *Replica[R]) passCorrection(body []byte, hash uint64, at time.Time) erro
 	r.vouched.Store(false)
 	clear(r.damaged)
 	r.proposals.skipTo(r.Position, errCorrected)
-	r.batch.Correction = c.Position
+	r.batch.Correction, r.batch.Displaced = c.Position, r.Plan.displaces(r.Position)
 	if c.Dated {
 		r.batch.CorrectionTime = at
 	}

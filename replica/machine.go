@@ -69,6 +69,10 @@ type Batch[R any] struct {
 	Correction uint64
 	// CorrectionTime is that entry's, for numbers that positions do not bound. It is zero if the correction's author did not ask for it.
 	CorrectionTime time.Time
+	// Displaced says that a correction is yet to come which leaves out an entry before this batch. So the numbers that
+	// the commands take may have been given out for others, and the machine should replace them at the correction.
+	// No client sees the state until then, and no snapshot is taken.
+	Displaced bool
 
 	commands []Command[R]
 	// finished counts the commands that the machine has moved on from.

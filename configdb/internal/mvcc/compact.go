@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -29,6 +30,32 @@ func (s *Store) Compact(revision int64) (*pb.CompactionResponse, error) {
 	}
 	s.compacted = revision
 	return &pb.CompactionResponse{Header: s.header()}, nil
+}
+
+// Renumber moves the live keys' revisions after a settled one beyond where [Store.Leap] would go, in the
+// same order. Leap must follow, with the same arguments, since history no longer adds up.
+func (s *Store) Renumber(settled, base, revision int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var moved []*version
+	for v := range s.scan(spanOf([]byte{0}, []byte{0}), s.revision) {
+		if v.modified > settled {
+			moved = append(moved, v)
+		}
+	}
+	if len(moved) == 0 {
+		return
+	}
+	slices.SortStableFunc(moved, func(a, b *version) int { return cmp.Compare(a.modified, b.modified) })
+	by := max(s.revision, max(base, s.imported)+revision) - settled
+	for _, old := range moved {
+		v := &version{record: old.record, value: old.value, created: old.created, modified: old.modified + by, count: old.count, lease: old.lease}
+		if v.created > settled {
+			v.created += by
+		}
+		s.add(v)
+	}
+	s.revision += by
 }
 
 // Leap raises the revision to at least the given one, counted from base or from that of an import,

@@ -1,0 +1,58 @@
+package configdb_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/replica"
+)
+
+// docs/configdb.md: "no revision is used twice". The writes behind one that is left out move up when they are replayed.
+func TestNoWriteBehindASkippedOneTakesARevisionThatWasGivenOut(t *testing.T) {
+	t.Parallel()
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	config := configdb.Config{LogTimeout: testTimeout}
+	db, endpoint := serveDB(t, log, config)
+	c := connect(t, endpoint)
+	put := func(key, value string, options ...clientv3.OpOption) (positions [2]uint64) {
+		from := must(log.Tail(ctx))(t)
+		must(c.Put(ctx, key, value, options...))(t)
+		return [2]uint64{from, must(log.Tail(ctx))(t)}
+	}
+	lease := must(c.Grant(ctx, 3600))(t).ID
+	put("early", "")
+	put("k", "first")
+	skips := [][2]uint64{put("x", ""), put("y", "")}
+	put("k", "A")
+	put("k", "B")
+	put("new", "", clientv3.WithLease(lease))
+	before := must(c.Get(ctx, "", clientv3.WithPrefix()))(t)
+
+	// The second skip reaches back before the first, so the same writes move again.
+	givenOut := before.Header.Revision
+	for i := range skips {
+		must(replica.Skip(ctx, log, skips[1-i][0], skips[1-i][1]))(t)
+		require.Eventually(t, func() bool {
+			resp, err := c.Get(ctx, "early")
+			return err == nil && resp.Header.Revision > givenOut
+		}, testTimeout, time.Millisecond)
+		now := must(c.Get(ctx, "", clientv3.WithPrefix()))(t)
+		early, k, added := now.Kvs[0], now.Kvs[1], now.Kvs[2]
+		require.Equal(t, before.Kvs[0].ModRevision, early.ModRevision)
+		require.Equal(t, []any{"B", before.Kvs[1].CreateRevision, int64(3)}, []any{string(k.Value), k.CreateRevision, k.Version})
+		require.Greater(t, k.ModRevision, givenOut)
+		require.Greater(t, added.CreateRevision, k.ModRevision)
+		require.GreaterOrEqual(t, now.Header.Revision, added.ModRevision)
+		givenOut = now.Header.Revision
+	}
+
+	fresh, _ := serveDB(t, log, config)
+	must(c.Get(ctx, "k"))(t)
+	require.Equal(t, db.Status().Checksum, fresh.Status().Checksum)
+	must(c.Revoke(ctx, lease))(t)
+	require.EqualValues(t, 2, must(c.Get(ctx, "", clientv3.WithPrefix()))(t).Count)
+}
