@@ -38,8 +38,7 @@ initial member had its vote back 0.4 s after it was ready.
 Removing first has a price, which `verify` met: a member that returns just after its removal is no help until it has been
 promoted again. See [that journal](runs/verify.md#a-second-pair-of-eyes).
 
-The leader judges a member by its node. One that fails says so and gives up its membership, but one whose etcd ports alone are cut
-off keeps it. A majority of members cannot change address at once, except by a restore.
+A majority of members cannot change address at once, except by a restore.
 
 ## Five members, shrinking, and what "safe to remove" means
 

@@ -123,3 +123,10 @@ func (g *gate) resignIfStalled() {
 		_ = g.raise(context.Background(), term+1)
 	}
 }
+
+// Heard returns when the member became the leader, which is zero if it is not that, and when another has since last answered it.
+func (m *Member) Heard(id uint64) (leadsSince, last time.Time) {
+	m.gate.mu.Lock()
+	defer m.gate.mu.Unlock()
+	return m.gate.tenure.began, m.gate.tenure.heard[id]
+}

@@ -49,6 +49,9 @@ func (h *Host) lead(t *loop.Task) {
 		h.HandOver(t)
 	case next == remove:
 		err = h.remove(t, etcd.Membership{ID: p.id, Name: p.node}, cmp.Or(p.unwanted, "it is not needed"))
+		if p.mute > 0 || p.starting {
+			h.shunned[p.node] = t.Now()
+		}
 	}
 	if err != nil {
 		h.Logger.Debug("cannot change "+h.Kind.Cluster+"'s members yet", "error", err)
@@ -80,9 +83,11 @@ func (h *Host) listMemberships(memberships []etcd.Membership) []place {
 				since = peer.Since // A new leader does not begin to count again.
 			}
 			missing[s.ID] = cmp.Or(h.missing[s.ID], since)
-			if h.loop.Since(missing[s.ID]) > timeout {
+			if h.loop.Since(missing[s.ID]) > timeout && !h.justBack() {
 				p.unwanted = "it stays away"
 			}
+		} else if p.mute = h.muteFor(s); p.mute > 0 {
+			p.up = false
 		}
 		if h.damaged(s) && h.intact() && (s.Learner || !replacing) { // Damaged voters go in turn, since the others still make the majority.
 			p.up, p.unwanted, replacing = false, "its database is damaged", replacing || !s.Learner
@@ -95,6 +100,7 @@ func (h *Host) listMemberships(memberships []etcd.Membership) []place {
 		places = append(places, p)
 	}
 	h.missing = missing
+	h.replaceMute(places)
 	return places
 }
 
@@ -119,6 +125,8 @@ func (h *Host) shortfall(places []place, leads bool) string {
 	for _, p := range places {
 		if p.id != 0 && p.unwanted != "" {
 			amiss = append(amiss, fmt.Sprintf("%s needs replacing, as %s", p.node, p.unwanted))
+		} else if p.mute > 0 {
+			amiss = append(amiss, fmt.Sprintf("the one on %s does not answer the leader, though its node does, so check its ports", p.node))
 		}
 	}
 	if next, _ := h.plan(places); len(amiss) > 0 && next == rest && learners == 0 {

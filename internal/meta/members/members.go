@@ -3,7 +3,7 @@
 // etcd lets a member vote with whatever its disk holds, and replaces none by
 // itself. So every node follows who has the memberships (members.go); each decides
 // whether its own member may run (own.go) and vote (compare.go); and the one whose member leads fills
-// the memberships of those that have gone, one change at a time (lead.go, plan.go).
+// the memberships of those that have gone, one change at a time (lead.go, plan.go, reach.go).
 // The lead is kept away from slow disks (relieve.go), and damaged databases are replaced (scrub.go).
 package members
 
@@ -121,13 +121,16 @@ type Host struct {
 
 	// missing is since when, as far as the leader can tell, each membership has been empty.
 	missing map[uint64]time.Time
+	// shunned is when the leader last removed a member of each node because it could not be reached.
+	shunned map[string]time.Time
+	starts  map[string]start
 	// leaving has the last incarnation of each node that has said that it stops.
 	leaving map[string]uint64
 }
 
 // Start starts a node's part.
 func Start(l *loop.Loop, config Config) *Host {
-	h := &Host{Config: config, loop: l, missing: map[uint64]time.Time{}, leaving: map[string]uint64{}}
+	h := &Host{Config: config, loop: l, missing: map[uint64]time.Time{}, shunned: map[string]time.Time{}, starts: map[string]start{}, leaving: map[string]uint64{}}
 	h.trackLog()
 	h.comparison = Comparison{Name: h.Witness.Name, Reports: map[string]LogReport{}}
 	if h.comparing = h.State.Own != 0 || h.State.Founding && !h.Unused; !h.comparing {
@@ -235,6 +238,9 @@ func (h *Host) follow(t *loop.Task) {
 		if h.lost || t.Since(read) > rereadEvery || h.contradicted() {
 			_, err := h.read(t)
 			h.lost, read = err != nil, t.Now()
+		}
+		for _, s := range h.State.Memberships {
+			h.startOf(s.Name) // So that it knows when it comes to lead.
 		}
 		h.lead(t)
 	}

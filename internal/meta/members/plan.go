@@ -3,6 +3,7 @@ package members
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // A place is a membership, or a node that has none, as the leader sees it.
@@ -15,6 +16,8 @@ type place struct {
 	up bool
 	// starting is set for a learner whose node answers, until it is up.
 	starting bool
+	// mute is how long a voter has counted as down although its node answers.
+	mute time.Duration
 	// unwanted says why it should lose its membership, or not be given one.
 	unwanted string
 	retiring bool
