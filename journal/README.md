@@ -180,6 +180,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A member of the `etcd` protocol whose disk loses its last write loses an acknowledged entry](bugs/raft-member-loses-last-write.md) | LIM2, Raft's half, a loss | Fixed |
 | [A member whose disk lost a write, and then fails one, forgets its floor](bugs/floor-reached-before-sync.md) | Found in a review, leading to a loss | Fixed |
 | [A member that joins an idle cluster never gets its vote](bugs/idle-learner.md) | Found later, a hang | Fixed |
+| [A learner that is killed as it starts waits for word from nobody](bugs/learner-killed-at-start.md) | Found by a tester, a hang | Fixed |
 | [A sound member is removed in the moment after a cut heals](bugs/removed-as-cut-heals.md) | Found by a tester, a loss of margin | Fixed |
 | [A member whose etcd ports alone are cut keeps its seat](bugs/mute-member-keeps-seat.md) | A2.11, a loss of margin | Fixed |
 | [A disk that the other nodes could refute decides a tail, if every replica answers](bugs/unvouched-disk-decides.md) | LIM3, a loss | Fixed |

@@ -154,5 +154,5 @@ func (h *Host) overcome(t *loop.Task, waited time.Duration) {
 
 // partners returns the groups in which the member may have voted, as far as the reports show.
 func (h *Host) partners() []vouch.Group {
-	return h.State.allGroups(h.Witness.Name, func(name string) *State { return h.comparison.Reports[name].State })
+	return h.State.named(h.Witness.Name).allGroups(h.Witness.Name, func(name string) *State { return h.comparison.Reports[name].State })
 }

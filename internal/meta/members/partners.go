@@ -114,6 +114,17 @@ func (s State) groups() []vouch.Group {
 	return groups
 }
 
+// named returns the state with a name on the node's own membership, which a learner's gets only after it has started.
+func (s State) named(self string) State {
+	s.Memberships = slices.Clone(s.Memberships)
+	for i, m := range s.Memberships {
+		if m.ID == s.Own && m.Name == "" {
+			s.Memberships[i].Name = self
+		}
+	}
+	return s
+}
+
 // MayPair reports whether this node has a member which, with one other, is a majority or is about to be.
 func (h *Host) MayPair() bool {
 	return h != nil && h.State.Own != 0 && slices.ContainsFunc(h.State.groups(), func(g vouch.Group) bool { return g.Majority <= 2 })
@@ -121,7 +132,7 @@ func (h *Host) MayPair() bool {
 
 // verdict vouches for the member's disk only if all those groups do.
 func (h *Host) verdict() (v vouch.Verdict) {
-	for _, g := range h.State.groups() {
+	for _, g := range h.State.named(h.Witness.Name).groups() {
 		v = h.Witness.Verdict(g)
 		if !v.Vouched {
 			break
@@ -159,7 +170,7 @@ func (h *Host) verdictOnAFifth(t *loop.Task) vouch.Verdict {
 	if h.Witness.ByHand() {
 		return vouch.Verdict{Vouched: true}
 	}
-	silent := h.State.silentPartners(h.Witness.Name, func(name string) *State {
+	silent := h.State.named(h.Witness.Name).silentPartners(h.Witness.Name, func(name string) *State {
 		if !h.Witness.Compared([]string{name}) {
 			return nil
 		}

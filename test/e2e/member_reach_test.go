@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -78,4 +79,23 @@ func TestNoMemberIsRemovedInTheMomentAfterACutHeals(t *testing.T) {
 	if time.Since(healed) < repairAfter {
 		require.False(t, early, "n3 was removed before its links had had time to return")
 	}
+}
+
+// Its node has then saved a membership that does not have its name yet.
+func TestALearnerThatIsKilledAsItStartsStillGetsItsVote(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "1h"}})
+	c.awaitAllHealthy(t)
+	p := c.Node("n3")
+	p.Kill()
+	require.NoError(t, p.Wipe())
+	require.NoError(t, p.Start())
+	require.Eventually(t, func() bool {
+		memory, _ := os.ReadFile(filepath.Join(p.Dir, "node.json"))
+		return bytes.Contains(memory, []byte(`"own"`))
+	}, testTimeout, time.Millisecond)
+	p.Kill()
+	c.restart(t, p)
+	c.command(t).ok("status", "--wait", "--timeout", testTimeout.String())
+	c.awaitMembers(t, "n1", "n2", "n3")
 }
