@@ -66,6 +66,7 @@ type incarnation struct {
 	etcdCluster *etcdcluster.Part
 	book        addressBook
 	slowdown    etcd.Slowdown
+	lastCount   time.Duration // see [incarnation.timeCount]
 
 	ctx     context.Context // ends with the reason why the incarnation did
 	cancel  context.CancelCauseFunc
@@ -205,6 +206,9 @@ func (r *incarnation) startEngine() error {
 			KV:       &r.kv, Marks: r.marksToShare(), Disk: store, Manifest: manifest, SaveUnproven: r.dataDir.saveUnproven, Witness: r, Limits: dedup.DefaultLimits, Logger: c.Logger,
 			Members: func(report *health.Report) {
 				r.slowdown.Set(r.engine.Peers.Stretch(time.Second))
+				if r.members.Writes()+r.etcdCluster.Host().Writes() > 0 {
+					report.MemberSync = max(r.slowdown.Sync(), min(r.lastCount, time.Second)) // A busy member may be waiting for its database.
+				}
 				report.Crowded = r.etcdCluster.Host().Crowded(report.Free)
 				report.Swamped = r.etcdCluster.Host().Swamped(memory)
 				report.Damaged = slices.Concat(r.members.Damaged(), r.etcdCluster.Host().Damaged())

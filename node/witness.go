@@ -24,7 +24,7 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 	}
 	store.Expect(recorded.Parts[vouch.SegmentsPart])
 	r.witness, err = vouch.Start(t, r.engine.Endpoint, vouch.Config{
-		Disk: self.Disk, Incarnation: r.engine.Incarnation, Found: found, Save: save, Timer: r.engine.TimeFsync,
+		Disk: self.Disk, Incarnation: r.engine.Incarnation, Found: found, Save: save, Timer: r.timeCount,
 		Writes: func() uint64 { return store.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes() },
 		Witnesses: func() vouch.Witnesses {
 			if r.members.MayPair() {
@@ -95,3 +95,12 @@ func (r *incarnation) writing() {
 
 // whenWitnessed needs no guard, since the node takes no message until its witness has started.
 func (r *incarnation) whenWitnessed(acknowledge func()) { r.witness.WhenWitnessed(acknowledge) }
+
+// timeCount also keeps the last fsync's length, since the engine's measure of a slowdown takes three.
+func (r *incarnation) timeCount() func(time.Duration, error) {
+	done := r.engine.TimeFsync()
+	return func(took time.Duration, err error) {
+		r.lastCount = took
+		done(took, err)
+	}
+}

@@ -69,3 +69,24 @@ func TestALogOnEtcdIsReadWithinSecondsWhileEveryDiskIsSlow(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 }
+
+// A node measures its disk by a small synchronous write, which need not wait for what an fsync of a growing file does.
+func TestTheMetadataStoreAnswersWhileOnlyFsyncIsSlow(t *testing.T) {
+	c := start(t, localcluster.Config{Nodes: 5, DiskRig: localtest.DiskRig(t), Binary: localtest.PlainBinary(t)})
+	log := c.createLog(t, "orders", nil, "first")
+	c.command(t).ok("status", "--wait")
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Disk.SlowOnlyFsync(*sharedFsync))
+		defer p.Disk.Heal()
+	}
+	change := func(name string) {
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+		defer cancel()
+		require.NoError(t, log.SetCursor(ctx, name, 0), "on intact disks whose fsyncs take %v", *sharedFsync)
+		t.Logf("setting the cursor %s took %v", name, time.Since(began).Round(time.Millisecond))
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		change(name)
+	}
+}

@@ -237,7 +237,7 @@ func (r *rig) launch(n int) {
 	p := &process{cmd: exec.Command(args[0], args[1:]...), exited: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = out, out
 	if r.slowDisks {
-		startSlowed(p.cmd, &r.syncDelay[n])
+		startSlowed(p.cmd, &r.syncDelay[n], &r.onlyFsync)
 	} else {
 		must(p.cmd.Start())
 	}

@@ -51,6 +51,7 @@ type rig struct {
 	// founders are each node's initial members, if not all.
 	founders  [nodes]Set
 	syncDelay [nodes]atomic.Int64
+	onlyFsync atomic.Bool
 
 	// Clients send while load lasts, and wait for answers while drain does. Observers stop with watch.
 	load, drain, watch   context.Context

@@ -19,6 +19,7 @@ import (
 // A fault is what is wrong with a disk. The zero value is nothing.
 type fault struct {
 	delay       time.Duration
+	onlyFsync   bool // Synchronous writes are not delayed.
 	read, write syscall.Errno
 }
 
@@ -75,7 +76,7 @@ func (n *node) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, sys
 		return nil, 0, errno
 	}
 	fd, err := syscall.Open(n.disk.under+n.Path(nil), int(flags)&^ownFlags, 0)
-	return &file{n.disk, fd}, 0, fs.ToErrno(err)
+	return &file{n.disk, fd, flags}, 0, fs.ToErrno(err)
 }
 
 func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
@@ -90,7 +91,7 @@ func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out 
 	if errno != 0 {
 		syscall.Close(fd)
 	}
-	return inode, &file{n.disk, fd}, 0, errno
+	return inode, &file{n.disk, fd, flags}, 0, errno
 }
 
 func (n *node) Setattr(ctx context.Context, f fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
@@ -118,8 +119,9 @@ func (n *node) CopyFileRange(context.Context, fs.FileHandle, uint64, *fs.Inode, 
 }
 
 type file struct {
-	disk *disk
-	fd   int
+	disk  *disk
+	fd    int
+	flags uint32
 }
 
 func (f *file) Release(context.Context) syscall.Errno { return fs.ToErrno(syscall.Close(f.fd)) }
@@ -155,8 +157,10 @@ func (f *file) Allocate(_ context.Context, at, length uint64, mode uint32) sysca
 }
 
 func (f *file) Fsync(ctx context.Context, _ uint32) syscall.Errno {
-	if errno := f.disk.await(ctx); errno != 0 {
-		return errno
+	if !f.disk.fault.Load().onlyFsync || f.flags&syscall.O_DSYNC == 0 {
+		if errno := f.disk.await(ctx); errno != 0 {
+			return errno
+		}
 	}
 	return fs.ToErrno(syscall.Fdatasync(f.fd))
 }

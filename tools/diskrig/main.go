@@ -4,6 +4,7 @@
 // a directory, and takes one command on each line of its input:
 //
 //	slow DURATION   every fsync takes this much longer; a long one is a hung disk
+//	lag DURATION    the same, but a synchronous write stays quick
 //	dead            every open, read, write and fsync fails with EIO
 //	full            every write fails with ENOSPC, and no space is free
 //	heal            the disk works again, and fsyncs that wait are let through
@@ -53,9 +54,9 @@ func main() {
 
 func parse(command string) (*fault, error) {
 	switch verb, argument, _ := strings.Cut(command, " "); verb {
-	case "slow":
+	case "slow", "lag":
 		delay, err := time.ParseDuration(argument)
-		return &fault{delay: delay}, err
+		return &fault{delay: delay, onlyFsync: verb == "lag"}, err
 	case "dead":
 		return &fault{read: syscall.EIO, write: syscall.EIO}, nil
 	case "full":

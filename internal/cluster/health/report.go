@@ -15,6 +15,8 @@ type Report struct {
 	DiskState DiskState
 	// FailedFor is how long its disk has been slow or failed, and Fsync the disk's recent latency.
 	FailedFor, Fsync time.Duration
+	// MemberSync is how long its embedded etcd members wait for the disk just now, or zero if it runs none.
+	MemberSync time.Duration `cbor:",omitempty"`
 	// Crowded says why its member of a protocol that keeps its own copies should take no more entries.
 	Crowded string `cbor:",omitempty"`
 	// Swamped is set while that member holds too many entries in memory.

@@ -25,12 +25,17 @@ func (t *Table) Stretch(timeout time.Duration) time.Duration {
 	return time.Duration(float64(timeout) * float64(t.typicalFsync) / float64(timeouts.Fsync))
 }
 
-// typicalFsync is the latency of the slowest disk in the fastest majority of those that have been measured.
+// typicalFsync goes by the nodes' own measure or by their embedded members', whichever is slower.
 func typicalFsync(nodes []*Peer) time.Duration {
+	return max(typical(nodes, func(p *Peer) time.Duration { return p.Fsync }), typical(nodes, func(p *Peer) time.Duration { return p.MemberSync }))
+}
+
+// typical is the latency of the slowest disk in the fastest majority of those that have been measured.
+func typical(nodes []*Peer, latency func(*Peer) time.Duration) time.Duration {
 	var measured []time.Duration
 	for _, p := range nodes {
-		if p.Up && p.Fsync > 0 {
-			measured = append(measured, p.Fsync)
+		if p.Up && latency(p) > 0 {
+			measured = append(measured, latency(p))
 		}
 	}
 	if len(measured) == 0 {

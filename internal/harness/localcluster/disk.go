@@ -50,6 +50,9 @@ func MountDisk(rig, dir string) (*Disk, error) {
 // Slow adds a delay to every fsync.
 func (d *Disk) Slow(delay time.Duration) error { return d.tell("slow " + delay.String()) }
 
+// SlowOnlyFsync is [Disk.Slow], but spares writes to a file that was opened with O_DSYNC.
+func (d *Disk) SlowOnlyFsync(delay time.Duration) error { return d.tell("lag " + delay.String()) }
+
 // Hang holds every fsync until the next command.
 func (d *Disk) Hang() error { return d.Slow(1000 * time.Hour) }
 

@@ -67,11 +67,14 @@ func (m *Member) leaderIsLost(transport http.RoundTripper) bool {
 	if self := m.server.Cluster().Member(m.server.MemberID()); self == nil || self.IsLearner || self.ID == id {
 		return false
 	}
-	leader, timeout := m.server.Cluster().Member(id), m.pace.limit()
-	if leader != nil {
-		timeout = m.config.Slowdown.Stretch(stallFactor * timeout)
+	leader, limit, began := m.server.Cluster().Member(id), m.pace.limit(), time.Now()
+	patient := func() bool {
+		if leader == nil {
+			return time.Since(began) < limit
+		}
+		return time.Since(began) < max(m.config.Slowdown.Stretch(stallFactor*limit), syncsPerRead*m.log.lag())
 	}
-	ctx, cancel := context.WithTimeout(m.stopping, timeout)
+	ctx, cancel := context.WithCancel(m.stopping)
 	defer cancel()
 	answered := make(chan struct{})
 	m.users.Go(func() {
@@ -80,7 +83,7 @@ func (m *Member) leaderIsLost(transport http.RoundTripper) bool {
 			close(answered)
 		}
 	})
-	for ctx.Err() == nil && (leader == nil || m.reaches(transport, leader)) {
+	for ctx.Err() == nil && patient() && (leader == nil || m.reaches(transport, leader)) {
 		select {
 		case <-answered:
 			return false
@@ -121,15 +124,18 @@ func (m *Member) Depose() error {
 	})
 }
 
-// campaign stands for election until there is a leader. Each try undoes the last,
-// so they grow apart until one has time for its syncs.
+// campaign stands for election until there is a leader. Each try undoes the last, and any other member's.
+// So they grow apart, and none is made while an election is waiting for its syncs.
 func (m *Member) campaign() {
 	m.step(raftpb.MsgForgetLeader)
-	for pause := m.pace.floor / 4; ; pause = min(2*pause, m.server.Cfg.ElectionTimeout()) {
-		elected := m.server.LeaderChangedNotify()
-		m.step(raftpb.MsgHup)
+	for pause := m.pace.floor / 4; ; {
+		elected, wait := m.server.LeaderChangedNotify(), m.pace.floor/4+rand.N(1+m.log.lag())
+		if !m.log.electing() {
+			m.step(raftpb.MsgHup)
+			wait, pause = m.config.Slowdown.Stretch(pause+rand.N(pause)), min(2*pause, m.server.Cfg.ElectionTimeout())
+		}
 		select {
-		case <-time.After(m.config.Slowdown.Stretch(pause + rand.N(pause))):
+		case <-time.After(wait):
 			if m.server.Lead() != raft.None {
 				return
 			}

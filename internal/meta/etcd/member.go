@@ -53,6 +53,7 @@ type Member struct {
 	config MemberConfig
 	server *etcdserver.EtcdServer
 	gate   *gate
+	log    *timedLog
 	peers  *http.Server
 
 	// stopping ends when Close begins. users counts what must leave the server
@@ -130,6 +131,7 @@ func StartMember(config MemberConfig) (*Member, error) {
 	}
 	defer m.users.Done()
 	m.users.Go(m.keepSmall)
+	m.users.Go(m.keepCommitting)
 	if config.CheckFirst != nil {
 		m.users.Go(m.checkFirst)
 	}

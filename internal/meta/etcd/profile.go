@@ -65,7 +65,7 @@ func (p Profile) tune(c *embed.Config) {
 	t := tunings[p]
 	c.TickMs, c.ElectionMs = 200, 1000 // only a backstop: see election.go
 	c.PreVote = true
-	c.BackendBatchInterval, c.BackendBatchLimit = t.commitInterval, 1000
+	c.BackendBatchInterval, c.BackendBatchLimit = time.Minute, 1000 // only a backstop: see rest.go
 	c.SnapshotCount, c.SnapshotCatchUpEntries = t.logEntries, t.logEntries
 	c.MaxWalFiles = 2
 	c.QuotaBackendBytes, c.CompactionBatchLimit = t.quota, t.compactionKeys

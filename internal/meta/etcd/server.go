@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
@@ -55,6 +56,9 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 	if err != nil {
 		return nil, nil, err
 	}
+	log := raftField[storage.Storage](server, "storage")
+	m.log = &timedLog{Storage: *log, slowdown: m.config.Slowdown}
+	*log = m.log
 	if err := checkRevisions(server, m); err != nil {
 		server.Cleanup()
 		return nil, nil, err

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -10,7 +11,14 @@ import (
 // would write again and keep the disks busy, and a member would stand for election again before the votes were synced.
 //
 // It is safe for concurrent use. The zero value and nil stretch nothing.
-type Slowdown struct{ extra atomic.Int64 }
+type Slowdown struct {
+	extra atomic.Int64
+
+	mu sync.Mutex
+	// took has the lengths of the last two syncs of this node's members, and synced is when the later ended.
+	took   [2]time.Duration
+	synced time.Time
+}
 
 // Set says how long to wait where a second would usually do.
 func (s *Slowdown) Set(second time.Duration) { s.extra.Store(int64(second - time.Second)) }
@@ -21,4 +29,33 @@ func (s *Slowdown) Stretch(timeout time.Duration) time.Duration {
 		return timeout
 	}
 	return timeout + time.Duration(timeout.Seconds()*float64(s.extra.Load()))
+}
+
+// A process may have been frozen in a sync. So one that the sync before does not confirm counts as at most loneSync, and for less time.
+const (
+	syncsLast, loneSyncLasts = 30 * time.Second, 5 * time.Second
+	loneSync                 = time.Second
+)
+
+// Sync is how long this node's members take to write their logs, and is never zero. A node's own
+// measure of its disk is a small write in place, which need not wait for the file system as theirs do.
+func (s *Slowdown) Sync() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch age := time.Since(s.synced); {
+	case age < loneSyncLasts:
+		return max(1, min(max(s.took[0], loneSync), s.took[1]))
+	case age < syncsLast:
+		return max(1, min(s.took[0], s.took[1]))
+	}
+	return 1
+}
+
+func (s *Slowdown) noteSync(took time.Duration) {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.took, s.synced = [2]time.Duration{s.took[1], took}, time.Now()
 }

@@ -2,10 +2,13 @@ package etcd
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 type tickCounter struct {
@@ -33,4 +36,44 @@ func TestRaftsClockSlowsWithTheDisks(t *testing.T) {
 	require.Equal(t, 40, passedOf100())
 	slowdown.Set(time.Second)
 	require.Equal(t, 100, passedOf100())
+}
+
+// slowLog holds each save until it is told to go on.
+type slowLog struct {
+	storage.Storage
+	entered, release chan struct{}
+}
+
+func (l slowLog) Save(*raftpb.HardState, []*raftpb.Entry) error {
+	l.entered <- struct{}{}
+	<-l.release
+	return nil
+}
+
+func TestAMemberKnowsOfASlowSyncWhileItLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, slowdown := slowLog{entered: make(chan struct{}), release: make(chan struct{})}, new(Slowdown)
+		log := &timedLog{Storage: disk, slowdown: slowdown}
+		save := func(term uint64, took time.Duration, meanwhile func()) {
+			go func() { _ = log.Save(&raftpb.HardState{Term: &term}, nil) }()
+			<-disk.entered
+			time.Sleep(took)
+			meanwhile()
+			disk.release <- struct{}{}
+			synctest.Wait()
+		}
+		save(1, 2*time.Second, func() {
+			require.Equal(t, 2*time.Second, log.lag())
+			require.True(t, log.electing())
+		})
+		require.Equal(t, loneSync, slowdown.Sync(), "the process may have been frozen")
+		save(2, 2*time.Second, func() {})
+		require.Equal(t, 2*time.Second, slowdown.Sync())
+		require.True(t, log.electing(), "the others' syncs are still to come")
+
+		time.Sleep(syncsLast)
+		require.False(t, log.electing())
+		require.Zero(t, log.lag())
+		require.EqualValues(t, 1, slowdown.Sync())
+	})
 }

@@ -85,8 +85,8 @@ func (b checkedBackend) checkTally(store mvcc.KV, starting bool) error {
 		from = append(bytes.Clone(page.KVs[len(page.KVs)-1].Key), 0)
 	}
 
-	tx := b.BatchTx()
-	tx.LockOutsideApply()
+	tx := checkedBatch{b.Backend.BatchTx(), b.member, b.tally}
+	tx.BatchTx.LockOutsideApply()
 	defer tx.Unlock()
 	*b.tally = found
 	saved := metaValue(tx, tallyKey)
