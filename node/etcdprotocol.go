@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"math"
 
 	"github.com/switchyard-log/switchyard/internal/engine"
 	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
@@ -22,6 +24,7 @@ func (r *incarnation) startEtcdProtocol() error {
 		Members: members.Config{
 			Member: etcd.MemberConfig{
 				Name: c.Name, Dir: r.dataDir.path(etcdDir), Identity: r.identity, Slowdown: &r.slowdown, Logger: c.Logger.With("protocol", "etcd"),
+				Memory:     cmp.Or(memoryLimit(), math.MaxInt),
 				ListenPeer: shift(c.Listen, etcdPeerPort), AdvertisePeer: shift(c.Advertise, etcdPeerPort),
 				ListenClient: shift(c.Listen, etcdClientPort), AdvertiseClient: shift(c.Advertise, etcdClientPort),
 			},

@@ -11,7 +11,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -20,9 +19,6 @@ import (
 
 // The others commit without a member that applies nothing. It must not keep all that they commit in memory.
 func TestAMemberThatAppliesSlowlyHoldsABoundedBacklog(t *testing.T) {
-	if knownbug.Open(t, "etcd-overload-memory") {
-		return
-	}
 	const mostMiB = 128
 	s := startSite(t, etcd.Data)
 	s.lead(t, s.Members[1])
@@ -109,4 +105,27 @@ func TestAppendsSlowDownWhileAMemberHoldsTooManyEntries(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// etcd would keep the last 500 of them.
+func TestAMemberKeepsLargeEntriesOnlyUpToAShareOfItsMemory(t *testing.T) {
+	const memory, entryBytes = 64 << 20, 64 << 10
+	cluster := etcdtest.New(t, etcd.Data)
+	cluster.Members[0].Config.Memory = memory
+	cluster.Members[1].Start()
+	member := startLocal(t, cluster.Members[0].Config)
+	n := newNode(t, member, nil, "/")
+	for range 450 {
+		n.put(pair{Key: "key", Value: make([]byte, entryBytes)})
+	}
+	eventually(t, func() error {
+		if kept := member.KeptBytes(); kept > memory/8 {
+			return fmt.Errorf("it keeps %d bytes", kept)
+		}
+		return nil
+	})
+
+	eventually(t, func() error { return member.MoveLeader(t.Context(), "e1") })
+	cluster.Members[2].Start() // It needs what has been dropped.
+	cluster.AwaitAll()
 }

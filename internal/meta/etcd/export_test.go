@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -82,3 +83,6 @@ func (m *Member) Wedge() { m.wedge(errors.New("failed to commit tx")) }
 
 // Flush commits the member's database.
 func (m *Member) Flush() { m.server.Backend().ForceCommit() }
+
+// KeptBytes is the size of the committed entries that the member holds in memory.
+func (m *Member) KeptBytes() int { return m.backlog.bytes(0, math.MaxUint64) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -38,9 +39,11 @@ type gate struct {
 	// unticked is how much time has not yet been passed on as ticks, with a second for each that etcd has made.
 	slowdown *Slowdown
 	unticked time.Duration
-	// deaf, if set, says when to drop every message.
-	deaf   func() bool
-	logger *slog.Logger
+	// deaf, if set, says when to drop every message, given the size of the entries that have arrived and not been written.
+	deaf func(unwritten int) bool
+	// arrived counts the bytes of the entries since Raft's last output, and writing those before.
+	arrived, writing atomic.Int64
+	logger           *slog.Logger
 
 	mu       sync.Mutex
 	position Position
@@ -83,6 +86,7 @@ func (g *gate) relay() {
 func (g *gate) note(ready raft.Ready) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.writing.Store(g.arrived.Swap(0))
 	g.tenure.note(ready)
 	g.position.Term = max(g.position.Term, ready.HardState.GetTerm())
 	if n := len(ready.Entries); n > 0 {
@@ -97,6 +101,7 @@ func (g *gate) Ready() <-chan raft.Ready { return g.ready }
 func (g *gate) Advance() {
 	g.mu.Lock()
 	g.synced = g.position
+	g.writing.Store(0)
 	g.reached()
 	g.mu.Unlock()
 	g.Node.Advance()
@@ -143,7 +148,7 @@ func (g *gate) Tick() {
 }
 
 func (g *gate) Step(ctx context.Context, m *raftpb.Message) error {
-	if g.deaf != nil && g.deaf() {
+	if g.deaf != nil && g.deaf(int(g.arrived.Load()+g.writing.Load())) {
 		return nil
 	}
 	pass, term := g.judge(m)
@@ -153,6 +158,11 @@ func (g *gate) Step(ctx context.Context, m *raftpb.Message) error {
 	if term > 0 {
 		if err := g.raise(ctx, term); err != nil {
 			return err
+		}
+	}
+	if m.GetType() == raftpb.MsgApp {
+		for _, entry := range m.Entries {
+			g.arrived.Add(int64(len(entry.Data)))
 		}
 	}
 	return g.Node.Step(ctx, m)

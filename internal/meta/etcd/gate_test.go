@@ -53,6 +53,23 @@ type idleNode struct{ raft.Node }
 
 func (idleNode) Advance() {}
 
+func (idleNode) Step(context.Context, *raftpb.Message) error { return nil }
+
+// A leader sends a member whose disk is slow hundreds of messages before it waits for an answer.
+func TestEntriesCountAgainstAMembersMemoryUntilTheyAreWritten(t *testing.T) {
+	var unwritten int
+	g := &gate{Node: idleNode{}, floor: new(Position), deaf: func(bytes int) bool { unwritten = bytes; return false }}
+	step := func() int {
+		require.NoError(t, g.Step(t.Context(), &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{{Data: make([]byte, 10)}}}))
+		return unwritten
+	}
+	require.Equal(t, []int{0, 10}, []int{step(), step()})
+	g.note(raft.Ready{})
+	require.Equal(t, 20, step())
+	g.Advance()
+	require.Equal(t, 10, step())
+}
+
 // If the write fails, the node starts the member again on what the disk has, and must still know its floor.
 func TestAFloorIsReachedOnlyOnceTheDiskHasIt(t *testing.T) {
 	g, floor := NewGated(idleNode{}, Position{3, EntryID{3, 10}}), Position{3, EntryID{3, 11}}

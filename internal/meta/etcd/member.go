@@ -41,6 +41,8 @@ type MemberConfig struct {
 	CheckFirst Check `json:"-"`
 	// Shut keeps the member from hearing the others until [Member.HoldTo] is called.
 	Shut bool
+	// Memory is the node's limit, of which the member's entries may take a share. Zero means 1 GiB.
+	Memory int
 	// Slowdown, if set, lengthens the member's elections.
 	Slowdown *Slowdown `json:"-"`
 	// Identity, if set, puts mutual TLS on both ports. All members have one, or none does.
@@ -50,11 +52,12 @@ type MemberConfig struct {
 
 // A Member is an etcd server inside this process.
 type Member struct {
-	config MemberConfig
-	server *etcdserver.EtcdServer
-	gate   *gate
-	log    *timedLog
-	peers  *http.Server
+	config  MemberConfig
+	server  *etcdserver.EtcdServer
+	gate    *gate
+	log     *timedLog
+	backlog *backlog
+	peers   *http.Server
 
 	// stopping ends when Close begins. users counts what must leave the server
 	// before its files close, and grows only under mu and before stopping ends.

@@ -62,6 +62,7 @@ func (m *Member) keepMeasuring() {
 	for {
 		select {
 		case <-time.After(time.Until(time.Now().Truncate(measureEvery).Add(measureEvery))):
+			m.backlog.shed(m.gate)
 			m.measure()
 		case <-m.stopping.Done():
 			return

@@ -66,7 +66,8 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 	node := raftField[raft.Node](server, "Node")
 	g := newGate(*node, *raftField[*raft.MemoryStorage](server, "raftStorage"))
 	g.slowdown, g.logger = m.config.Slowdown, m.config.Logger
-	g.deaf = func() bool { return overfull(server, m.config.Profile) }
+	m.backlog = newBacklog(server, m.config)
+	g.deaf = m.backlog.overfull
 	*node = g
 	server.Start()
 	return server, g, nil
