@@ -291,7 +291,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A log with a long chain cannot be given a policy, or have a loss accepted](bugs/long-chain-message.md) | STOR9, a broken promise | Fixed |
 | [While only the sequencer's node cannot reach the metadata store, nothing repairs or swaps its log](bugs/sequencer-without-store.md) | CORE11, a broken promise | Fixed |
 | [The `etcd` protocol's members defragment together, and the log stops meanwhile](bugs/members-defragment-together.md) | CORE13, a broken promise | Fixed |
-| [Under an overload of the `etcd` protocol a node passes its `--memory`](bugs/etcd-overload-memory.md) | A3.2, a crash | **Partly fixed** |
+| [Under an overload of the `etcd` protocol a node passes its `--memory`](bugs/etcd-overload-memory.md) | A3.2, a crash | Fixed |
 | [A failed read of etcd's mapped database ends the whole node](bugs/mapped-file-read-fails.md) | A3.1, a crash | **Open** |
 | [A successor whose driver died keeps its nodes from retiring](bugs/orphaned-successor-blocks-retire.md) | CORE14, a hang | Fixed |
 | [In a ring of cuts, a read that needs the tail waits for up to 18 s](bugs/ring-reads-wait.md) | REC4, an outage | Fixed |
@@ -320,6 +320,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A modest client loses its connection along with the greedy ones](bugs/modest-client-evicted.md) | Found later, a broken promise | Fixed |
 | [While every disk is slow, a log on `etcd` answers no read for over 10 s](bugs/etcd-on-slow-disks.md) | Found later, an outage | **Partly fixed** |
 | [While every disk is slow, the metadata store answers nothing, and no handover ends](bugs/store-on-slow-disks.md) | Found by the suite, a hang | Fixed |
+| [When only `fsync` is slow, the metadata store stops for over a minute](bugs/only-fsync-slow.md) | Found by a tester, a hang | Fixed |
 | [A reused token was acknowledged for other entries, if those end in their own CRC-32C](bugs/reused-token-acknowledged.md) | Found by a tester, a loss | Fixed |
 | [A restore carried out a retirement that had been canceled](bugs/restore-revives-retirement.md) | Found by a tester, a broken promise | Fixed |
 | [A client goes back and forth between a cut-off node and a dead one](bugs/client-never-leaves-cut-node.md) | Found by a tester, a hang | Fixed |

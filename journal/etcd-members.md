@@ -122,4 +122,3 @@ What is left:
 - A compaction still slows the writes while it runs. Where its pages had to be read from the rig, it nearly stopped them for 3 to 4 s.
 - Space comes back later on a slow machine, since the rest is longer there.
 - A member that applies more slowly than the majority commits has its queue in memory. The writes [slow down for it](bugs/etcd-overload-memory.md), but do not stop.
-- A batch of 1 MiB is still one transaction, so a log of those keeps 600 MiB.

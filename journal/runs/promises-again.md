@@ -72,4 +72,4 @@ One node ended by a SIGKILL that was not explained. The kernel had logged no kil
 - **Only by the second harness, in part:** B18 and G1 (power cuts, as a shutdown of ext4 on a loop device: three runs), G11 (clocks 4.5 s apart), M7 (new addresses), A12, A16, and G16's zones.
 - The recorder's self-test was not run. Nothing tested latency. Only three scenarios ran at b212cc5a, and most ran once, so a rare race can have passed.
 
-These were only read, and not tried: a trim that races its own withdrawal may refuse a cursor with `TRIMMED` ([it did, and is fixed](../bugs/withdrawn-trim-refuses-cursor.md)); the store's leader may remove a sound member just after a cut heals; and a learner that is killed as it starts may be stuck for a while.
+These were only read, and not tried: a trim that races its own withdrawal may refuse a cursor with `TRIMMED` ([it did, and is fixed](../bugs/withdrawn-trim-refuses-cursor.md)); the store's leader may remove a sound member just after a cut heals ([fixed](../bugs/removed-as-cut-heals.md)); and a learner that is killed as it starts may be stuck for a while ([fixed](../bugs/learner-killed-at-start.md)).
