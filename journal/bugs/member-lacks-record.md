@@ -3,7 +3,7 @@
 Found by a tester of the core, a loss. **Fixed.**
 
 - **How it showed.** A bit was flipped in the count of one page of one stopped member's database. On the `etcd` protocol a seal through that member missed the last batch, and its position was given again.
-  In the metadata store a trim passed a cursor that the member lacked. `status` was healthy.
+  In the metadata store a trim passed a cursor that the member lacked. `status` was healthy. A bit in the index of its last applied entry made another member skip 64 entries, and acknowledge writes alone.
 - **Cause.** [Every check](member-bit-rot.md) was of the records that are there. etcd builds its index from those as it starts.
 - **Fix.** Each database has a tally, which is a sum over its keys and their revisions, and is committed with every change. A member whose index does not add up to it, at its start or after it is sent a database,
   counts as damaged: it answers only if no other can, and is replaced. The index of the last applied entry, where a flipped bit would skip or repeat entries, is stored twice.

@@ -86,3 +86,5 @@ func (m *Member) Flush() { m.server.Backend().ForceCommit() }
 
 // KeptBytes is the size of the committed entries that the member holds in memory.
 func (m *Member) KeptBytes() int { return m.backlog.bytes(0, math.MaxUint64) }
+
+var CheckPages = checkPages

@@ -21,6 +21,9 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 	if err := c.Validate(); err != nil {
 		return nil, nil, err
 	}
+	if err := checkPages(datadir.ToBackendFileName(c.Dir)); err != nil {
+		return nil, nil, err
+	}
 	var (
 		peers types.URLsMap
 		token string

@@ -139,7 +139,8 @@ func (h *Host) start(t *loop.Task, config etcd.MemberConfig) {
 		config.Existing, config.Peers = true, map[string]string{config.Name: config.AdvertisePeer}
 	}
 	h.opened, config.CheckFirst, config.Shut = true, h.Check, true
-	member, err := loop.Block(t, diskTimeout, func(context.Context) (*etcd.Member, error) {
+	// A start reads the whole database, and cannot be cut short.
+	member, err := loop.Block(t, scrubTimeout, func(context.Context) (*etcd.Member, error) {
 		h.starting.Lock()
 		defer h.starting.Unlock()
 		if h.closed {
