@@ -51,10 +51,12 @@ func (m *Member) Scrub(ctx context.Context, check Check) (Scrub, error) {
 
 func (m *Member) scrub(ctx context.Context, check Check) (s Scrub, err error) {
 	err = m.use(ctx, func(ctx context.Context) error {
-		select {
-		case <-m.server.ReadyNotify():
-		case <-ctx.Done():
-			return ctx.Err()
+		if m.damage.Load() == nil { // A damaged one may never catch up.
+			select {
+			case <-m.server.ReadyNotify():
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 		m.suspect.Store(false)
 		s.database = m.server.Backend()

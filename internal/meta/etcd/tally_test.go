@@ -42,7 +42,7 @@ func TestAMemberWhoseDatabaseLacksARecordAnswersNothing(t *testing.T) {
 		"the last write": hide("last"),
 		"an entry that it has not applied": func(_, meta *bolt.Bucket) error {
 			applied := bytes.Clone(meta.Get([]byte("consistent_index")))
-			applied[7] ^= 2
+			applied[3] ^= 2
 			return meta.Put([]byte("consistent_index"), applied)
 		},
 	} {
@@ -65,6 +65,9 @@ func TestAMemberWhoseDatabaseLacksARecordAnswersNothing(t *testing.T) {
 				require.True(t, member.Suspect())
 				_, _, err := newNode(t, member, nil, "p/").tryList("", 0)
 				require.Error(t, err)
+				scrub, err := member.Scrub(t.Context(), etcd.CheckMetadata)
+				require.NoError(t, err)
+				require.Error(t, scrub.Damage)
 				member.Close()
 			}
 		})
