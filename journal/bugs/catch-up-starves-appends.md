@@ -17,4 +17,9 @@ Found by a tester of the fixes, an outage. **Fixed.**
   | 250 Mbit/s | 48 | 6.7 s | 0.5 s |
 
 - **Cost.** The worst appends come as the followers begin. Later ones took up to 0.7 s, where the worst had taken 0.3 to 0.5 s before there were claims.
-  A node cannot tell a full link from a machine so busy that frames queue for 100 ms. While either lasts, more than eight followers that are far behind share what history gets, and may not gain on their logs.
+  A node cannot tell a full link from a machine so busy that frames queue for 100 ms. At first, more than eight followers that were far behind then shared what history gets, and might never catch up.
+  So if frames still queue 10 s after the suspension began, the eight oldest claims are met, and the others take their places as those catch up: `TestManyFollowersCatchUpInTurnOnAMachineThatIsVeryBusy`.
+  Until its turn a follower may fall further behind. On a link that stays full without them, the appends yield to eight again. The table's runs were not repeated.
+- **Attack.** A tester of the clients found that on links of 50 Mbit/s, 24 followers still stalled the appends for 21 to 34 s, through 5 to 8 handovers: eight claims at each node were never suspended.
+  Now every claim is, for 5 s, once the appends themselves queue for 300 ms: `TestEvenAFewClaimsYieldToAppendsThatStarve`. With that and [windows that are bounded in time](overload-collapse.md), the worst append took 4.2 and 5.5 s in two runs, with no handover.
+  So a follower may not gain on a log whose appends are that slow on the network, for whatever reason.

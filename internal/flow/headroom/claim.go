@@ -16,6 +16,10 @@ const (
 	fewClaims  = 8
 	longQueue  = 100 * time.Millisecond
 	suspendFor = 5 * time.Second
+	// No busy machine explains it if the appends themselves keep queueing for starvingQueue. Every claim is then suspended.
+	starvingQueue = 3 * longQueue
+	// If frames still queue after inVainAfter, the claims were not the cause. The oldest few are then met, so that all catch up in turn.
+	inVainAfter = 2 * suspendFor
 )
 
 // A Claim is what a follower that is far behind needs to gain on its log. It is met from the followers' share, which
@@ -57,37 +61,71 @@ func (l *Limiter) AllowFor(c Claim, class loglet.Class, bytes int) bool {
 
 // suspends reports whether a claim must yield to the appends now. One that must still counts as a claim.
 func (l *Limiter) suspends(c Claim) bool {
-	if len(l.due) <= fewClaims || l.loop.Since(l.queuedLong) > suspendFor {
+	if l.loop.Since(l.starved) <= suspendFor {
+		l.setDue(c, l.loop.Now())
+		return true
+	}
+	if len(l.claims) <= fewClaims || l.loop.Since(l.queuedLong) > suspendFor {
 		return false
 	}
-	if l.forgetClaims(); len(l.due) <= fewClaims {
+	if l.forgetClaims(); len(l.claims) <= fewClaims {
 		return false
 	}
-	l.due[c.Claimant] = l.loop.Now()
+	if l.loop.Since(l.queueingSince) > inVainAfter && l.isAmongOldest(c.Claimant) {
+		return false
+	}
+	l.setDue(c, l.loop.Now())
 	return true
+}
+
+// A standing is a claim's place among the others, and the time from which it is good for another read.
+type standing struct {
+	number uint64
+	due    time.Time
+}
+
+func (l *Limiter) setDue(c Claim, due time.Time) {
+	s, ok := l.claims[c.Claimant]
+	if !ok {
+		l.claimsMade++
+		s.number = l.claimsMade
+	}
+	s.due = due
+	l.claims[c.Claimant] = s
+}
+
+func (l *Limiter) isAmongOldest(c Claimant) bool {
+	own, ok := l.claims[c]
+	older := 0
+	for _, s := range l.claims {
+		if s.number < own.number {
+			older++
+		}
+	}
+	return ok && older < fewClaims
 }
 
 // forgetClaims drops the claims that have not been made for a while.
 func (l *Limiter) forgetClaims() {
-	maps.DeleteFunc(l.due, func(_ Claimant, due time.Time) bool { return l.loop.Since(due) > restartAfter })
+	maps.DeleteFunc(l.claims, func(_ Claimant, s standing) bool { return l.loop.Since(s.due) > restartAfter })
 }
 
 // untilDue is how long it is until a claim is good for another read.
 func (l *Limiter) untilDue(c Claim) time.Duration {
-	if due, ok := l.due[c.Claimant]; ok {
-		return -l.loop.Since(due)
+	if s, ok := l.claims[c.Claimant]; ok {
+		return -l.loop.Since(s.due)
 	}
 	return 0
 }
 
 // meet charges a read to a claim.
 func (l *Limiter) meet(c Claim, bytes int) {
-	if _, ok := l.due[c.Claimant]; !ok {
+	if _, ok := l.claims[c.Claimant]; !ok {
 		l.forgetClaims()
 	}
 	// The rate is an estimate, so one that was too low must not put the next read off for long.
 	lasts := time.Duration(min(float64(bytes)/c.Rate, restartAfter.Seconds()) * float64(time.Second))
-	l.due[c.Claimant] = l.loop.Now().Add(max(l.untilDue(c), -maxArrears) + lasts)
+	l.setDue(c, l.loop.Now().Add(max(l.untilDue(c), -maxArrears)+lasts))
 }
 
 // cost is what a read counts for in the followers' share. That is less than its size if the log outruns the share.

@@ -89,17 +89,19 @@ type Limiter struct {
 	queued time.Duration
 	// Of the appends that the node has taken, ended are those that it sent no further.
 	sent, taken, ended meter
-	// queuedLong is when frames last queued for longer than longQueue.
-	queuedLong time.Time
-	// due has the time from which each claim is good for another read.
-	due map[Claimant]time.Time
+	// queuedLong is when frames last queued for longer than longQueue, which they have kept doing since queueingSince.
+	queuedLong, queueingSince time.Time
+	claims                    map[Claimant]standing
+	claimsMade                uint64
+	// starved is when the appends last queued for longer than starvingQueue.
+	starved time.Time
 	// claimants take turns at one place among the followingClients, so that they cannot crowd out those at the tail.
 	claimants list.List
 }
 
 // New returns a limiter that has seen no append. Link says whether any log is in use, and if so how long frames wait on the node's link.
 func New(l *loop.Loop, link func() (queued time.Duration, inUse bool)) *Limiter {
-	return &Limiter{MinShare: DefaultMinShare, FollowShare: DefaultFollowShare, loop: l, link: link, limit: math.Inf(1), due: map[Claimant]time.Time{}}
+	return &Limiter{MinShare: DefaultMinShare, FollowShare: DefaultFollowShare, loop: l, link: link, limit: math.Inf(1), claims: map[Claimant]standing{}}
 }
 
 // Appended takes note of an append, and of how long its segment's appends have lately queued on the
@@ -137,8 +139,14 @@ func (l *Limiter) adjust(now time.Time) {
 	}
 	if l.takesAppends() {
 		queued = max(queued, l.queued)
+		if l.queued > starvingQueue {
+			l.starved = now
+		}
 	}
 	if queued > longQueue {
+		if now.Sub(l.queuedLong).Abs() > suspendFor {
+			l.queueingSince = now
+		}
 		l.queuedLong = now
 	}
 	if queued > target {

@@ -252,6 +252,24 @@ func TestFollowersThatAreFarBehindYieldToAppendsOnAFullLink(t *testing.T) {
 	}
 }
 
+func TestEvenAFewClaimsYieldToAppendsThatStarve(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l, sent := New(task.Loop, func() (time.Duration, bool) { return 0, true }), 0.0
+		defer task.Every(time.Millisecond, func() { l.Appended(1<<10, true, time.Second) }).Cancel()
+		for i := range uint64(fewClaims) {
+			defer task.Go(func(t *loop.Task) {
+				for ; ; sent += minPortion {
+					l.WaitFor(t, Claim{Claimant{"client", i}, 3 * mb}, minPortion)
+				}
+			}).Cancel()
+		}
+		task.Sleep(2 * inVainAfter)
+		sent = 0
+		task.Sleep(time.Second)
+		require.InEpsilon(t, DefaultMinShare, sent, 0.2)
+	})
+}
+
 // A machine that is very busy has long queues, whatever it sends.
 func TestALoneFollowerKeepsItsClaimHoweverLongFramesQueue(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
@@ -260,5 +278,23 @@ func TestALoneFollowerKeepsItsClaimHoweverLongFramesQueue(t *testing.T) {
 			l.WaitFor(task, Claim{Rate: 12 * mb}, minPortion)
 		}
 		require.Less(t, task.Since(began), 4*time.Second)
+	})
+}
+
+// To suspend their claims does not shorten the queues. Each is 20 MB behind a log that outruns what history gets.
+func TestManyFollowersCatchUpInTurnOnAMachineThatIsVeryBusy(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		const followers, logRate = 12, mb
+		l, began, behind := New(task.Loop, func() (time.Duration, bool) { return time.Second, true }), task.Now(), followers
+		for i := range uint64(followers) {
+			defer task.Go(func(t *loop.Task) {
+				for read := 0.0; read < 20*mb+logRate*t.Since(began).Seconds(); read += minPortion {
+					l.WaitFor(t, Claim{Claimant{"client", i}, 1.5 * logRate}, minPortion)
+				}
+				behind--
+			}).Cancel()
+		}
+		task.Sleep(4 * time.Minute)
+		require.Zero(t, behind)
 	})
 }
