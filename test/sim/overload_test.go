@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -59,27 +60,48 @@ func (s *scenario) shareLinks(rate int) {
 
 // Every link is alike and no node has failed, so no handover can help.
 func TestAnOverloadOfSlowLinksCausesNoHandover(t *testing.T) {
-	overloadLinks(t, 100_000_000/8, 24)
+	overloadLinks(t, 100_000_000/8, 24, 256<<10)
 }
 
 func TestAnOverloadOfVerySlowLinksDrains(t *testing.T) {
+	overloadLinks(t, 10_000_000/8, 4, 256<<10)
+}
+
+// The copies of two such batches take longer than a stall, and would for every successor.
+func TestTheLargestEntriesGetThroughVerySlowLinks(t *testing.T) {
+	overloadLinks(t, 20_000_000/8, 5, 1000<<10)
+}
+
+// They get through, but a write may time out behind the others.
+func TestTheLargestEntriesCauseNoHandoverOnTheSlowestLinks(t *testing.T) {
 	if knownbug.Open(t, "overload-collapse") {
 		return
 	}
-	overloadLinks(t, 10_000_000/8, 4)
+	overloadLinks(t, 10_000_000/8, 4, 1000<<10)
 }
 
 // overloadLinks has each machine append so many MiB at once, over links of so many bytes a second.
-func overloadLinks(t *testing.T, rate, each int) {
+func overloadLinks(t *testing.T, rate, each, entryBytes int) {
 	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
 		s.shareLinks(rate)
 		before, began := s.chain().Open().Number, s.now
 		var floods []*loop.Task
 		for _, m := range s.machines {
-			floods = append(floods, s.inBackground(func(t *loop.Task) error { return (&scenario{client: s.client, task: t}).flooding(m, each) }))
+			floods = append(floods, s.inBackground(func(t *loop.Task) error {
+				w := s.newWriter(true)
+				for range each << 20 / entryBytes {
+					w.add(checker.Batch{Entries: 1}, entryBytes)
+				}
+				for !w.flush(t, m, forever) {
+				}
+				return nil
+			}))
 		}
 		s.soon(2*time.Minute, "the backlog has drained", func() bool { return !slices.ContainsFunc(floods, (*loop.Task).Running) })
-		handovers := s.chain().Open().Number - before
-		s.expect(handovers == 0, "%d MiB took %v, and %d handovers", each*len(floods), s.now-began, handovers)
+		var reasons []string
+		for number := before + 1; number <= s.chain().Open().Number; number++ {
+			reasons = append(reasons, s.chain().Segment(number).Origin.Reason)
+		}
+		s.expect(len(reasons) == 0, "%d MiB took %v, and the log was handed over because %q", each*len(floods), s.now-began, reasons)
 	})
 }

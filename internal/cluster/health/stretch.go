@@ -16,13 +16,20 @@ const stretchEvery = timeouts.Silence
 // Stretch returns a timeout that waits for disks, made longer if most nodes' fsyncs are slower than [timeouts.Fsync].
 // A minority of slow disks changes nothing: those are for the timeout to find.
 func (t *Table) Stretch(timeout time.Duration) time.Duration {
+	if fsync := t.fsync(); fsync > timeouts.Fsync {
+		return time.Duration(float64(timeout) * float64(fsync) / float64(timeouts.Fsync))
+	}
+	return timeout
+}
+
+// CommitTime is how long a commit may wait for typical disks: three fsyncs in series, each behind another.
+func (t *Table) CommitTime() time.Duration { return 6 * t.fsync() }
+
+func (t *Table) fsync() time.Duration {
 	if now := t.endpoint.Now(); now.Sub(t.typicalAt).Abs() >= stretchEvery {
 		t.typicalFsync, t.typicalAt = typicalFsync(t.peers), now
 	}
-	if t.typicalFsync <= timeouts.Fsync {
-		return timeout
-	}
-	return time.Duration(float64(timeout) * float64(t.typicalFsync) / float64(timeouts.Fsync))
+	return t.typicalFsync
 }
 
 // typicalFsync goes by the nodes' own measure or by their embedded members', whichever is slower.

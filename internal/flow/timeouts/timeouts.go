@@ -45,6 +45,8 @@ const (
 	StaleChain = Silence
 	// ReplicaLag is when a replica that is silent or behind the majority is replaced.
 	ReplicaLag = Stall / 3
+	// Queueing is when a sequencer's window closes again. The loglet has by then seen that its link is saturated.
+	Queueing = Stall / 3
 	// Backlog is when a gateway's window closes again. The sequencer has by then seen that its batches are queueing.
 	Backlog = 2 * Stall / 3
 	// Probe is when a node that its sequencer fails asks whether that is coping.

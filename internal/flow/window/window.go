@@ -12,9 +12,14 @@
 // starts small, and opens by as much as is answered. It goes beyond its usual size only for a
 // stream so fast that the excess drains in a moment: on a loaded link an answer takes 40 ms, and a
 // window of 12 MiB would then hold any link to 300 MB/s.
+//
+// Between nodes a window is bounded in time as well. On a slow link 12 MiB take longer than every timeout, and whoever
+// watches the stream would take the queue for a fault. Each answer shows a rate: what was in flight when its message was
+// sent, over its latency. The window holds what that rate answers in MaxLatency, and the rest waits at the stage before.
 package window
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -33,6 +38,8 @@ const (
 	ageFraction = 32
 
 	initialBytes = 2 << 20
+	// At leastBytes a window has room for one full message, or for many small ones.
+	leastBytes = api.CoalesceBytes / 2
 	// A window stops opening once an answer takes half as long as a call may.
 	slowAnswer = timeouts.Write / 2
 
@@ -49,26 +56,47 @@ type Window struct {
 	MinSpacing time.Duration
 	// FastBytes, if larger, is the most that it opens to for a stream that answers so much within drainTime.
 	FastBytes int
-	// MaxLatency, if set, is the latency beyond which an answer closes the window again, as far as its first size.
-	MaxLatency time.Duration
+	// FirstBytes, if set, is its size before any answer.
+	FirstBytes int
+	// MaxLatency, if set, returns how long a full window may take to be answered.
+	MaxLatency func() time.Duration
 
 	flights []flight // oldest first
 	bytes   int      // of the flights
-	opened  int
+	opened  int      // beyond its first size; it may be negative
+	// unqueued is the latency of the last message that had little ahead of it, or of a later one that was quicker.
+	unqueued time.Duration
 	// recent is the bytes answered, each counting less with its age as of lastAnswer.
 	recent     float64
 	lastAnswer time.Time
 }
 
 type flight struct {
-	sent  time.Time
-	bytes int
+	sent time.Time
+	// ahead is what was in flight before it.
+	bytes, ahead int
 }
+
+// Size is how many bytes may be in flight before the stream has to wait.
+func (w *Window) Size() int {
+	return min(w.first()+w.opened, max(w.MaxBytes, min(int(w.recent), w.FastBytes)))
+}
+
+// Closed reports whether late answers have left it smaller than it began.
+func (w *Window) Closed() bool { return w.opened < 0 }
+
+// Resize sets that, as for a stream that goes on where another has ended.
+func (w *Window) Resize(bytes int) { w.opened = max(bytes, leastBytes) - w.first() }
+
+func (w *Window) first() int { return cmp.Or(w.FirstBytes, initialBytes) }
+
+// Unqueued is about how long an answer takes that waits behind none of this stream's messages.
+func (w *Window) Unqueued() time.Duration { return w.unqueued }
 
 // Delay is how long a queue of so many bytes must wait before its next message is sent. It is zero if that may go now.
 func (w *Window) Delay(now time.Time, queued int) time.Duration {
 	switch {
-	case w.bytes >= min(initialBytes+w.opened, max(w.MaxBytes, min(int(w.recent), w.FastBytes))):
+	case w.bytes >= w.Size():
 		return UntilAnswered
 	case len(w.flights) < unspaced || queued >= api.CoalesceBytes:
 		return 0
@@ -84,7 +112,7 @@ func (w *Window) Delay(now time.Time, queued int) time.Duration {
 
 // Sent takes note of a message.
 func (w *Window) Sent(now time.Time, bytes int) {
-	w.flights, w.bytes = append(w.flights, flight{now, bytes}), w.bytes+bytes
+	w.flights, w.bytes = append(w.flights, flight{now, bytes, w.bytes}), w.bytes+bytes
 }
 
 // Answered takes note of the answer to the oldest message, and returns its latency.
@@ -92,19 +120,46 @@ func (w *Window) Answered(now time.Time) time.Duration {
 	f := w.flights[0]
 	w.flights, w.bytes = w.flights[:copy(w.flights, w.flights[1:])], w.bytes-f.bytes
 	latency := now.Sub(f.sent)
-	if w.MaxLatency > 0 && latency > w.MaxLatency {
-		w.opened = max(min(w.opened, w.MaxBytes-initialBytes)-f.bytes, 0)
+	if f.ahead < leastBytes || latency < w.unqueued {
+		w.unqueued = latency
+	}
+	if w.MaxLatency != nil {
+		w.fit(f, latency)
 	} else if latency < slowAnswer {
-		w.Open(f.bytes)
+		w.opened += f.bytes
 	}
 	w.recent = w.recent*math.Exp(-float64(max(now.Sub(w.lastAnswer), 0))/float64(drainTime)) + float64(f.bytes)
 	w.lastAnswer = now
 	return latency
 }
 
+// fit closes the window to what a late answer shows to fit. A prompt one only opens it, since a light load shows less than the rate.
+func (w *Window) fit(f flight, latency time.Duration) {
+	most := w.MaxLatency()
+	fits := int(min(float64(f.ahead+f.bytes)*float64(most)/float64(max(latency, 1)), math.MaxInt32))
+	if size := w.first() + w.opened; latency > most {
+		w.Resize(fits)
+	} else if fits > size {
+		w.Resize(min(fits, size+f.bytes))
+	}
+	if len(w.flights) == 0 && latency < timeouts.Silence {
+		w.opened = max(w.opened, 0) // Whatever closed it is over.
+	}
+}
+
 // Len is how many messages are in flight, and Bytes their size.
 func (w *Window) Len() int   { return len(w.flights) }
 func (w *Window) Bytes() int { return w.bytes }
+
+// Allowance is how much longer than usual to wait for the oldest message, if it has the largest entries. On a
+// slow link it would otherwise be given up and sent again, behind itself, for ever.
+func (w *Window) Allowance() time.Duration {
+	if len(w.flights) == 0 {
+		return 0
+	}
+	excess := min(max(w.flights[0].bytes-api.CoalesceBytes, 0), 2*api.CoalesceBytes)
+	return timeouts.Stall * time.Duration(excess) / api.CoalesceBytes
+}
 
 // Age is how long the oldest message has been in flight, or zero if none is.
 func (w *Window) Age(now time.Time) time.Duration {
@@ -114,8 +169,8 @@ func (w *Window) Age(now time.Time) time.Duration {
 	return now.Sub(w.flights[0].sent)
 }
 
-// Reset begins a new stream, with nothing in flight, in place of one that has failed.
-func (w *Window) Reset() { w.flights, w.bytes, w.opened = w.flights[:0], 0, 0 }
+// Reset begins a new stream, with nothing in flight, in place of one that has failed. A window that has closed stays so.
+func (w *Window) Reset() { w.flights, w.bytes, w.opened = w.flights[:0], 0, min(w.opened, 0) }
 
 // Redirect begins a new stream to another node, as in a handover. If the last stream was being answered promptly,
 // little of it is queued, and the window stays open. With slow fsyncs, opening it again would take longer than the handover.
@@ -126,6 +181,3 @@ func (w *Window) Redirect(now time.Time) {
 		w.opened = opened
 	}
 }
-
-// Open opens the window as an answer to so many bytes would.
-func (w *Window) Open(bytes int) { w.opened += bytes }

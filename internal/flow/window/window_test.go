@@ -93,3 +93,28 @@ func TestOnlyAFastStreamGoesBeyondTheUsualWindow(t *testing.T) {
 		require.Equal(t, want, w.Bytes(), "with a MiB answered every %v", gap)
 	}
 }
+
+func TestAWindowHoldsWhatItsLinkCarriesInMaxLatency(t *testing.T) {
+	const message = 256 << 10
+	w, now := &Window{MaxBytes: 12 << 20, MaxLatency: func() time.Duration { return time.Second }}, start
+	for _, rate := range []int{100 << 20, 4 << 20, 1 << 20, 8 << 20} {
+		for range 200 {
+			for w.Delay(now, message) == 0 {
+				w.Sent(now, message)
+			}
+			now = now.Add(time.Second * message / time.Duration(rate))
+			w.Answered(now)
+		}
+		require.InDelta(t, min(rate, w.MaxBytes), w.Size(), message, "at %d bytes a second", rate)
+	}
+}
+
+func TestAWindowThatHasClosedOpensOnlyWithAnswers(t *testing.T) {
+	w := &Window{MaxBytes: 12 << 20, MaxLatency: func() time.Duration { return time.Second }}
+	w.Resize(0)
+	w.Reset()
+	require.Equal(t, leastBytes, w.Size())
+	w.Sent(start, 1)
+	w.Answered(start.Add(time.Millisecond))
+	require.Equal(t, initialBytes, w.Size())
+}

@@ -39,6 +39,8 @@ type outbox struct {
 	sent        int
 	unsentBytes int
 	window      window.Window
+	// latency is that of the last submission, or how long the last stream went unanswered.
+	latency time.Duration
 
 	target   *chain.Segment           // where the stream goes
 	sequence sequencer.StreamSequence // the next
@@ -75,8 +77,19 @@ var errQueuedAtSuccessor = api.Errorf(api.Error_UNKNOWN, "the append was turned 
 func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
 	return outbox{
 		Gateway: g, log: log, sequence: sequencer.StreamSequence{Sender: g.endpoint.NewID()},
-		window: window.Window{Spacing: submissionSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes, MaxLatency: timeouts.Backlog},
+		window: window.Window{
+			Spacing: submissionSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes,
+			MaxLatency: func() time.Duration { return timeouts.Backlog + g.peers.CommitTime() },
+		},
 	}
+}
+
+// Intake is how many bytes of a log's appends are worth holding, if they are answered slowly, and otherwise zero. More would only wait here.
+func (g *Gateway) Intake(log *virtuallog.Log) int {
+	if d := g.logStates[log]; d != nil && (d.outbox.window.Closed() || d.outbox.latency > timeouts.Queueing/2) {
+		return 3 * d.outbox.window.Size() / 2
+	}
+	return 0
 }
 
 // predatesLoss reports whether the records can be expired without asking the sequencer: their writer began before an accepted
@@ -186,10 +199,10 @@ func (o *outbox) send() {
 
 	stream, to, requests := o.sequence.Stream, o.target, slices.Clone(o.queue[from:o.sent])
 	o.peers.Quicken()
-	sequencer.Submit(o.endpoint, o.log, to, o.sequence, records, func(answers []dedup.Answer, err error) {
+	sequencer.Submit(o.endpoint, o.log, to, o.sequence, max(o.latency, o.window.Age(o.endpoint.Now())), records, func(answers []dedup.Answer, err error) {
 		switch current := stream == o.sequence.Stream; {
 		case err == nil && current:
-			o.window.Answered(o.endpoint.Now())
+			o.latency = o.window.Answered(o.endpoint.Now())
 			o.deliver(to, requests, answers)
 		case err == nil && !slices.ContainsFunc(answers, dedup.Answer.Failed):
 			o.deliver(to, requests, answers) // A refusal would say nothing of the attempt on the current stream.
@@ -262,12 +275,14 @@ func (o *outbox) runWatchdog(t *loop.Task) {
 		if t.Since(began) > 2*watchEvery && o.progress.Before(t.Now().Add(-watchEvery)) {
 			o.progress = o.progress.Add(min(t.Since(began), t.Since(o.progress)) - watchEvery)
 		}
-		switch waited, resend := t.Since(o.progress), o.peers.Stretch(timeouts.Resend); {
+		switch waited, resend := t.Since(o.progress), o.peers.Stretch(timeouts.Resend+o.window.Allowance()); {
 		case len(o.queue) == 0:
 			return
 		case waited > o.peers.Stretch(timeouts.GiveUp):
 			o.failAll(gaveUp(o.log, o.lastErr))
 		case waited > resend && t.Since(o.streamBegan) > resend:
+			o.latency = waited
+			o.window.Resize(0) // The last stream may still be on the link, which must drain faster than it is sent again.
 			o.retry(loop.ErrTimeout)
 		case waited > watchEvery:
 			o.log.Trouble()

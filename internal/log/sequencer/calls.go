@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
@@ -38,6 +39,8 @@ type submitRequest struct {
 	StreamSequence StreamSequence
 	// Heads are the records without their entries, which are the blobs.
 	Heads []byte
+	// Waited is how long the gateway's submissions now wait for their answers.
+	Waited time.Duration `cbor:",omitempty"`
 	rpc.Payload
 }
 
@@ -82,8 +85,10 @@ type commitPointReply struct {
 }
 
 // Submit has records decided and committed, by the sequencer of the log's open segment or its successor. After an error they are unknown.
-func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, sequence StreamSequence, records []batch.Record, done func([]dedup.Answer, error)) {
-	request := &submitRequest{To: address{log.Name(), to.ID}, StreamSequence: sequence, Heads: make([]byte, 0, 40*len(records))}
+func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, sequence StreamSequence, waited time.Duration,
+	records []batch.Record, done func([]dedup.Answer, error),
+) {
+	request := &submitRequest{To: address{log.Name(), to.ID}, StreamSequence: sequence, Waited: waited, Heads: make([]byte, 0, 40*len(records))}
 	request.Blobs = make([][]byte, len(records))
 	for i := range records {
 		request.Heads, request.Blobs[i] = records[i].AppendHead(request.Heads), records[i].Entries
@@ -156,6 +161,7 @@ func (h *Host) serve() {
 			reply(nil, err)
 			return
 		}
+		s.noteWait(req.Waited)
 		s.submit(req.StreamSequence, records, func(answers []dedup.Answer, err error) { reply(packAnswers(answers), err) })
 	})
 	tailMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Tail, error)) {

@@ -37,9 +37,10 @@ func (s *Sequencer) Stalled() time.Duration {
 // Patience is how long the loglet may commit nothing before it counts as stalled.
 //
 // It follows the disks' fsyncs. A loglet may be slow for other reasons too, so it is longer for a begin that follows
-// one which timed out, and stays so while commits are that slow.
+// one which timed out, and stays so while commits are that slow. It is longer for a very large batch too, and after a slow commit.
 func (s *Sequencer) Patience() time.Duration {
-	return s.host.peers.Stretch(timeouts.Stall + s.extraPatience)
+	patience := s.host.peers.Stretch(timeouts.Stall + max(s.extraPatience, s.window.Allowance()))
+	return max(patience, timeouts.Stall+min(s.lastCommit, timeouts.Stall))
 }
 
 // Active reports whether the sequencer has batches in flight, or has committed one within some time.
@@ -57,3 +58,13 @@ func (s *Sequencer) Failing() []string {
 
 // Saturated reports whether batches are queueing to leave this node.
 func (s *Sequencer) Saturated() bool { return s.Err == nil && loglet.Saturated(s.appender) }
+
+// Underfed reports whether submissions are queueing on their way to this node.
+func (s *Sequencer) Underfed() bool { return s.Err == nil && s.host.Since(s.underfed) < timeouts.Stall }
+
+// noteWait takes how long a gateway's submissions wait for their answers. What they do not wait here, they wait on a link.
+func (s *Sequencer) noteWait(waited time.Duration) {
+	if now := s.host.Now(); len(s.queue) == 0 && waited > timeouts.Queueing+2*max(s.window.Unqueued(), s.window.Age(now)) {
+		s.underfed = now
+	}
+}

@@ -59,8 +59,10 @@ func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, next *
 	}
 	if s.ID == log.Chain.Open().ID {
 		log.Publish(s.ID, f.CommitPoint)
-		if r := h.roles[log]; r != nil && r.following.Running() {
-			_ = r.dedupState.take(f, t.Now()) // Failing that, the rest is read from the loglet.
+		if r := h.roles[log]; r != nil {
+			if r.lastWindow = f.Window; r.following.Running() {
+				_ = r.dedupState.take(f, t.Now()) // Failing that, the rest is read from the loglet.
+			}
 		}
 	}
 	return f.CommitPoint, nil

@@ -42,6 +42,8 @@ type role struct {
 	changed         loop.Signal
 	// lateBegins counts this node's begins that have timed out since the open segment was opened.
 	lateBegins int
+	// lastWindow is the size of the open segment's window, if its sequencer has closed for this node while its commits were slow.
+	lastWindow int
 
 	// The dedupState belongs to a sequencer that has begun, and otherwise to the task that is following one.
 	// A takeover keeps it until [Host.Begin] returns, even if its successor is closed or replaced, since it may still be replaying into it.
@@ -124,7 +126,7 @@ func (h *Host) arrange(log *virtuallog.Log) {
 // arrangeOpen closes the sequencer of the segment that has ended. If the new one is this node's, its successor is promoted.
 func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 	c, open := log.Chain, log.Chain.Open()
-	r.segment, r.lateBegins = open.ID, 0
+	r.segment, r.lateBegins, r.lastWindow = open.ID, 0, 0
 	r.following.Cancel()
 	r.open.retire()
 	r.open = nil
@@ -190,8 +192,9 @@ func (h *Host) newSequencer(log *virtuallog.Log, s *chain.Segment) *Sequencer {
 	made := &Sequencer{
 		Segment: s, host: h, log: log, inbox: inbox{streams: map[uint64]StreamSequence{}},
 		commitPoint: s.Beginning(), next: s.Beginning(),
-		window: window.Window{Spacing: batchSpacing, MinSpacing: minBatchSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
+		window: window.Window{Spacing: batchSpacing, MinSpacing: minBatchSpacing, FirstBytes: firstWindowBytes, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
 	}
+	made.window.MaxLatency = made.maxLatency
 	if store := h.logs.Store; store.Guarded() {
 		made.unsaved = true
 		h.Go(func(t *loop.Task) {

@@ -22,7 +22,9 @@ type inbox struct {
 }
 
 type submission struct {
-	sender  uint64
+	sender uint64
+	// turn orders the queue. See [inbox.enqueue].
+	turn    int
 	records []batch.Record // not yet decided
 	answers []dedup.Answer
 	reply   func([]dedup.Answer, error)
@@ -49,9 +51,27 @@ func (s *Sequencer) submit(sequence StreamSequence, records []batch.Record, repl
 	}
 	sequence.Index++
 	s.streams[sequence.Sender] = sequence
-	s.queue = append(s.queue, &submission{sequence.Sender, records, make([]dedup.Answer, 0, len(records)), reply})
-	s.queuedBytes += size(records)
+	s.enqueue(&submission{sender: sequence.Sender, records: records, answers: make([]dedup.Answer, 0, len(records)), reply: reply})
 	s.cutSoon()
+}
+
+// enqueue gives each sender an equal share of an overloaded log, by start-time fair queueing: a submission's
+// turn is where its sender's last one ends, counted in bytes. In order of arrival, this node's own gateway
+// would be first after each handover, and the others' windows would close for it.
+func (in *inbox) enqueue(sub *submission) {
+	at := 0
+	for i, before := range slices.Backward(in.queue) {
+		if before.sender == sub.sender {
+			at, sub.turn = i+1, before.turn+size(before.records)
+			break
+		} else if i == 0 {
+			sub.turn = before.turn // The first may be partly in a batch, and stays first.
+		}
+	}
+	for at < len(in.queue) && in.queue[at].turn <= sub.turn {
+		at++
+	}
+	in.queue, in.queuedBytes = slices.Insert(in.queue, at, sub), in.queuedBytes+size(sub.records)
 }
 
 func size(records []batch.Record) (n int) {

@@ -37,8 +37,10 @@ const (
 	minBatchSpacing = 600 * time.Microsecond
 	windowBytes     = 12 << 20
 	fastWindowBytes = 32 << 20
-	// backlogBytes is what a handover leaves behind at peak when an fsync takes 10 ms.
-	backlogBytes = 4 << 20
+	// The first window's batches share the link, so none may commit until all have left. On 10 Mbit/s that must not look like a stall.
+	firstWindowBytes = 512 << 10
+	// backlogBytes has room for what a planned handover leaves behind at peak, when an fsync takes 10 ms.
+	backlogBytes = 6 << 20
 )
 
 // ErrClosed means that the sequencer was asked to stop at its commit point. See [Host.Close].
@@ -84,9 +86,9 @@ type Sequencer struct {
 	inbox
 	nextCut  loop.Alarm
 	lastTick time.Time
-	// longestCommit is the longest that a batch has been in flight since the last tick.
-	longestCommit time.Duration
-	records       []batch.Record // scratch
+	// longestCommit is the longest that a batch has been in flight since the last tick, and lastCommit how long the last one was.
+	lastCommit, longestCommit time.Duration
+	records                   []batch.Record // scratch
 
 	// The batches from commitPoint to next are out with the loglet.
 	commitPoint, next batch.Boundary
@@ -94,6 +96,8 @@ type Sequencer struct {
 	window            window.Window
 	// progress is when something last committed, or work last arrived while idle.
 	progress time.Time
+	// underfed is when a submission last showed that it had queued on a link.
+	underfed time.Time
 	// extraPatience is added to a stall's limit. See [Sequencer.Patience].
 	extraPatience time.Duration
 	// Replayed is when it had the table, and Started when its first batch committed.
@@ -150,8 +154,8 @@ func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
 	s.draft.OnFull = func() { s.TableFull = s.host.Now() }
 	s.Replayed, s.lastTick = t.Now(), t.Now()
 	s.protocol, s.appender = protocol, protocol.Open(s.Segment.Placement)
-	if origin := s.Segment.Origin; !origin.Retry && origin.Kind != chain.ForSlow && origin.Kind != chain.ForFailure {
-		s.window.Open(backlogBytes) // Nothing suggests that the links are saturated.
+	if origin := s.Segment.Origin; s.handover != nil && !origin.Retry && origin.Kind != chain.ForSlow && origin.Kind != chain.ForFailure {
+		s.window.Resize(min(cmp.Or(r.lastWindow, backlogBytes), backlogBytes))
 	}
 	if s.handover != nil { // Otherwise it is the log's first, and the chain's own.
 		s.Segment.Fence, s.Segment.Generation = l.table.Fence, l.table.Generation
@@ -183,6 +187,11 @@ func (s *Sequencer) cutDelay() time.Duration {
 		return window.UntilAnswered
 	}
 	return s.window.Delay(s.host.Now(), s.queuedBytes)
+}
+
+// maxLatency is how long a full window may take to commit. It leaves room to open however slow the loglet is without a queue.
+func (s *Sequencer) maxLatency() time.Duration {
+	return max(timeouts.Queueing+s.host.peers.CommitTime(), 3*s.window.Unqueued()/2)
 }
 
 // cut decides appends until the batch is full, and sends it. It is sent even if
@@ -278,7 +287,7 @@ func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
 	s.flights = slices.Delete(s.flights, 0, 1)
 	s.progress = s.host.Now()
 	took := s.window.Answered(s.progress)
-	if s.longestCommit = max(s.longestCommit, took); took < timeouts.Stall/2 {
+	if s.lastCommit, s.longestCommit = took, max(s.longestCommit, took); took < timeouts.Stall/2 {
 		s.extraPatience = 0
 	}
 	s.commitPoint, s.committed = b.End(), f.state

@@ -42,6 +42,8 @@ type delta struct {
 	Whole    bool
 	From, To virtuallog.ReadPosition
 	Ends     []virtuallog.ReadPosition
+	// Window is the size of the sequencer's, if its commits are slow.
+	Window int `cbor:",omitempty"`
 	rpc.Payload
 }
 
@@ -53,6 +55,9 @@ type tableReply struct {
 // deltaAfter returns the delta for a deduplication state that is at a place.
 func (s *Sequencer) deltaAfter(place virtuallog.ReadPosition) *delta {
 	f := &delta{CommitPoint: s.commitPoint, From: place, To: virtuallog.ReadPosition{Segment: s.Segment.Number, Offset: s.commitPoint.Offset}}
+	if max(s.lastCommit, s.window.Age(s.host.Now())) > timeouts.Queueing/2 {
+		f.Window = s.window.Size()
+	}
 	if s.Started.IsZero() || s.dedupState.at != f.To {
 		return f // The deduplication state is not, or no longer, this sequencer's.
 	}

@@ -166,7 +166,10 @@ func (a *appender) onAnswer(s *stream, b *outgoing) func(*openReply, error) {
 			a.release(s, offset+1)
 			s.synced, s.syncedBytes, s.progress = offset+1, endBytes, a.endpoint.Now()
 			a.acknowledged(s, appended)
-			s.travelled(a.endpoint.Since(appended) - reply.Took)
+			travel := a.endpoint.Since(appended) - reply.Took
+			if s.travelled(travel); offset >= a.commit && travel > timeouts.Silence {
+				a.linkFull = a.endpoint.Now()
+			}
 			a.flush()
 		default:
 			a.drop(s, err)
@@ -263,8 +266,10 @@ func (a *appender) Failing() []string {
 
 // congested reports whether the majority's batches are queueing too. A member that is late may then only be the one whose connection
 // has lost packets, and its replacement would add to the load. It still drops out if a write times out, or if it lags by maxLagBytes.
+//
+// A segment that begins on a full link has no quicker commit to compare with, and a stripe may have no copy on this node.
 func (a *appender) congested() bool {
-	return a.endpoint.Since(a.saturated) < saturationLasts || a.Saturated()
+	return a.endpoint.Since(a.saturated) < saturationLasts || a.endpoint.Since(a.linkFull) < saturationLasts || a.Saturated()
 }
 
 // Saturated serves [loglet.Saturated].

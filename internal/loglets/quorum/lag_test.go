@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,5 +64,23 @@ func TestNoBatchWaitsForALaggingMemberWhileTheMajorityCopes(t *testing.T) {
 		s.load(300, 256<<10)
 		assert.Equal(t, []string{"c"}, s.appender.Failing())
 		assert.Less(t, s.worst, 10*time.Millisecond)
+	})
+}
+
+// Its first commit is as slow as the rest, so nothing but the time on the network shows the queue.
+func TestASegmentThatBeginsOnAFullLinkKeepsAMemberThatIsLate(t *testing.T) {
+	relayScenario(t, 3, func(s *relayStage) {
+		s.Sleep(2 * time.Second)
+		s.placement.Members = slices.Clone(s.placement.Members)
+		for i := range s.placement.Members {
+			s.placement.Members[i].Copy++
+		}
+		s.appender = s.caller.Open(s.placement).(*appender)
+		s.serveAt(200*time.Millisecond, 2*time.Second)
+		s.append(256 << 10)
+		s.Sleep(time.Second)
+		assert.Empty(t, s.appender.Failing())
+		s.Sleep(500 * time.Millisecond)
+		assert.Equal(t, []string{"c"}, s.appender.Failing(), "once the link has room again")
 	})
 }

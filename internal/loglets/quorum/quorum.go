@@ -38,6 +38,8 @@ type Loglet struct {
 	usualFind time.Duration
 	delays    map[string]*delay // by node
 	tries     []try             // the latest last
+	// linkFull is when a commit of any segment last waited long for the network.
+	linkFull time.Time
 }
 
 // New returns the loglet of a node.

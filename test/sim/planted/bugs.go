@@ -39,7 +39,7 @@ var bugs = []bug{
 		{"internal/control/controller/delegate.go", "c.Free/2 > free", "free < 0"},
 	}},
 	{"successor-starts-with-a-small-window", "", []edit{
-		{sequencer, "s.window.Open(backlogBytes)", "s.window.Open(0)"},
+		{sequencer, "cmp.Or(r.lastWindow, backlogBytes)", "firstWindowBytes"},
 	}},
 	{"retry-appends-behind-its-begin", "", []edit{
 		{sequencer, " && !s.Segment.Origin.Retry", ""},
