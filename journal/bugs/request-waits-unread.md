@@ -1,14 +1,18 @@
 # Under an overload, a stream's request is neither answered nor refused for 20 s or more
 
-REC9, a broken promise. **Fixed.**
+REC9, a broken promise. **Partly fixed.**
 
 - **How it showed.** The recorder's `overload`, seed 2: a stream's only request waited 13.7 and 19.9 s. Keepalives did come.
 - **Cause.** A stream could queue for 30 s while others of its log were answered, and then queue again if it could not use its turn.
-- **Fix.** A request is refused once it has queued for 6 s in all, which is checked each second. Refusing after one [tripled the connections](../queued-streams.md) of 60,000 clients, whose turns took about three to come after a blackout.
-  The Go and Python clients send a refused request again, so their callers still wait for as long as the overload lasts.
-- **Tests.** `TestAStreamsRequestIsAdmittedOrRefusedWithinSeconds` and `TestARequestThatCouldNotUseItsTurnDoesNotWaitAsLongAgain`, in `internal/serve/grpcapi`.
+- **Fix.** A request is refused once it has queued for 6 s in all. Refusing after one [tripled the connections](../queued-streams.md) of 60,000 clients, whose turns took about three to come after a blackout.
+  And a node admits no more of a slow log than one and a half of its gateway's windows, which are [bounded in time](overload-collapse.md). It used to admit 6 MiB, which took 6 s more on slow links and could no longer be refused.
+- **Still open.** The Go and Python clients send a refused request again, with all that their writer has gathered, and it queues from the back. So a caller can wait for as long as the overload lasts, and the recorder's `overload` still reports G20 for that.
+  Some wait is unavoidable: 3,000 writers at 600 entries a second get one answer each in 5 s. To come near that, each would have to send one entry at a time while answers are slow.
+  That was not tried, since smaller requests cost more processor time for each entry, and may keep [a blackout's backlog](../queued-streams.md#a-backlog-that-did-not-drain) from draining.
+- **Tests.** `TestAStreamsRequestIsAdmittedOrRefusedWithinSeconds`, `TestARequestThatCouldNotUseItsTurnDoesNotWaitAsLongAgain`, and `TestANodeAdmitsNoMoreOfASlowLogThanItsGatewayCanSend`, in `internal/serve/grpcapi`.
+  `TestAWriterThatRetriesHasAnAnswerWithinSecondsInADeepOverload` is marked.
 - **Attack.** Two small overloads, side by side with the earlier build, carried 52 to 55 appends a second against 31 to 33, though that one had false failovers. Each byte was sent up to 3.6 times.
-  The recorder's `overload` still saw 1 or 2 of 150 single requests wait 12 to 13 s, where it had seen 22. The cause was not found. It is listed under [the overload of slow links](overload-collapse.md).
+  The recorder's `overload` still saw 1 or 2 of 150 single requests wait 12 to 13 s, where it had seen 22. Those had been admitted, and waited in the gateway.
 - **Cost.** A refusal ends the stream, so in a deep overload each writer connects and sends its backlog again every few seconds. The `overload` benchmark was run with 6,000 clients on four shared cores, once for each figure.
   With entries of 1 KB nothing changed: 33,700 and 32,900 appends a second, with 0 and 2 new connections. With 16 KB, 124 new connections became 13,311, and 4,800 a second became 3,300.
   Other work took most of the cores during that last run, so it does not show how much of that is the limit's. It has not been run with 60,000 clients.

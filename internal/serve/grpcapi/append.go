@@ -114,6 +114,9 @@ func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batc
 		done := make(chan result, 1)
 		s.Loop.Post(func() {
 			s.Engine.Gateway.Append(log, []batch.Record{record}, func(answers []dedup.Answer, err error) {
+				if err == nil {
+					s.budget.setIntake(share.log, s.Engine.Gateway.Intake(log))
+				}
 				share.drop()
 				done <- result{answers, err}
 			})

@@ -43,6 +43,8 @@ type budget struct {
 	// small is the part of inUse that small requests took without queueing. It and the pace are only for appends.
 	small quota.Quota
 	pace  *pace
+	// intakes lower the pace for the logs that are answered slowly, while they hold anything.
+	intakes map[logKey]int
 	// queues has one for each log with appends that wait, in the order in which they get a turn.
 	queues []*budgetQueue
 }
@@ -79,7 +81,7 @@ func keyOf(log string) logKey { return maphash.String(logKeySeed, log) }
 // newBudget returns a budget for some kind of request, of which so much may be held and so much may wait.
 func newBudget(kind string, inUse, waiting int, timeout time.Duration) *budget {
 	return &budget{
-		inUse: quota.Quota{Size: inUse}, waiting: quota.Quota{Size: waiting}, timeout: timeout,
+		inUse: quota.Quota{Size: inUse}, waiting: quota.Quota{Size: waiting}, timeout: timeout, intakes: map[logKey]int{},
 		refusal: api.Errorf(api.Error_REFUSED, "this node has more %s of the log than it can hold; try again", kind),
 	}
 }
@@ -102,7 +104,18 @@ func (b *budget) queue(log logKey) *budgetQueue {
 // take is for a request that has no other ahead of it.
 func (b *budget) take(log logKey, bytes int) bool {
 	small := b.small.Of(log)
-	return b.pace.allows(b.inUse.Of(log)-small, small) && b.inUse.Take(log, bytes)
+	return b.pace.allows(b.inUse.Of(log)-small, small, b.intakes[log]) && b.inUse.Take(log, bytes)
+}
+
+// setIntake takes the gateway's word on how much of a log is worth admitting. The caller holds some of the log's room, and has had an answer.
+func (b *budget) setIntake(log logKey, bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if bytes == 0 {
+		delete(b.intakes, log)
+	} else {
+		b.intakes[log] = bytes
+	}
 }
 
 // overtake takes room whoever is waiting, and whatever the pace. A small request's goes back by [budget.releaseSmall].
@@ -149,8 +162,11 @@ func (b *budget) await(ctx context.Context, log logKey, client quota.Client, w *
 		case <-ctx.Done():
 		}
 		b.mu.Lock()
-		left := b.timeout - time.Since(q.moved)
-		if !w.stream || left <= 0 || time.Since(began) >= maxStreamWait || ctx.Err() != nil {
+		left := maxStreamWait - time.Since(began)
+		if b.intakes[log] == 0 { // A log that is known to be slow is not stuck for a second without an answer.
+			left = min(left, b.timeout-time.Since(q.moved))
+		}
+		if !w.stream || left <= 0 || ctx.Err() != nil {
 			break
 		}
 		b.mu.Unlock()
@@ -227,6 +243,9 @@ func (b *budget) answered(log logKey, bytes int) {
 func (b *budget) free(log logKey, bytes int) {
 	b.inUse.Add(log, -bytes)
 	b.grant()
+	if b.inUse.Of(log) == 0 {
+		delete(b.intakes, log)
+	}
 }
 
 // A share is part of the budget, which goes back when its last holder drops it.

@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -25,11 +26,13 @@ type pace struct {
 // allows reports whether the next in a log's queue may be admitted, given how many of the log's unanswered bytes
 // came by turns and how many are small requests that overtook. The queue always has a quarter, so it is never starved.
 // With more, the small requests would slow down until their writers had backlogs too.
-func (p *pace) allows(queued, small int) bool {
+//
+// On a slow link even the least would take seconds, during which nothing could refuse it. An intake, if there is one, lowers it.
+func (p *pace) allows(queued, small, intake int) bool {
 	if p == nil {
 		return true
 	}
-	limit := min(max(int(p.recent), leastAdmitted), mostAdmitted)
+	limit := min(max(int(p.recent), leastAdmitted), mostAdmitted, cmp.Or(intake, math.MaxInt))
 	return queued < max(limit-small, limit/4)
 }
 

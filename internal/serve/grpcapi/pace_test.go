@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -95,4 +97,40 @@ func TestAStreamThatHasWaitedForItsTurnCatchesUpWithoutWaitingAgain(t *testing.T
 	a.pendingBatches = 0
 	require.NotNil(t, a.trySubmit(request(api.SmallRequestBytes>>10), nil))
 	require.Nil(t, a.trySubmit(request(16), nil))
+}
+
+// What it has admitted can no longer be refused, and on a slow link the least would take many seconds.
+func TestANodeAdmitsNoMoreOfASlowLogThanItsGatewayCanSend(t *testing.T) {
+	b := New(Config{}).budget
+	require.True(t, b.tryAcquire(1, megabyte))
+	b.setIntake(1, 2*megabyte)
+	require.Equal(t, 1, fill(b))
+	b.release(1, 2*megabyte)
+	require.Equal(t, 6, fill(b), "once the log has been idle")
+}
+
+// The log takes 120 entries a second at this node. Each of 600 writers has five waiting, and sends them as one request,
+// again whenever that is refused, as the clients do. One entry from each in turn would answer them all in 5 s.
+func TestAWriterThatRetriesHasAnAnswerWithinSecondsInADeepOverload(t *testing.T) {
+	if knownbug.Open(t, "request-waits-unread") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const request = 5 * 8 << 10
+		b, began := New(Config{}).budget, time.Now()
+		link := make(chan struct{}, 1)
+		var writers sync.WaitGroup
+		for range 600 {
+			writers.Go(func() {
+				for b.await(t.Context(), 1, "", &waiter{bytes: request, unread: true, stream: true}) != nil {
+				}
+				link <- struct{}{}
+				time.Sleep(5 * time.Second / 120)
+				<-link
+				b.release(1, request)
+			})
+		}
+		writers.Wait()
+		require.Less(t, time.Since(began), 10*time.Second)
+	})
 }

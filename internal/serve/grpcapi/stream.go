@@ -266,6 +266,9 @@ func (a *appendStream) accept(req *appendRequest, pending int, small bool) (work
 	return func() {
 		deleted := a.log.Deleted
 		a.Engine.Gateway.Append(a.log, records, func(answers []dedup.Answer, err error) {
+			if err == nil {
+				a.budget.setIntake(a.logKey, a.Engine.Gateway.Intake(a.log))
+			}
 			if small {
 				a.budget.releaseSmall(a.logKey, cost)
 			} else {
