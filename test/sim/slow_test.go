@@ -59,6 +59,42 @@ func TestALogLeavesASequencerWhoseLinkIsSlow(t *testing.T) {
 	})
 }
 
+// slowToReceive gives each node that matches an incoming link of so many bytes a second for its large frames.
+func (s *scenario) slowToReceive(match func(*message) bool, rate int) {
+	free := map[string]time.Duration{}
+	s.mending(s.net.addRule(func(m *message) bool {
+		if m.frame.Size() < 16<<10 || m.from == m.to || !match(m) {
+			return false
+		}
+		free[m.to] = max(free[m.to], s.now) + time.Duration(m.frame.Size())*time.Second/time.Duration(rate)
+		s.net.deliverAfter(free[m.to]-s.now, m)
+		return true
+	}))
+}
+
+// Its own batches never queue, and its heartbeats are on time.
+func TestALogLeavesASequencerThatIsSlowToReceive(t *testing.T) {
+	for _, rate := range []int{256 << 10, 2 << 20} {
+		tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
+			s.perRequest = 1
+			s.slowToReceive(messages("", "", "n1"), rate)
+			began := s.now
+			s.flood(s.n2, 24)
+			s.expect(s.handovers(chain.ForSlow) == 1 && s.now-began < 20*time.Second, "the log is on %s after %v", s.chain().Open().Sequencer, s.now-began)
+		})
+	}
+}
+
+func TestALogStaysIfEveryNodeIsSlowToReceiveOrOnlyAGatewayToSend(t *testing.T) {
+	for _, slow := range []func(*message) bool{messages("", "", ""), messages("", "n4", "")} {
+		tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
+			s.perRequest = 1
+			s.slowToReceive(slow, 2<<20)
+			s.floodFor(s.n4, 15*time.Second)
+		})
+	}
+}
+
 func TestABriefBacklogMovesNothing(t *testing.T) {
 	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.throttle(messages("", "n1", ""), 16<<20)

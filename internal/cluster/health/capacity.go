@@ -15,6 +15,8 @@ import (
 //  1. The sequencer's node tries to deliver twice what it does now. If it can, its link is not the limit.
 //  2. Another node tries to deliver twice what the first one managed. If it can, it would do better.
 //
+// If it is the gateways' submissions that queue on their way to the sequencer, the same test measures what the nodes can receive.
+//
 // A lossy link may carry enough, and still hold up every few appends for a retransmission. The heartbeats show that.
 // Another node would do better if it can carry the load, and its own links stall far less.
 //
@@ -38,6 +40,15 @@ const (
 	starvedShare = 0.2
 )
 
+// A Direction is one half of a node's link.
+type Direction int
+
+// The directions.
+const (
+	Sending Direction = iota
+	Receiving
+)
+
 type testRequest struct{ Bytes uint64 }
 
 type testResult struct {
@@ -47,16 +58,22 @@ type testResult struct {
 
 type filler struct{ rpc.Payload }
 
+var fillerFrame = &filler{rpc.Payload{Blobs: [][]byte{make([]byte, testFrameBytes)}}}
+
 var (
-	testMethod = rpc.Method[testRequest, testResult]{Name: "peers.test"}
-	fillMethod = rpc.Method[filler, rpc.Nothing]{Name: "peers.fill", Lane: rpc.Spread}
+	testMethods = [...]rpc.Method[testRequest, testResult]{Sending: {Name: "peers.test"}, Receiving: {Name: "peers.testreceiving"}}
+	drawMethod  = rpc.Method[rpc.Nothing, filler]{Name: "peers.draw", Lane: rpc.Spread}
+	fillMethod  = rpc.Method[filler, rpc.Nothing]{Name: "peers.fill", Lane: rpc.Spread}
 )
 
 func (t *Table) serveTests() {
 	fillMethod.Handle(t.endpoint, func(_ string, _ *filler, reply func(*rpc.Nothing, error)) { reply(&rpc.Nothing{}, nil) })
-	testMethod.Serve(t.endpoint, func(task *loop.Task, from string, req *testRequest) (*testResult, error) {
-		return &testResult{t.deliver(task, req.Bytes, from) >= req.Bytes, t.stalled()}, nil
-	})
+	drawMethod.Handle(t.endpoint, func(_ string, _ *rpc.Nothing, reply func(*filler, error)) { reply(fillerFrame, nil) })
+	for way, method := range testMethods {
+		method.Serve(t.endpoint, func(task *loop.Task, from string, req *testRequest) (*testResult, error) {
+			return &testResult{t.carry(task, Direction(way), req.Bytes, from) >= req.Bytes, t.stalled()}, nil
+		})
+	}
 }
 
 // timeStall adds a stretch of time to the moving average of a link's stalls.
@@ -96,23 +113,23 @@ func (t *Table) stalled() float64 {
 func (t *Table) Lossy() bool { return t.stalled() > lossyShare }
 
 // Faster returns the first of some nodes that would carry this one's traffic much better, if this one's link is what limits it.
-func (t *Table) Faster(task *loop.Task, candidates []string) (name string, found bool) {
+func (t *Table) Faster(task *loop.Task, way Direction, candidates []string) (name string, found bool) {
 	if t.self.stalled > starvedShare {
 		return "", false
 	}
 	t.Quicken()
-	before, stalled := t.delivered(""), t.stalled()
+	before, stalled := t.carried(way, ""), t.stalled()
 	task.Sleep(testLength)
-	want := max(t.delivered("")-before, minTestBytes)
+	want := max(t.carried(way, "")-before, minTestBytes)
 	if stalled <= lossyShare {
-		own := t.deliver(task, 2*want, "")
+		own := t.carry(task, way, 2*want, "")
 		if own >= 2*want {
 			return "", false
 		}
 		want = 2 * max(want, own)
 	}
 	for _, name := range candidates {
-		result, err := testMethod.Call(task, t.endpoint, name, &testRequest{want}, pingTimeout)
+		result, err := testMethods[way].Call(task, t.endpoint, name, &testRequest{want}, pingTimeout)
 		if err == nil && result.Passed && result.Stalled < max(stalled, lossyShare)/4 {
 			return name, true
 		}
@@ -120,20 +137,19 @@ func (t *Table) Faster(task *loop.Task, candidates []string) (name string, found
 	return "", false
 }
 
-// deliver sends filler to all other nodes but one, until they have received so many bytes
-// from this node, its other traffic included, or the test's time is up. It returns how many they have.
-func (t *Table) deliver(task *loop.Task, want uint64, except string) uint64 {
+// carry sends filler to all other nodes but one, or draws it from them, until so many bytes
+// have arrived, this node's other traffic included, or the test's time is up. It returns how many have.
+func (t *Table) carry(task *loop.Task, way Direction, want uint64, except string) uint64 {
 	t.Quicken()
-	began, before, over := task.Now(), t.delivered(except), false
+	began, before, over := task.Now(), t.carried(way, except), false
 	defer func() { over = true }()
-	frame := &filler{rpc.Payload{Blobs: [][]byte{make([]byte, testFrameBytes)}}}
 	var (
 		send   func(to string)
 		opened = map[string]int{}
 	)
 	send = func(to string) {
-		fillMethod.Go(t.endpoint, to, frame, pingTimeout, func(_ *rpc.Nothing, err error) {
-			if err == nil && !over && t.delivered(except)-before < want {
+		t.fill(way, to, func(err error) {
+			if err == nil && !over && t.carried(way, except)-before < want {
 				send(to)
 				if opened[to]++; opened[to] < testWindow {
 					send(to)
@@ -145,17 +161,30 @@ func (t *Table) deliver(task *loop.Task, want uint64, except string) uint64 {
 	for _, p := range targets {
 		send(p.Name)
 	}
-	for t.delivered(except)-before < want && task.Since(began) < testLength {
+	for t.carried(way, except)-before < want && task.Since(began) < testLength {
 		task.Sleep(beatEvery)
 	}
-	return t.delivered(except) - before
+	return t.carried(way, except) - before
 }
 
-// delivered is how many bytes all other nodes but one have said that they have received from this one.
-func (t *Table) delivered(except string) (bytes uint64) {
+// fill moves one frame of filler between this node and another.
+func (t *Table) fill(way Direction, peer string, done func(error)) {
+	if way == Sending {
+		fillMethod.Go(t.endpoint, peer, fillerFrame, pingTimeout, func(_ *rpc.Nothing, err error) { done(err) })
+	} else {
+		drawMethod.Go(t.endpoint, peer, &rpc.Nothing{}, pingTimeout, func(_ *filler, err error) { done(err) })
+	}
+}
+
+// carried is how many bytes all other nodes but one have said that they have received from this one, or it has received from them.
+func (t *Table) carried(way Direction, except string) (bytes uint64) {
 	for _, p := range t.peers {
-		if p.Name != except {
+		switch {
+		case p.Name == except:
+		case way == Sending:
 			bytes += p.delivered
+		default:
+			bytes += t.endpoint.ReceivedFrom(p.Name)
 		}
 	}
 	return bytes

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -15,7 +16,7 @@ import (
 
 // A machine that answers every ping may still be too slow for a log, and it is blamed only by comparison.
 //
-// A sequencer whose batches queue to leave its node, or whose links keep stalling, has package health look for
+// A sequencer whose batches queue to leave its node, whose submissions queue to reach it, or whose links keep stalling, has package health look for
 // a node that would do better. If every machine is at its limit there is none, and nothing moves.
 // A replica is blamed when it drops out. But if that happens to one after another, the sequencer is.
 const (
@@ -62,7 +63,7 @@ type comparison struct {
 
 // suffers reports whether a log that this node sequences may be held back by the node's link.
 func (s *logState) suffers(own *sequencer.Sequencer) bool {
-	return own.Saturated() || own.Active(symptomBreak) && s.peers.Lossy()
+	return own.Saturated() || own.Underfed() || own.Active(symptomBreak) && s.peers.Lossy()
 }
 
 // reviewLink starts a comparison if the symptom has lasted.
@@ -76,8 +77,12 @@ func (s *logState) reviewLink(own *sequencer.Sequencer) {
 		return
 	}
 	if candidates := s.reliefs(); len(candidates) > 0 {
+		way := health.Sending
+		if own.Underfed() && !own.Saturated() {
+			way = health.Receiving
+		}
 		c.task = s.Go(func(t *loop.Task) {
-			c.faster, _ = s.peers.Faster(t, candidates[:min(rivals, len(candidates))])
+			c.faster, _ = s.peers.Faster(t, way, candidates[:min(rivals, len(candidates))])
 			c.ended = t.Now()
 			s.reviewAll()
 		})
