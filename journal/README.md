@@ -268,6 +268,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A log on `etcd` fills the disks to the last byte, and no trim revives the cluster](bugs/etcd-fills-disks.md) | CORE2 and STOR2, a hang | Fixed |
 | [One node with a slow uplink can stop a log on `etcd` for as long as that lasts](bugs/slow-uplink-stops-log.md) | Found later, an outage | Fixed |
 | [A Raft leader whose uplink is slow keeps the lead, and stops every log on `etcd`](bugs/slow-uplink-keeps-raft-lead.md) | Found by a tester, an outage | Fixed |
+| [A sequencer that was slow only to receive kept its log](bugs/slow-to-receive.md) | A2.15, an outage | Fixed |
 | [After an overload of slow links, a log stays at a quarter of its rate](bugs/overload-collapse.md) | REC1, an outage | **Partly fixed** |
 | [Callers that replace their writer at each timeout keep a cluster stalled after the cause is gone](bugs/impatient-writers.md) | CLT12, a hang | Fixed |
 | [A follower that is far behind never catches up while round trips vary](bugs/reader-never-catches-up.md) | CLT4, a broken promise | Fixed |
@@ -297,7 +298,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A successor whose driver died keeps its nodes from retiring](bugs/orphaned-successor-blocks-retire.md) | CORE14, a hang | Fixed |
 | [In a ring of cuts, a read that needs the tail waits for up to 18 s](bugs/ring-reads-wait.md) | REC4, an outage | Fixed |
 | [After a long outage, each machine that was still silent cost a client 10 s more](bugs/silent-endpoints.md) | CLT13, a broken promise | Fixed |
-| [Under an overload, a stream's request is neither answered nor refused for 20 s or more](bugs/request-waits-unread.md) | REC9, a broken promise | Fixed |
+| [Under an overload, a stream's request is neither answered nor refused for 20 s or more](bugs/request-waits-unread.md) | REC9, a broken promise | **Partly fixed** |
 | [Keys that were long idle kept every fresh one out of a node that was short of memory](bugs/idle-keys-fill-memory.md) | Found later, a hang | Fixed |
 | [A client that is cut off for longer than the window gets `EXPIRED`, which is not retryable](bugs/cut-off-writer-expires.md) | REC8, a broken promise | Fixed |
 | [The Python client left a task behind for each gRPC connection that a node ended](bugs/python-leaves-tasks.md) | Found later, a leak | Fixed |

@@ -157,7 +157,7 @@ A sequencer above 5% is replaced by a node with less than a quarter of its share
 four of which moved the sequencer because its own copy was last. Now new batches wait for the last replica while the majority's own batches are queueing, or were within a second. The same run then had none (one run each).
 I first released all the waiting batches at once. That burst made the majority queue, which counted as saturation, so a replica ten times slower than the others was waited for without end.
 
-Still not handled: a sequencer that is slow only to receive. And on links that are so saturated that a write times out, a log still replaces its own segment every few seconds, though its sequencer stays.
+Two cases were left, and have pages of their own: [a sequencer that is slow only to receive](bugs/slow-to-receive.md), and [links so saturated that a write times out](bugs/overload-collapse.md).
 
 ## The thresholds for "busy"
 

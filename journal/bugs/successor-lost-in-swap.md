@@ -8,7 +8,9 @@ A2.4, a hang. **Partly fixed.**
 - **Fix.** Such a successor now has *guards*: the open segment's nodes, as they run when it is recorded. It asks them as it writes its begin, and answers nothing until a majority has voted for it.
   Whoever cannot end it has them vote against it, and replaces it. Each votes once, in memory, and one that has restarted has no vote. If the vote fails, the next attempt has no guards.
 - **What cannot be fixed.** Once the guards have voted for it, appends may be answered with no further message to any other node. The survivors see the same whether or not that happened, so they must wait, as for any segment that has lost its majority.
-- **Still open.** Most guards restart too, before they are asked. They would have to save their votes, on disks that are vouched for, which adds fsyncs to the pause of a swap. That was not tried.
+- **Still open.** Most guards restart too, before they are asked. No fix is possible without a write. Had they voted for it just before they restarted, every node that is left would hold the same bytes, and appends may have been answered.
+  So each vote would have to be saved and witnessed first, in the guard's count or as a copy of its own. That was designed and not built. Most handovers to other nodes flee disks that are slow, hung or full, and
+  would then wait for those very disks. And a mistake in it would give a position twice, where this takes five faults within milliseconds of a swap to cause a wait that `status` names.
   A successor also has no guards if the open segment had already stopped, or among nodes of another version.
 - **Tests.** In `test/sim`: `TestALogFailsOverThoughASwapHasLostItsNewNodes`, `TestASuccessorThatItsGuardsHaveVotedAgainstNeverAnswers`, `TestASuccessorThatHasBegunIsNotVotedOut` and `TestASwapOutlivesItsGuards`.
   `TestALogFailsOverThoughASwapHasLostItsNewNodesAndItsGuardsRestart` is marked. In `spec/successor.pml` it is `GUARDS`.

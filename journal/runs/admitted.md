@@ -37,6 +37,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 2.11 | A member whose etcd ports alone are cut keeps its seat | [A bug](../bugs/mute-member-keeps-seat.md) |
 | 2.13 | A reader never catches up | [A bug](../bugs/reader-never-catches-up.md) |
 | 2.14 | A client of several logs goes back and forth when no node reaches them all | Not a bug: it costs seconds, and no log starves. A log's sequencer reaches a majority, any two majorities share a node, and a client moves to the one that it left longest ago. `TestAClientThatGoesBackAndForthServesEachOfItsLogs` has a ring of five |
+| 2.15 | A sequencer that is slow only to receive stays | [A bug](../bugs/slow-to-receive.md) |
 | 2.16 | A request waits unread | [A bug](../bugs/request-waits-unread.md) |
 | 2.18 | Whoever may append to a database's log can stop its replicas | Not a bug: that grant is a replica's own, and can as well delete every key. A replica must stop on a command that it does not know, or it would diverge. `TestNoAppendEndsADatabase` shows that no grant on the database allows it, and that `db skip` mends it |
 | 3.1, 3.2 | etcd's mapped file, and its memory | [Two](../bugs/mapped-file-read-fails.md) [bugs](../bugs/etcd-overload-memory.md) |
@@ -82,7 +83,5 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 Nobody has yet traced these, or shown that they are no bugs. They have no marked tests.
 
-- **Partial faults.** A node that reaches neither the sequencer nor the store reads nothing (2.12). A sequencer that is slow only to receive stays (2.15). A starved store once answered nothing for a minute (2.17).
-- **Read in the latest fixes.**
-  More than eight followers that are far behind may not catch up on a very busy machine.
+- **Partial faults.** A starved store once answered nothing for a minute (2.17).
 - **Seen once, on a swamped machine.** With every sync at 250 ms, the recorder's appends waited 11 s. A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the second check](promises-again.md#what-nothing-reached).
