@@ -17,7 +17,7 @@ const (
 	longQueue  = 100 * time.Millisecond
 	suspendFor = 5 * time.Second
 	// No busy machine explains it if the appends themselves keep queueing for starvingQueue. Every claim is then suspended.
-	starvingQueue = 3 * longQueue
+	starvingQueue = 4 * longQueue
 	// If frames still queue after inVainAfter, the claims were not the cause. The oldest few are then met, so that all catch up in turn.
 	inVainAfter = 2 * suspendFor
 )
