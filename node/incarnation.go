@@ -206,6 +206,7 @@ func (r *incarnation) startEngine() error {
 			KV:       &r.kv, Marks: r.marksToShare(), Disk: store, Manifest: manifest, SaveUnproven: r.dataDir.saveUnproven, Witness: r, Limits: dedup.DefaultLimits, Logger: c.Logger,
 			Members: func(report *health.Report) {
 				r.slowdown.Set(r.engine.Peers.Stretch(time.Second))
+				r.slowdown.SetTypical(r.engine.Peers.TypicalFsync())
 				if r.members.Writes()+r.etcdCluster.Host().Writes() > 0 {
 					report.MemberSync = max(r.slowdown.Sync(), min(r.lastCount, time.Second)) // A busy member may be waiting for its database.
 				}

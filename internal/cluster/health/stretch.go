@@ -16,16 +16,17 @@ const stretchEvery = timeouts.Silence
 // Stretch returns a timeout that waits for disks, made longer if most nodes' fsyncs are slower than [timeouts.Fsync].
 // A minority of slow disks changes nothing: those are for the timeout to find.
 func (t *Table) Stretch(timeout time.Duration) time.Duration {
-	if fsync := t.fsync(); fsync > timeouts.Fsync {
+	if fsync := t.TypicalFsync(); fsync > timeouts.Fsync {
 		return time.Duration(float64(timeout) * float64(fsync) / float64(timeouts.Fsync))
 	}
 	return timeout
 }
 
 // CommitTime is how long a commit may wait for typical disks: three fsyncs in series, each behind another.
-func (t *Table) CommitTime() time.Duration { return 6 * t.fsync() }
+func (t *Table) CommitTime() time.Duration { return 6 * t.TypicalFsync() }
 
-func (t *Table) fsync() time.Duration {
+// TypicalFsync is how long the fsyncs of a majority take.
+func (t *Table) TypicalFsync() time.Duration {
 	if now := t.endpoint.Now(); now.Sub(t.typicalAt).Abs() >= stretchEvery {
 		t.typicalFsync, t.typicalAt = typicalFsync(t.peers), now
 	}

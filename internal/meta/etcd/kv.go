@@ -133,7 +133,7 @@ func (kv *KV) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, error
 			request.Success = append(request.Success, Put(kv.prefix+pair.Key, kv.stored(pair)))
 		}
 	}
-	response, err := loop.Block(t, kv.client.Slowdown.Stretch(commitTimeout), func(ctx context.Context) (*pb.TxnResponse, error) {
+	response, err := loop.Block(t, kv.client.Slowdown.Allow(commitTimeout), func(ctx context.Context) (*pb.TxnResponse, error) {
 		return kv.client.Write(ctx, request)
 	})
 	if err != nil {

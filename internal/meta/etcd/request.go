@@ -50,7 +50,7 @@ func race[T any](ctx context.Context, c *Client, routes []*route, work time.Dura
 		return outcome[T]{err: errClosed}
 	}
 	hedgeDelay := c.pace.limit() + work
-	ctx, cancel := context.WithTimeout(ctx, c.Slowdown.Stretch(silence)+10*work)
+	ctx, cancel := context.WithTimeout(ctx, c.Slowdown.Allow(silence)+10*work)
 	defer cancel()
 
 	outcomes := make(chan outcome[T])

@@ -14,7 +14,7 @@ const restFactor = 3
 
 // rest returns what to add to the pause between commits.
 func (m *Member) rest() time.Duration {
-	if m.config.Slowdown.Stretch(time.Second) == time.Second {
+	if m.config.Slowdown.Allow(time.Second) == time.Second {
 		return 0
 	}
 	return restFactor * 2 * m.log.lag()

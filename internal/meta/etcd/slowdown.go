@@ -12,7 +12,7 @@ import (
 //
 // It is safe for concurrent use. The zero value and nil stretch nothing.
 type Slowdown struct {
-	extra atomic.Int64
+	extra, typical atomic.Int64
 
 	mu sync.Mutex
 	// took has the lengths of the last two syncs of this node's members, and synced is when the later ended.
@@ -29,6 +29,17 @@ func (s *Slowdown) Stretch(timeout time.Duration) time.Duration {
 		return timeout
 	}
 	return timeout + time.Duration(timeout.Seconds()*float64(s.extra.Load()))
+}
+
+// SetTypical says how long most nodes' syncs take.
+func (s *Slowdown) SetTypical(sync time.Duration) { s.typical.Store(int64(sync)) }
+
+// Allow is [Slowdown.Stretch] for a request. Each second of it allows for two reads that wait for every sync that they can.
+func (s *Slowdown) Allow(timeout time.Duration) time.Duration {
+	if s == nil {
+		return timeout
+	}
+	return max(s.Stretch(timeout), time.Duration(timeout.Seconds()*2*syncsPerRead*float64(s.typical.Load())))
 }
 
 // A process may have been frozen in a sync. So one that the sync before does not confirm counts as at most loneSync, and for less time.

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 type tickCounter struct {
@@ -75,5 +78,20 @@ func TestAMemberKnowsOfASlowSyncWhileItLasts(t *testing.T) {
 		require.False(t, log.electing())
 		require.Zero(t, log.lag())
 		require.EqualValues(t, 1, slowdown.Sync())
+	})
+}
+
+// At a quarter of a second the other timeouts grow by a third, and a read of a busy store took longer than that.
+func TestAReadOutwaitsEverySyncThatCanHoldItUp(t *testing.T) {
+	const sync = 250 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{Slowdown: new(Slowdown), closed: t.Context()}
+		c.Slowdown.Set(4 * time.Second / 3)
+		c.Slowdown.SetTypical(sync)
+		o := race(t.Context(), c, []*route{{}}, 0, func(ctx context.Context, _ *route) (any, error) {
+			sleep.For(ctx, syncsPerRead*sync)
+			return nil, ctx.Err()
+		})
+		require.NoError(t, o.err)
 	})
 }

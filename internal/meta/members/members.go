@@ -277,7 +277,7 @@ func (s State) lacksVoter(m etcd.Membership) bool { return m.ID != 0 && !m.Learn
 func (h *Host) latest(t *loop.Task, list func(context.Context) ([]etcd.Membership, error)) ([]etcd.Membership, error) {
 	for {
 		before := h.State.Memberships
-		memberships, err := loop.Block(t, changeTimeout, list)
+		memberships, err := loop.Block(t, h.Member.Slowdown.Allow(changeTimeout), list)
 		if err == nil && slices.ContainsFunc(h.State.Memberships, State{Memberships: memberships}.lacksVoter) {
 			// Until then the voter that is gone may have the only other copy of what a disk forgets. So it keeps its data, and is still asked.
 			err = t.Block(changeTimeout, h.Client.Settle)
