@@ -43,5 +43,8 @@ func (e *Engine) chainOfCursor(t *loop.Task, ref Ref, name string) (*chain.Chain
 	if err != nil {
 		return nil, err
 	}
+	if err := e.Store.CheckCursorAttempt(t, ref.ID != 0); err != nil {
+		return nil, err
+	}
 	return log.Chain, log.Chain.Unsettled()
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/loop"
@@ -134,6 +135,37 @@ func (s *Store) Revision(t *loop.Task) (Revision, error) {
 
 // LastRead returns the revision as of this node's latest [Store.Refresh].
 func (s *Store) LastRead() Revision { return s.lastRead }
+
+// A restored store counts from one again. So the revisions that clients are given have an offset, which is drawn at each
+// restore. It is far more than a store makes, and leaves them below 2^53, for the sake of JSON.
+func (s *Store) revisionOffset() uint64 {
+	if s.restoration.ID == 0 {
+		return 0
+	}
+	return (1 + (s.restoration.ID>>1)%8000) << 40
+}
+
+// ForClient returns a revision as clients know it.
+func (s *Store) ForClient(revision Revision) uint64 { return uint64(revision) + s.revisionOffset() }
+
+// FromClient is the inverse. For a revision of another store it returns one that this store never reaches.
+func (s *Store) FromClient(revision uint64) Revision {
+	if offset := s.revisionOffset(); revision > offset {
+		return Revision(min(revision-offset, math.MaxInt64))
+	} else if revision > 0 {
+		return math.MaxInt64
+	}
+	return 0
+}
+
+// CheckCursorAttempt is [Store.CheckAttempt] for a cursor, whose own key shows neither that the revision is another
+// store's, nor that the name is another log's. It follows a [Store.Refresh], and reads nothing if neither can be so.
+func (s *Store) CheckCursorAttempt(t *loop.Task, identified bool) error {
+	if a := s.attempts[t]; a == nil || identified && a.Since <= s.lastRead {
+		return nil
+	}
+	return s.CheckAttempt(t)
+}
 
 // Attempt calls change, whose writes to a chain, a node or a cursor on this task fail with STALE if the attempt is late.
 // Once it has returned anything but a retryable error, every other attempt with the same revision or an earlier one is late.

@@ -2,7 +2,6 @@ package grpcapi
 
 import (
 	"context"
-	"math"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -13,14 +12,14 @@ import (
 func (s *Server) GetRevision(ctx context.Context, _ *api.GetRevisionRequest) (*api.GetRevisionResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.GetRevisionResponse, error) {
 		revision, err := s.Engine.Store.Revision(t)
-		return &api.GetRevisionResponse{Revision: uint64(revision)}, err
+		return &api.GetRevisionResponse{Revision: s.Engine.Store.ForClient(revision)}, err
 	})
 }
 
 // change is [call] for a change to the log or the node with a name, which does nothing if it comes late.
 func change[T any](ctx context.Context, s *Server, kind metastore.ChangeKind, name string, a *api.Attempt, f func(*loop.Task) (T, error)) (T, error) {
-	attempt := metastore.Attempt{Kind: kind, Name: name, Since: metastore.Revision(min(a.GetRevision(), math.MaxInt64)), First: a.GetFirst()}
 	return call(ctx, s, func(t *loop.Task) (response T, err error) {
+		attempt := metastore.Attempt{Kind: kind, Name: name, Since: s.Engine.Store.FromClient(a.GetRevision()), First: a.GetFirst()}
 		err = s.Engine.Store.Attempt(t, attempt, func() error {
 			response, err = f(t)
 			return err

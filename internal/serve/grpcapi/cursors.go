@@ -16,7 +16,7 @@ func (s *Server) Identify(ctx context.Context, req *api.IdentifyRequest) (*api.I
 		if err != nil {
 			return nil, err
 		}
-		return &api.IdentifyResponse{LogId: log.Chain.ID, Revision: uint64(s.Engine.Store.LastRead())}, nil
+		return &api.IdentifyResponse{LogId: log.Chain.ID, Revision: s.Engine.Store.ForClient(s.Engine.Store.LastRead())}, nil
 	})
 }
 
