@@ -7,7 +7,9 @@ Found later, an outage. **Partly fixed.**
 - **Fix.** [They do now](store-on-slow-disks.md).
 - **Second fix.** A slowdown took three fsyncs to measure, by when the loglet had counted as stalled, and a read waited for the handover. Nodes with a member now report it [after one](only-fsync-slow.md).
   A member also committed its database back to back, and reads and applies nothing during a commit. While disks are slow it now rests three times as long as a commit takes, also between the parts of a compaction.
+- **Third fix.** At 250 ms the recorder's appends waited 11, 13 and 16 s, in three runs. The timeouts had grown by a third, a read of the store took longer than that, and so handovers failed.
+  A request now gets twelve syncs for each second of its timeout. Seed 713 then held, in one run, with a longest wait of 8.1 s.
 - **What is left.** At 800 ms the test failed in 4 of 6 runs before the second fix, and in 1 of 4 after it, with no handover. A read of a whole log is several linearizable reads in a row, and each waits for the members' syncs.
   Left to try: make only the first of them linearizable.
-- **Tests.** `TestALogOnEtcdIsReadWithinSecondsWhileEveryDiskIsSlow`, in `test/e2e`, is marked.
-- **Cost.** See the other pages. While disks are slow, compactions take four times as long.
+- **Tests.** `TestALogOnEtcdIsReadWithinSecondsWhileEveryDiskIsSlow`, in `test/e2e`, is marked. `TestAReadOutwaitsEverySyncThatCanHoldItUp`, in `internal/meta/etcd`.
+- **Cost.** See the other pages. While most syncs take over 83 ms, compactions take four times as long, and a store without a majority is reported later.

@@ -3,6 +3,7 @@
 LIM5 on three or four nodes, a hang. **Open.** It is a choice between two cases that exclude each other.
 
 - **How it showed.** n3 was cut off for `--repair-after`, and lost its vote. n1 died before the cut ended. n2 and n3 served nothing until n1 returned or the store was restored.
+  A tester also killed n1, and a second later stopped n3 to replace its disk. A node that stops has a dead voter removed at once, so n2 was left as one of two, and the store had to be restored.
 - **Cause.** Three voters shrink to two, so that one of those can restart while the third machine is dead.
 - **Why both cannot be had.** Say that n2 may go on with a returning n3 when n1 is dead. Take a run in which n3 is dead and n2 restarts. Take another in which n3 returns while n1 is cut off,
   n2 and n3 acknowledge a write, n3 dies, the cut ends, and n2 restarts on its disk from before n3 returned. n1 and n2 hold the same bytes in both, and hear the same.

@@ -84,4 +84,4 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 Nobody has yet traced these, or shown that they are no bugs. They have no marked tests.
 
 - **Partial faults.** A starved store once answered nothing for a minute (2.17).
-- **Seen once, on a swamped machine.** With every sync at 250 ms, the recorder's appends waited 11 s. A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the second check](promises-again.md#what-nothing-reached).
+- **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the second check](promises-again.md#what-nothing-reached).
