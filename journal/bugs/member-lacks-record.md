@@ -10,5 +10,6 @@ Found by a tester of the core, a loss. **Fixed.**
   Comparing the members' hashes was rejected, since none could then answer before a majority had got to one revision.
 - **Tests.** `TestAMemberWhoseDatabaseLacksARecordAnswersNothing` and `TestTheTallyOutlastsWritesCompactionsAndABuildThatKeepsNone`, in `internal/meta/etcd`.
 - **Cost.** One lookup in memory for each key that is written, and two more of etcd's private fields. A database of 0.1.0 is tallied as it is found.
-  A member of 0.1.0 that is sent an idle database during the upgrade may be replaced afterwards for nothing.
+  A member of 0.1.0 that is sent a database during the upgrade, and then adds no key, may be replaced afterwards for nothing.
+- **Attack.** A bit in the revision of the last compaction raised a member's own revision, which passed for writes by 0.1.0, and it acknowledged writes alone. Only a key that is later than the tally now does. The first test has that case.
 - **Not covered.** A record that a later one has replaced, or one that goes missing under a running member, can be missed by a watch that is catching up. No test has shown that.

@@ -72,6 +72,7 @@ func metaValue(tx backend.UnsafeReader, key []byte) []byte {
 // checkTally follows the building of a database's index, before any entry is applied. Damage that it finds stays in the tally.
 func (b checkedBackend) checkTally(store mvcc.KV, starting bool) error {
 	found := tally{index: privateField(store, "store", "kvindex").Interface().(keyIndex), revision: store.Rev(), unsaved: true}
+	var lastPut int64
 	for from := []byte{0}; ; {
 		page, err := store.Range(context.Background(), from, []byte{}, mvcc.RangeOptions{Limit: 4096, FastKeysOnly: true})
 		if err != nil {
@@ -80,7 +81,7 @@ func (b checkedBackend) checkTally(store mvcc.KV, starting bool) error {
 			break
 		}
 		for _, kv := range page.KVs {
-			found.sum += weight(kv.Key, kv.ModRevision)
+			found.sum, lastPut = found.sum+weight(kv.Key, kv.ModRevision), max(lastPut, kv.ModRevision)
 		}
 		from = append(bytes.Clone(page.KVs[len(page.KVs)-1].Key), 0)
 	}
@@ -90,12 +91,12 @@ func (b checkedBackend) checkTally(store mvcc.KV, starting bool) error {
 	defer tx.Unlock()
 	*b.tally = found
 	saved := metaValue(tx, tallyKey)
-	if len(saved) != 16 || int64(binary.BigEndian.Uint64(saved[8:])) < found.revision {
-		return nil // 0.1.0 has written to it, and keeps no tally.
+	if len(saved) != 16 || int64(binary.BigEndian.Uint64(saved[8:])) < lastPut {
+		return nil // 0.1.0 has written to it, and keeps no tally. A later revision without such a key may be damage.
 	}
 	var damage error
 	if binary.BigEndian.Uint64(saved) != found.sum || int64(binary.BigEndian.Uint64(saved[8:])) != found.revision {
-		damage = errors.New("its keys do not add up to its tally, so a record is missing")
+		damage = errors.New("its keys and its revision do not add up to its tally")
 	} else if applied := metaValue(tx, appliedKey); starting && len(applied) > 0 && !bytes.Equal(applied, metaValue(tx, schema.MetaConsistentIndexKeyName)) {
 		damage = errors.New("it does not know which entries it has applied")
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
@@ -40,6 +41,9 @@ func TestAMemberWhoseDatabaseLacksARecordAnswersNothing(t *testing.T) {
 		"a later value":  hide("twice"),
 		"a deletion":     hide("deleted"),
 		"the last write": hide("last"),
+		"the revisions up to a compaction": func(_, meta *bolt.Bucket) error {
+			return meta.Put([]byte("finishedCompactRev"), mvcc.RevToBytes(mvcc.Revision{Main: 4096}, mvcc.NewRevBytes()))
+		},
 		"an entry that it has not applied": func(_, meta *bolt.Bucket) error {
 			applied := bytes.Clone(meta.Get([]byte("consistent_index")))
 			applied[3] ^= 2
