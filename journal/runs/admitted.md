@@ -39,6 +39,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 2.14 | A client of several logs goes back and forth when no node reaches them all | Not a bug: it costs seconds, and no log starves. A log's sequencer reaches a majority, any two majorities share a node, and a client moves to the one that it left longest ago. `TestAClientThatGoesBackAndForthServesEachOfItsLogs` has a ring of five |
 | 2.15 | A sequencer that is slow only to receive stays | [A bug](../bugs/slow-to-receive.md) |
 | 2.16 | A request waits unread | [A bug](../bugs/request-waits-unread.md) |
+| 2.17 | A starved store answered nothing for a minute | Not a bug: nodes that hardly run are not up, and nothing keeps the store down afterwards. Five that shared one core with 150 busy loops took 39 and 56 s over a change, and the next within a second of the loops' end. [Earlier runs](../metadata-timing.md#a-starved-store) agree. Slow syncs did keep it down, which was [a bug](../bugs/only-fsync-slow.md) |
 | 2.18 | Whoever may append to a database's log can stop its replicas | Not a bug: that grant is a replica's own, and can as well delete every key. A replica must stop on a command that it does not know, or it would diverge. `TestNoAppendEndsADatabase` shows that no grant on the database allows it, and that `db skip` mends it |
 | 3.1, 3.2 | etcd's mapped file, and its memory | [Two](../bugs/mapped-file-read-fails.md) [bugs](../bugs/etcd-overload-memory.md) |
 | 3.3 | The memory guard outside Linux, in an embedded node, and with 15,000 gRPC connections | Not bugs. Outside Linux it does not know which socket holds most, but still closes connections until the memory is back: `TestMemoryThatNoEstimateSeesIsStillWonBack`. Production is documented for Linux alone. A program that embeds a node and sets no limit has none to keep. Connections that do not fit are closed as promised, and retry |
@@ -83,5 +84,4 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 Nobody has yet traced these, or shown that they are no bugs. They have no marked tests.
 
-- **Partial faults.** A starved store once answered nothing for a minute (2.17).
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the second check](promises-again.md#what-nothing-reached).
