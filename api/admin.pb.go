@@ -2558,7 +2558,7 @@ type AcceptLossRequest struct {
 	GiveUpFrom *uint64 `protobuf:"varint,4,opt,name=give_up_from,json=giveUpFrom,proto3,oneof" json:"give_up_from,omitempty"`
 	// See Log.Identify.
 	LogId uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	// The call also fails, and changes nothing, if it would give up a position and kept_entries would be below this.
+	// The call also fails, and changes nothing, if it would give up a position and kept_entries and saved_entries together would be below this.
 	KeepEntries   uint64   `protobuf:"varint,6,opt,name=keep_entries,json=keepEntries,proto3" json:"keep_entries,omitempty"`
 	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -23,7 +23,7 @@ func newAcceptLossCommand() *cobra.Command {
 last resort: bringing a node back, even with a damaged disk, loses less. Without
 --yes it only says what would be lost. 'switchyard status' names the ranges.
 With --yes the range must be exactly one of those that were shown, and --keep entries
-must stay, so that a node or an archive which has failed since cannot add to the loss.
+must stay or be saved, so that a node or an archive which has failed since cannot add to the loss.
 
 Entries that are intact stay in the log, even between lost ones. A lost position is
 never used again, and a reader that comes to one gets an error with the position at
@@ -47,7 +47,7 @@ A log whose open segment is lost can be deleted only after this.`,
 	}
 	from := cmd.Flags().Uint64("from", 0, "the first `position` to consider")
 	to := cmd.Flags().Uint64("to", 0, "the `position` to stop before (default: include the open segment)")
-	keep := cmd.Flags().Uint64("keep", 0, "how many intact `entries` must stay behind lost ones")
+	keep := cmd.Flags().Uint64("keep", 0, "how many intact `entries` must stay behind lost ones, or be written to the file")
 	yes := cmd.Flags().Bool("yes", false, "do it")
 	must(cmd.MarkFlagRequired("from"))
 	flags := addLogFlags(cmd)
@@ -61,14 +61,14 @@ A log whose open segment is lost can be deleted only after this.`,
 			return err
 		}
 		named := loss{from: *from, to: *to, open: !cmd.Flags().Changed("to"), kept: *keep}
-		shown := map[uint64]uint64{} // how many entries each segment keeps
+		shown := map[uint64]uint64{} // how many entries each segment keeps or saves
 		ask := func(segment uint64, giveUp *uint64) (answer *api.AcceptLossResponse, _ error) {
 			err := flags.call(cmd, func(ctx context.Context, c *client.Client) (err error) {
 				if giveUp != nil {
 					answer, err = c.Log(args[0]).AcceptLossKeeping(ctx, segment, *giveUp, shown[segment])
 				} else {
 					answer, err = c.Log(args[0]).Loss(ctx, segment)
-					shown[segment] = answer.GetKeptEntries()
+					shown[segment] = answer.GetKeptEntries() + answer.GetSavedEntries()
 				}
 				return err
 			})
@@ -100,8 +100,8 @@ type loss struct {
 	from, to uint64
 	open     bool // it reaches into the open segment
 	segments []*api.Segment
-	kept     uint64 // the intact entries behind lost ones in those
-	holed    bool   // some of them are inside the range, which then does not say what is lost
+	kept     uint64 // the intact entries in those that stay behind lost ones, or are saved
+	holed    bool   // some that stay are inside the range, which then does not say what is lost
 }
 
 // Losses are all that cannot be read in some segments.
@@ -186,9 +186,9 @@ func (all *losses) add(s *api.Segment, next *api.AcceptLossResponse) {
 	case n >= 0 && all.ranges[n].to == next.From:
 		last := &all.ranges[n]
 		last.to, last.open, last.segments = next.To, s.End == nil, append(last.segments, s)
-		last.kept, last.holed = last.kept+next.KeptEntries, last.holed || holed
+		last.kept, last.holed = last.kept+next.KeptEntries+next.SavedEntries, last.holed || holed
 	default:
-		all.ranges = append(all.ranges, loss{next.From, next.To, s.End == nil, []*api.Segment{s}, next.KeptEntries, holed})
+		all.ranges = append(all.ranges, loss{next.From, next.To, s.End == nil, []*api.Segment{s}, next.KeptEntries + next.SavedEntries, holed})
 	}
 }
 

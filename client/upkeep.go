@@ -129,10 +129,10 @@ func (l *Log) AcceptLoss(ctx context.Context, segment, giveUpFrom uint64) (*api.
 	return l.acceptLoss(ctx, segment, &giveUpFrom, 0)
 }
 
-// AcceptLossKeeping is [Log.AcceptLoss], and also fails if fewer entries would stay behind
-// lost ones than [Log.Loss] has shown, because another node or an archive has failed since.
-func (l *Log) AcceptLossKeeping(ctx context.Context, segment, giveUpFrom, keptEntries uint64) (*api.AcceptLossResponse, error) {
-	return l.acceptLoss(ctx, segment, &giveUpFrom, keptEntries)
+// AcceptLossKeeping is [Log.AcceptLoss], and also fails if fewer entries would be kept or
+// saved than [Log.Loss] has shown, because another node or an archive has failed since.
+func (l *Log) AcceptLossKeeping(ctx context.Context, segment, giveUpFrom, entries uint64) (*api.AcceptLossResponse, error) {
+	return l.acceptLoss(ctx, segment, &giveUpFrom, entries)
 }
 
 // Confirm enables a log that a restore has disabled. For any other restored log it gives the

@@ -332,6 +332,7 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
 		l := e.logs[id]
 		l.disown()
+		e.dropAbandoned(l)
 		l.withhold()
 		// Another cluster's log in a shared archive must not come under this one's control by accident.
 		invited := slices.ContainsFunc(l.described, func(s *traces) bool {

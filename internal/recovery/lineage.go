@@ -6,6 +6,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -46,6 +47,35 @@ func (l *logEvidence) disown() {
 		}
 		return foreign(s.description)
 	})
+}
+
+// A restored cluster may be lost too, and the next restore may share no machine with it. If one of its machines returns, the log seems to have two histories, and the
+// numbers of their segments say nothing. But a later restore goes on at higher positions. So whatever lies below the furthest history, and followed a restore which that
+// has not come through, is neither its past nor its future.
+
+// dropAbandoned leaves out the segments, the records and the chain of such a history. A link still finds a segment that has been left out.
+func (e *evidence) dropAbandoned(l *logEvidence) {
+	var furthest LogRecord
+	if len(l.records) > 0 {
+		furthest = l.records[len(l.records)-1]
+	}
+	backup := l.known != nil && !l.known.Recovery.Inventoried
+	if backup && l.known.Open().Restored.Position > furthest.Open.End.Position {
+		furthest = LogRecord{Open: chain.Link{ID: l.known.Open().ID, End: *l.known.Open().Restored}, Restores: l.known.Restores}
+	}
+	// A later restore may have gone on with the furthest segment itself, and know less of how far that has got.
+	abandoned := func(segment uint64, p batch.Position, restores ...uint64) bool {
+		return len(furthest.Restores) > 0 && segment != furthest.Open.ID && p < furthest.Open.End.Position &&
+			len(restores) > 0 && restores[len(restores)-1] != 0 && !slices.Contains(furthest.Restores, restores[len(restores)-1])
+	}
+	describesOne := func(d *chain.Description) bool {
+		return d != nil && abandoned(d.Segment.ID, d.Segment.Start, d.Restore)
+	}
+	l.described = slices.DeleteFunc(l.described, func(s *traces) bool { return describesOne(s.description) })
+	l.records = slices.DeleteFunc(l.records, func(r LogRecord) bool { return abandoned(r.Open.ID, r.Open.End.Position, r.Restores...) })
+	if c := l.known; c != nil && (describesOne(e.segment(c.Open().ID).description) || backup && abandoned(c.Open().ID, c.Open().Start, c.Restores...)) {
+		l.known = nil
+	}
 }
 
 // A rehearsal by version 0.1.0 named no restore. But a segment is only in an archive once it has been sealed, and its copies have been deleted.

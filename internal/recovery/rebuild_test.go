@@ -114,6 +114,8 @@ type scenario struct {
 	archive  archive
 	manifest recovery.Manifest
 	engine   *engine.Engine
+	// urls are the archives that the operator names.
+	urls []string
 	// unheard is set while the node's witnesses have not answered.
 	unheard bool
 }
@@ -164,7 +166,9 @@ func (s segment) next(entries int) chain.Description {
 
 func (s *scenario) restore() {
 	kv := &metastoretest.Client{Store: new(metastoretest.Store)}
-	require.NoError(s.t, metastore.Restore(s.Task, kv, "none", metastore.NoBackup()))
+	backup := metastore.NoBackup()
+	backup.Archives = s.urls
+	require.NoError(s.t, metastore.Restore(s.Task, kv, "none", backup))
 	copies, err := disk.Open(s.Loop, memfs.New(), memfs.SmallOptions())
 	require.NoError(s.t, err)
 	manifest, err := json.Marshal(s.manifest)
@@ -764,4 +768,16 @@ func TestASegmentHasTheStartOfTheCopiesThatCount(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARestoreFromAnArchiveAloneRemembersTheRestoresOfItsSegments(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.manifest.Logs, s.urls = nil, []string{here}
+		next := s.write(chain.Description{}, 6).next(6)
+		next.Restore = 7
+		s.write(next, 2)
+		s.restore()
+		c := s.expect("0-6 6-7", "is disabled")
+		require.Equal(t, []uint64{7, s.engine.Store.Restoration().ID}, c.Restores)
+	})
 }

@@ -40,7 +40,20 @@ func (r *Rebuilder) walkLog(t *loop.Task, e *evidence, l *logEvidence, reopening
 	w.judge()
 	w.recordUnproven()
 	w.recordInherited()
+	w.recordRestores()
 	return w
+}
+
+// recordRestores adds those that the segments of a log name which no node remembers, or the next restore would take its archived ones for a rehearsal's.
+func (w *walk) recordRestores() {
+	if len(w.records) > 0 {
+		return
+	}
+	for _, s := range w.segments {
+		if d := w.e.segment(s.ID).description; d != nil && d.Restore != 0 && !slices.Contains(w.head.Restores, d.Restore) {
+			w.head.Restores = slices.Insert(w.head.Restores, 0, d.Restore)
+		}
+	}
 }
 
 // recordInherited names the log's archives in its head, since its segments there may be trimmed from this chain and live on in another.

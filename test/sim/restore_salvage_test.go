@@ -331,3 +331,36 @@ func TestWhatWasGivenUpDoesNotComeBackWithAStripe(t *testing.T) {
 		s.over = true
 	})
 }
+
+func TestNothingIsGivenUpUnsavedThatTheOperatorWasToldWouldBeSaved(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.swapTo("quorum", "n2", "n3", "n1")
+		s.wait(15 * time.Second)
+		mend := s.drop(func(m *message) bool { return strings.HasPrefix(m.method, "quorum.") && m.to == "n1" })
+		unproven := s.write(s.n2).position()
+		s.restore(nil, s.n2, s.n5)
+		mend()
+		s.wait(15 * time.Second)
+		accept := func(giveUp *batch.Position, keep uint64) (repair.Loss, error) {
+			return ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (repair.Loss, error) {
+				return n.engine.AcceptLossKeeping(t, engine.Ref{Name: s.name}, 1, giveUp, keep)
+			})
+		}
+		shown, err := accept(nil, 0)
+		s.expect(err == nil && shown.Saved == 1, "the dry run gives %+v and %v", shown, err)
+
+		s.n3.kill()
+		s.wait(5 * time.Second)
+		_, err = accept(&shown.From, shown.Saved)
+		s.expect(err != nil && strings.Contains(err.Error(), "only 0 entries"), "without n3 the command ends with %v", err)
+		s.n3.start()
+		s.wait(15 * time.Second)
+		for range 2 {
+			_, err = accept(&shown.From, shown.Saved)
+			s.succeed(err)
+		}
+		s.expectSaved(unproven)
+		s.readKept(s.task, unproven)
+		s.over = true
+	})
+}

@@ -44,7 +44,7 @@ func (l Loss) Any() bool { return l.From < l.To || l.Batches > 0 }
 
 // AcceptLoss returns what is lost if a segment keeps only the batches that
 // can be read. Given a position from which all may be given up, it makes
-// that so, if at least keep entries stay behind lost ones. Only an operator calls it: no node can tell a machine that is gone from
+// that so, if at least keep entries stay behind lost ones or are saved. Only an operator calls it: no node can tell a machine that is gone from
 // one that is cut off.
 func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position, keep uint64) (lost Loss, err error) {
 	rebuild := log.Chain.Rebuild
@@ -83,15 +83,15 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	if giveUp != nil && lost.From < min(lost.To, *giveUp) {
 		return Loss{}, api.Errorf(api.Error_INVALID, "positions %d to %d cannot be read either, so nothing of segment %d was given up", lost.From, min(lost.To, *giveUp), s.Number)
 	}
-	if giveUp != nil && lost.From < lost.To && lost.Kept < keep {
-		return Loss{}, api.Errorf(api.Error_INVALID, "only %d entries behind position %d can be read now, and not %d, so nothing of segment %d was given up", lost.Kept, lost.From, keep, s.Number)
-	}
 	saved, path, err := k.saveIntact(t, log.Chain, leftOut(s, left), giveUp != nil)
 	if err != nil {
 		return Loss{}, err
 	}
+	accepted := s.End == nil && s.AcceptedEnd != nil && *s.AcceptedEnd == left.end && left.notedIn(s)
 	if lost.Saved = saved; giveUp == nil {
 		return lost, nil
+	} else if lost.From < lost.To && lost.Kept+saved < keep && !accepted {
+		return Loss{}, api.Errorf(api.Error_INVALID, "only %d entries from position %d on can be read now, and not %d, so nothing of segment %d was given up", lost.Kept+saved, lost.From, keep, s.Number)
 	} else if saved > 0 {
 		lost.File = k.Name + ":" + path
 	}

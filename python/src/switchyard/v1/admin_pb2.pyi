@@ -1230,7 +1230,7 @@ class AcceptLossRequest(_message.Message):
     log_id: _builtins.int
     """See Log.Identify."""
     keep_entries: _builtins.int
-    """The call also fails, and changes nothing, if it would give up a position and kept_entries would be below this."""
+    """The call also fails, and changes nothing, if it would give up a position and kept_entries and saved_entries together would be below this."""
     @_builtins.property
     def attempt(self) -> _log_pb2.Attempt: ...
     def __init__(
