@@ -47,6 +47,7 @@ func (r *incarnation) startEtcdProtocol() error {
 	}
 	return r.loop.Do(context.Background(), func(*loop.Task) error {
 		r.engine.AddProblems(engine.Fault, r.etcdCluster.Problems)
+		r.engine.Repairer.UnopenedEtcd = func() string { return r.etcdCluster.Host().Unopened(r.engine.Now()) }
 		r.engine.AddProblems(engine.Symptom, func() []string { return r.etcdCluster.Host().Shortfall() })
 		r.engine.AddMargin(func(t *loop.Task) error { return r.etcdCluster.Host().CheckMargin(t) })
 		return r.etcdCluster.Start(config)

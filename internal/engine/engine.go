@@ -75,6 +75,7 @@ type Engine struct {
 	Controller *controller.Controller
 	Repairer   *repair.Repairer
 	Recorder   *recovery.Recorder
+	Rebuilder  *recovery.Rebuilder
 
 	// OnFsync, if set, is told how long each fsync for the node's count took.
 	OnFsync func(took time.Duration)
@@ -125,7 +126,8 @@ func New(config Config) *Engine {
 	e.AddWarnings(e.Repairer.Warnings)
 	e.AddProblems(Fault, e.Repairer.ScrubProblems)
 	e.AddPassingProblem(e.Repairer.Unchecked)
-	e.AddProblems(Fault, recovery.Start(e.Recorder, config.Disk, config.Witness).Problems)
+	e.Rebuilder = recovery.Start(e.Recorder, config.Disk, config.Witness)
+	e.AddProblems(Fault, e.Rebuilder.Problems)
 
 	e.Store.OnNodes(func() {
 		var names []string

@@ -2,12 +2,15 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/recovery"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -127,6 +130,19 @@ func (e *Engine) AcceptLossKeeping(t *loop.Task, ref Ref, number uint64, giveUp 
 	log, err := e.latest(t, ref)
 	if err != nil {
 		return lost, err
+	}
+	if s := log.Chain.Segment(number); s != nil && (s.End == nil || s.Unplaced()) && log.Chain.Recovering() && log.Chain.Readable() == nil {
+		if slices.Contains(log.Chain.Recovery.Unanswered, recovery.PlaceName(chain.Destination{Protocol: metastore.EtcdProtocol})) {
+			if err := e.Repairer.EtcdOpened(t); err != nil {
+				return lost, err
+			}
+		}
+		if giveUp != nil {
+			e.Rebuilder.LookAgain(t)
+		}
+		if log.Chain.Recovery == nil {
+			return lost, nil // All of it has been found.
+		}
 	}
 	sealed := number < log.Chain.Open().Number
 	works := number == log.Chain.Open().Number && (!log.Chain.Recovering() && e.works(t, log) || decided(log.Chain))

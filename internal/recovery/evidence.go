@@ -420,7 +420,8 @@ func uniquePlaces(places []chain.Destination) []chain.Destination {
 	return slices.Compact(slices.SortedFunc(slices.Values(places), comparePlaces))
 }
 
-func placeName(place chain.Destination) string {
+// PlaceName is how [chain.Recovery.Unanswered] names a place.
+func PlaceName(place chain.Destination) string {
 	if place.Protocol == api.ArchiveProtocol && place.Location != "" {
 		return "the archive " + place.Location
 	}

@@ -53,6 +53,8 @@ const (
 	turnEvery = 3 * time.Second
 	// While nothing changes, rounds slow down from minPause to maxPause.
 	minPause, maxPause = 50 * time.Millisecond, 5 * time.Second
+	// lookTimeout bounds [Rebuilder.LookAgain].
+	lookTimeout = 3 * time.Second
 )
 
 // A Rebuilder is one node's part in a restore. In a store that was never restored it only answers questions.
@@ -71,6 +73,10 @@ type Rebuilder struct {
 	weighed map[uint64]uint64
 	// failure says why the last round did not finish.
 	failure error
+	// So many rounds have begun and ended, and roundEnded is broadcast. hurried is set once this node is not to wait for its turn.
+	begun, ended uint64
+	roundEnded   loop.Signal
+	hurried      bool
 	// news is set, and changed broadcast, when another round is due at once.
 	news    bool
 	changed loop.Signal
@@ -130,8 +136,10 @@ func (r *Rebuilder) run(t *loop.Task) {
 	for began := t.Now(); store.Restoring(); {
 		r.news, r.failure = false, nil
 		ahead := slices.IndexFunc(r.up(), func(p *health.Peer) bool { return p.Name == r.Name })
-		if ahead >= 0 && r.peers.Acquainted() && t.Since(began) >= time.Duration(ahead)*turnEvery {
-			r.failure = r.round(t)
+		if ahead >= 0 && r.peers.Acquainted() && (r.hurried || t.Since(began) >= time.Duration(ahead)*turnEvery) {
+			r.begun++
+			r.failure, r.ended = r.round(t), r.begun
+			r.roundEnded.Broadcast()
 		}
 		t.Sleep(minPause)
 		if r.news || r.changed.WaitFor(t, r.pause(&backoff)) {
@@ -139,6 +147,32 @@ func (r *Rebuilder) run(t *loop.Task) {
 		}
 	}
 	r.nodes, r.places, r.weighed, r.failure = nil, nil, nil, nil
+}
+
+// LookAgain lists the archives and the other places anew, and rebuilds the logs from that, before an operator gives up what was not found.
+// One of them may have just been mounted or started. It does not wait long for one that hangs.
+func (r *Rebuilder) LookAgain(t *loop.Task) {
+	if len(r.places) == 0 && r.ended > 0 {
+		return
+	}
+	awaitRound := func(t *loop.Task) {
+		r.hurried = true
+		r.wake()
+		for needed := r.begun + 1; r.ended < needed && r.logs.Store.Restoring(); {
+			r.roundEnded.WaitFor(t, minPause)
+		}
+	}
+	_ = t.Within(lookTimeout, func(t *loop.Task) error {
+		for _, s := range r.places {
+			s.stale = true
+		}
+		awaitRound(t)
+		for slices.ContainsFunc(slices.Collect(maps.Values(r.places)), func(s *source[[]stored]) bool { return s.asking.Running() }) {
+			t.Sleep(minPause / 5)
+		}
+		awaitRound(t)
+		return nil
+	})
 }
 
 // pause is how long to wait for news. It does not outlast the wait for a late node, whose end is no event.
@@ -327,7 +361,7 @@ func (r *Rebuilder) Problems() []string {
 	}
 	for _, place := range slices.SortedFunc(maps.Keys(r.places), comparePlaces) {
 		if err := r.places[place].err; err != nil && r.logs.Store.Holding() {
-			problems = append(problems, fmt.Sprintf("%s cannot list %s: %v", r.Name, placeName(place), err))
+			problems = append(problems, fmt.Sprintf("%s cannot list %s: %v", r.Name, PlaceName(place), err))
 		}
 	}
 	return problems

@@ -385,6 +385,7 @@ func TestArchivedSegmentsThatNoNodeRemembersAreTheLogsOwnIfAnOperatorSaysSo(t *t
 
 func TestNoSettingOfARecoveringLogIsChangedOrConfirmedBeforeItIsKnown(t *testing.T) {
 	tell(t, func(s *scenario) {
+		s.manifest.Nodes = append(s.manifest.Nodes, recovery.NodeRecord{Name: "b"}, recovery.NodeRecord{Name: "c"})
 		first := s.write(chain.Description{}, 6)
 		next := first.next(6)
 		next.Policy.Retain.Age = time.Minute
@@ -401,7 +402,7 @@ func TestNoSettingOfARecoveringLogIsChangedOrConfirmedBeforeItIsKnown(t *testing
 
 		require.NoError(t, s.engine.ConfirmLog(s.Task, ref))
 		s.archive.down = ""
-		c := s.expect("0-6 6-8", "")
+		c := s.expect("0-6 6-7", "may hold a later part")
 		require.Equal(t, next.Policy, c.Policy)
 		require.True(t, c.TrimPaused, "the operator has not seen this policy")
 	})
@@ -779,5 +780,38 @@ func TestARestoreFromAnArchiveAloneRemembersTheRestoresOfItsSegments(t *testing.
 		s.restore()
 		c := s.expect("0-6 6-7", "is disabled")
 		require.Equal(t, []uint64{7, s.engine.Store.Restoration().ID}, c.Restores)
+	})
+}
+
+func TestAnArchiveThatIsMountedLateIsListedAgain(t *testing.T) {
+	for _, operator := range []string{"waits", "accepts the loss at once"} {
+		t.Run(operator, func(t *testing.T) {
+			tell(t, func(s *scenario) {
+				s.manifest.Nodes = append(s.manifest.Nodes, recovery.NodeRecord{Name: "b"})
+				first := s.write(chain.Description{}, 6)
+				second := s.write(first.next(6), 3)
+				second.location = "not mounted"
+				s.restore()
+				s.expect("0-5", "b may hold a later part")
+
+				second.location = here
+				if operator != "waits" {
+					lost, err := s.engine.AcceptLoss(s.Task, engine.Ref{Name: "log"}, 0, new(batch.Position))
+					require.NoError(t, err)
+					require.False(t, lost.Any())
+				}
+				s.expect("0-6 6-8", "b may hold a later part")
+			})
+		})
+	}
+}
+
+// The last segment's begin was written from a mirror that did not have the new policy yet.
+func TestADescriptionDoesNotBringBackAnOlderPolicyThanTheNodesHaveRecorded(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.manifest.Logs[0].Policy.Retain.Age = time.Hour
+		s.write(s.write(chain.Description{}, 6).next(6), 2)
+		s.restore()
+		require.Equal(t, time.Hour, s.expect("0-6 6-8", "").Policy.Retain.Age)
 	})
 }

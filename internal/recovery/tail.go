@@ -40,7 +40,7 @@ func (w *walk) unanswered() []string {
 func (w *walk) silentPlaces() (names []string) {
 	for _, place := range uniquePlaces(slices.Concat(w.e.anyLog, w.archives)) {
 		if w.e.silentPlace(place) {
-			names = append(names, placeName(place))
+			names = append(names, PlaceName(place))
 		}
 	}
 	return names
@@ -385,10 +385,12 @@ func (w *walk) judge() {
 		w.recovery = chain.Recovery{} // What is missing of it stays so, as it would have without the restore.
 		return
 	}
-	if w.recovery.Missing != nil { // An archive that is a directory looks empty until it is mounted.
-		for _, place := range w.archives {
-			if s := w.places[place]; s != nil {
-				s.stale = true
+	if w.recovering() { // An archive that is a directory looks empty until it is mounted.
+		for _, place := range slices.Concat(w.archives, w.e.anyLog) {
+			for _, site := range sites(place) {
+				if s := w.places[site]; s != nil && site.Protocol == api.ArchiveProtocol {
+					s.stale = true
+				}
 			}
 		}
 	}

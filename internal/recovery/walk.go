@@ -202,9 +202,11 @@ func (w *walk) makeHead(last *chain.Segment) {
 	if d != nil && !current {
 		h.Layout, h.Policy, h.Migration = d.Layout, d.Policy, d.Migration
 	}
-	if len(w.records) > 0 && !(current && w.known.Recovery.Inventoried) {
+	if len(w.records) > 0 {
 		if record := w.latestSettings(); record.Open.Number >= last.Number {
 			h.Layout, h.Policy, h.Migration = record.Layout, record.Policy, record.Migration
+		} else if len(w.e.missing()) <= 1 && w.e.remembers {
+			h.Policy = record.Policy // Two nodes record each policy, and a begin may be written from a mirror that lacks it.
 		}
 	}
 	if d != nil {

@@ -422,3 +422,15 @@ func TestAStripedLogThatHasBeenIdleSinceItsLastHandoverGoesOnAfterARestore(t *te
 		s.expect(s.awaitRebuild(s.task), "the log does not go on: %v", s.chain().Refusal())
 	})
 }
+
+func TestAPolicyOutlivesARestoreThatANodeWhichMissedItAnswersFirst(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		s.n3.kill()
+		policy := chain.Policy{Retain: chain.Limit{Age: time.Hour}}
+		s.operate(func(t *loop.Task, e *engine.Engine) error { return e.SetPolicy(t, engine.Ref{Name: s.name}, policy) })
+		s.restore(nil, s.n1, s.n2)
+		s.bringBack([]*machine{s.n1, s.n2})
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+		s.expect(s.chain().Policy == policy, "the policy is %+v", s.chain().Policy)
+	})
+}

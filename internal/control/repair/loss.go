@@ -73,6 +73,9 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		return Loss{}, err
 	}
 	left, err := k.survey(t, log.Chain, s, end, limit)
+	if err == nil && len(left.unread) > 0 && s.Remains().Placement.Protocol == metastore.EtcdProtocol {
+		err = k.EtcdOpened(t)
+	}
 	if err == nil && len(left.unread) > 0 {
 		err = k.othersCannotRead(t, s.Remains(), left.probes(s.Remains().Placement))
 	}
@@ -155,6 +158,29 @@ func (k *Repairer) sureOfLoss(s *chain.Segment) error {
 		}
 	}
 	return nil
+}
+
+// EtcdOpened fails while a node that is up has a member of the etcd protocol that is held back, and so shows none of its entries.
+func (k *Repairer) EtcdOpened(t *loop.Task) error {
+	return loop.Each(t, append(k.others(), k.Name), func(t *loop.Task, _ int, name string) error {
+		switch why, err := unopenedMethod.Call(t, k.Endpoint, name, &rpc.Nothing{}, askTimeout); {
+		case err != nil && k.peers.Get(name).Up:
+			return api.Errorf(api.Error_REFUSED, "%s is up, and does not say whether it has entries of the etcd protocol: wait for it, or stop it (%v)", name, err)
+		case err == nil && *why != "":
+			return api.Errorf(api.Error_REFUSED, "nothing is given up while %s may still have it, unless that node is stopped: %s", name, *why)
+		}
+		return nil
+	})
+}
+
+var unopenedMethod = rpc.Method[rpc.Nothing, string]{Name: "repair.unopened"}
+
+func (k *Repairer) serveUnopened(_ string, _ *rpc.Nothing, reply func(*string, error)) {
+	var why string
+	if k.UnopenedEtcd != nil {
+		why = k.UnopenedEtcd()
+	}
+	reply(&why, nil)
 }
 
 // othersCannotRead fails unless some batches are lost to every node that is up. This one may only have lost

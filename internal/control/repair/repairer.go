@@ -52,6 +52,8 @@ type Repairer struct {
 	BeforeSharedDelete func(*loop.Task) error
 	// SaveUnproven durably appends to the operator's file with a name, and returns its path. It is called away from the loop.
 	SaveUnproven func(name string, lines []byte) (path string, _ error)
+	// UnopenedEtcd, if set, says why this node's member of the etcd protocol may have entries that cannot be read just yet, or is empty.
+	UnopenedEtcd func() string
 
 	logs       *virtuallog.Logs
 	peers      *health.Table
@@ -138,6 +140,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	crampedMethod.Handle(e, k.serveCramped)
 	probeMethod.Serve(e, k.serveProbe)
 	readsMethod.Serve(e, func(t *loop.Task, _ string, some *someBatches) (*bool, error) { return new(k.readsAny(t, some)), nil })
+	unopenedMethod.Handle(e, k.serveUnopened)
 	lacksMethod.Handle(e, k.takeLack)
 	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) { reply(new(k.problems(*about)), nil) })
 	e.Go(k.scrub)

@@ -150,3 +150,15 @@ func TestWritersAreToldWhereAPlannedHandoverGoesBeforeItBegins(t *testing.T) {
 		}
 	}
 }
+
+// A rebuild would otherwise take the segments that it lacks for given up.
+func TestABackupOfAChainWhoseSegmentsDidNotFitStillSaysSo(t *testing.T) {
+	c, err := (*Chain)(nil).Apply("log", 1, Create(SwapRequest{}, Segment{ID: 1}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Recovery = &Recovery{Inventoried: true, Misfit: true}
+	if !c.Restored(batch.Boundary{}, false).Recovery.Misfit {
+		t.Error("the restored chain does not")
+	}
+}

@@ -94,7 +94,7 @@ func (c *Chain) Restored(commitPoint batch.Boundary, last bool) *Chain {
 	restored.Segments = c.Segments.with(&open)
 	restored.Recovery = &Recovery{Beyond: c.Resumes()}
 	if c.Recovery != nil {
-		restored.Recovery.Beyond = max(c.Resumes(), c.Recovery.Beyond)
+		restored.Recovery.Beyond, restored.Recovery.Misfit = max(c.Resumes(), c.Recovery.Beyond), c.Recovery.Misfit
 	} else if last {
 		restored.Recovery.Last = open.ID
 	}

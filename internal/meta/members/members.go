@@ -109,6 +109,9 @@ type Host struct {
 	scrubber  scrubber
 	// held says why a member that has a membership here is not running.
 	held string
+	// unvouched is what held last was for want of a vouch, and startedAt is when the member last started.
+	unvouched string
+	startedAt time.Time
 	// synced has the index that the member's log has reached, by membership. It is replaced, never modified.
 	synced vouch.Extents
 
@@ -207,6 +210,19 @@ func (h *Host) Problems() []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("the %s on %s is held back: %s", h.Kind.Member, h.Witness.Name, why)}
+}
+
+// Unopened says why this node's member may have data that cannot be read just yet, if it may. The host may be nil.
+func (h *Host) Unopened(now time.Time) string {
+	const election = 10 * time.Second
+	switch {
+	case h == nil || len(h.Damaged()) > 0:
+	case h.member == nil && h.held != "" && h.held == h.unvouched, h.member != nil && h.doubt != "":
+		return h.Problems()[0]
+	case h.member != nil && h.member.Leader() == "" && now.Sub(h.startedAt) < election:
+		return fmt.Sprintf("the %s on %s has only just started", h.Kind.Member, h.Witness.Name)
+	}
+	return ""
 }
 
 // Shortfall says what the membership lacks, as this node's member sees it. The host may be nil.

@@ -68,6 +68,7 @@ func (h *Host) resume(t *loop.Task) {
 			return
 		}
 		h.held = fmt.Sprintf("%s; if you know that its disk is not an older copy: switchyard node vouch %s", verdict.Why, h.Witness.Name)
+		h.unvouched = h.held
 		if !said && t.Since(began) > 4*reviewEvery {
 			said = true
 			h.Logger.Warn("this node's "+h.Kind.Member+" is held back", "why", h.held)
@@ -156,7 +157,7 @@ func (h *Host) start(t *loop.Task, config etcd.MemberConfig) {
 		h.fail(err)
 		return
 	}
-	h.member, h.held = member, ""
+	h.member, h.held, h.startedAt = member, "", t.Now()
 	h.report = func() (r LogReport) {
 		r.Position, r.SyncedTerm = member.Position()
 		return r
