@@ -323,36 +323,25 @@ func TestARestoreReadsTheLastMemberOfTheEtcdProtocol(t *testing.T) {
 	require.Equal(t, "first\nsecond\n", cmd.ok("read", "orders", "--to", "2", "--timeout", testTimeout.String()))
 }
 
+// Without two of five machines, nobody vouches for the other three.
 func TestNoLossIsAcceptedWhileAMemberOfTheEtcdProtocolThatMayHaveItIsHeldBack(t *testing.T) {
 	t.Parallel()
-	c := start(t, small)
-	log := c.createLog(t, "orders", onEtcd, "first", "second")
-	swap(t, log, "etcd")
+	c := start(t, five())
+	c.awaitAllHealthy(t)
+	c.createLog(t, "orders", onEtcd, "first", "second")
 	c.awaitEtcdWhole(t)
-	for i := range 5 {
-		requireAppend(t, log, "later", 2+i)
-	}
 	c.awaitManifests(t, `"orders"`)
 
-	c.Kill()
-	for _, p := range c.Nodes()[1:] {
-		require.NoError(t, p.Wipe())
-	}
-	c.restore(t, c.Nodes())
-	log = dial(t, c.Endpoints()).Log("orders")
-	await(t, "the loss is refused for the member's sake", func() bool {
+	c.restore(t, c.Nodes()[:3])
+	c.awaitProblem(t, "because n4 or n5 or the etcd protocol may hold a later part of it")
+	log := dial(t, c.Endpoints()[:3]).Log("orders")
+	await(t, "the loss is refused for a member's sake", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		chain, err := log.Chain(ctx)
-		if err == nil {
-			_, err = log.AcceptLoss(ctx, chain.Segments[len(chain.Segments)-1].Number, 0)
-		}
+		_, err := log.AcceptLoss(ctx, 0, 0)
 		require.Error(t, err)
-		return strings.Contains(err.Error(), "while n1 may still have it")
+		return strings.Contains(err.Error(), "may still have it") && strings.Contains(err.Error(), "switchyard node vouch")
 	})
-	cmd := c.command(t)
-	cmd.ok("node", "vouch", "n1")
-	require.Equal(t, "first\nsecond\n", cmd.ok("read", "orders", "--to", "2", "--timeout", testTimeout.String()))
 }
 
 func TestALogThatStillWorksIsRestoredWholeFromALostMajority(t *testing.T) {
