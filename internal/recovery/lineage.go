@@ -59,9 +59,12 @@ func (e *evidence) dropAbandoned(l *logEvidence) {
 	if len(l.records) > 0 {
 		furthest = l.records[len(l.records)-1]
 	}
-	backup := l.known != nil && !l.known.Recovery.Inventoried
-	if backup && l.known.Open().Restored.Position > furthest.Open.End.Position {
-		furthest = LogRecord{Open: chain.Link{ID: l.known.Open().ID, End: *l.known.Open().Restored}, Restores: l.known.Restores}
+	var past []uint64 // the restores of the chain in the store, before this one
+	if c := l.known; c != nil {
+		past = slices.DeleteFunc(slices.Clone(c.Restores), func(id uint64) bool { return id == e.restore })
+		if c.Recovery.Disabled == "" && c.Open().Restored.Position > furthest.Open.End.Position {
+			furthest = LogRecord{Open: chain.Link{ID: c.Open().ID, End: *c.Open().Restored}, Restores: past}
+		}
 	}
 	// A later restore may have gone on with the furthest segment itself, and know less of how far that has got.
 	abandoned := func(segment uint64, p batch.Position, restores ...uint64) bool {
@@ -73,7 +76,9 @@ func (e *evidence) dropAbandoned(l *logEvidence) {
 	}
 	l.described = slices.DeleteFunc(l.described, func(s *traces) bool { return describesOne(s.description) })
 	l.records = slices.DeleteFunc(l.records, func(r LogRecord) bool { return abandoned(r.Open.ID, r.Open.End.Position, r.Restores...) })
-	if c := l.known; c != nil && (describesOne(e.segment(c.Open().ID).description) || backup && abandoned(c.Open().ID, c.Open().Start, c.Restores...)) {
+	if slices.ContainsFunc(past, func(id uint64) bool {
+		return abandoned(l.known.Open().ID, l.known.Open().Start, id) && !slices.ContainsFunc(l.records, func(r LogRecord) bool { return slices.Contains(r.Restores, id) })
+	}) {
 		l.known = nil
 	}
 }

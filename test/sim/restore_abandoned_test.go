@@ -14,7 +14,7 @@ import (
 func TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack(t *testing.T) {
 	for _, kind := range []string{"it rejoins", "it comes to the next restore", "it comes to the next restore, which has a backup"} {
 		t.Run(kind, func(t *testing.T) {
-			tell(t, setting{large: true}, func(s *scenario) {
+			tell(t, setting{}, func(s *scenario) {
 				backup := s.backUpMetadata(s.task)
 				allBut := func(some ...*machine) []*machine {
 					return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return slices.Contains(some, m) })
