@@ -10,4 +10,6 @@ Found by a tester of the core, an outage. **Fixed.**
 - **Fix.** A sequencer asks another node to take over if its segment breaks within 30 s of mending the last, or if it has been failing to replace it (`rescuer`).
   The second case was found while testing the first: on `striped`, each begin waited behind what the node had already queued. It does not ask if a replica's failure or an accepted loss explains the break.
 - **Tests.** `TestALogOnEtcdLeavesASequencerWhoseUplinkIsSlow` and `TestALogLeavesASequencerThatCannotSucceedItself`, in `test/sim`.
+- **Attack.** A pinned log kept going back to the slow node, with 32 handovers in 90 s, since most often another node had taken the log from it, and that earned it no penalty.
+  It does now, and the same run had 7: `TestAPinnedLogReturnsEverMoreRarelyToANodeThatCannotServeIt`.
 - **Cost.** If the fault was not the sequencer's, the log moves for nothing, or waits up to 5 s for the one node that is asked. After such a move it stays for 8 s, then 32, and so on.

@@ -39,3 +39,22 @@ func TestALogLeavesASequencerThatCannotSucceedItself(t *testing.T) {
 		clear(s.net.links) // What n1 sends next no longer waits for what it has queued.
 	})
 }
+
+// Whenever n1 has the log its answers queue, so another node takes over. Without the log n1 looks well.
+func TestAPinnedLogReturnsEverMoreRarelyToANodeThatCannotServeIt(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
+		s.succeed(s.tryPin(new(true), "", "n1", "n2", "n3"))
+		s.drop(messages("sequencer.submit.reply", "n1", ""))
+		s.drop(messages("sequencer.probe.reply", "n1", ""))
+		s.mending(s.task.Every(200*time.Millisecond, func() { s.start(s.n2) }).Cancel)
+		s.wait(45 * time.Second)
+		returns := 0
+		for segment := range s.chain().All() {
+			if segment.Origin.Reason == "the log is pinned to n1" {
+				returns++
+			}
+		}
+		s.expect(returns >= 1 && returns <= 2, "the log returned to n1 %d times", returns)
+	})
+}

@@ -37,6 +37,7 @@ const (
 const (
 	logletFailed  = "the loglet failed"
 	logletStalled = "the loglet stalled"
+	noProgress    = "the sequencer made no progress"
 )
 
 // A symptom is the latest stretch of time in which a sequencer on this node seemed held back by its link.
@@ -188,8 +189,14 @@ func (s *logState) noteDropout(open *chain.Segment, name string) {
 
 // noteHandover is how every node learns of a slow sequencer: from the chain.
 func (s *logState) noteHandover(open *chain.Segment) {
-	if last := s.log.Chain.Segment(open.Number - 1); open.Origin.Kind == chain.ForSlow && last != nil && s.segment != 0 {
+	last := s.log.Chain.Segment(open.Number - 1)
+	switch {
+	case last == nil || s.segment == 0:
+		return
+	case open.Origin.Kind == chain.ForSlow:
 		s.moves.Charge(placement.SlowSequencer, s.Now())
-		s.placer.Charge(last.Sequencer, last.Incarnation, placement.SlowSequencer)
+	case open.Origin.Reason != noProgress || open.Sequencer == last.Sequencer || !slices.Contains(s.log.Chain.Layout.Pin.Nodes(), last.Sequencer):
+		return // Only a pin would bring the log straight back to a node that answers pings and could not serve it.
 	}
+	s.placer.Charge(last.Sequencer, last.Incarnation, placement.SlowSequencer)
 }

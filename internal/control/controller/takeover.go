@@ -25,7 +25,7 @@ func (s *logState) assessOther() *cause {
 			s.backoff.Reset() // False alarms must not delay the answer to a true one.
 		}
 		if troubled := s.log.Troubled(); troubled > timeouts.Probe && s.peers.Get(open.Sequencer).Up {
-			return &cause{Kind: chain.ForFailure, Reason: "the sequencer made no progress", Since: s.Now().Add(-troubled), Unconfirmed: true}
+			return &cause{Kind: chain.ForFailure, Reason: noProgress, Since: s.Now().Add(-troubled), Unconfirmed: true}
 		}
 		return nil
 	}
