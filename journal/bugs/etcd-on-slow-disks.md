@@ -3,6 +3,7 @@
 Found later, an outage. **Partly fixed.**
 
 - **How it showed.** In the recorder's `slow-disks`, seed 11, with every fsync at 250 ms and the machine busy, two reads waited 10.4 and 10.8 s. On an idler machine a steady load shows it at 500 and 800 ms, and not at 250.
+  Appends waited too: 13 s on `etcd` with seed 713, and 11 s in an earlier run that was not traced. Since the fixes below, seeds 713 and 5 hold.
 - **Cause.** The embedded etcds' timeouts did not grow with the disks' latency, as [the others did](all-disks-slow.md).
 - **Fix.** [They do now](store-on-slow-disks.md).
 - **Second fix.** A slowdown took three fsyncs to measure, by when the loglet had counted as stalled, and a read waited for the handover. Nodes with a member now report it [after one](only-fsync-slow.md).

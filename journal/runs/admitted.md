@@ -35,6 +35,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 2.6 | A failed write spoils a copy | [A bug](../bugs/failed-write-spoils-copy.md) |
 | 2.10 | A log whose only copy is on a hung disk waits | Not a bug: it has no majority |
 | 2.11 | A member whose etcd ports alone are cut keeps its seat | [A bug](../bugs/mute-member-keeps-seat.md) |
+| 2.12 | A node that reaches neither the sequencer nor the store reads nothing | Not a bug: it cannot know that the log has not been deleted, and its name given to another, so any entry might be a wrong answer. A client goes to a node that does reach one of them |
 | 2.13 | A reader never catches up | [A bug](../bugs/reader-never-catches-up.md) |
 | 2.14 | A client of several logs goes back and forth when no node reaches them all | Not a bug: it costs seconds, and no log starves. A log's sequencer reaches a majority, any two majorities share a node, and a client moves to the one that it left longest ago. `TestAClientThatGoesBackAndForthServesEachOfItsLogs` has a ring of five |
 | 2.15 | A sequencer that is slow only to receive stays | [A bug](../bugs/slow-to-receive.md) |
