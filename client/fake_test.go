@@ -57,6 +57,7 @@ type fakeCluster struct {
 	full      bool          // the table has room only for a batch whose predecessors are settled
 	window    time.Duration // that tail checks tell of
 	epoch     uint64        // likewise
+	logID     uint64        // likewise
 	sequencer string
 	standby   string
 	up        []string // if set, what the nodes say is up
@@ -500,7 +501,7 @@ func (n *fakeNode) Tail(_ context.Context, request *api.TailRequest) (*api.TailR
 	if !strings.HasPrefix(request.Log, "log") {
 		return nil, api.Errorf(api.Error_NO_SUCH_LOG, "no such log")
 	}
-	response := &api.TailResponse{DedupWindowMs: uint64(n.cluster.window.Milliseconds())}
+	response := &api.TailResponse{DedupWindowMs: uint64(n.cluster.window.Milliseconds()), LogId: n.cluster.logID}
 	n.cluster.locked(func() { response.Tail, response.Epoch = uint64(len(n.cluster.entries)), n.cluster.epoch })
 	n.tails.Add(1)
 	if n.onTail != nil {

@@ -77,6 +77,18 @@ func TestASharedWriterDropsAnEpochThatTheLogDoesNotKnow(t *testing.T) {
 	must(t, err)
 }
 
+// Without the ID, a later log of the name would take the epoch for one of its own.
+func TestAnEpochGoesWithItsLogsID(t *testing.T) {
+	f := startFake(t, 1, func(f *fakeCluster) { f.logID = 7 })
+	_, err := f.dial(t).Log("log").Append(bounded(t), []byte("a"))
+	must(t, err)
+	var writer *api.Writer
+	f.locked(func() { writer = f.requests[0].Writer })
+	if writer.Epoch == nil || writer.LogId != 7 {
+		t.Fatalf("the writer is %v", writer)
+	}
+}
+
 func TestWhatMayHaveLandedInADeletedLogDoesNotLandInTheNext(t *testing.T) {
 	f := startFake(t, 2, func(f *fakeCluster) {
 		f.nodes[1].onRequest = func(request *api.AppendStreamRequest) error {

@@ -92,13 +92,23 @@ func TestAnAppendThatASuccessorHoldsIsNotRefused(t *testing.T) {
 	})
 }
 
-// A writer without an epoch is forgotten after the window, so a copy that waited for a later takeover would land again.
+// A copy that waited for a later takeover could outlast the log's memory of its writer. The writer's
+// fingerprint would still keep it from landing again, so the scenario also counts the standby's answers.
 func TestAStandbyThatGivesUpATakeoverKeepsNoAppends(t *testing.T) {
 	for _, late := range []bool{false, true} {
 		tell(t, setting{nodes: 5, limits: smallTable()}, func(s *scenario) {
 			successor := s.chain().SuccessorID()
 			mend := s.mending(s.net.addRule(messages("quorum.seal", "", ""))) // They are lost, and no connection breaks.
 			release := s.falseAlarm()
+			standby, unanswered := s.standby().name, 0
+			s.mending(s.net.addRule(func(m *message) bool {
+				if messages("sequencer.submit", "", standby)(m) {
+					unanswered++
+				} else if messages("sequencer.submit.reply", standby, "")(m) {
+					unanswered--
+				}
+				return false
+			}))
 			if late { // The gateway is idle until the standby has given up.
 				s.wait(2 * timeouts.Write)
 			}
@@ -107,6 +117,7 @@ func TestAStandbyThatGivesUpATakeoverKeepsNoAppends(t *testing.T) {
 			s.appendAt(s.n3) // The log forgets the writer.
 			before := s.appendAt(s.n3)
 			s.expect(s.chain().Open().Number == 0, "the takeover did not fail")
+			s.expect(unanswered == 0, "the standby still holds %d submissions", unanswered)
 
 			mend()
 			release()

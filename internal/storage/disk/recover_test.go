@@ -38,6 +38,23 @@ func TestRestartDoesNotTruncateToTheCommitHint(t *testing.T) {
 	}
 }
 
+func TestACopyThatIsPutBackWithItsSidecarIsDamaged(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	r.writeEach(1, 0, 3)
+	r.rest()
+	older := fs.Crash(nil)
+	r.writeEach(1, 3, 6)
+	r.rest()
+	extents := r.store.Extents()
+
+	latest, putBack := r.next(fs.Crash(nil)), r.next(older)
+	latest.store.Expect(extents)
+	latest.wantHeld(1, intact, 0, 6)
+	putBack.store.Expect(extents)
+	putBack.wantHeld(1, damaged, 0, 3)
+}
+
 func TestDamageIsNotTakenForATornEnd(t *testing.T) {
 	for _, c := range []struct {
 		name    string
