@@ -434,3 +434,16 @@ func TestAPolicyOutlivesARestoreThatANodeWhichMissedItAnswersFirst(t *testing.T)
 		s.expect(s.chain().Policy == policy, "the policy is %+v", s.chain().Policy)
 	})
 }
+
+func TestARestoredLogIsTrimmedOnlyOnceItIsConfirmed(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		s.write(s.n1)
+		s.wait(time.Second)
+		s.restoreWithout()
+		s.succeed(s.trim(s.task, s.n1, s.tail, forever))
+		s.wait(3 * time.Second)
+		s.expect(s.chain().Trim == 0, "it has been trimmed to %d", s.chain().Trim)
+		s.operate(func(t *loop.Task, e *engine.Engine) error { return e.ConfirmLog(t, engine.Ref{Name: s.name}) })
+		s.soon(3*time.Second, "it is trimmed", func() bool { return s.chain().Trim > 0 })
+	})
+}

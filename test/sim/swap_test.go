@@ -64,6 +64,20 @@ func TestASwapToADeadProtocolHoldsUpNoOtherHandover(t *testing.T) {
 	}
 }
 
+// The swap has yet to fail, so nothing has set it aside.
+func TestTheFirstTryAtADeadProtocolHoldsUpNoOtherHandover(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
+		s.drop(across(centralName))
+		s.inBackground(func(t *loop.Task) error {
+			return s.swap(t, s.n4, chain.SwapRequest{Layout: chain.Layout{Protocol: centralName}}, forever)
+		})
+		s.soon(time.Second, "the swap has been asked for", func() bool { return s.chain().Swap != nil })
+		s.wait(10 * time.Millisecond)
+		s.n3.kill()
+		s.soon(centralTimeout/2, "the log has a new segment", s.hasOpened(1))
+	})
+}
+
 func TestADeletionSealsNothingIfTheStoreFillsWhileItWaitsForTheStandby(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		s.at(messages("sequencer.progress", "n1", "n2"), func() bool { s.mending(s.store.fill()); return true })

@@ -131,3 +131,14 @@ func TestEntriesFarLargerThanExpectedEndTheSchedule(t *testing.T) {
 	}
 	require.True(t, s.Over())
 }
+
+func TestALateStripeIsNotAskedOfANodeThatIsBusy(t *testing.T) {
+	s := New[chunk](0, 1000*size, Advice{Entries: size, Servers: []string{"a", "b"}}, "home", func(string) bool { return true })
+	first := deal(s)
+	for _, r := range first[1:] {
+		send(s, r, 1)
+	}
+	require.True(t, slices.ContainsFunc(first, func(r *Request) bool { return r.Node != first[0].Node }), "the other node has no request")
+	wait(s, 4*hedgeAfter)
+	require.False(t, slices.ContainsFunc(deal(s), func(r *Request) bool { return r.From == 0 }))
+}
