@@ -35,6 +35,7 @@ func TestANodeWhoseCopiesHaveVanishedCountsAsAMissingMachine(t *testing.T) {
 		s.n1.restoreSegments(earlier)
 		s.restore(nil, s.n3)
 		s.expectRecovering("n3 may hold a later part")
+		s.expect(len(s.n1.node.replica.Store.Vanished()) > 0, "n1 has forgotten the copy")
 		s.n1.kill() // It is asked again, long after it could have taken that copy for one of a sealed segment.
 		s.n1.start()
 		s.expectRecovering("n3 may hold a later part")
