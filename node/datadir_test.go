@@ -113,3 +113,26 @@ func TestNoFlippedBitChangesWhatADataDirRemembers(t *testing.T) {
 	}
 	require.NoError(t, new(memory).parse(want.text()))
 }
+
+func TestADataDirRefusesAnotherNodesSegments(t *testing.T) {
+	a, b := t.TempDir(), t.TempDir()
+	for name, dir := range map[string]string{"a": a, "b": b} {
+		f, err := openDataDir(dir, name, "")
+		require.NoError(t, err)
+		f.close()
+	}
+	require.NoError(t, os.RemoveAll(filepath.Join(a, segmentsDir)))
+	require.NoError(t, os.Rename(filepath.Join(b, segmentsDir), filepath.Join(a, segmentsDir)))
+	_, err := openDataDir(a, "a", "")
+	require.ErrorContains(t, err, "belong to node b")
+}
+
+func TestANewIdentityEndsBothMemberships(t *testing.T) {
+	f, err := openDataDir(t.TempDir(), "a", "")
+	require.NoError(t, err)
+	defer f.close()
+	require.NoError(t, f.update(func(m *memory) { m.Members.Own, m.Etcd.Members.Own = 1, 2 }))
+	require.NoError(t, f.renew())
+	require.Zero(t, f.get().Members.Own)
+	require.Zero(t, f.get().Etcd.Members.Own)
+}
