@@ -149,6 +149,29 @@ func TestNoForgedMessageEndsADatabase(t *testing.T) {
 }
 
 // An entry that makes Apply hang gives no error, so the operator kills the replicas and skips it.
+// The skip comes after the replica has looked ahead, and before it fails.
+func TestAReplicaThatFailsOnAnEntryFindsASkipThatHasJustCome(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
+	reached, skipped := make(chan struct{}, 1), make(chan struct{})
+	m := db.start(&tally{refuse: func(command string) error {
+		if command != "poison" {
+			return nil
+		}
+		reached <- struct{}{}
+		select {
+		case <-skipped:
+		case <-db.ctx.Done():
+		}
+		return errors.New("this is poison")
+	}})
+	poison := db.append(command("add"), command("poison"), command("add")) + 1
+	<-reached
+	db.skip(poison, poison+1)
+	close(skipped)
+	db.requireAlike(2, m)
+}
+
 func TestAReplicaThatStartsAfterASkipNeverTriesTheEntry(t *testing.T) {
 	t.Parallel()
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})

@@ -436,7 +436,7 @@ var bugs = []bug{
 		{"internal/meta/metastore/cursors.go", "case old.revision > began:", "case false:"},
 	}},
 	{"cursors-write-the-chain", "", []edit{
-		{"internal/engine/cursors.go", "	return log.Chain, nil", "return log.Chain, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return &chain.Change{Head: c.Head}, nil })"},
+		{"internal/engine/cursors.go", "	return log.Chain, log.Chain.Unsettled()", "if err := log.Chain.Unsettled(); err != nil {\nreturn nil, err\n}\nreturn log.Chain, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return &chain.Change{Head: c.Head}, nil })"},
 	}},
 	{"raised-limit-still-trims", "", []edit{
 		{"internal/meta/chain/policy.go", "if p.Retain != c.Policy.Retain || p.Cursors != c.Policy.Cursors {", "if false {"},
@@ -548,7 +548,7 @@ var bugs = []bug{
 		{"internal/engine/engine.go", "			n.Joining = true\n", ""},
 	}},
 	{"recovering-log-shows-what-is-not-committed", "", []edit{
-		{"internal/recovery/tail.go", "commit := min(a.commit(), a.tail(1))", "commit := a.tail(1)"},
+		{"internal/recovery/tail.go", "{min(a.commit(), a.tail(1)), min(a.commit(), a.extent())}", "{a.tail(1)}"},
 	}},
 	{"recovering-log-believes-a-dropped-successor", "", []edit{
 		{"internal/recovery/walk.go", "	w.setAsideUnproven()\n", ""},
@@ -566,7 +566,7 @@ var bugs = []bug{
 		{"internal/recovery/evidence.go", "	if l.deletedAt == nil {", "if true {"},
 	}},
 	{"rebuild-goes-by-number-after-a-gap", "", []edit{
-		{"internal/recovery/walk.go", "cmp.Compare(a.Era(), b.Era()), ", ""},
+		{"internal/recovery/lineage.go", "cmp.Compare(a.Era(), b.Era()), ", ""},
 	}},
 	{"copies-go-before-the-manifest-says-why", "", []edit{
 		{"internal/control/repair/garbage.go", "k.BeforeDelete(t)", ""},
@@ -599,7 +599,7 @@ var bugs = []bug{
 		{"internal/recovery/assemble.go", "size = len(groups(p)[0])", "_ = p"},
 	}},
 	{"cursor-is-set-on-a-recovering-log", "", []edit{
-		{"internal/engine/cursors.go", "case c.Recovering():", "case false:"},
+		{"internal/engine/cursors.go", "return log.Chain, log.Chain.Unsettled()", "return log.Chain, nil"},
 	}},
 	{"log-that-nobody-remembers-goes-on", "", []edit{
 		{"internal/recovery/tail.go", "case len(w.records) == 0 &&", "case false &&"},

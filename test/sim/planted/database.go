@@ -8,7 +8,7 @@ import (
 )
 
 // The simulator and verify run no databases. A bug in package replica has to be
-// caught by that package's random faults, and one in configdb by any of its tests.
+// caught by that package's random faults, or else by its other tests, and one in configdb by any of its tests.
 
 func init() {
 	bugs = append(bugs, []bug{
@@ -70,6 +70,9 @@ func (b bug) tryOnDatabase(overlay string) error {
 		args = append(args[:len(args)-1], "./replica", "-run", "^TestChaos$")
 	}
 	out, err := run("go", args...)
+	if err == nil && strings.HasPrefix(b.edits[0].file, "replica/") {
+		out, err = run("go", append(args[:len(args)-2], "-skip", "^TestChaos$")...)
+	}
 	verdict, found := missed, databaseVerdict.FindStringSubmatch(out)
 	if found != nil {
 		verdict = found[1] + found[2]
