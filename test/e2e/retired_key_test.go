@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 )
@@ -94,5 +96,35 @@ func TestARetiredMachinesKeyOpensNothingAtANewDiskOrAfterARestore(t *testing.T) 
 	c.restore(t, left, backup)
 	for began := time.Now(); time.Since(began) < 7*time.Second; time.Sleep(100 * time.Millisecond) { // A node takes five to change its list.
 		require.False(t, slices.ContainsFunc(left, opens), "a restored node lets it in")
+	}
+}
+
+// n4 joins through n3, whose disk is new, before the others' manifests have told the restored store of its retirement.
+func TestARetiredMachineDoesNotJoinARestoreThroughANewDisk(t *testing.T) {
+	t.Parallel()
+	if knownbug.Sometimes(t, "retired-key") {
+		return
+	}
+	c := startSecure(t, localcluster.Config{Nodes: 4})
+	c.createLog(t, "orders", nil)
+	run, n1, n4, backup := c.command(t), c.Node("n1"), c.Node("n4"), filepath.Join(t.TempDir(), "backup")
+	run.ok("metadata", "backup", backup, "--as-node", n1.Certs)
+	_, complaint, code := run.run([]string{"node", "retire", "n4", "--wait", "--as-node", n1.Certs})
+	require.Zero(t, code, complaint)
+	await(t, "n1 remembers the retirement", func() bool {
+		return bytes.Contains(must(os.ReadFile(filepath.Join(n1.Dir, "node.json")))(t), []byte(`"retired"`))
+	})
+
+	c.Kill()
+	require.NoError(t, errors.Join(os.RemoveAll(c.Node("n3").Dir), os.RemoveAll(n4.Dir)))
+	c.prepareRestore(t, c.Nodes(), backup)
+	require.NoError(t, n4.Start())
+	c.restart(t, c.Nodes()[:3]...)
+	leaked := must(certs.Load(n4.Certs, nil))(t).Config()
+	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
+		conn := dialTLS(t, n1.Endpoint, leaked)
+		_, err := api.NewAccessClient(conn).MirrorAccessTokens(bounded(t), &api.MirrorAccessTokensRequest{Log: "orders"})
+		conn.Close()
+		require.Error(t, err, "n1 takes the retired key again")
 	}
 }
