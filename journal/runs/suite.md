@@ -80,7 +80,7 @@ The next runs were made beside other work, at a load of 100 to 160, and these fa
 | `TestSmallFramesSurviveAFullSocket` | It kept a socket full for longer than the new limit on deaf peers | It lifts that limit |
 | `TestCapacityInMiniature` | The rig took a snapshot that its own fill had trimmed past for the one that it waits for | It waits for a later one |
 | `TestAReadIsNotKeptAtANode…` | After a false failover it swapped the log back to n1, but the new sequencer was the node that cannot reach n1 | It goes by way of n2, as does its twin |
-| `TestWritersThatAreReplacedAtEachTimeout…` | Inferred: starved clients time out more often, and it counts their connections | It runs alone, like the test that it was made from |
+| `TestWritersThatAreReplacedAtEachTimeout…` | Starved clients time out more often, and it counts their connections. [That has been traced](#the-writers-connections) | It runs alone, like the test that it was made from |
 | `TestLargeRequestsAreAtomicOnEveryReplica` | Twice it was still making progress when its minute ended. Alone it takes 14 s | It runs beside no other test of its package |
 | `TestAcceptLossKeepsWhatASurvivingMember…` | Inferred: the log failed over between its two kills | It freezes both nodes first |
 | `TestReplicasSaveWhatTheLogHasLost` | It counted the corrections that one replica applied, and that one had restored a later snapshot instead | It counts those of all three |
@@ -96,6 +96,12 @@ The next runs were made beside other work, at a load of 100 to 160, and these fa
 
 **Still to do.** `TestChaos`, in `replica`, now vouches for any replica that waits at a gap. Its second reader found that less strict, since a wrong wait passes: it should vouch only if two holders have restarted and stand apart.
 Three scenarios of `restore_loss_test.go` turn the chain's audit off, and count the entries behind a hole without comparing them. The recorder's slow disks no longer have a mode that slows only `fsync`.
-`TestWritersThatAreReplacedAtEachTimeout…` runs alone on an inferred cause, which its second reader called borderline.
 `verify` always runs with `--repair-after 1s`, so only `make promises` checks promise 6 at the default.
 `TestWhatAHandoverAddsToTheWorstLatency`, in the simulator, passes with its own seeds and fails with 2 of 20 others, by 2 ms at most. In such a failover the seal's repair seems to queue behind an fsync that is under way.
+
+## The writers' connections
+
+`TestWritersThatAreReplacedAtEachTimeout…` failed in both of two runs on four saturated cores, with 4.2 and 5.0 new connections for each client, where it allows 3. The second counted what each was for.
+Before any fault, 1 append of 6,668 was answered within the test's 250 ms. In the 10 s after the freeze there were 3,140 connections, and 2,940 append streams were opened.
+A direct connection carries one append stream, so each writer that is replaced costs one. That was one for each client in 3.4 s, which is the pace that [the fix](../bugs/impatient-writers.md) sets, and no storm.
+So the test's limit holds only on a machine that can answer in 250 ms, and it rightly runs alone.
