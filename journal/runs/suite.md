@@ -94,7 +94,7 @@ The next runs were made beside other work, at a load of 100 to 160, and these fa
 **Not explained.** `TestReadsThatAreNeverTaken…` failed once with the plain binary too, and the node logged nothing. It is silent if it closes a connection that has sent no byte in 5 s, so the test's own process may be what stalled.
 `TestATailCheckIsNotKeptAtANode…` failed once, when its node said that it was not in touch. Neither has failed since the stages ran in turn.
 
-**Still to do.** `TestChaos`, in `replica`, now vouches for any replica that waits at a gap. Its second reader found that less strict, since a wrong wait passes: it should vouch only if two holders have restarted and stand apart.
+`TestChaos`, in `replica`, for a time vouched for any replica that waited at a gap. Its second reader found that less strict, since a wrong wait passed. It now vouches only for the furthest, and only if a restart has cost that the commands which the next lacks.
 Three scenarios of `restore_loss_test.go` turn the chain's audit off, and count the entries behind a hole without comparing them. The recorder's slow disks no longer have a mode that slows only `fsync`.
 `verify` always runs with `--repair-after 1s`, so only `make promises` checks promise 6 at the default.
 `TestWhatAHandoverAddsToTheWorstLatency`, in the simulator, passes with its own seeds and fails with 2 of 20 others, by 2 ms at most. In such a failover the seal's repair seems to queue behind an fsync that is under way.
