@@ -2365,7 +2365,8 @@ type ConfirmLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// See Log.Identify.
-	LogId         uint64 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId         uint64   `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2412,6 +2413,13 @@ func (x *ConfirmLogRequest) GetLogId() uint64 {
 		return x.LogId
 	}
 	return 0
+}
+
+func (x *ConfirmLogRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
 }
 
 type ConfirmLogResponse struct {
@@ -2935,10 +2943,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x1c\n" +
 	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x13\n" +
-	"\x11SetPolicyResponse\"<\n" +
+	"\x11SetPolicyResponse\"n\n" +
 	"\x11ConfirmLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"\x14\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x14\n" +
 	"\x12ConfirmLogResponse\"y\n" +
 	"\x13TakeArchivesRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1c\n" +
@@ -3073,45 +3082,46 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	40, // 27: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
 	29, // 28: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
 	39, // 29: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
-	39, // 30: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	39, // 31: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
-	1,  // 32: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 33: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 34: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 35: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 36: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	14, // 37: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	17, // 38: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	19, // 39: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	21, // 40: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	23, // 41: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	26, // 42: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	28, // 43: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	30, // 44: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	36, // 45: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	32, // 46: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	34, // 47: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	2,  // 48: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 49: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 50: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 51: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 52: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 53: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 54: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	20, // 55: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	22, // 56: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	24, // 57: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	27, // 58: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	27, // 59: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	31, // 60: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	37, // 61: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	33, // 62: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	35, // 63: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	48, // [48:64] is the sub-list for method output_type
-	32, // [32:48] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	39, // 30: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	39, // 31: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	39, // 32: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	1,  // 33: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 34: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 35: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 36: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 37: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	14, // 38: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	17, // 39: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	19, // 40: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	21, // 41: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	23, // 42: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	26, // 43: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	28, // 44: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	30, // 45: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	36, // 46: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	32, // 47: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	34, // 48: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	2,  // 49: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 50: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 51: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 52: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 53: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 54: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 55: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	20, // 56: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	22, // 57: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	24, // 58: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	27, // 59: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	27, // 60: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	31, // 61: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	37, // 62: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	33, // 63: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	35, // 64: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	49, // [49:65] is the sub-list for method output_type
+	33, // [33:49] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }

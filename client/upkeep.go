@@ -138,8 +138,8 @@ func (l *Log) AcceptLossKeeping(ctx context.Context, segment, giveUpFrom, entrie
 // Confirm enables a log that a restore has disabled. For any other restored log it gives the
 // caller's word that its policy and its cursors are right, which lets it be trimmed again.
 func (l *Log) Confirm(ctx context.Context) error {
-	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, _ *api.Attempt) (*api.ConfirmLogResponse, error) {
-		return api.NewAdminClient(to).ConfirmLog(ctx, &api.ConfirmLogRequest{Log: l.name, LogId: id})
+	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.ConfirmLogResponse, error) {
+		return api.NewAdminClient(to).ConfirmLog(ctx, &api.ConfirmLogRequest{Log: l.name, LogId: id, Attempt: a})
 	})
 	return err
 }

@@ -815,3 +815,24 @@ func TestADescriptionDoesNotBringBackAnOlderPolicyThanTheNodesHaveRecorded(t *te
 		require.Equal(t, time.Hour, s.expect("0-6 6-8", "").Policy.Retain.Age)
 	})
 }
+
+func TestAConfirmationThatIsRepeatedOnlyEnablesTheLog(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.write(s.write(chain.Description{}, 3).next(3), 0).commit = 1
+		s.manifest.Deletions = []recovery.Deletion{{Log: 1, Number: 1}}
+		s.restore()
+		s.expect("0-3 3-3", "is disabled")
+		revision, err := s.engine.Store.Revision(s.Task)
+		require.NoError(t, err)
+		confirm := func() error { return s.engine.ConfirmLog(s.Task, engine.Ref{Name: "log"}) }
+		attempt := metastore.Attempt{Kind: metastore.Confirmation, Name: "log", Since: revision}
+		require.NoError(t, s.engine.Store.Attempt(s.Task, attempt, confirm))
+		require.NoError(t, confirm())
+		require.True(t, s.expect("0-3 3-3", "").TrimPaused)
+
+		// The log has gone on, so a retry would now mean something else.
+		require.Equal(t, api.Error_STALE, api.AsError(s.engine.Store.Attempt(s.Task, attempt, confirm)).GetCode())
+		require.NoError(t, confirm())
+		require.False(t, s.expect("0-3 3-3", "").TrimPaused)
+	})
+}

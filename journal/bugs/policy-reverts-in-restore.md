@@ -7,4 +7,6 @@ Found by a tester of the tools, a loss. **Fixed.**
 - **Fix.** Until the log has gone on, a new policy and the deletion of a cursor are refused, and while it is recovering so is a move. A round that changes the policy pauses trimming again.
   And confirming a disabled log only enables it, since its policy cannot yet be put right.
 - **Tests.** `TestNoSettingOfARecoveringLogIsChangedOrConfirmedBeforeItIsKnown`, in `internal/recovery`.
+- **Attack.** A reviewer found that the retry of one `log confirm` counted as the second, and the old policy trimmed the log. The call is now [made once](change-made-twice.md),
+  and a log that has been enabled takes no second confirmation until it has gone on: `TestAConfirmationThatIsRepeatedOnlyEnablesTheLog`.
 - **Cost.** Those changes wait for the log. One that was disabled needs `log confirm` a second time before it is trimmed.

@@ -124,9 +124,10 @@ func (c *Chain) NextWritten(s *Segment) *Segment {
 
 // Confirm takes an operator's word that a disabled log is wanted, or else that a restored log's policy and its cursors
 // are as they should be. One word does not do for both, since neither can be put right until the log has gone on.
+// Nor does the same word again before then.
 func (c *Chain) Confirm() *Change {
 	disabled := c.Recovery != nil && c.Recovery.Disabled != ""
-	if !disabled && !c.TrimPaused {
+	if !disabled && (!c.TrimPaused || c.Recovery != nil && c.Recovery.Confirmed) {
 		return nil
 	}
 	change := &Change{Head: c.Head}

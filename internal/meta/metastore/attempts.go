@@ -35,6 +35,7 @@ const (
 	SwapChange   ChangeKind = "swap"
 	MoveChange   ChangeKind = "move"
 	LossChange   ChangeKind = "loss"
+	Confirmation ChangeKind = "confirm"
 	// Migration is both a swap and a move.
 	Migration ChangeKind = "migrate"
 	// CursorChange needs no mark, since each cursor has a key of its own.
@@ -101,7 +102,7 @@ func refusalKey(name string) string {
 
 // obsoleteMarks deletes the marks that a deleted log does not need, since the next one's making stands for them all.
 func obsoleteMarks(name string) (pairs []Pair) {
-	for _, kind := range []ChangeKind{TrimChange, PolicyChange, SwapChange, MoveChange, LossChange, withdrawal} {
+	for _, kind := range []ChangeKind{TrimChange, PolicyChange, SwapChange, MoveChange, LossChange, withdrawal, Confirmation} {
 		pairs = append(pairs, Pair{Key: (&Attempt{Name: name}).prefix() + string(kind)})
 	}
 	return pairs

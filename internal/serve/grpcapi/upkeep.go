@@ -130,7 +130,7 @@ func describePolicy(p chain.Policy) *api.Policy {
 
 // ConfirmLog implements [api.AdminServer].
 func (s *Server) ConfirmLog(ctx context.Context, req *api.ConfirmLogRequest) (*api.ConfirmLogResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.ConfirmLogResponse, error) {
+	return change(ctx, s, metastore.Confirmation, req.Log, req.Attempt, func(t *loop.Task) (*api.ConfirmLogResponse, error) {
 		return &api.ConfirmLogResponse{}, s.Engine.ConfirmLog(t, ref(req))
 	})
 }
