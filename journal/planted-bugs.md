@@ -130,6 +130,32 @@ The [mix-ups](mix-ups.md) are faults of `verify` now, and the [slips](slips.md) 
 `rehearsal` at first missed the deletion in the archive, because the log was trimmed past those segments before anyone read them again. It now holds the log with a cursor and reads it back.
 `copy-member` at first froze the donor, which cost that node its seat. The victim was then a second fault, and lost the store of a four-node cluster, as the guarantees say it may.
 
+## After the fixes for 0.1.0
+
+All 220 were planted again at `f82e783`, on four cores. A full `make planted` would have taken a day there, so this was a shortened run of the same overlays. Each bug stopped at the first check that caught it.
+It got the scenarios that reach its lines, but for the slowest, and ten seeds. The models were left out. **Each bug is caught, 14 of them by a test that was written or tightened for it.**
+
+| Caught by | Bugs |
+|---|--:|
+| A scenario | 164 |
+| One of ten seeds | 11 |
+| `verify` | 4 |
+| `TestChaos`, with the promise that it breaks | 11 |
+| A test that its package already had | 16 |
+| A new or stricter test | 14 |
+
+Twelve of the 14 had got through all of that. More seeds might have caught some of them, and were not tried. Two more, and three of the 16, had failed `verify` for a reason that a starved machine gives too, so that was not counted.
+
+| Bugs | What catches them now |
+|---|---|
+| `failed-takeover-keeps-its-appends`, `idle-successor-takes-appends` | Their scenario counts the standby's answers. [Fingerprints](bugs/late-retry-lands-twice.md) now stop the duplicate that it looked for |
+| `extents-settled-during-a-restore` | Its scenario also asks the disk |
+| `a-swap-is-not-tried-first`, `restored-log-is-trimmed-unconfirmed` | A new scenario each |
+| `skip-is-not-found` | `TestAReplicaThatFailsOnAnEntryFindsASkipThatHasJustCome`. `make planted` now tries that package's other tests if `TestChaos` misses |
+| `epoch-outlives-its-log`, `part-put-back-unnoticed`, `hedges-go-to-busy-stripe-servers`, `raised-limit-still-trims`, `cancelled-trim-goes-on`, `age-from-the-sealers-clock`, `node-runs-on-anothers-segments`, `etcd-member-keeps-its-membership-on-an-older-disk` | A new test in the package that has the bug |
+
+The run also showed that `make planted` took the quoted failure of a test that is marked as expected to fail for a catch, so any bug in `configdb` would have passed for caught. It no longer does.
+
 ## Holes that this closed
 
 The first round had 32 bugs, and four got through both 2,000 seeds and the scenarios.

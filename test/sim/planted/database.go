@@ -61,7 +61,8 @@ func (b bug) inDatabase() bool {
 	return strings.HasPrefix(b.edits[0].file, "replica/") || strings.HasPrefix(b.edits[0].file, "configdb/")
 }
 
-var databaseVerdict = regexp.MustCompile(`broken promise: ([a-z ]+):|--- FAIL: (\w+)`)
+// A test that is marked as expected to fail quotes its own failure, but not at the start of a line.
+var databaseVerdict = regexp.MustCompile(`(?m)broken promise: ([a-z ]+):|^--- FAIL: (\w+)`)
 
 // tryOnDatabase names the first promise that is broken, or else the test that fails.
 func (b bug) tryOnDatabase(overlay string) error {

@@ -194,7 +194,7 @@ func runScenarios(simulator string) string {
 	return missed
 }
 
-var failedTest = regexp.MustCompile(`--- FAIL: (\w+)`)
+var failedTest = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 
 // testPackage names the first test that fails in the package which has the bug.
 func testPackage(overlay, dir string) string {
