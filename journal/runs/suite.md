@@ -104,4 +104,5 @@ Three scenarios of `restore_loss_test.go` turn the chain's audit off, and count 
 `TestWritersThatAreReplacedAtEachTimeout…` failed in both of two runs on four saturated cores, with 4.2 and 5.0 new connections for each client, where it allows 3. The second counted what each was for.
 Before any fault, 1 append of 6,668 was answered within the test's 250 ms. In the 10 s after the freeze there were 3,140 connections, and 2,940 append streams were opened.
 A direct connection carries one append stream, so each writer that is replaced costs one. That was one for each client in 3.4 s, which is the pace that [the fix](../bugs/impatient-writers.md) sets, and no storm.
+On the same cores, idle, every append was answered in time before the fault, 1,187 streams followed it, and the test passed with 2.2.
 So the test's limit holds only on a machine that can answer in 250 ms, and it rightly runs alone.
