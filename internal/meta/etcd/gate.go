@@ -45,6 +45,9 @@ type gate struct {
 	arrived, writing atomic.Int64
 	logger           *slog.Logger
 
+	// replaying is positive while etcd may drop entries from memory before Raft knows that they are applied. Raft panics if it stands then.
+	replaying atomic.Int32
+
 	mu       sync.Mutex
 	position Position
 	// synced is as much of that as has reached the disk.
@@ -52,6 +55,8 @@ type gate struct {
 	// floor is the furthest that the member may have got before its disk went back. Its entry is cleared once the log reaches it.
 	floor  *Position
 	tenure tenure
+	// replays is set if the output that etcd is yet to finish counts in replaying.
+	replays bool
 }
 
 // newGate takes a node of which nothing has been asked yet, and the storage that it started from.
@@ -62,6 +67,10 @@ func newGate(node raft.Node, storage *raft.MemoryStorage) *gate {
 	g := &gate{
 		Node: node, ready: make(chan raft.Ready), stopped: make(chan struct{}),
 		position: Position{state.GetTerm(), EntryID{term, index}}, synced: Position{Last: EntryID{term, index}},
+	}
+	first, _ := storage.FirstIndex()
+	if g.replays = state.GetCommit() >= first; g.replays {
+		g.replaying.Add(1)
 	}
 	go g.relay()
 	return g
@@ -87,6 +96,10 @@ func (g *gate) note(ready raft.Ready) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.writing.Store(g.arrived.Swap(0))
+	if !g.replays && uint64(len(ready.CommittedEntries)) >= tunings[Data].logEntries { // No profile keeps fewer.
+		g.replays = true
+		g.replaying.Add(1)
+	}
 	g.tenure.note(ready)
 	g.position.Term = max(g.position.Term, ready.HardState.GetTerm())
 	if n := len(ready.Entries); n > 0 {
@@ -103,6 +116,10 @@ func (g *gate) Advance() {
 	g.synced = g.position
 	g.writing.Store(0)
 	g.reached()
+	if g.replays {
+		g.replays = false
+		defer g.replaying.Add(-1)
+	}
 	g.mu.Unlock()
 	g.Node.Advance()
 }
@@ -138,7 +155,9 @@ func (g *gate) Tick() {
 	if g.unticked += time.Second; g.unticked < tick {
 		return
 	}
-	g.unticked %= tick
+	if g.unticked %= tick; g.replaying.Load() > 0 {
+		return
+	}
 	if g.wouldElectItself() {
 		_ = g.ForgetLeader(context.Background()) // Without ticks it would hold to a dead leader for ever.
 		return
@@ -152,7 +171,8 @@ func (g *gate) Step(ctx context.Context, m *raftpb.Message) error {
 		return nil
 	}
 	pass, term := g.judge(m)
-	if !pass || m.GetType() == raftpb.MsgHup && g.wouldElectItself() {
+	stands := m.GetType() == raftpb.MsgHup || m.GetType() == raftpb.MsgTimeoutNow
+	if !pass || stands && g.replaying.Load() > 0 || m.GetType() == raftpb.MsgHup && g.wouldElectItself() {
 		return nil
 	}
 	if term > 0 {

@@ -127,3 +127,26 @@ func (g Gated) Note(ready raft.Ready)        { g.note(ready) }
 func (g Gated) Raise(term uint64)            { _ = g.raise(context.Background(), term) }
 func (g Gated) HoldTo(floor Position) bool   { return g.member.HoldTo(floor) }
 func (g Gated) Position() (Position, uint64) { return g.member.Position() }
+
+// etcd drops entries that it has applied before it tells Raft, which looks through them as it stands.
+func TestAMemberDoesNotStandWhileItReplaysEntriesThatEtcdHasDropped(t *testing.T) {
+	storage := raft.NewMemoryStorage()
+	require.NoError(t, storage.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Term: new(uint64(1)), Index: new(uint64(1)), ConfState: &raftpb.ConfState{Voters: []uint64{1, 2, 3}},
+	}}))
+	require.NoError(t, storage.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(2))}, {Term: new(uint64(1)), Index: new(uint64(3))}}))
+	require.NoError(t, storage.SetHardState(&raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(3))}))
+	g := newGate(raft.RestartNode(&raft.Config{ID: 1, Storage: storage, ElectionTick: 5, HeartbeatTick: 1, PreVote: true, MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 1}), storage)
+	defer g.Stop()
+	(&Member{gate: g}).HoldTo(Position{})
+	stand := func() raft.StateType {
+		require.NoError(t, g.Step(t.Context(), &raftpb.Message{Type: raftpb.MsgHup.Enum(), From: new(raft.LocalAppendThread)}))
+		return g.Status().RaftState
+	}
+
+	require.Len(t, (<-g.Ready()).CommittedEntries, 2)
+	require.NoError(t, storage.Compact(2))
+	require.Equal(t, raft.StateFollower, stand())
+	g.Advance()
+	require.Equal(t, raft.StatePreCandidate, stand())
+}
