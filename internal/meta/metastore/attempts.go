@@ -284,11 +284,16 @@ func (s *Store) unmarked(t *loop.Task, a *Attempt) ([]Pair, error) {
 
 // commit is [KV.Commit] as a part of the task's attempt, if it has one.
 func (s *Store) commit(t *loop.Task, txn Txn) (Revision, error) {
-	a := s.attempts[t]
-	conditions, err := s.unmarked(t, a)
+	conditions, err := s.unmarked(t, s.attempts[t])
 	if err != nil {
 		return 0, err
 	}
+	return s.commitUnmarked(t, txn, conditions)
+}
+
+// commitUnmarked is [Store.commit], given what [Store.unmarked] has returned.
+func (s *Store) commitUnmarked(t *loop.Task, txn Txn, conditions []Pair) (Revision, error) {
+	a := s.attempts[t]
 	txn.If = append(txn.If, conditions...)
 	marks := a != nil && a.leavesMark()
 	if marks {

@@ -246,3 +246,24 @@ func TestOnlyTheStepThatDecidesAChangeStopsItsRetry(t *testing.T) {
 		require.Equal(t, api.Error_STALE, api.AsError(err).GetCode())
 	})
 }
+
+// A handover or a migration needs one round trip to the store for each change. A client's change that needed two would lose every race.
+func TestAChainThatSeldomRestsDoesNotHoldAChangeBack(t *testing.T) {
+	scenario(t, func(s *stage) {
+		c := s.a.Chain("log")
+		busy := loop.Spawn(s.Task, func(t *loop.Task) (any, error) {
+			for i := range 200 {
+				s.must(s.b.Update(t, "log", c.ID, func(c *chain.Chain) (*chain.Change, error) { return &chain.Change{Head: c.Head}, nil }))
+				t.Sleep(time.Duration(i%7) * time.Millisecond / 2)
+			}
+			return nil, nil
+		})
+		attempt := metastore.Attempt{Kind: metastore.TrimChange, Name: "log", Since: s.store.Revision()}
+		require.NoError(t, s.a.Attempt(s.Task, attempt, func() error {
+			_, err := s.a.Update(s.Task, "log", c.ID, func(c *chain.Chain) (*chain.Change, error) { return c.RequestTrim(3), nil })
+			return err
+		}))
+		require.Less(t, s.a.Chain("log").Version, c.Version+20)
+		s.must(busy.Wait(s.Task))
+	})
+}

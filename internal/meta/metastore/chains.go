@@ -92,7 +92,13 @@ func (s *Store) Delete(t *loop.Task, name string, open, successor, request uint6
 }
 
 func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn, error)) (*chain.Chain, error) {
-	for {
+	for again := false; ; again = true {
+		commit := s.commit
+		if again { // The chain may be busy, and then leaves no time to read the attempt's marks between an edit and its commit.
+			if conditions, err := s.unmarked(t, s.attempts[t]); err == nil {
+				commit = func(t *loop.Task, txn Txn) (Revision, error) { return s.commitUnmarked(t, txn, conditions) }
+			}
+		}
 		var (
 			version, recorded = s.versions[name], s.Recorded(name)
 			txn               *Txn
@@ -116,7 +122,6 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn,
 			t.Sleep(majorityPause)
 			continue
 		}
-		commit := s.commit
 		if !recorded { // Recording a handover is no part of the task's attempt.
 			commit = s.kv.Commit
 		}
