@@ -154,6 +154,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Separate machines](runs/separate-machines.md) | What changes when links cost something, and power really goes |
 | [The promises, on separate machines](runs/promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
 | [The promises, checked again](runs/promises-again.md) | Every scenario on fresh seeds, and a second harness |
+| [The promises, checked a third time](runs/promises-a-third-time.md) | Every scenario again, what six testers found and did not reach, and who read what |
 | [The promises, after the fixes](runs/promises.md) | Every run of the two recorders, what broke, and what nobody checked |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |
 | [Visible on all](runs/visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
@@ -190,6 +191,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A late retry with a token landed a second time](bugs/late-retry-lands-twice.md) | LIM4, a wrong answer | Fixed |
 | [A named writer that renewed its epoch repeated a token of its earlier run](bugs/renewed-epoch-replays.md) | Found later, a wrong answer | Fixed |
 | [A change that a client had retried elsewhere was made again later, and destroyed entries](bugs/late-change.md) | CLT1, a loss | Fixed |
+| [A trim waits for as long as a migration keeps the chain busy](bugs/busy-chain-starves-change.md) | Found later, a hang | Fixed |
 | [A new cursor fails with `UNKNOWN` at a node that has just started](bugs/restart-refuses-cursor.md) | Found later, a false error | Fixed |
 | [One call deleted two logs](bugs/change-made-twice.md) | Found by a tester, a loss | Fixed |
 | [A late change to a cursor acts after a restore, or on the next log of the name](bugs/late-cursor-change.md) | Found in a review, a loss | Fixed |

@@ -85,4 +85,4 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 Nobody has yet traced these, or shown that they are no bugs. They have no marked tests.
 
-- **Seen once, on a swamped machine.** In `TestChaos` no trim was recorded for a minute, while store writes were slow and a migration kept the chain changing. A client's change probably lost every race for the chain. A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the second check](promises-again.md#what-nothing-reached).
+- **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
