@@ -134,6 +134,7 @@ The [mix-ups](mix-ups.md) are faults of `verify` now, and the [slips](slips.md) 
 
 All 220 were planted again at `f82e783`, on four cores. A full `make planted` would have taken a day there, so this was a shortened run of the same overlays. Each bug stopped at the first check that caught it.
 It got the scenarios that reach its lines, but for the slowest, and ten seeds. The models were left out. **Each bug is caught, 14 of them by a test that was written or tightened for it.**
+Five were rewritten afterwards, to fit changed code. Four of those were caught again, and `successor-starts-with-a-small-window` has not been run in its new form.
 
 | Caught by | Bugs |
 |---|--:|

@@ -85,4 +85,5 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 Nobody has yet traced these, or shown that they are no bugs. They have no marked tests.
 
+- **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).

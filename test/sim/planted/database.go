@@ -71,7 +71,7 @@ func (b bug) tryOnDatabase(overlay string) error {
 		args = append(args[:len(args)-1], "./replica", "-run", "^TestChaos$")
 	}
 	out, err := run("go", args...)
-	if err == nil && strings.HasPrefix(b.edits[0].file, "replica/") {
+	if err == nil && b.name == "skip-is-not-found" { // TestChaos must catch every other by itself.
 		out, err = run("go", append(args[:len(args)-2], "-skip", "^TestChaos$")...)
 	}
 	verdict, found := missed, databaseVerdict.FindStringSubmatch(out)
