@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -68,18 +70,35 @@ func inTurn[Response response](ctx context.Context, db *DB, keys int64, look fun
 	}
 }
 
-// A heldAnswer has room, which it gives back as the pool of its own buffer.
+// A heldAnswer has room, which it gives back when its buffer is freed.
 type heldAnswer struct {
 	proto.Message
 	size    int
 	release func()
 }
 
-func (*heldAnswer) Get(length int) *[]byte { return mem.DefaultBufferPool().Get(length) }
+// An answerBuffer is an encoded answer. It is none of gRPC's own buffers, since those are recycled while an idle
+// connection still points to them. An answer that gRPC dropped in such a one would never be collected.
+type answerBuffer struct {
+	mem.SliceBuffer
+	pooled *[]byte
+	answer *heldAnswer
+	refs   atomic.Int32
+}
 
-func (a *heldAnswer) Put(buffer *[]byte) {
-	mem.DefaultBufferPool().Put(buffer)
-	a.release()
+func (b *answerBuffer) Ref() { b.refs.Add(1) }
+
+func (b *answerBuffer) Free() {
+	if b.refs.Add(-1) == 0 {
+		b.SliceBuffer = nil
+		mem.DefaultBufferPool().Put(b.pooled)
+		b.answer.release()
+	}
+}
+
+// Slice copies, since its result may outlive the buffer.
+func (b *answerBuffer) Slice(start, end int) mem.Buffer {
+	return slices.Clone(b.SliceBuffer[start:end])
 }
 
 type answerCodec struct{ encoding.CodecV2 }
@@ -89,13 +108,15 @@ func (c answerCodec) Marshal(message any) (mem.BufferSlice, error) {
 	if !ok {
 		return c.CodecV2.Marshal(message)
 	}
-	buffer := a.Get(a.size)
+	buffer := mem.DefaultBufferPool().Get(a.size)
 	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], a.Message)
 	if *buffer, a.Message = encoded, nil; err != nil {
 		a.release()
 		return nil, err
 	}
-	return mem.BufferSlice{mem.NewBuffer(buffer, a)}, nil
+	b := &answerBuffer{SliceBuffer: encoded, pooled: buffer, answer: a}
+	b.Ref()
+	return mem.BufferSlice{b}, nil
 }
 
 // withRoom returns what to send for an answer, unless no room is found for it in time.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
 )
 
 type largeAnswers struct{ pb.UnimplementedKVServer }
@@ -48,10 +49,33 @@ func TestCancelledCallsKeepNoRoomWhileTheirConnectionLasts(t *testing.T) {
 		})
 	}
 	callers.Wait()
+	awaitNoRoomTaken(t, db)
+}
+
+func awaitNoRoomTaken(t *testing.T, db *DB) {
+	t.Helper()
 	require.Eventually(t, func() bool {
 		runtime.GC()
 		db.answerRoom.mu.Lock()
 		defer db.answerRoom.mu.Unlock()
 		return db.answerRoom.quota.InUse() == 0
 	}, 20*time.Second, 100*time.Millisecond, "room that no answer needs is still taken")
+}
+
+// gRPC recycles its buffer objects, and an idle connection still points to that of the last frame that it read.
+func TestADroppedAnswerKeepsNoRoomWhilePointersToFreedBuffersLast(t *testing.T) {
+	db := new(DB)
+	db.answerRoom.quota.Size = minRoom
+	call, stale := connectionLives{}.TagConn(t.Context(), nil), make([]mem.Buffer, 100)
+	for i := range stale {
+		stale[i] = mem.Copy(make([]byte, smallAnswer), mem.DefaultBufferPool())
+		stale[i].Free()
+		answer, _ := largeAnswers{}.Range(call, nil)
+		held, err := db.withRoom(call, answer, 0)
+		require.NoError(t, err)
+		_, err = answerCodec{}.Marshal(held)
+		require.NoError(t, err)
+	}
+	awaitNoRoomTaken(t, db)
+	runtime.KeepAlive(stale)
 }

@@ -14,6 +14,8 @@ Found beside SEC12, a crash. **Fixed.**
   For the second part, `TestManySmallAnswersThat...`, `TestRequestsThatAReaderNeverFinishes...` and `TestManyReadsOfManyKeysAtOnce...`, in `test/e2e`.
 - **Attack.** gRPC never frees an answer whose call is cancelled just as it is queued, so such calls used up the room for as long as their connection lasted.
   The garbage collector now gives it back: `TestCancelledCallsKeepNoRoomWhileTheirConnectionLasts`.
+  That test then failed now and then. gRPC recycles its buffer objects while an idle connection still points to the last that it read, so an answer dropped in such a one was never collected.
+  An answer now has a buffer object of its own: `TestADroppedAnswerKeepsNoRoomWhilePointersToFreedBuffersLast`.
 - **Attack.** A tester found that healthy watchers were closed after ten million events. Their window updates and pings counted for good as unfinished requests, and a node had the same sum.
   Each response now pays for its acknowledgement, and each ping's answer for the ping: `TestAWatcherThatReadsItsResponsesHoldsNothing` and `TestPingsThatHaveBeenAnsweredHoldNothing`.
 - **Attack.** A tester found that four calls of each connection were not counted: 16,000 such connections took a replica from 245 MiB to 1.9 GiB. Now every call counts, and a connection without any counts as one:
