@@ -34,7 +34,7 @@ func (db *DB) NewHandler(opts ...grpc.ServerOption) (http.Handler, error) {
 		return nil, err
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/v3/", http.MaxBytesHandler(db.boundHTTP(gateway), 4*int64(max(db.config.MaxRequestBytes, DefaultMaxRequestBytes))))
+	mux.Handle("/v3/", http.MaxBytesHandler(db.boundHTTP(ping.Handler(gateway)), 4*int64(max(db.config.MaxRequestBytes, DefaultMaxRequestBytes))))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(db.newMetrics(), promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
 		writeJSON(w, http.StatusOK, version.Versions{Server: version.Version, Cluster: storageVersion, Storage: storageVersion})

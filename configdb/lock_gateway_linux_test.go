@@ -9,8 +9,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/configdb"
@@ -84,4 +86,27 @@ func TestAnUnlockInJSONThatTheNetworkHoldsUpSparesTheNextLock(t *testing.T) {
 		require.Equal(t, http.StatusOK, resp.StatusCode, "%s", answer)
 		require.False(t, holds(t, s, key))
 	}
+}
+
+// The callers make each other's puts void, and each is asked again before it tries again.
+func TestLockCallsInJSONWithOneLeaseAreAllGranted(t *testing.T) {
+	t.Parallel()
+	db, endpoint := serveDB(t, newLog(t, startCluster(t)), configdb.Config{LogTimeout: testTimeout})
+	server := httptest.NewUnstartedServer(must(db.NewHandler())(t))
+	server.Listener = configdb.HTTPListener(server.Listener)
+	server.Start()
+	defer server.Close()
+
+	body := fmt.Sprintf(`{"name": "bG9jaw==", "lease": "%d"}`, must(connect(t, endpoint).Grant(t.Context(), 600))(t).ID)
+	var callers sync.WaitGroup
+	for range 32 {
+		callers.Go(func() {
+			if resp, err := server.Client().Post(server.URL+"/v3/lock/lock", "application/json", strings.NewReader(body)); assert.NoError(t, err) {
+				defer resp.Body.Close()
+				answer, _ := io.ReadAll(resp.Body)
+				assert.Equal(t, http.StatusOK, resp.StatusCode, "%s", answer)
+			}
+		})
+	}
+	callers.Wait()
 }

@@ -19,8 +19,21 @@ import (
 
 // HTTP/1 has no ping, but a caller can give up only by closing its connection, and a socket that is closed
 // acknowledges no more data. So the server sends one byte of its response early, and waits for the acknowledgement.
-// Every response begins alike, so the caller sees nothing unusual. A 100 Continue would confuse some proxies.
-const everyResponse = "HTTP/1."
+// Every response begins alike, so the caller sees nothing unusual. A 100 Continue would confuse some proxies,
+// so only a call that is asked more often than that beginning has bytes gets one, padded with a space for each time more.
+const (
+	everyResponse = "HTTP/1."
+	interim       = everyResponse + "1 100 Continue"
+)
+
+type interimKey struct{}
+
+// Handler tells [Forward] which requests may have an interim response. Those in HTTP/1.0 may not.
+func Handler(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		next.ServeHTTP(w, req.WithContext(context.WithValue(req.Context(), interimKey{}, req.ProtoAtLeast(1, 1))))
+	})
+}
 
 var (
 	errGone     = errors.New("the caller has gone")
@@ -64,7 +77,8 @@ type httpConn struct {
 
 	mu sync.Mutex
 	// call names the call that has been forwarded, for as long as the server waits for it and so writes nothing.
-	call string
+	call         string
+	takesInterim bool
 	// early is how much of the next response has been sent.
 	early int
 }
@@ -85,6 +99,15 @@ func (c *httpConn) CloseWrite() error {
 
 func (c *httpConn) Write(p []byte) (int, error) {
 	c.mu.Lock()
+	if c.early > len(everyResponse) {
+		rest := interim[min(c.early, len(interim)):] + "\r\n\r\n"
+		c.early = 0
+		c.mu.Unlock()
+		if _, err := c.Conn.Write([]byte(rest)); err != nil {
+			return 0, err
+		}
+		return c.Conn.Write(p)
+	}
 	sent := min(c.early, len(p))
 	c.early -= sent
 	c.mu.Unlock()
@@ -92,10 +115,10 @@ func (c *httpConn) Write(p []byte) (int, error) {
 	return sent + n, err
 }
 
-func (c *httpConn) setCall(call string) {
+func (c *httpConn) setCall(call string, takesInterim bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.call = call
+	c.call, c.takesInterim = call, takesInterim
 }
 
 func (c *httpConn) sendEarly(call string) error {
@@ -103,11 +126,15 @@ func (c *httpConn) sendEarly(call string) error {
 	defer c.mu.Unlock()
 	if c.call != call {
 		return errGone
-	} else if c.early == len(everyResponse) {
+	} else if c.early == len(everyResponse) && !c.takesInterim {
 		return errTooOften
 	}
+	next := byte(' ')
+	if c.early < len(interim) {
+		next = interim[c.early]
+	}
 	c.early++
-	_, err := c.Conn.Write([]byte{everyResponse[c.early-1]})
+	_, err := c.Conn.Write([]byte{next})
 	return err
 }
 
@@ -132,8 +159,8 @@ const forwardedKey = "switchyard-forwarded-call"
 func Forward(ctx context.Context, method string, req, reply any, to *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 	if found, ok := open.Load(ctx.Value(http.LocalAddrContextKey)); ok {
 		c, call := found.(*httpConn), rand.Text()
-		c.setCall(call)
-		defer c.setCall("")
+		c.setCall(call, ctx.Value(interimKey{}) == true)
+		defer c.setCall("", false)
 		open.Store(call, c)
 		defer open.Delete(call)
 		ctx = metadata.AppendToOutgoingContext(ctx, forwardedKey, call)
