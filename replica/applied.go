@@ -53,10 +53,11 @@ type appliedPosition struct {
 	Recent        recent `json:",omitempty"`
 	// Peers has the position of each other named replica's last report. See [holders].
 	Peers map[string]uint64 `json:",omitempty"`
+	versions
 }
 
 func (b *appliedPosition) encode() []byte {
-	encoded, _ := json.Marshal(appliedPosition{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot, b.Recent.last(durableBytes), b.Peers})
+	encoded, _ := json.Marshal(appliedPosition{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot, b.Recent.last(durableBytes), b.Peers, b.versions})
 	return encoded
 }
 
@@ -83,6 +84,7 @@ func (r *Replica[R]) reopen(ctx context.Context) (bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.appliedPosition, r.digest, r.corrupt, r.turn.bytes = mark, r.machine.Digest(), nil, mark.SinceSnapshot
+	r.resetVersions(mark.versions)
 	r.publish()
 	return true, nil
 }

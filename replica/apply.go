@@ -174,6 +174,7 @@ func (r *Replica[R]) hear(k kind, body []byte) {
 		}
 	case kindSaved:
 		if message, ok := parseMessage[saved](body); ok {
+			r.learnVersions(message.versions, message.Position)
 			r.hearSaved(message)
 		}
 	case kindBehind:

@@ -54,6 +54,8 @@ type saved struct {
 	Position uint64
 	// Size is the snapshot's, files included, once it is written.
 	Size int64 `json:",omitempty"`
+	// versions are the writer's at that position, and come with the size.
+	versions
 	// Intended says that nobody has begun it, though there are replicas to confirm it.
 	Intended bool `json:",omitempty"`
 	// Part and Vouched come alone. They have no kinds of their own, on which an older version would stop.

@@ -138,8 +138,6 @@ type Replica[R any] struct {
 	checked   time.Time
 	diverged  map[string]uint64
 	turn      turn
-	// older has the position of the last report of each replica that knows fewer commands.
-	older map[string]uint64
 	// behind has when each replica that is catching up last said so.
 	behind   map[string]time.Time
 	restores int
@@ -184,9 +182,10 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	r := &Replica[R]{
 		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
 		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
-		behind: map[string]time.Time{}, damaged: map[string]bool{}, older: map[string]uint64{}, named: named,
+		behind: map[string]time.Time{}, damaged: map[string]bool{}, named: named,
 	}
 	r.Peers = map[string]uint64{}
+	r.resetVersions(versions{})
 	r.proposals.init()
 	r.judge()
 	r.turn.since = time.Now()

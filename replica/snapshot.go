@@ -34,9 +34,10 @@ type header struct {
 // A capture is a snapshot that has not been written.
 type capture struct {
 	header
-	image Image
-	roll  []string
-	err   error
+	image    Image
+	roll     []string
+	versions versions
+	err      error
 }
 
 // capture needs the lock held for writing.
@@ -51,7 +52,7 @@ func (r *Replica[R]) capture() capture {
 		release = sync.OnceFunc(image.Release)
 	}
 	image.Release = release
-	return capture{header{Format: snapshotFormat, Cluster: r.lineage.Load().own, Point: r.point, Digest: r.digest}, image, r.roll(), err}
+	return capture{header{Format: snapshotFormat, Cluster: r.lineage.Load().own, Point: r.point, Digest: r.digest}, image, r.roll(), r.versions.clone(), err}
 }
 
 // An attempt is filled in when the replica comes to its own claim, and that has won.
@@ -203,7 +204,7 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 			size += p.Size
 		}
 	}
-	r.tell(kindSaved, saved{Position: c.Point.Position, Size: size})
+	r.tell(kindSaved, saved{Position: c.Point.Position, Size: size, versions: c.versions})
 	r.config.Logger.Info("wrote a snapshot", "position", c.Point.Position, "bytes", size, "took", time.Since(began))
 	return nil
 }
