@@ -58,7 +58,7 @@ func (db *DB) Import(ctx context.Context, path string) (revision int64, err erro
 		defer close(converted)
 		to.CloseWithError(convertEtcdFile(path, to))
 	}()
-	outcome, err := db.proposeInParts(ctx, []byte{byte(opImport)}, importID, from)
+	outcome, err := db.proposeInParts(ctx, opImport, importID, from)
 	from.Close()
 	<-converted
 	if err = cmp.Or(err, outcome.err); err != nil {

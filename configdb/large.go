@@ -1,12 +1,10 @@
 package configdb
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
@@ -41,24 +39,22 @@ func appendNumbers(command []byte, numbers ...uint64) []byte {
 
 func numberAt(body []byte, i int) uint64 { return binary.LittleEndian.Uint64(body[8*i:]) }
 
-func (db *DB) proposeLarge(ctx context.Context, command []byte) (result, error) {
+func (db *DB) proposeLarge(ctx context.Context, command io.Reader) (result, error) {
 	select {
 	case db.large <- struct{}{}:
 		defer func() { <-db.large }()
 	case <-ctx.Done():
 		return result{}, ctx.Err()
 	}
-	condition, request := cutCondition(command)
-	return db.proposeInParts(ctx, append(slices.Clip(condition), byte(opRun)), rand.Uint64()|1, bytes.NewReader(request))
+	return db.proposeInParts(ctx, opRun, rand.Uint64()|1, command)
 }
 
-// proposeInParts ends with a command that begins with last.
-func (db *DB) proposeInParts(ctx context.Context, last []byte, id uint64, from io.Reader) (result, error) {
+func (db *DB) proposeInParts(ctx context.Context, last op, id uint64, from io.Reader) (result, error) {
 	hash, part, size := xxhash.New(), make([]byte, partBytes), uint64(0)
 	for {
 		n, err := io.ReadFull(io.TeeReader(from, hash), part)
 		if err == io.EOF {
-			return db.replica.Propose(ctx, appendNumbers(last, id, size, hash.Sum64()))
+			return db.replica.Propose(ctx, appendNumbers([]byte{byte(last)}, id, size, hash.Sum64()))
 		} else if err != nil && err != io.ErrUnexpectedEOF {
 			return result{}, err
 		}

@@ -21,7 +21,7 @@ import (
 
 // A command is one of these bytes, and then etcd's own request, already validated.
 // That of opExpire is a list of terms: a lease and a position, 8 bytes each. For
-// opPart, opRun and opImport see large.go, for opWithin quota.go, and for opTake lockkeys.go.
+// opPart, opRun and opImport see large.go, and for opTake lockkeys.go.
 type op byte
 
 const (
@@ -38,13 +38,12 @@ const (
 	opImport
 	opAddMember
 	opRemoveMember
-	opWithin
 	opTake
 	// opUnknown and above come from a later version.
 	opUnknown
 )
 
-// commandVersion is raised with each new op. At 1 came opWithin and opTake.
+// commandVersion is raised with each new op. At 1 came opTake.
 const commandVersion = 1
 
 type result struct {
@@ -108,25 +107,19 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 	}
 	defer m.writes.End()
 	for c := range batch.Commands() {
-		condition, command := cutCondition(c.Data)
-		if len(command) > 0 && op(command[0]) >= opUnknown {
-			return fmt.Errorf("its operation is number %d, which needs a newer version", command[0])
+		if len(c.Data) > 0 && op(c.Data[0]) >= opUnknown {
+			return fmt.Errorf("its operation is number %d, which needs a newer version", c.Data[0])
 		}
-		if m.hasRoom(condition) {
-			c.Result = m.apply(c, command)
-		} else {
-			c.Result = m.refuse(command)
-		}
+		c.Result = m.apply(c)
 	}
 	return nil
 }
 
-// apply runs what an entry's command comes to, once that is unwrapped or put together.
-func (m *machine) apply(c *replica.Command[result], command []byte) result {
-	if len(command) == 0 {
+func (m *machine) apply(c *replica.Command[result]) result {
+	if len(c.Data) == 0 {
 		return result{err: errMalformed}
 	}
-	op, body := op(command[0]), command[1:]
+	op, body := op(c.Data[0]), c.Data[1:]
 	if op != opPut && op != opDeleteRange && op != opTxn {
 		m.writes.End()
 	}
@@ -163,7 +156,7 @@ func (m *machine) apply(c *replica.Command[result], command []byte) result {
 		}
 	case opRun:
 		if request, ok := m.assemble(body); ok {
-			return m.apply(c, request)
+			return m.apply(&replica.Command[result]{Position: c.Position, Time: c.Time, Data: request, Awaited: c.Awaited})
 		}
 		return result{err: errPartsMissing}
 	case opImport:
@@ -231,28 +224,20 @@ func propose[Response response](ctx context.Context, db *DB, op op, req proto.Me
 
 // admit appends a request's command to a buffer, unless there is no room for the request.
 func (db *DB) admit(buffer []byte, op op, req proto.Message) ([]byte, error) {
-	size := 1 + proto.Size(req)
-	switch {
+	command, err := proto.MarshalOptions{}.MarshalAppend(append(buffer, byte(op)), req)
+	switch size := len(command); {
+	case err != nil:
 	case size > db.config.MaxRequestBytes:
-		return buffer, rpctypes.ErrGRPCRequestTooLarge
-	case !grows(req):
-	case !db.quota.admit(int64(size)):
-		return buffer, rpctypes.ErrGRPCNoSpace
-	case db.replica.AllUpgraded():
-		buffer = appendNumbers(append(buffer, byte(opWithin)), uint64(db.quota.limit-int64(size)))
+		err = rpctypes.ErrGRPCRequestTooLarge
+	case grows(req) && !db.quota.admit(int64(size)):
+		err = rpctypes.ErrGRPCNoSpace
 	}
-	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(append(buffer, byte(op)), req)
+	return command, err
 }
 
-func (db *DB) submit(ctx context.Context, command []byte) (r result, err error) {
+func (db *DB) submit(ctx context.Context, command []byte) (result, error) {
 	if len(command) > replica.MaxCommand {
-		r, err = db.proposeLarge(ctx, command)
-	} else {
-		r, err = db.replica.Propose(ctx, command)
+		return db.proposeLarge(ctx, bytes.NewReader(command))
 	}
-	if errors.Is(r.err, rpctypes.ErrGRPCNoSpace) {
-		db.measure()
-		db.quota.refusedAt.Store(db.quota.used.Load())
-	}
-	return r, err
+	return db.replica.Propose(ctx, command)
 }

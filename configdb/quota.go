@@ -5,19 +5,13 @@ import (
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 )
 
 // Every replica holds all the data, so with no limit they would all run out of memory
 // at the same entry, and again at every start. The replica that takes a request checks
-// its own quota, so the replicas need not agree on it. It cannot see what is on its way
-// to the log, so it also gives the command a condition, which all check as they apply it:
-//
-//	opWithin | the most live bytes that leave room for it (8 bytes) | the command
-//
-// An older version would stop on that, so it is left out until all replicas are upgraded.
-// Unlike etcd's alarm, the refusal ends by itself once enough is deleted.
+// the quota, so the replicas need not agree on it, and the data can go over by what is
+// in flight. Unlike etcd's alarm, the refusal ends by itself once enough is deleted.
 type quota struct {
 	limit int64
 	// used is the live data as last measured.
@@ -34,31 +28,7 @@ const (
 
 func (db *DB) liveBytes() int64 {
 	stats := db.store.Stats()
-	return sizeOf(stats.LiveBytes, stats.Leases)
-}
-
-// sizeOf decides what commands do, so a change to it, or to how the store counts, needs a new op.
-func sizeOf(keyBytes, leases int64) int64 { return emptyBytes + keyBytes + leaseBytes*leases }
-
-// cutCondition splits off a command's condition, which may be empty.
-func cutCondition(command []byte) (condition, rest []byte) {
-	if len(command) < 1+8 || op(command[0]) != opWithin {
-		return nil, command
-	}
-	return command[:1+8], command[1+8:]
-}
-
-func (m *machine) hasRoom(condition []byte) bool {
-	return len(condition) == 0 || uint64(sizeOf(m.writes.Live())) <= numberAt(condition[1:], 0)
-}
-
-// refuse drops the parts of a large request.
-func (m *machine) refuse(command []byte) result {
-	if len(command) > 0 && op(command[0]) == opRun {
-		m.writes.End()
-		m.assemble(command[1:])
-	}
-	return result{err: rpctypes.ErrGRPCNoSpace}
+	return emptyBytes + stats.LiveBytes + leaseBytes*stats.Leases
 }
 
 func (db *DB) measure() {

@@ -8,4 +8,4 @@ Found by a tester of the clients, a hang. **Fixed.**
 - **Fix.** The replica notes its revision, pings the caller, and proposes a new command, which is void if the key has been put or deleted since, or history has been compacted past that. If the caller still waits, it tries again.
   To withdraw the key afterwards, as the services do, would be unsafe: a recipe that had read it meanwhile would take itself for the holder.
 - **Tests.** `TestARecipesLockThatLandsAfterTheUnlockLeavesTheLockFree`, in `configdb`.
-- **Cost.** A recipe's lock takes a round trip to its caller more. The command is sent only [once every replica is upgraded](quota-in-flight.md). Behind a proxy, which answers the ping, a request that the proxy itself delays is not covered.
+- **Cost.** A recipe's lock takes a round trip to its caller more. The command is sent only [once every replica is upgraded](../../docs/replica.md#upgrades), which `TestNoNewCommandIsSentWhileAReplicaWouldStopOnIt` checks. Behind a proxy, which answers the ping, a request that the proxy itself delays is not covered.

@@ -43,12 +43,6 @@ func (r *Run) next(answer bool) write {
 	return write{s, s.revision + 1, answer}
 }
 
-// Live returns [Stats.LiveBytes] and [Stats.Leases], which are the same on every replica.
-func (r *Run) Live() (bytes, leases int64) {
-	w := r.next(false)
-	return w.liveSize(), int64(len(w.leases.byID))
-}
-
 // Put applies a put. The response is nil unless answer is set.
 func (r *Run) Put(req *pb.PutRequest, answer bool) (*pb.PutResponse, error) {
 	w := r.next(answer)

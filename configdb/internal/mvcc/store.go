@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// overhead is about what a version costs in memory beyond its key and value. Replicas must agree on it, and on the next: see [Run.Live].
+	// overhead is about what a version costs in memory beyond its key and value.
 	overhead = 128
 	// recordOverhead is about what a key costs besides: its record, and its place in the map and the tree.
 	recordOverhead = 160
@@ -117,10 +117,8 @@ func (s *Store) Stats() Stats {
 }
 
 func (s *state) stats() Stats {
-	return Stats{s.revision, s.compacted, s.liveKeys, int64(len(s.leases.byID)), s.liveSize(), s.history.costFrom(0)}
+	return Stats{s.revision, s.compacted, s.liveKeys, int64(len(s.leases.byID)), s.liveBytes + recordOverhead*s.liveKeys, s.history.costFrom(0)}
 }
-
-func (s *state) liveSize() int64 { return s.liveBytes + recordOverhead*s.liveKeys }
 
 // UnchangedFrom reports whether a key is known not to have been put or deleted at a revision or after it. All
 // replicas say the same, since it goes only by history that none can have pruned.
