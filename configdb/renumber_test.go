@@ -56,3 +56,33 @@ func TestNoWriteBehindASkippedOneTakesARevisionThatWasGivenOut(t *testing.T) {
 	must(c.Revoke(ctx, lease))(t)
 	require.EqualValues(t, 2, must(c.Get(ctx, "", clientv3.WithPrefix()))(t).Count)
 }
+
+// Both of the first two skips lie before the first correction, so the keys behind them are moved twice in one replay.
+func TestKeysThatMoveTwiceLeaveRoomForTheNextCorrection(t *testing.T) {
+	t.Parallel()
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	put := func(key string) (from, to uint64, revision int64) {
+		from = must(log.Tail(ctx))(t)
+		revision = must(c.Put(ctx, key, ""))(t).Header.Revision
+		return from, must(log.Tail(ctx))(t), revision
+	}
+	skip := func(key string, from, to uint64) {
+		must(replica.Skip(ctx, log, from, to))(t)
+		require.Eventually(t, func() bool {
+			resp, err := c.Get(ctx, key)
+			return err == nil && resp.Count == 0
+		}, testTimeout, time.Millisecond)
+	}
+	fromA, toA, _ := put("a")
+	fromB, toB, _ := put("b")
+	put("later")
+	skip("a", fromA, toA)
+	skip("b", fromB, toB)
+
+	from, _, _ := put("x")
+	_, to, givenOut := put("x")
+	skip("x", from, to)
+	_, _, next := put("x")
+	require.Greater(t, next, givenOut)
+}

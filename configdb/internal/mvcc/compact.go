@@ -34,28 +34,41 @@ func (s *Store) Compact(revision int64) (*pb.CompactionResponse, error) {
 
 // Renumber moves the live keys' revisions after a settled one beyond where [Store.Leap] would go, in the
 // same order. Leap must follow, with the same arguments, since history no longer adds up.
+//
+// It leaves no room between them. They may lie on both sides of an earlier leap, and to keep
+// that distance would take the revision beyond the reach of later ones.
 func (s *Store) Renumber(settled, base, revision int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var moved []*version
+	var taken []int64
 	for v := range s.scan(spanOf([]byte{0}, []byte{0}), s.revision) {
 		if v.modified > settled {
-			moved = append(moved, v)
+			moved, taken = append(moved, v), append(taken, v.modified)
+		}
+		if v.created > settled {
+			taken = append(taken, v.created)
 		}
 	}
 	if len(moved) == 0 {
 		return
 	}
 	slices.SortStableFunc(moved, func(a, b *version) int { return cmp.Compare(a.modified, b.modified) })
-	by := max(s.revision, max(base, s.imported)+revision) - settled
+	slices.Sort(taken)
+	taken = slices.Compact(taken)
+	first := max(s.revision, max(base, s.imported)+revision) + 1
+	anew := func(revision int64) int64 {
+		rank, _ := slices.BinarySearch(taken, revision)
+		return first + int64(rank)
+	}
 	for _, old := range moved {
-		v := &version{record: old.record, value: old.value, created: old.created, modified: old.modified + by, count: old.count, lease: old.lease}
+		v := &version{record: old.record, value: old.value, created: old.created, modified: anew(old.modified), count: old.count, lease: old.lease}
 		if v.created > settled {
-			v.created += by
+			v.created = anew(v.created)
 		}
 		s.add(v)
 	}
-	s.revision += by
+	s.revision = anew(taken[len(taken)-1])
 }
 
 // Leap raises the revision to at least the given one, counted from base or from that of an import,
