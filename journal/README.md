@@ -154,7 +154,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Separate machines](runs/separate-machines.md) | What changes when links cost something, and power really goes |
 | [The promises, on separate machines](runs/promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
 | [The promises, checked again](runs/promises-again.md) | Every scenario on fresh seeds, and a second harness |
-| [The promises, checked a third time](runs/promises-a-third-time.md) | Every scenario again, what six testers found and did not reach, and who read what |
+| [The promises, checked a third time](runs/promises-a-third-time.md) | Every scenario again, what the testers found and did not reach, and who read what |
 | [The promises, after the fixes](runs/promises.md) | Every run of the two recorders, what broke, and what nobody checked |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |
 | [Visible on all](runs/visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
