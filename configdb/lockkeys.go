@@ -73,7 +73,9 @@ func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.Txn
 func (m *machine) take(req *pb.TxnRequest, answer bool) (response, error) {
 	if len(req.Compare) != 2 {
 		return nil, errMalformed
-	} else if !m.store.UnchangedFrom(req.Compare[1].Key, req.Compare[1].GetModRevision()) {
+	}
+	// In a replay that leaves entries out the revisions have shifted. To void a take that was granted would give the lock two holders.
+	if displaced := m.settled != 0; !displaced && !m.store.UnchangedFrom(req.Compare[1].Key, req.Compare[1].GetModRevision()) {
 		return nil, errLookAgain
 	}
 	req.Compare = req.Compare[:1]

@@ -1,0 +1,69 @@
+package configdb_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
+	"github.com/switchyard-log/switchyard/replica"
+)
+
+// skippable returns a client, a lock of it, and a function that makes a change and returns how to have it skipped.
+// The skip has taken effect once the key "p0" is there as often as is given.
+func skippable(t *testing.T) (*clientv3.Client, *concurrency.Mutex, func(clientv3.Op) (skip func(p0 int64))) {
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	session := must(concurrency.NewSession(c, concurrency.WithTTL(600)))(t)
+	t.Cleanup(session.Orphan)
+	return c, concurrency.NewMutex(session, "door"), func(op clientv3.Op) func(int64) {
+		from := must(log.Tail(ctx))(t)
+		must(c.Do(ctx, op))(t)
+		to := must(log.Tail(ctx))(t)
+		return func(p0 int64) {
+			must(replica.Skip(ctx, log, from, to))(t)
+			require.Eventually(t, func() bool {
+				resp, err := c.Get(ctx, "p0")
+				return err == nil && resp.Count == p0
+			}, testTimeout, time.Millisecond)
+		}
+	}
+}
+
+// The second skip has the first correction move more keys, so history is compacted past the revision that the lock had noted.
+func TestSkipsOfOtherKeysDropNoLockThatIsHeld(t *testing.T) {
+	t.Parallel()
+	c, lock, change := skippable(t)
+	var skips []func(int64)
+	for i := range 10 {
+		skips = append(skips, change(clientv3.OpPut(fmt.Sprint("p", i), "")))
+	}
+	skips[8](1)
+	require.NoError(t, lock.Lock(testContext(t)))
+	skips[0](0)
+	require.EqualValues(t, 1, must(c.Get(testContext(t), lock.Key()))(t).Count)
+}
+
+// Without the first delete the others take revisions, so the lock's key is newer than its unlock had noted.
+func TestASkipOfOtherKeysUndoesNoUnlock(t *testing.T) {
+	if knownbug.Open(t, "skip-rejudges-locks") {
+		return
+	}
+	c, lock, change := skippable(t)
+	for i := range 10 {
+		change(clientv3.OpPut(fmt.Sprint("p", i), ""))
+	}
+	skip := change(clientv3.OpDelete("p", clientv3.WithPrefix()))
+	for i := 1; i < 10; i++ {
+		change(clientv3.OpDelete(fmt.Sprint("p", i)))
+	}
+	require.NoError(t, lock.Lock(testContext(t)))
+	require.NoError(t, lock.Unlock(testContext(t)))
+	skip(1)
+	require.Zero(t, must(c.Get(testContext(t), "door", clientv3.WithPrefix()))(t).Count)
+}
