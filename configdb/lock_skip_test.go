@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"github.com/switchyard-log/switchyard/configdb"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -51,9 +50,7 @@ func TestSkipsOfOtherKeysDropNoLockThatIsHeld(t *testing.T) {
 
 // Without the first delete the others take revisions, so the lock's key is newer than its unlock had noted.
 func TestASkipOfOtherKeysUndoesNoUnlock(t *testing.T) {
-	if knownbug.Open(t, "skip-rejudges-locks") {
-		return
-	}
+	t.Parallel()
 	c, lock, change := skippable(t)
 	for i := range 10 {
 		change(clientv3.OpPut(fmt.Sprint("p", i), ""))

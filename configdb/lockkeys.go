@@ -48,19 +48,26 @@ func takenKey(req *pb.TxnRequest) []byte {
 // take runs such a transaction, and puts the key as it is if it is there.
 //
 // Suppose that it lands after its caller has given up, has taken the lock elsewhere, and has unlocked it. It would
-// make a key that nobody deletes. So it is void if the key has been put or deleted since the caller was last known to wait.
-// No comparison sees a deletion, hence opTake: a transaction whose last comparison says that instead.
+// make a key that nobody deletes. So it is void if the key is absent, but has been there since the caller was last known to wait.
+// No comparison sees that, and history may have been compacted. Hence this command, whose numbers have 8 bytes:
+//
+//	opTake | the replica's position before it asked the caller | 1 if the key was there, or 0 | the transaction
 func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	again := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, IgnoreValue: true, IgnoreLease: true}}}
+	txn := &pb.TxnRequest{Compare: req.Compare, Success: req.Success, Failure: append([]*pb.RequestOp{again}, req.Failure...)}
 	for {
-		op, txn := opTxn, &pb.TxnRequest{Compare: req.Compare, Success: req.Success, Failure: append([]*pb.RequestOp{again}, req.Failure...)}
+		op, numbers := opTxn, []uint64(nil)
 		if db.replica.AllUpgraded() {
-			op, txn.Compare = opTake, []*pb.Compare{req.Compare[0], notPutAfter(key, db.store.Stats().Revision)}
+			at, absent := db.store.Verdicts(req.Compare)
+			op, numbers = opTake, []uint64{at.Position, 1}
+			if absent[0].Holds {
+				numbers[1] = 0
+			}
 		}
 		if err := ping.Caller(ctx); err != nil {
 			return nil, etcdError(err)
 		}
-		resp, err := propose[*pb.TxnResponse](ctx, db, op, txn)
+		resp, err := propose[*pb.TxnResponse](ctx, db, op, txn, numbers...)
 		if errors.Is(err, errLookAgain) {
 			continue
 		} else if err == nil && !resp.Succeeded {
@@ -70,16 +77,15 @@ func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.Txn
 	}
 }
 
-func (m *machine) take(req *pb.TxnRequest, answer bool) (response, error) {
-	if len(req.Compare) != 2 {
+func (m *machine) take(req *pb.TxnRequest, since uint64, wasThere, answer bool) (response, error) {
+	if len(req.Compare) != 1 {
 		return nil, errMalformed
 	}
-	// In a replay that leaves entries out the revisions have shifted. To void a take that was granted would give the lock two holders.
-	if displaced := m.settled != 0; !displaced && !m.store.UnchangedFrom(req.Compare[1].Key, req.Compare[1].GetModRevision()) {
+	resp, void, err := m.writes.Take(req, req.Compare[0].Key, since, wasThere, answer)
+	if void {
 		return nil, errLookAgain
 	}
-	req.Compare = req.Compare[:1]
-	return m.writes.Txn(req, answer)
+	return resp, err
 }
 
 // lockKeyAt returns the revision at the log's tail if a request deletes a lock's key, and otherwise 0.

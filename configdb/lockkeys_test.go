@@ -42,6 +42,7 @@ func byElection(ctx context.Context, s *concurrency.Session) error {
 type lockScene struct {
 	*testing.T
 	ctx             context.Context
+	log             *client.Log
 	healthy, doomed *clientv3.Client
 	doomedEndpoint  string
 	// Each fault lasts until mend.
@@ -59,7 +60,7 @@ func newLockScene(t *testing.T) *lockScene {
 		return stream, err
 	})
 	log := newLog(t, cluster.Client())
-	s := &lockScene{T: t, ctx: t.Context(), healthy: connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))}
+	s := &lockScene{T: t, ctx: t.Context(), log: log, healthy: connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))}
 	s.doomedEndpoint = serve(t, cluster.Client(client.WithDialer(links.Dial), client.WithDialOptions(hold)).Log(log.Name()), configdb.Config{})
 	s.doomed = connect(t, s.doomedEndpoint)
 	s.cut = func() {

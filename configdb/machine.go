@@ -21,7 +21,7 @@ import (
 
 // A command is one of these bytes, and then etcd's own request, already validated.
 // That of opExpire is a list of terms: a lease and a position, 8 bytes each. For
-// opPart, opRun and opImport see large.go, and for opTake lockkeys.go.
+// opPart, opRun and opImport see large.go, for opTake lockkeys.go, and for what may come before a transaction stamp.go.
 type op byte
 
 const (
@@ -60,6 +60,8 @@ type machine struct {
 	writes  mvcc.Run
 	// settled is the revision before the first displaced command, until the correction, and otherwise 0.
 	settled int64
+	// course has the revisions that the displaced commands have come to.
+	course course
 }
 
 // digestVersion is raised whenever [mvcc.Store.Digest] changes.
@@ -77,14 +79,15 @@ func (m *machine) Snapshot() (replica.Image, error) {
 func (m *machine) Restore(from *replica.Source) error {
 	err := m.store.Restore(from)
 	if err == nil {
-		m.settled = 0
+		m.settled, m.course = 0, nil
+		m.store.Reached(from.Position)
 	}
 	return err
 }
 
 func (m *machine) Reset() error {
 	m.store.Reset()
-	m.settled = 0
+	m.settled, m.course = 0, nil
 	return nil
 }
 
@@ -99,9 +102,14 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 			m.store.Renumber(m.settled, base, beyond)
 		}
 		m.store.Leap(base, beyond)
+		m.store.Reached(batch.Correction + 1)
+		if !batch.CorrectionTime.IsZero() {
+			m.store.Corrected()
+		}
+		m.course = course{{position: batch.Correction, revision: m.store.Stats().Revision}}
 	}
 	if !batch.Displaced {
-		m.settled = 0
+		m.settled, m.course = 0, nil
 	} else if m.settled == 0 {
 		m.settled = m.store.Stats().Revision
 	}
@@ -110,7 +118,12 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 		if len(c.Data) > 0 && op(c.Data[0]) >= opUnknown {
 			return fmt.Errorf("its operation is number %d, which needs a newer version", c.Data[0])
 		}
+		m.store.Applying(c.Position)
 		c.Result = m.apply(c)
+		if batch.Displaced {
+			m.writes.End()
+			m.course.pass(c.Position, m.store.Stats().Revision)
+		}
 	}
 	return nil
 }
@@ -129,9 +142,14 @@ func (m *machine) apply(c *replica.Command[result]) result {
 	case opDeleteRange:
 		return run(body, decode, func(req *pb.DeleteRangeRequest) (response, error) { return m.writes.DeleteRange(req, c.Awaited), nil })
 	case opTxn:
-		return run(body, m.decoder.txn, func(req *pb.TxnRequest) (response, error) { return m.writes.Txn(req, c.Awaited) })
+		stamp, body := cutStamp(body)
+		return run(body, m.decoder.txn, func(req *pb.TxnRequest) (response, error) { return m.txn(req, stamp, c.Awaited) })
 	case opTake:
-		return run(body, decode, func(req *pb.TxnRequest) (response, error) { return m.take(req, c.Awaited) })
+		if len(body) >= 16 {
+			return run(body[16:], decode, func(req *pb.TxnRequest) (response, error) {
+				return m.take(req, numberAt(body, 0), numberAt(body, 1) != 0, c.Awaited)
+			})
+		}
 	case opCompact:
 		return run(body, decode, func(req *pb.CompactionRequest) (response, error) { return m.store.Compact(req.Revision) })
 	case opGrant:
@@ -200,19 +218,19 @@ func expiryOf(terms []mvcc.Term) []byte {
 
 var commands = sync.Pool{New: func() any { return new([]byte) }}
 
-// propose sends a request through the log, and returns its response.
-func propose[Response response](ctx context.Context, db *DB, op op, req proto.Message) (resp Response, err error) {
+// propose sends a request through the log, behind any numbers, and returns its response.
+func propose[Response response](ctx context.Context, db *DB, op op, req proto.Message, numbers ...uint64) (resp Response, err error) {
 	if err := db.requireLeader(ctx); err != nil {
 		return resp, err
 	}
 	command := commands.Get().(*[]byte)
 	defer commands.Put(command)
-	if *command, err = db.admit((*command)[:0], op, req); err != nil {
+	if *command, err = db.admit(appendNumbers(append((*command)[:0], byte(op)), numbers...), req); err != nil {
 		return resp, err
 	}
 	var result result
 	err = db.withLog(ctx, writeTimeout, rpctypes.ErrGRPCTimeoutDueToConnectionLost, func(ctx context.Context) (err error) {
-		result, err = db.submit(ctx, *command)
+		result, err = db.submit(ctx, *command, req)
 		return err
 	})
 	if err = cmp.Or(err, result.err); err != nil {
@@ -222,9 +240,9 @@ func propose[Response response](ctx context.Context, db *DB, op op, req proto.Me
 	return result.response.(Response), nil
 }
 
-// admit appends a request's command to a buffer, unless there is no room for the request.
-func (db *DB) admit(buffer []byte, op op, req proto.Message) ([]byte, error) {
-	command, err := proto.MarshalOptions{}.MarshalAppend(append(buffer, byte(op)), req)
+// admit appends a request to the start of its command, unless there is no room for it.
+func (db *DB) admit(start []byte, req proto.Message) ([]byte, error) {
+	command, err := proto.MarshalOptions{}.MarshalAppend(start, req)
 	switch size := len(command); {
 	case err != nil:
 	case size > db.config.MaxRequestBytes:
@@ -235,7 +253,12 @@ func (db *DB) admit(buffer []byte, op op, req proto.Message) ([]byte, error) {
 	return command, err
 }
 
-func (db *DB) submit(ctx context.Context, command []byte) (result, error) {
+func (db *DB) submit(ctx context.Context, command []byte, req proto.Message) (_ result, err error) {
+	if op(command[0]) == opTxn {
+		if command, err = db.stamped(ctx, command, req.(*pb.TxnRequest)); err != nil {
+			return result{}, err
+		}
+	}
 	if len(command) > replica.MaxCommand {
 		return db.proposeLarge(ctx, bytes.NewReader(command))
 	}

@@ -107,7 +107,7 @@ func (q queue) join(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, e
 	if err := q.db.requireLeader(ctx); err != nil {
 		return nil, err
 	}
-	command, err := q.db.admit(nil, opTxn, req)
+	command, err := q.db.admit([]byte{byte(opTxn)}, req)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (q queue) join(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, e
 		landed := make(chan result)
 		go func() { // It ends with the replica, if not before.
 			defer func() { <-q.db.joining }()
-			r, err := q.db.submit(context.Background(), command)
+			r, err := q.db.submit(context.Background(), command, req)
 			r.err = cmp.Or(etcdError(err), r.err)
 			select {
 			case landed <- r:
@@ -182,10 +182,11 @@ func (q queue) withdraw(own place) {
 	if own.Version > 1 && !own.waits {
 		return
 	}
-	command, err := q.db.admit(nil, opTxn, deleteUnchanged(own.KeyValue))
+	req := deleteUnchanged(own.KeyValue)
+	command, err := q.db.admit([]byte{byte(opTxn)}, req)
 	for again := err == nil; again; {
-		_, err = q.db.submit(context.Background(), command)
-		again = (errors.Is(err, replica.ErrRecovering) || errors.Is(err, client.ErrUnknown)) && sleep.For(context.Background(), refusalDelay)
+		r, err := q.db.submit(context.Background(), command, req)
+		again = (errors.Is(err, replica.ErrRecovering) || errors.Is(err, client.ErrUnknown) || errors.Is(r.err, errTryAnother)) && sleep.For(context.Background(), refusalDelay)
 	}
 }
 

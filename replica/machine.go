@@ -129,6 +129,9 @@ type Image struct {
 
 // A Source is a snapshot that is being restored.
 type Source struct {
+	// Position is the first that the snapshot's state has not applied.
+	Position uint64
+
 	ctx    context.Context
 	store  blob.Store
 	body   io.Closer

@@ -183,6 +183,7 @@ func (r *Replica[R]) open(ctx context.Context, name string) (h header, _ *Source
 		body.Close()
 		return h, nil, err
 	}
+	source.Position = h.Point.Position
 	return h, source, nil
 }
 

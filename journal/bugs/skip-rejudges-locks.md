@@ -1,14 +1,16 @@
-# A skip of other keys drops a lock that is held, or undoes an unlock
+# A skip or a loss of other keys undoes compare-and-swaps and unlocks
 
-Found by a tester of the fixes, a wrong answer. **Partly fixed.**
+Found by testers of the fixes and of the clients, a loss. **Partly fixed.** It stays for what a replica of 0.1.0 has proposed.
 
-- **How it showed.** After two `db skip --force` of unrelated puts, the later one first, a recipe's lock key was gone though its lease lived, and a second client got the lock.
-  After one skip of an unrelated delete, acknowledged unlocks were undone, and the locks stayed taken until their leases ended.
-- **Cause.** A replica adds a condition on a revision to [a recipe's lock](recipe-lock-nobody-holds.md) and to [every unlock](client-recipe-frees-lock.md). A replay that leaves entries out shifts
-  the revisions, and judges those conditions again. So those two fixes caused this. They stay, since their bugs took only a cut.
-- **Fix.** In such a replay a recipe's lock has no such condition.
-- **What is open.** An unlock can still be undone. To waive its condition too would let a late unlock free the next grant.
-  And by reading, the replay now applies a lock that had been void, which leaves a key that nobody holds, or moves its caller ahead of the holder. An accepted loss in the middle of the log may do all this too, but was not tried.
-  Left to try: conditions that name a position in the log, which no replay shifts.
-- **Tests.** `TestSkipsOfOtherKeysDropNoLockThatIsHeld`, in `configdb`. `TestASkipOfOtherKeysUndoesNoUnlock` is marked.
-- **Cost.** None.
+- **How it showed.** After `db skip --force` of an unrelated delete, acknowledged unlocks were undone. After two skips a lock that was held was gone, and a second client got it.
+  After an accepted loss of one put, with the replicas restarted, all 90 acknowledged compare-and-swaps behind it were gone, on other keys. That is how Kubernetes updates an object.
+- **Cause.** A replay that leaves entries out shifts the revisions, and judged every comparison of one again. Those are the clients' own, and the ones that a replica adds to [a recipe's lock](recipe-lock-nobody-holds.md) and to [every unlock](client-recipe-frees-lock.md).
+- **Tried.** To waive the condition of a recipe's lock in such a replay. That applied locks which had been void, and could not be done for unlocks.
+- **Fix.** The proposer [stamps](../../configdb/stamp.go) such a transaction with its position in the log, and with each comparison's verdict there. No replay shifts a position. In a replay behind entries that are left out, and only there, a key that was written before
+  that position gets that verdict, and one written later counts as newer. 0.1.0 passes over the stamp. A recipe's lock names only a position, and is judged by the takes of its own key, so no compaction has a say.
+  A transaction whose stamp is older than a correction that it lands behind has no effect, and says so: the next skip could change any other verdict.
+- **What is open.** A command of 0.1.0 has no stamp, and the log does not say what its verdict was. For entries that are lost nothing can, so no fix is possible.
+  Three kinds of stamped transaction can still get another verdict, by reading. A compaction passed a revision that it reads while it was on its way. Over 254 keys of a range failed its comparison, and all of them changed meanwhile.
+  Or it names a revision that did not exist yet, and the revisions shift meanwhile.
+- **Tests.** All of `configdb/stamp_test.go` and `lock_skip_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. `TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed` is marked.
+- **Cost.** Such a transaction has about 21 bytes more, and its proposer makes its comparisons once more. If it names a revision that the replica has not reached, it takes a tail check. The takes of the last 262,144 entries are kept, in at most 4 MiB, in snapshots too.

@@ -90,7 +90,7 @@ func (s *Store) Import(from io.Reader, at time.Time) error {
 	for _, l := range imported.leases.byID {
 		l.began = at.UnixMilli()
 	}
-	imported.imported = imported.revision
+	imported.imported, imported.position, imported.takes = imported.revision, s.applying, s.takes
 	imported.setMembers(s.Members())
 	s.replace(imported)
 	return nil

@@ -13,6 +13,8 @@ import (
 // A snapshot is signed varints, and strings that follow their length:
 //
 //	format revision compacted imported
+//	the last correction's position and revision
+//	number of takes,    each: the key's hash, after
 //	number of members,  each: id name url
 //	number of pending,  each: id, number of parts, each part
 //	number of leases,   each: id ttl since began
@@ -22,7 +24,7 @@ import (
 // key order, and then history.
 const (
 	snapshotFormat = 3
-	// undatedFormat lacks began. An import has no use for that.
+	// undatedFormat lacks the correction, the takes and began. An import has no use for those.
 	undatedFormat = 2
 )
 
@@ -33,6 +35,8 @@ const LongestValue = 16 << 20
 type image struct {
 	format                        int64
 	revision, compacted, imported int64
+	corrected                     Place
+	takes                         []take
 	members                       []Member
 	pending                       []pending
 	leases                        []lease
@@ -62,6 +66,7 @@ func (s *Store) capture() (im *image, gather, release func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	im = &image{format: snapshotFormat, revision: s.revision, compacted: s.compacted, imported: s.imported, members: s.members, pending: s.pending, leases: make([]lease, 0, len(s.leases.byID))}
+	im.corrected, im.takes = s.corrected, s.takes
 	for _, l := range s.leases.byID {
 		im.leases = append(im.leases, lease{Term: l.Term, ttl: l.ttl, began: l.began})
 	}
@@ -85,7 +90,14 @@ func (im *image) write(to io.Writer) error {
 		numbers(int64(len(data)))
 		w.Write(data)
 	}
-	numbers(im.format, im.revision, im.compacted, im.imported, int64(len(im.members)))
+	numbers(im.format, im.revision, im.compacted, im.imported)
+	if im.format > undatedFormat {
+		numbers(int64(im.corrected.Position), im.corrected.Revision, int64(len(im.takes)))
+		for _, t := range im.takes {
+			numbers(int64(t.keyHash), int64(t.after))
+		}
+	}
+	numbers(int64(len(im.members)))
 	for _, m := range im.members {
 		numbers(int64(m.ID))
 		text([]byte(m.Name))
@@ -148,6 +160,12 @@ func readState(d *decoder) (state, error) {
 	}
 	s.revision, s.compacted, s.imported = d.number(), d.number(), d.number()
 	s.pruned = max(0, s.compacted-1)
+	if format > undatedFormat {
+		s.corrected = Place{uint64(d.number()), d.number()}
+		for n := d.number(); n > 0 && d.err == nil; n-- {
+			s.takes = append(s.takes, take{uint64(d.number()), uint64(d.number())})
+		}
+	}
 	for n := d.number(); n > 0 && d.err == nil; n-- {
 		s.members = append(s.members, Member{uint64(d.number()), string(d.bytes()), string(d.bytes())})
 	}

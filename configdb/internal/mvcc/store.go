@@ -34,6 +34,8 @@ type Store struct {
 	// pins has the compacted revision of each snapshot that is still gathering
 	// versions, and the revision of each long range. Pruning stays below them all.
 	pins []int64
+	// applying is the position behind the entry that is being applied.
+	applying uint64
 }
 
 // state is what a restore replaces.
@@ -48,6 +50,11 @@ type state struct {
 	prunable int64
 	// leapt is the revision of the last [Store.Leap]. No watch may cross it, even while history is whole.
 	leapt int64
+	// position makes a [Place] with revision. Replicas may differ in it.
+	position  uint64
+	corrected Place
+	// takes is oldest first. Its elements are never modified, so a snapshot can keep it.
+	takes []take
 
 	// Every key is in both. A put to a key that exists touches only the map.
 	records map[string]*record
@@ -118,15 +125,6 @@ func (s *Store) Stats() Stats {
 
 func (s *state) stats() Stats {
 	return Stats{s.revision, s.compacted, s.liveKeys, int64(len(s.leases.byID)), s.liveBytes + recordOverhead*s.liveKeys, s.history.costFrom(0)}
-}
-
-// UnchangedFrom reports whether a key is known not to have been put or deleted at a revision or after it. All
-// replicas say the same, since it goes only by history that none can have pruned.
-func (s *Store) UnchangedFrom(key []byte, revision int64) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	r := s.records[string(key)]
-	return revision > s.compacted && (r == nil || r.versions[len(r.versions)-1].modified < revision)
 }
 
 // Watches counts the watches.

@@ -28,7 +28,7 @@ func (s *Store) begin(answer bool) write {
 func (w write) end() { w.mu.Unlock() }
 
 func (w write) change(v *version) {
-	v.modified, w.revision = w.next, w.next
+	v.modified, w.revision, w.position = w.next, w.next, w.applying
 	w.add(v)
 	w.watches.wake(v)
 }

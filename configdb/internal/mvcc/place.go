@@ -1,0 +1,134 @@
+package mvcc
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// A Place is a state's revision, and a position in the log: the commands before it have brought the store to that
+// revision, and the later ones go beyond. A replay that leaves entries out shifts the revision, and never the position.
+type Place struct {
+	Position uint64
+	Revision int64
+}
+
+// Applying says which entry the next writes come from. Only the goroutine that writes may call it, also within a [Run].
+func (s *Store) Applying(position uint64) { s.applying = position + 1 }
+
+// Reached says that the state, which no write has made, holds all the entries before a position.
+func (s *Store) Reached(position uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.position = position
+}
+
+// Corrected follows the [Store.Leap] of a correction that may have moved keys.
+func (s *Store) Corrected() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.corrected = Place{s.position, s.revision}
+}
+
+// LastCorrection returns the place just behind that, if there is one. Only the goroutine that writes may call it, also within a [Run].
+func (s *Store) LastCorrection() Place { return s.corrected }
+
+// A Verdict is how a comparison came out at some place.
+type Verdict struct {
+	Holds bool
+	// Failing has the hashes of a range's keys that failed it, unless they are over MaxFailing. It holds once those are gone.
+	Failing []uint64
+}
+
+// MaxFailing bounds [Verdict.Failing].
+const MaxFailing = 254
+
+// Verdicts judges some comparisons, all at one place.
+func (s *Store) Verdicts(compares []*pb.Compare) (at Place, verdicts []Verdict) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, c := range compares {
+		versions := s.scan(spanOf(c.Key, c.RangeEnd), s.revision)
+		verdict := Verdict{Holds: !fails(c, versions)}
+		if !verdict.Holds && len(c.RangeEnd) > 0 {
+			verdict.Failing = failing(c, versions)
+		}
+		verdicts = append(verdicts, verdict)
+	}
+	return Place{s.position, s.revision}, verdicts
+}
+
+func failing(c *pb.Compare, versions iter.Seq[*version]) (hashes []uint64) {
+	for v := range versions {
+		if v.satisfies(c) {
+			continue
+		} else if len(hashes) == MaxFailing {
+			return nil
+		}
+		hashes = append(hashes, xxhash.Sum64String(v.record.key))
+	}
+	return hashes
+}
+
+// WouldHold judges a comparison of revisions as if none had shifted. At the place of a verdict the revision was
+// first. In this replay the revision there is now.
+func (s *Store) WouldHold(c *pb.Compare, was Verdict, first, now int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	empty := true
+	for v := range s.scan(spanOf(c.Key, c.RangeEnd), s.revision) {
+		empty = false
+		revision, holds := v.modified, was.Holds
+		if c.Target == pb.Compare_CREATE {
+			revision = v.created
+		}
+		if revision > now {
+			revision += first - now
+			holds = (&version{created: revision, modified: revision}).satisfies(c)
+		} else if len(was.Failing) > 0 {
+			holds = !slices.Contains(was.Failing, xxhash.Sum64String(v.record.key))
+		}
+		if !holds {
+			return false
+		}
+	}
+	return !empty || new(version).satisfies(c)
+}
+
+// takeHorizon is for how many positions the store remembers a take. That is some seconds of the busiest log, and at most 4 MiB.
+const takeHorizon = 1 << 18
+
+// A take is the creation of a lock's key.
+type take struct {
+	keyHash uint64
+	// after is the position behind its entry.
+	after uint64
+}
+
+// Take runs a transaction that creates a key unless it is there. If the key is absent, and may have been there at a
+// position or been taken since, the transaction is void. Nothing but the key's own entries has a say in that.
+func (r *Run) Take(req *pb.TxnRequest, key []byte, since uint64, wasThere, answer bool) (resp *pb.TxnResponse, void bool, err error) {
+	w := r.next(answer)
+	w.position = w.applying // The next attempt starts from here.
+	if w.records[string(key)].at(w.revision) != nil {
+		resp, err = w.txn(req)
+		return resp, false, err
+	}
+	if wasThere || since+takeHorizon < w.applying {
+		return nil, true, nil
+	}
+	hash := xxhash.Sum64(key)
+	for i := len(w.takes) - 1; i >= 0 && w.takes[i].after > since; i-- {
+		if w.takes[i].keyHash == hash {
+			return nil, true, nil
+		}
+	}
+	for len(w.takes) > 0 && w.takes[0].after+takeHorizon < w.applying {
+		w.takes = w.takes[1:]
+	}
+	w.takes = append(w.takes, take{hash, w.applying})
+	resp, err = w.txn(req)
+	return resp, false, err
+}
