@@ -27,16 +27,18 @@ func (r *Replica[R]) follow() error {
 	return nil
 }
 
-// lockedOut reports whether the cluster refuses the replica's credentials.
+// lockedOut reports whether the cluster refuses the replica's credentials, or lacks its log.
 func lockedOut(err error) bool {
-	return errors.Is(err, client.ErrUnauthenticated) || errors.Is(err, client.ErrForbidden)
+	return errors.Is(err, client.ErrUnauthenticated) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrNoSuchLog)
 }
 
-// awaitAccess keeps the state until the cluster lets the replica in again. A restore of the
-// metadata can void its access token, just when its memory has the only copy of what the log has lost.
+// awaitAccess keeps the state until the cluster lets the replica in again. A restore of the metadata can void its access
+// token, and the nodes may answer before they have found the log, just when its memory has the only copy of what the log has lost.
 func (r *Replica[R]) awaitAccess(refusal error) error {
 	for tries := 0; lockedOut(refusal); tries++ {
-		if tries%60 == 0 {
+		if tries%60 == 0 && errors.Is(refusal, client.ErrNoSuchLog) {
+			r.config.Logger.Error("the cluster lacks the log, so this replica keeps its state and answers nothing; restore the log, or stop the replica if it has been deleted", "error", refusal)
+		} else if tries%60 == 0 {
 			r.config.Logger.Error("the cluster refuses this replica, which keeps its state and answers nothing; put a valid access token in its token file", "error", refusal)
 		}
 		if !sleep.For(r.ctx, time.Second) {

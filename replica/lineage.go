@@ -32,6 +32,9 @@ func (r *Replica[R]) bounds(ctx context.Context) (*api.TailResponse, error) {
 	}
 	// A replica that was cut off may hear the new log's short tail before it hears of the deletion.
 	if bounds.LogId != r.logID {
+		if bounds.ClusterId != r.lineage.Load().id { // That proves no deletion.
+			return nil, fmt.Errorf("%w: the nodes are of another cluster, in which another log has its name", client.ErrNoSuchLog)
+		}
 		r.stop(fmt.Errorf("%w: %w: the log has been deleted, and another has its name", ErrStopped, client.ErrNoSuchLog))
 		return nil, r.Err()
 	}
