@@ -10,6 +10,7 @@
 //	compare.go                whether an inventory may be that of an older copy of a disk
 //	evidence.go               all the answers, sorted by log and by segment
 //	lineage.go                which archived segments are a rehearsal's, or may be
+//	fork.go                   whether a log has two histories, of which only an operator can choose
 //	assemble.go               the best placement for a segment, from the copies that were found
 //	walk.go                   the chain
 //	relink.go                 the links that an accepted loss has changed since they were written
@@ -197,6 +198,9 @@ func (r *Rebuilder) round(t *loop.Task) error {
 	r.askNodes(t)
 	r.compareDisks(t)
 	e := r.gather(t)
+	if err := r.refuseFork(t, e); err != nil {
+		return err
+	}
 	if err := r.enrol(t, e); err != nil {
 		return err
 	}

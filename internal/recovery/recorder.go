@@ -425,7 +425,10 @@ func (b *Recorder) recordLogs(t *loop.Task) {
 
 // withLosses adds to a record the losses that a recovering chain has had accepted. Those are no guesses.
 func withLosses(t *loop.Task, record LogRecord, c *chain.Chain) LogRecord {
-	record.Salvages, record.Resumes = withSalvages(t, record.Salvages, c), max(record.Resumes, c.Resumes())
+	if record.Resumes = max(record.Resumes, c.Resumes()); mayBeAnotherHistory(c, record) {
+		return record
+	}
+	record.Salvages = withSalvages(t, record.Salvages, c)
 	if c.Recovery.Inventoried && !c.Recovery.Misfit && c.LostTo > 0 {
 		record.LostTo, record.Relinks = max(record.LostTo, c.LostTo), withRelinks(record.Relinks, relinksOf(t, c))
 	}

@@ -1,12 +1,15 @@
 # A machine of a restore that was lost brings its history back in the place of the log's
 
-Found by a tester of the tools, a loss. **Partly fixed.**
+Found by a tester of the tools, a loss. **Fixed.**
 
 - **How it showed.** Two restores of one backup shared no machine, and each accepted a loss. A machine of the first then returned. The next restore showed the first one's chain, and offered only `accept-loss`.
 - **Cause.** Both had gone on in the same era, so the history with more segments counted as the later.
-- **Fix.** A later restore goes on at higher positions. So a rebuild leaves out the segments, records and chain that lie below the furthest history, and followed a restore which that has not come through.
+- **Fix.** An accepted loss gives up what had been written below its gap. So a rebuild leaves out the segments, records and chain that lie below the furthest history, and followed a restore which that has not come through.
   The returning machine still names the lost restore's other nodes, so retire those, or a later restore waits for them.
-- **Still open.** If the lost restore had accepted a second loss of the log's end, its positions are the higher for about two days, and its chain is shown, read-only. Wipe such a machine before it returns.
-  Left to try: record in each chain when each of its restores began, and disable a log that has two histories until an operator names one.
-- **Tests.** `TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`, in `test/sim`. `TestAMachineOfALostRestoreThatHadAcceptedTwoLossesBringsNoneOfItsHistoryBack` is marked.
-- **Cost.** None.
+- **Attack.** If the lost restore had accepted two losses, its positions were the higher, and it still won. Now a restore stops if a log was written below such a gap *after* it had gone on beyond it.
+  No log is then rebuilt, read or given up, and `status` names the machines of each history. The operator restores again without one side. The clocks only ever stop a restore, and choose nothing.
+- **The same kind.** It stops too if a rehearsal's machines or its backup are given to a real restore, and some live log has been written for a minute or more after the rehearsal. The backup would have brought its trims.
+  If none has, the disks are those of a real restore and of machines that missed it, and nothing can tell. A recovering chain of another history also put its losses into the manifests, and no longer does.
+- **Tests.** `TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`, `TestAMachineOfALostRestoreThatHadAcceptedTwoLossesBringsNoneOfItsHistoryBack` and `TestARehearsalsBackupDoesNotTrimTheLiveLog`, in `test/sim`.
+  `TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory`, in `internal/recovery`.
+- **Cost.** A field in a recovering chain. After an accepted loss, a clock that was far out can stop a restore needlessly, until it is repeated without the machine that had been away.

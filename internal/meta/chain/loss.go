@@ -132,7 +132,10 @@ func (c *Chain) Resumption(end batch.Boundary, successorEnded bool) batch.Positi
 
 // Era rises whenever a log goes on after an accepted loss. Of two segments, the one
 // in the later era is the later, whatever their numbers.
-func (s *Segment) Era() uint64 { return uint64(s.Start / lossGap) }
+func (s *Segment) Era() uint64 { return EraOf(s.Start) }
+
+// EraOf is the era of a segment that starts at a position.
+func EraOf(p batch.Position) uint64 { return uint64(p / lossGap) }
 
 // GivenUp returns a range with the positions that were given up in a segment, or between it and the next. They are none if from equals to.
 func (c *Chain) GivenUp(number uint64) (from, to batch.Position) {

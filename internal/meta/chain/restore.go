@@ -32,6 +32,8 @@ type Recovery struct {
 	Confirmed bool   `json:"confirmed,omitempty"`
 	// Withheld is set if the chain lacks archived segments that may be a rehearsal's. The log is disabled then, and a rebuild adds them once it is confirmed.
 	Withheld bool `json:"withheld,omitempty"`
+	// Forked is set if this log or another has been found to have two histories, and says what to do. Only another restore clears it.
+	Forked string `json:"forked,omitempty"`
 	// Undecided says why the tail cannot be decided, if it cannot. Unanswered names the nodes and
 	// archives that may hold more of the log, and have told no node whether they do.
 	Undecided  string   `json:"undecided,omitempty"`
@@ -139,9 +141,9 @@ func (c *Chain) Confirm() *Change {
 	return change
 }
 
-// Readable fails if the log may have been deleted.
+// Readable fails if the log may have been deleted, or the chain may be of another history.
 func (c *Chain) Readable() error {
-	if c.Recovery != nil && (c.Recovery.Disabled != "" || c.Recovery.Withheld || !c.Recovery.Inventoried) {
+	if c.Recovery != nil && (c.Recovery.Disabled != "" || c.Recovery.Withheld || c.Recovery.Forked != "" || !c.Recovery.Inventoried) {
 		return c.Refusal()
 	}
 	return nil
@@ -154,6 +156,8 @@ func (c *Chain) Refusal() error {
 	}
 	var text string
 	switch h, open := c.Recovery, c.Open(); {
+	case h.Forked != "":
+		text = "is not rebuilt, because " + h.Forked
 	case !h.Inventoried, h.Withheld && h.Disabled == "":
 		text = "is being rebuilt from its copies"
 	case h.Withheld:

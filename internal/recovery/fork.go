@@ -1,0 +1,197 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// An operator who accepts the loss of a restored log's end gives up all that had been written below the gap, on whichever machine. That
+// is why the furthest history counts, and the others are left out. But it says nothing of what was written there afterwards: by a later
+// restore that had none of these machines, or by the live cluster if this was a rehearsal. Only the operator knows which is wanted then.
+//
+// The clocks say what came afterwards, so a wrong one may stop a restore needlessly. They never choose a history.
+
+// clockAllowance is how far a sequencer's clock may be behind the log's time, before the log's own past looks like another history.
+const clockAllowance = time.Minute
+
+// A sighting is one source's word on how far a log had got.
+type sighting struct {
+	// source is a node, or is empty for the chain in the store.
+	source string
+	// restores are those that the log had come through, with the latest last. A description names only that.
+	restores         []uint64
+	position, lostTo batch.Position
+	// written is the log's time there, and opened is when the segment was, if that is known.
+	written, opened time.Time
+	// whole is set if the source knew of no later segment.
+	whole bool
+}
+
+func (s sighting) restore() uint64 {
+	if len(s.restores) == 0 {
+		return 0
+	}
+	return s.restores[len(s.restores)-1]
+}
+
+// sightings lists what the nodes and the store have of each log, by its ID. The store comes last.
+func (e *evidence) sightings(t *loop.Task) map[uint64][]sighting {
+	all := map[uint64][]sighting{}
+	for _, node := range slices.Sorted(maps.Keys(e.answered)) {
+		for _, r := range e.answered[node].manifest.Logs {
+			all[r.ID] = append(all[r.ID], sighting{node, r.Restores, r.Open.End.Position, r.LostTo, r.Open.End.Time.UTC(), time.Time{}, true})
+		}
+	}
+	for id, l := range e.logs {
+		for i, s := range l.described {
+			t.Breathe(i)
+			for _, c := range s.copies {
+				if d := s.description; d.Restore != 0 {
+					all[id] = append(all[id], sighting{c.node, []uint64{d.Restore}, d.Segment.Start, d.LostTo, d.Segment.StartTime.UTC(), d.Segment.Origin.Time, false})
+				}
+			}
+		}
+		if c := l.known; c != nil {
+			past := slices.DeleteFunc(slices.Clone(c.Restores), func(id uint64) bool { return id == e.restore })
+			open := c.Open()
+			all[id] = append(all[id], sighting{"", past, open.Restored.Position, c.LostTo, open.Restored.Time.UTC(), open.Origin.Time, true})
+		}
+	}
+	return all
+}
+
+// fork describes the two histories that some sightings of a log show, or is empty if they have one.
+func fork(seen []sighting) string {
+	var furthest sighting
+	for _, s := range seen {
+		if s.position > furthest.position {
+			furthest = s
+		}
+	}
+	if furthest.restore() == 0 || chain.EraOf(furthest.lostTo) == 0 {
+		return ""
+	}
+	var (
+		lineage []uint64
+		wentOn  time.Time
+		holders []string
+	)
+	for _, s := range seen {
+		if !slices.Contains(s.restores, furthest.restore()) {
+			continue
+		}
+		lineage, holders = append(lineage, s.restores...), append(holders, s.source)
+		if at := latest(s.written, s.opened); s.position >= furthest.lostTo && !s.opened.IsZero() && (wentOn.IsZero() || at.Before(wentOn)) {
+			wentOn = at
+		}
+	}
+	var (
+		rivals []string
+		last   time.Time
+	)
+	for _, s := range seen {
+		if s.position >= furthest.lostTo || slices.Contains(s.restores, furthest.restore()) {
+			continue
+		}
+		active := latest(s.written, s.opened)
+		if s.restore() != 0 && !slices.Contains(lineage, s.restore()) {
+			if !active.After(cmp.Or(wentOn, furthest.written)) {
+				continue
+			}
+		} else if !s.whole || wentOn.IsZero() || s.written.Sub(wentOn) < clockAllowance {
+			continue
+		}
+		rivals, last = append(rivals, s.source), latest(last, active)
+	}
+	if len(rivals) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the one in %s had a loss accepted and went on at position %d, and the one in %s was written below that afterwards, at %s",
+		sources(holders), furthest.lostTo, sources(rivals), last.UTC().Format(time.RFC3339))
+}
+
+// rehearsed describes the two histories if the chain of a backup has come through a restore that no node has, and a node has been written since.
+// Such a chain need have no gap, and the log would take its trim point.
+func rehearsed(seen []sighting) string {
+	backup := seen[len(seen)-1]
+	var rivals []string
+	for _, s := range seen[:len(seen)-1] {
+		if backup.restore() == 0 || slices.Contains(s.restores, backup.restore()) {
+			return ""
+		} else if s.whole && s.written.Sub(latest(backup.written, backup.opened)) >= clockAllowance {
+			rivals = append(rivals, s.source)
+		}
+	}
+	if len(rivals) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the one in the backup has come through a restore, perhaps a rehearsal, and the one in %s has not, and was written afterwards", sources(rivals))
+}
+
+func latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func sources(names []string) string {
+	if names = slices.Compact(slices.Sorted(slices.Values(names))); names[0] == "" {
+		names = append(names[1:], "the restored metadata")
+	}
+	return strings.Join(names, ", ")
+}
+
+// refuseFork fails if some log has two histories. No log is rebuilt then, since one that was idle has two as well and does not show it. Each
+// that has a chain is told why, for good: that chain may be of either history, and so may the nodes that the store has been told to wait for.
+func (r *Rebuilder) refuseFork(t *loop.Task, e *evidence) error {
+	store, why := r.logs.Store, ""
+	e.addChains(store)
+	seen := e.sightings(t)
+	for _, id := range slices.Sorted(maps.Keys(seen)) {
+		if l := e.logs[id]; l.known != nil && l.known.Recovery.Forked != "" {
+			why = l.known.Recovery.Forked
+			break
+		} else if why == "" && l.wanted(store) {
+			found := fork(seen[id])
+			if found == "" && l.known != nil && !l.known.Recovery.Inventoried {
+				found = rehearsed(seen[id])
+			}
+			if found != "" {
+				why = fmt.Sprintf("log %q has two histories: %s. Stop every node, move away any data directory that has the history which you do not want, "+
+					"and run 'switchyard metadata restore' again, with a backup of the other or with none", l.name, found)
+			}
+		}
+	}
+	if why == "" {
+		return nil
+	}
+	for _, c := range store.Chains() {
+		if c.Recovering() && c.Recovery.Forked == "" {
+			next := *c
+			next.Recovery = new(*c.Recovery)
+			next.Recovery.Forked = why
+			if err := store.Replace(t, c, &next, nil); err != nil && !errors.Is(err, metastore.ErrChanged) {
+				return err
+			}
+		}
+	}
+	return errors.New(why)
+}
+
+// mayBeAnotherHistory reports whether a recovering chain has missed a record's last restore, or has gone on beyond a gap that the record has not
+// crossed. What that chain has given up must not get into the record, whose history may be the one that is kept.
+func mayBeAnotherHistory(c *chain.Chain, record LogRecord) bool {
+	n, reached := len(record.Restores), record.Open.End.Position
+	return n > 0 && !slices.Contains(c.Restores, record.Restores[n-1]) || c.Resumed() > reached || chain.EraOf(c.LostTo) > chain.EraOf(reached)
+}

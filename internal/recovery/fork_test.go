@@ -1,0 +1,33 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory(t *testing.T) {
+	const resumed = 1_264_000_000_000_000
+	noon := time.Date(2027, time.January, 1, 12, 0, 0, 0, time.UTC)
+	// The log went on beyond a gap at noon, in restore 2, and was written for a day.
+	furthest := []sighting{
+		{source: "a", restores: []uint64{1, 2}, position: resumed + 9, lostTo: resumed, written: noon.Add(24 * time.Hour), whole: true},
+		{source: "a", restores: []uint64{2}, position: resumed, lostTo: resumed, written: noon.Add(-time.Hour), opened: noon},
+	}
+	for name, c := range map[string]struct {
+		other  sighting
+		forked bool
+	}{
+		"a machine that missed the restore":    {sighting{restores: []uint64{1}, position: 7, written: noon.Add(-time.Minute), whole: true}, false},
+		"one whose clocks were a little ahead": {sighting{restores: []uint64{1}, position: 7, written: noon.Add(time.Second), whole: true}, false},
+		"its past, opened by a wrong clock":    {sighting{restores: []uint64{1}, position: 7, opened: noon.AddDate(1, 0, 0)}, false},
+		"an earlier restore that was lost":     {sighting{restores: []uint64{3}, position: 7, opened: noon.Add(-time.Second)}, false},
+		"a later restore":                      {sighting{restores: []uint64{3}, position: 7, opened: noon.Add(time.Second)}, true},
+		"the cluster that it rehearsed for":    {sighting{restores: []uint64{1}, position: 7, written: noon.Add(time.Hour), whole: true}, true},
+		"one that was never restored":          {sighting{position: 7, written: noon.Add(time.Hour), whole: true}, true},
+	} {
+		c.other.source = "b"
+		assert.Equal(t, c.forked, fork(append(furthest, c.other)) != "", name)
+	}
+}
