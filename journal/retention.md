@@ -57,5 +57,7 @@ padded to 4 KiB, and the policy counted the bytes of the batches.
 We expected that to be the whole fix. With it, the same load still left 65 MiB on the disk at its peak: deleted files are kept for 30 s, for a busy segment to reuse, and this log
 deletes 2 MiB a second. Now a disk on which no busy segment has lately opened keeps one spare. The peak was then 12.7 MiB. With no spare at all it was 9.7 MiB, but the first busy segment would have none to start on.
 
+The estimate can also be far too high, so since [that bug](bugs/retention-keeps-too-little.md) the replicas are asked after all, and it is only the most that is counted.
+
 The rest is the segment that straddles the limit, the open one, and that spare. A segment rolls at a quarter of the limit, but at most once a second, which at this rate is half the limit.
 At a quarter of that rate, `TestRetentionBySizeBoundsWhatIsOnTheDisk` saw peaks of 5.9 to 7.3 MiB.

@@ -94,6 +94,8 @@ type logState struct {
 	trimming *background.Job
 	dating   *background.Job
 	followed time.Time // when the trim point was last brought up to the cursors
+	// measurements are by their segments' numbers.
+	measurements map[uint64]measurement
 	// retryStates are the segments on which this node's last action did not finish the work, by number.
 	retryStates map[uint64]*retryState
 	// doubts are the moves that this node would call off if it heard a majority, by their segments' numbers.
@@ -139,6 +141,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	verifyMethod.Serve(e, k.serveVerify)
 	crampedMethod.Handle(e, k.serveCramped)
 	probeMethod.Serve(e, k.serveProbe)
+	spaceMethod.Serve(e, k.serveSpace)
 	readsMethod.Serve(e, func(t *loop.Task, _ string, some *someBatches) (*bool, error) { return new(k.readsAny(t, some)), nil })
 	unopenedMethod.Handle(e, k.serveUnopened)
 	lacksMethod.Handle(e, k.takeLack)
@@ -163,7 +166,7 @@ func (k *Repairer) chainChanged(log *virtuallog.Log) {
 	} else {
 		w := k.logStates[log]
 		if w == nil {
-			w = &logState{Log: log, head: log.Chain.Head, alarms: map[uint64]*background.Timer{}, doubts: map[uint64]doubt{}}
+			w = &logState{Log: log, head: log.Chain.Head, alarms: map[uint64]*background.Timer{}, doubts: map[uint64]doubt{}, measurements: map[uint64]measurement{}}
 			w.trimming = k.newJob("trimming a log", background.After(0), func(t *loop.Task) error { return k.trim(t, w) })
 			w.dating = k.newJob("dating segments", background.After(0), func(t *loop.Task) error { return k.date(t, w) })
 			k.logStates[log] = w

@@ -47,11 +47,12 @@ func (k *Repairer) watchful(w *logState) bool {
 }
 
 func (k *Repairer) trim(t *loop.Task, w *logState) error {
+	k.measure(t, w)
 	err := k.update(t, w, func(c *chain.Chain) *chain.Change {
 		if change := k.drop(w, c); change != nil {
 			return change
 		}
-		return c.Retain(k.peers.Reached(), w.CommitPoint())
+		return c.Retain(k.peers.Reached(), w.CommitPoint(), w.measured)
 	})
 	// Each change to the chain brings another run, so cursors that never rest would have it written all the time.
 	if err == nil && t.Since(w.followed) >= retainEvery {

@@ -3,14 +3,17 @@ package repair_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
 )
 
 func TestTrimmingFreesDisksThatAreAllFull(t *testing.T) {
@@ -134,6 +137,42 @@ func TestRetentionBySizeBoundsWhatIsOnTheDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The appends come faster than the disks sync, so many batches share a write and its padding.
+func TestRetentionBySizeKeepsThatMuchWhenBatchesShareWrites(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		const limit = 256 << 10
+		r.create(chain.Layout{})
+		for range 12 {
+			for range 200 {
+				record := batch.Record{Writer: batch.NameWriter("", "w"), Sequence: uint64(r.tail), Count: 1, Entries: batch.PackEntries([][]byte{make([]byte, 100)})}
+				record.Sign()
+				r.home().Gateway.Append(r.log(), []batch.Record{record}, func([]dedup.Answer, error) {})
+				r.tail++
+				r.Sleep(200 * time.Microsecond)
+			}
+			r.Sleep(100 * time.Millisecond)
+			r.swap()
+		}
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: limit}}))
+		r.Sleep(time.Minute)
+		require.NotZero(t, r.chain().Trim)
+		var kept int64
+		for _, n := range r.nodes {
+			var used int64
+			files, _ := n.fs.List()
+			for _, s := range r.sealed() {
+				for _, f := range files {
+					if s.Start >= r.chain().Trim && slices.ContainsFunc(s.Placement.Members, func(m loglet.Member) bool { return strings.HasPrefix(f.Name, fmt.Sprintf("%016x-", m.Copy)) }) {
+						used += f.Size
+					}
+				}
+			}
+			kept = max(kept, used)
+		}
+		require.GreaterOrEqual(t, kept, int64(limit))
+	})
 }
 
 func TestRetentionByAgeNeverTrimsEarlyAndLetsAnIdleLogRest(t *testing.T) {

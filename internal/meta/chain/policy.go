@@ -88,34 +88,50 @@ func (c *Chain) SetDate(below uint64, date time.Time) *Change {
 	return change
 }
 
+// A Space says how much of a disk a segment is known to take up to a boundary. That is no more than its [Segment.Footprint].
+type Space func(*Segment, batch.Boundary) uint64
+
 // Retain asks to trim what the policy does not keep, given a time that has certainly come,
 // and the commit point of the open segment.
-func (c *Chain) Retain(now time.Time, commitPoint batch.Boundary) *Change {
+func (c *Chain) Retain(now time.Time, commitPoint batch.Boundary, space Space) *Change {
 	if c.TrimPaused {
 		return nil
 	}
 	head := c.Head
-	head.TrimTarget = max(c.TrimTarget, c.horizon(c.Policy.Retain, now, commitPoint))
-	head.Overrule = max(c.Overrule, min(head.TrimTarget, c.horizon(c.Policy.Cursors, now, commitPoint)))
+	head.TrimTarget = c.horizon(c.Policy.Retain, c.TrimTarget, now, commitPoint, space)
+	if head.TrimTarget > c.Overrule {
+		head.Overrule = min(head.TrimTarget, c.horizon(c.Policy.Cursors, c.Overrule, now, commitPoint, space))
+	}
 	if head.TrimTarget == c.TrimTarget && head.Overrule == c.Overrule {
 		return nil
 	}
 	return &Change{Head: head}
 }
 
-// horizon is the end of the last segment that is beyond a limit, or zero.
-func (c *Chain) horizon(l Limit, now time.Time, commitPoint batch.Boundary) batch.Position {
+// horizon is the end of the last segment that is beyond a limit, if that is above a floor.
+func (c *Chain) horizon(l Limit, floor batch.Position, now time.Time, commitPoint batch.Boundary, space Space) batch.Position {
 	if l == (Limit{}) {
-		return 0
+		return floor
 	}
+	old := func(s *Segment) bool { return l.Age > 0 && s.Age(now) >= l.Age }
 	beyond := sort.Search(c.Segments.Len()-1, func(i int) bool {
 		s := c.Segments.At(i)
-		return (l.Bytes == 0 || c.Segments.footprintAfter(s.Number)+c.Open().Footprint(commitPoint) < l.Bytes) && (l.Age == 0 || s.Age(now) < l.Age)
+		return (l.Bytes == 0 || c.Segments.footprintAfter(s.Number)+c.Open().Footprint(commitPoint) < l.Bytes) && !old(s)
 	})
-	if beyond == 0 {
-		return 0
+	if beyond == 0 || c.Segments.At(beyond-1).End.Position <= floor {
+		return floor
+	} else if s := c.Segments.At(beyond - 1); old(s) {
+		return s.End.Position
 	}
-	return c.Segments.At(beyond - 1).End.Position
+	following := space(c.Open(), commitPoint) // The estimate may be too high.
+	for i := c.Segments.Len() - 2; i >= 0 && c.Segments.At(i).End.Position > floor; i-- {
+		s := c.Segments.At(i)
+		if following >= l.Bytes || old(s) {
+			return s.End.Position
+		}
+		following += space(s, *s.End)
+	}
+	return floor
 }
 
 // Roll asks for a new segment like the open one, unless that no longer has the

@@ -18,7 +18,7 @@ func TestRaisingALimitWithdrawsWhatOnlyTheOldOneAskedToTrim(t *testing.T) {
 	c := dated(t, began)
 	c = apply(t, c, c.RequestTrim(5))
 	c = apply(t, c, c.SetPolicy(Policy{Retain: Limit{Age: time.Minute}}))
-	c = apply(t, c, c.Retain(began.Add(time.Hour), c.Open().Beginning()))
+	c = apply(t, c, c.Retain(began.Add(time.Hour), c.Open().Beginning(), (*Segment).Footprint))
 	require.EqualValues(t, 20, c.TrimTarget)
 	c = apply(t, c, c.SetPolicy(Policy{Retain: Limit{Age: 24 * time.Hour}}))
 	require.EqualValues(t, 5, c.TrimTarget)

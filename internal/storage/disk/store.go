@@ -219,6 +219,16 @@ func (s *Store) Inspect(id uint64, done func(Contents, error)) {
 	})
 }
 
+// Space reports how far a copy's file has been written, padding included. An unknown copy takes none.
+func (s *Store) Space(id uint64, done func(uint64, error)) {
+	c := s.copies[id]
+	if c == nil || !c.made || c.deleted {
+		done(0, nil)
+		return
+	}
+	c.withFile(func(err error) { done(uint64(c.index.end), err) })
+}
+
 // Close saves the sidecars and closes the files. It blocks, and is best called
 // once the loop has stopped. What is unanswered stays so.
 func (s *Store) Close() {

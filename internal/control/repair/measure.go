@@ -1,0 +1,88 @@
+package repair
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// The chain's estimate of a segment's space has padding for every batch. But batches that wait for one sync share a write, and so
+// do those that repair copies. A limit on size would then keep a fraction of what it says. So padding counts only once a replica has shown it.
+
+// measureTimeout bounds the questions of one application of a policy. The next goes on from there.
+const measureTimeout = time.Second
+
+var spaceMethod = rpc.Method[uint64, uint64]{Name: "repair.space"}
+
+func (k *Repairer) serveSpace(t *loop.Task, _ string, id *uint64) (*uint64, error) {
+	space, err := loop.Await(t, func(done func(uint64, error)) { k.disk.Space(*id, done) })
+	return &space, err
+}
+
+// A measurement is the space that a copy of a segment took, up to some offset.
+type measurement struct {
+	id    uint64
+	to    loglet.Offset
+	space uint64
+}
+
+// measured is the space that a segment is known to take.
+func (w *logState) measured(s *chain.Segment, to batch.Boundary) uint64 {
+	if m := w.measurements[s.Number]; m.id == s.ID && m.to <= to.Offset {
+		return max(to.Bytes, min(m.space, s.Footprint(to)))
+	}
+	return to.Bytes
+}
+
+// measure asks about the segments whose padding decides how far the policy trims.
+func (k *Repairer) measure(t *loop.Task, w *logState) {
+	c, began, now, commitPoint := w.Chain, t.Now(), k.peers.Reached(), w.CommitPoint()
+	if c.Policy.Retain.Bytes == 0 && c.Policy.Cursors.Bytes == 0 {
+		return
+	}
+	most, least := c.Retain(now, commitPoint, (*chain.Segment).Footprint), c.Retain(now, commitPoint, w.measured)
+	if most == nil || least != nil && least.Head.TrimTarget == most.Head.TrimTarget && least.Head.Overrule == most.Head.Overrule {
+		return
+	}
+	if len(w.measurements) > 2*c.Segments.Len() {
+		maps.DeleteFunc(w.measurements, func(number uint64, _ measurement) bool { return number < c.First })
+	}
+	c.Retain(now, commitPoint, func(s *chain.Segment, to batch.Boundary) uint64 {
+		if m := w.measurements[s.Number]; (m.id != s.ID || m.to != to.Offset) && s.Footprint(to) > to.Bytes && t.Since(began) < measureTimeout {
+			if space, answered := k.spaceOf(t, s.Placement); answered {
+				w.measurements[s.Number] = measurement{s.ID, to.Offset, space}
+			}
+		}
+		return w.measured(s, to)
+	})
+}
+
+// spaceOf adds up the largest copy of each stripe, of those whose nodes answer.
+func (k *Repairer) spaceOf(t *loop.Task, p loglet.Placement) (total uint64, answered bool) {
+	spaces := map[uint64]uint64{}
+	up := slices.DeleteFunc(slices.Clone(p.AllMembers()), func(m loglet.Member) bool { return !k.peers.Get(m.Node).Up })
+	_ = loop.Each(t, up, func(t *loop.Task, _ int, m loglet.Member) error {
+		space, err := spaceMethod.Call(t, k.Endpoint, m.Node, &m.Copy, measureTimeout)
+		if err == nil {
+			spaces[m.Copy] = *space
+		}
+		return err
+	})
+	answered = true
+	anyGroup(p, func(group []loglet.Member) bool {
+		var largest uint64
+		for _, m := range group {
+			largest = max(largest, spaces[m.Copy])
+		}
+		total += largest
+		answered = answered && slices.ContainsFunc(group, func(m loglet.Member) bool { _, ok := spaces[m.Copy]; return ok })
+		return false
+	})
+	return total, answered
+}
