@@ -76,7 +76,7 @@ segments on its nodes and in their archives. That recovers what was appended aft
 backup, and logs that were made after it. With no FILE it does without a backup, which
 costs only the access tokens and the cursors.
 
-  1. Stop every node.
+  1. Stop every node. If the store is an etcd of your own, delete its keys under switchyard/.
   2. Run this, with the same FILE and flags, on each node and on each new machine that
      is to be an initial member.
   3. Start them all with the same --initial-members, which need not be the old ones.

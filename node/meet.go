@@ -227,6 +227,11 @@ func (r *incarnation) readCharter() error {
 	if own := r.dataDir.get().Cluster; own != "" && own != cluster {
 		return fmt.Errorf("the data directory %s belongs to another cluster: %s, and this is %s", r.config.Dir, own, cluster)
 	}
+	// The marks have gone with the restore. If that cluster had itself begun as this backup, or as none, the store would pass for restored.
+	if self := r.dataDir.get(); self.Cluster == "" && slices.Contains(self.Ancestors, cluster) {
+		return fmt.Errorf("the data directory %s has been restored, and etcd still holds the cluster %s that it has left: "+
+			"stop every node, restore those that have not been, and delete etcd's keys under %s", r.config.Dir, cluster, storePrefix)
+	}
 	if err := r.dataDir.update(func(m *memory) { m.Cluster = cluster }); err != nil { // Before any mark of that cluster.
 		return err
 	}

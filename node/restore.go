@@ -90,6 +90,16 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 		return fmt.Errorf("the data directory %s has served another cluster than the backup's, where its logs may have gone on: "+
 			"take a new backup, or leave out --store-lost", dir)
 	}
+	if !f.has(backupFile) { // Or else the last restore has not ended, and the directory has served no cluster since.
+		err := f.update(func(m *memory) {
+			if m.Cluster != "" {
+				m.Served = slices.Concat(m.ancestry(), []string{m.Cluster})
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
 	if err := renameio.WriteFile(f.path(backupFile), staged.Bytes(), 0o600); err != nil {
 		return err
 	}
@@ -103,9 +113,6 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 	}
 	return f.update(func(m *memory) {
 		m.Ticket, m.Members, m.Marks = newID(), members.State{}, nil
-		if m.Cluster != "" {
-			m.Served = slices.Concat(m.ancestry(), []string{m.Cluster})
-		}
 		ancestors := m.Served
 		if backup.Cluster != "" {
 			ancestors = slices.Concat(ancestors, backup.Ancestors, []string{backup.Cluster})

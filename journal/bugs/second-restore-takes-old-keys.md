@@ -1,0 +1,9 @@
+# With an own etcd, a second restore goes on from the keys that it was to replace
+
+Found by a tester of the tools, a loss. **Fixed.**
+
+- **How it showed.** A cluster had once been restored without a backup. Its etcd later went back, and the operator restored the nodes without deleting the keys, which only their logs had mentioned. They went on from the older state, and gave positions twice.
+- **Cause.** The store said that a restore from that backup, or from none, was done. That was the first. And `metadata restore` had erased the marks that showed the store to have gone back.
+- **Fix.** A restored node refuses an etcd that holds a cluster which it has left, and says to delete the keys. The documents say so too. A cluster counts as left only if the node's restore into it had ended, so a failed one can still be repeated.
+- **Tests.** `TestASecondRestoreDoesNotTakeTheKeysOfTheFirstForItsOwn`, in `test/e2e`.
+- **Cost.** A single node that is restored again, after it has served the restored cluster, cannot rejoin it. Replace its disk, or restore them all.

@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+)
+
+// restoreOnOwnEtcd stops the nodes and restores them without a backup. It deletes the keys of the store, if it is given that.
+func (c *cluster) restoreOnOwnEtcd(t *testing.T, store *etcdtest.Cluster) {
+	t.Helper()
+	c.Kill()
+	for _, p := range c.Nodes() {
+		command{t: t}.ok("metadata", "restore", "--name", p.Name, "--dir", p.Dir)
+	}
+	if store == nil {
+		return
+	}
+	own := must(etcd.NewClient(etcd.Metadata, nil, store.Endpoints(), nil))(t)
+	defer own.Close()
+	await(t, "the keys are deleted", func() bool {
+		_, err := own.Write(bounded(t), &pb.TxnRequest{Success: []*pb.RequestOp{etcd.DeletePrefix("switchyard/")}})
+		return err == nil
+	})
+}
+
+// The store says that a restore without a backup is done, which is true of the first. It may have gone back since, and the nodes no longer have their marks.
+func TestASecondRestoreDoesNotTakeTheKeysOfTheFirstForItsOwn(t *testing.T) {
+	t.Parallel()
+	store := etcdtest.Start(t, etcd.Metadata)
+	c := start(t, localcluster.Config{Nodes: 3, Metadata: store.Endpoints()})
+	log := c.createLog(t, "orders", nil, "order 0")
+	c.awaitAllHealthy(t)
+	c.restoreOnOwnEtcd(t, store)
+	c.restart(t, c.Nodes()...)
+	requireAppend(t, log, "order 1", 1)
+	c.awaitAllHealthy(t)
+
+	c.restoreOnOwnEtcd(t, nil)
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Start())
+		await(t, p.Name+" stops", func() bool { return !p.Running() })
+		require.Contains(t, string(must(os.ReadFile(p.Log))(t)), "delete etcd's keys under switchyard/")
+	}
+	c.restoreOnOwnEtcd(t, store)
+	c.restart(t, c.Nodes()...)
+	requireAppend(t, log, "order 2", 2)
+}
