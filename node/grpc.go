@@ -28,7 +28,8 @@ func (r *incarnation) serveGRPC() error {
 		leader = r.kv.Leader
 	}
 	r.server = grpcapi.New(grpcapi.Config{
-		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.dataDir.get().Cluster, Ancestors: r.dataDir.get().ancestry(),
+		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.dataDir.get().Cluster,
+		Ancestors:   func() []string { return r.dataDir.get().ancestry() },
 		Connections: r.connections,
 		Gate:        &r.gate, Ready: r.isReady,
 	})

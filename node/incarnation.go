@@ -97,7 +97,7 @@ func openIncarnation(ctx context.Context, config Config, dataDir *dataDir) (*inc
 func (r *incarnation) join() error {
 	for _, step := range []func() error{
 		r.awaitVolume, r.checkOldCluster, r.meet, r.dataDir.adoptSegments, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
-		r.finishRestore, r.register, r.rememberSecurity, r.attachHTTP,
+		r.finishRestore, r.shareAncestors, r.register, r.rememberSecurity, r.attachHTTP,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -225,7 +225,7 @@ func (r *incarnation) startEngine() error {
 				r.replica.Serve(e.Endpoint)
 				fast := quorum.New(e.Endpoint, e.Peers)
 				archives := archive.New(t.Loop, self.Cluster)
-				archives.Inherited, archives.Ancestors = e.Store.MayHaveInherited, self.Ancestors
+				archives.Inherited, archives.Ancestors = e.Store.MayHaveInherited, func() []string { return r.dataDir.get().Ancestors }
 				protocols := virtuallog.Protocols{
 					"quorum": fast, "striped": striped.New(t.Loop, "quorum", fast), "etcd": etcdLoglet, api.ArchiveProtocol: archives,
 				}

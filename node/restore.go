@@ -227,6 +227,47 @@ func (r *incarnation) finishRestore() error {
 	return os.RemoveAll(r.dataDir.path(backupFile))
 }
 
+// shareAncestors tells the other nodes of an operator's own store which clusters this one was restored from, and learns that of them. With the
+// embedded store they come with the charter. A node shares before it registers, so the others look again whenever the nodes change.
+func (r *incarnation) shareAncestors() error {
+	if len(r.dataDir.get().Metadata) == 0 {
+		return nil
+	}
+	share := func(t *loop.Task) error {
+		var (
+			self      = r.dataDir.get()
+			ancestors []string
+			backup    string
+		)
+		err := metastore.Persist(t, func() (err error) {
+			ancestors, backup, err = metastore.ShareAncestors(t, r.kv.KV, self.Ancestors)
+			return err
+		})
+		if err == nil && backup != "" && (backup != self.Backup || !slices.Equal(ancestors, self.Ancestors)) {
+			r.remember(t, func(m *memory) { m.Backup, m.Ancestors = backup, ancestors })
+		}
+		return err
+	}
+	return r.loop.Do(r.ctx, func(t *loop.Task) error {
+		var (
+			stale   bool
+			changed loop.Signal
+		)
+		r.engine.Store.OnNodes(func() { stale = true; changed.Broadcast() })
+		r.loop.Go(func(t *loop.Task) {
+			for {
+				for !stale {
+					changed.Wait(t)
+				}
+				if stale = false; r.engine.Store.Restoration().ID != 0 {
+					_ = share(t) // The next change brings another attempt.
+				}
+			}
+		})
+		return share(t)
+	})
+}
+
 // manifest returns what an incarnation's recorder starts from, and how it saves. Runs do not overlap.
 func (f *dataDir) manifest() (recovery.File, error) {
 	found, err := os.ReadFile(f.path(manifestFile))

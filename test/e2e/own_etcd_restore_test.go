@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -51,4 +54,33 @@ func TestASecondRestoreDoesNotTakeTheKeysOfTheFirstForItsOwn(t *testing.T) {
 	c.restoreOnOwnEtcd(t, store)
 	c.restart(t, c.Nodes()...)
 	requireAppend(t, log, "order 2", 2)
+}
+
+// A database starts from the snapshots of a cluster that the tail check names as an ancestor.
+func TestANewDiskLearnsFromWhichClusterAnOwnEtcdWasRestored(t *testing.T) {
+	t.Parallel()
+	store := etcdtest.Start(t, etcd.Metadata)
+	c := start(t, localcluster.Config{Nodes: 3, Metadata: store.Endpoints()})
+	c.createLog(t, "orders", nil, "order 0")
+	c.awaitAllHealthy(t)
+	n1 := c.Node("n1")
+	tail := func() *api.TailResponse {
+		conn := must(grpc.NewClient(n1.Endpoint, grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+		defer conn.Close()
+		var answer *api.TailResponse
+		await(t, "n1 answers a tail check", func() bool {
+			answer, _ = api.NewLogClient(conn).Tail(bounded(t), &api.TailRequest{Log: "orders"})
+			return answer != nil
+		})
+		return answer
+	}
+	old := tail().ClusterId
+	c.restoreOnOwnEtcd(t, store)
+	c.restart(t, c.Nodes()...)
+	c.awaitAllHealthy(t)
+
+	n1.Kill()
+	require.NoError(t, n1.Wipe())
+	c.restart(t, n1)
+	require.Equal(t, []string{old}, tail().AncestorIds)
 }

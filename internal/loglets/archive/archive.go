@@ -46,8 +46,8 @@ const (
 type Store struct {
 	// Inherited, if set, reports whether a log may have used some archive before this cluster was restored.
 	Inherited func(log uint64, isArchive func(location string) bool) bool
-	// Ancestors are the clusters that this one was restored from.
-	Ancestors []string
+	// Ancestors, if it is set, names the clusters that this one was restored from. It is called away from the loop.
+	Ancestors func() []string
 
 	loop    *loop.Loop
 	cluster string

@@ -94,7 +94,7 @@ func (s *Store) Foreign(t *loop.Task, site loglet.Placement) (bool, error) {
 	return loop.Block(t, readTimeout, func(ctx context.Context) (bool, error) {
 		for _, name := range ownerNames(site) {
 			if owner, err := readOwner(ctx, blobs, name); err != nil || owner != "" {
-				return owner != "" && owner != s.cluster && !slices.Contains(s.Ancestors, owner), err
+				return owner != "" && owner != s.cluster && (s.Ancestors == nil || !slices.Contains(s.Ancestors(), owner)), err
 			}
 		}
 		return false, nil

@@ -47,7 +47,7 @@ func TestNoDeletionOfTheOldOwnerLandsAfterATakeover(t *testing.T) {
 
 func TestALogsPartOfAnArchiveIsForeignUnlessThisClusterOrAnAncestorOwnsIt(t *testing.T) {
 	restored := startNodeOf(t, "restored")
-	restored.Store.(*archive.Store).Ancestors = []string{"old"}
+	restored.Store.(*archive.Store).Ancestors = func() []string { return []string{"old"} }
 	for owner, want := range map[string]bool{"": false, "restored": false, "old": false, "rehearsal": true} {
 		site := chain.Archived{Log: 7}.At(1, "file://"+t.TempDir())
 		if n := startNodeOf(t, owner); owner != "" {

@@ -32,7 +32,7 @@ func (s *Server) BackupMetadata(req *api.BackupMetadataRequest, stream api.Admin
 	if err != nil {
 		return err
 	}
-	backup.Cluster, backup.Ancestors = s.Cluster, s.Ancestors
+	backup.Cluster, backup.Ancestors = s.Cluster, s.Ancestors()
 	var file bytes.Buffer
 	if err := backup.Write(&file); err != nil {
 		return public(err)

@@ -35,7 +35,7 @@ type Config struct {
 	Keyring *auth.Keyring
 	Cluster string
 	// Ancestors are as in a [metastore.Backup].
-	Ancestors []string
+	Ancestors func() []string
 	// Connections are the clients'.
 	Connections *overload.Connections
 	// Gate is the one that calls have passed.
