@@ -267,7 +267,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A `db-read` token's watches take an empty replica to 2 GB](bugs/watches-fill-replica.md) | SEC12, a crash | Fixed |
 | [A web page can use a database that has no certificates](bugs/web-page-uses-database.md) | SEC13, access | Fixed |
 | [A node that is cut off from the metadata store accepts a revoked access token](bugs/revoked-token-at-cut-off-node.md) | A4.1, access | **Partly fixed** |
-| [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | **Partly fixed** |
+| [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | Fixed |
 | [A log on `etcd` fills the disks to the last byte, and no trim revives the cluster](bugs/etcd-fills-disks.md) | CORE2 and STOR2, a hang | Fixed |
 | [One node with a slow uplink can stop a log on `etcd` for as long as that lasts](bugs/slow-uplink-stops-log.md) | Found later, an outage | Fixed |
 | [A Raft leader whose uplink is slow keeps the lead, and stops every log on `etcd`](bugs/slow-uplink-keeps-raft-lead.md) | Found by a tester, an outage | Fixed |

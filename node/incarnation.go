@@ -241,6 +241,7 @@ func (r *incarnation) startEngine() error {
 		if r.identity != nil {
 			r.loop.Go(r.watchExpiries)
 			r.loop.Go(r.refuseRetired)
+			r.engine.AddProblems(engine.Cause, r.rejoinedProblems)
 		}
 		return r.startWitness(t, store)
 	})

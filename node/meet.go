@@ -37,6 +37,8 @@ type nodeInfo struct {
 	Ticket  uint64 `json:"ticket"`
 	Process uint64 `json:"process"`
 	Address string `json:"address"`
+	// Retired names the nodes whose certificates it refuses.
+	Retired []string `json:"retired,omitempty"`
 	// The rest is empty until the node has a cluster.
 	charter
 	Size        int               `json:"size,omitempty"`
@@ -51,7 +53,7 @@ type nodeInfo struct {
 func (r *incarnation) serveNodeInfo(w http.ResponseWriter, _ *http.Request) {
 	self := r.dataDir.get()
 	w.Header().Set("Content-Type", "application/json")
-	c := nodeInfo{self.Node, self.Ticket, r.dataDir.process, r.config.Advertise, self.charter, self.Members.Size, self.Members.Memberships, nil, false, false}
+	c := nodeInfo{self.Node, self.Ticket, r.dataDir.process, r.config.Advertise, self.Retired, self.charter, self.Members.Size, self.Members.Memberships, nil, false, false}
 	c.Waiting, c.Lacking = r.dataDir.waiting.Load(), r.dataDir.wholeAs.Load() != self.Disk
 	if moved := r.book.shared.Load(); moved != nil {
 		c.Moved = *moved
@@ -112,6 +114,9 @@ func (r *incarnation) meet() error {
 	if err != nil {
 		return err
 	}
+	if r.identity != nil {
+		r.identity.SetRetired(r.withRetired(r.dataDir.get().Retired, r.askWhoHasRetired()))
+	}
 	if address := r.dataDir.get().Nodes[c.Name]; address != "" && address != c.Advertise {
 		// The old address may lead to this very process.
 		if other, err := r.fetchNodeInfo(r.ctx, address); err == nil && other.Node == c.Name && other.Process != r.dataDir.process {
@@ -134,7 +139,7 @@ func (r *incarnation) findCluster() error {
 		if i := slices.IndexFunc(nodeInfos, r.suits); i >= 0 {
 			return r.adopt(nodeInfos[i])
 		}
-		var silent, ancestors []string
+		var silent, ancestors, retired []string
 		tickets := map[string]uint64{}
 		for i, nodeInfo := range nodeInfos {
 			if errs[i] != nil {
@@ -143,11 +148,12 @@ func (r *incarnation) findCluster() error {
 				errs[i] = fmt.Errorf("%s and this node were not restored alike: give both the same backup, or none, and the same flags", nodeInfo.Node)
 			} else {
 				tickets[nodeInfo.Node], ancestors = nodeInfo.Ticket, append(ancestors, nodeInfo.Ancestors...)
+				retired = append(retired, nodeInfo.Retired...)
 			}
 		}
 		if _, initialMember := c.InitialMembers[c.Name]; initialMember && len(tickets) == len(c.InitialMembers) {
 			founded := found(c.InitialMembers, tickets, backup)
-			founded.Ancestors = slices.Compact(slices.Sorted(slices.Values(ancestors)))
+			founded.Ancestors, founded.Retired = slices.Compact(slices.Sorted(slices.Values(ancestors))), retired
 			return r.adopt(founded)
 		}
 		if time.Since(complained) > complainEvery {
@@ -206,7 +212,7 @@ func found(initialMembers map[string]string, tickets map[string]uint64, backup s
 // found it may start one of the first members.
 func (r *incarnation) adopt(c nodeInfo) error {
 	return r.dataDir.update(func(m *memory) {
-		m.charter = c.charter
+		m.charter, m.Retired = c.charter, r.withRetired(m.Retired, c.Retired) // A restored store may know of no retirement.
 		m.Members = members.State{Size: c.Size, Memberships: c.Memberships, Founding: c.Tickets[m.Node] == m.Ticket}
 	})
 }
@@ -245,6 +251,8 @@ func (r *incarnation) readCharter() error {
 		for _, n := range nodes {
 			if n.State != metastore.Retired {
 				m.Nodes[n.Name] = n.Address
+			} else if r.identity != nil {
+				m.Retired = r.withRetired(m.Retired, []string{n.Name})
 			}
 		}
 	})

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -70,6 +72,36 @@ func (r *incarnation) rememberSecurity() error {
 // retirementGrace lets a node that still runs hear that it has retired, and tell whoever asked for that through it.
 const retirementGrace = 5 * time.Second
 
+// withRetired joins two lists of retired nodes, without this one.
+func (r *incarnation) withRetired(some, more []string) []string {
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(some, more))))
+	return slices.DeleteFunc(all, func(name string) bool { return name == r.config.Name })
+}
+
+// askWhoHasRetired is for a node that may have been away, before it opens its ports. It waits for two answers.
+// One of those may be the retired one, so their word is not saved, and holds only until the store answers.
+func (r *incarnation) askWhoHasRetired() (retired []string) {
+	self := r.dataDir.get()
+	ctx, cancel := context.WithCancel(r.ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+	others := slices.DeleteFunc(slices.Collect(maps.Keys(self.Nodes)), func(name string) bool { return name == self.Node })
+	answers := make(chan nodeInfo, len(others))
+	for _, name := range others {
+		asking.Go(func() {
+			answer, _ := r.fetchNodeInfo(ctx, self.Nodes[name])
+			answers <- answer
+		})
+	}
+	for asked, heard := 0, 0; asked < len(others) && heard < 2; asked++ {
+		if answer := <-answers; answer.Cluster == self.Cluster {
+			retired, heard = append(retired, answer.Retired...), heard+1
+		}
+	}
+	return retired
+}
+
 // refuseRetired withdraws the certificates of the other nodes that retire.
 func (r *incarnation) refuseRetired(t *loop.Task) {
 	var changed loop.Signal
@@ -77,14 +109,14 @@ func (r *incarnation) refuseRetired(t *loop.Task) {
 	store.OnNodes(changed.Broadcast)
 	store.AwaitLoaded(t)
 	for first := true; ; first = false {
-		// After a restore, the store may not know of a retirement. Only a node that has joined it undoes one, and not a backup's record.
-		refused := r.dataDir.get().Retired
-		retired := slices.DeleteFunc(slices.Concat(refused, store.Retired()), func(name string) bool {
+		// After a restore, the store may not know of a retirement. Only an operator undoes one, by making the node an initial member.
+		self := r.dataDir.get()
+		refused := self.Retired
+		retired := slices.DeleteFunc(r.withRetired(refused, store.Retired()), func(name string) bool {
 			n, _ := store.Node(name)
-			return n.Swept != 0 && n.State != metastore.Retired || name == r.config.Name
+			return n.Swept != 0 && n.State != metastore.Retired && self.Tickets[name] != 0
 		})
-		slices.Sort(retired)
-		if retired = slices.Compact(retired); slices.Equal(retired, refused) {
+		if !first && slices.Equal(retired, refused) {
 			changed.Wait(t)
 			continue
 		}
@@ -98,6 +130,16 @@ func (r *incarnation) refuseRetired(t *loop.Task) {
 		r.identity.SetRetired(retired)
 		r.remember(t, func(m *memory) { m.Retired = retired })
 	}
+}
+
+// rejoinedProblems names the retired nodes that have joined a restored cluster, through initial members that knew nothing of that.
+func (r *incarnation) rejoinedProblems() (problems []string) {
+	for _, name := range r.dataDir.get().Retired {
+		if n, _ := r.engine.Store.Node(name); n.Swept != 0 && n.State == metastore.Serving {
+			problems = append(problems, fmt.Sprintf("%s had retired before the restore, so %s refuses its certificate, but others do not: run 'switchyard node retire %[1]s'", name, r.config.Name))
+		}
+	}
+	return problems
 }
 
 // guardClients returns what guards the clients' port: the handshake, and the options for each transport.

@@ -1,6 +1,6 @@
 # A retired machine's key still opens every port
 
-A4.7, access. **Partly fixed.** The key can still join a restore through a new disk.
+A4.7, access. **Fixed.**
 
 - **How it showed.** It was a known limit: a node's certificate stayed good until it expired, so the key on a machine that had left could write to the
   metadata store and make access tokens.
@@ -16,6 +16,7 @@ A4.7, access. **Partly fixed.** The key can still join a restore through a new d
 - **Attack.** A tester of the tools restored a backup from before a retirement. The nodes took its record for the store's word that the node serves, and let the key in for 5 s, in which it made an access token.
   Now only a node that has joined the store is taken off the list. A node on a new disk also waited the 5 s, however old the retirement. It now waits only for one that happens while it runs.
   `TestARetiredMachinesKeyOpensNothingAtANewDiskOrAfterARestore`, in `test/e2e`.
-- **What is left.** A tester of the fixes restored a backup from before a retirement, with one new disk, while the retired machine ran. It joined through that disk before the manifests had told the store, and the others then took it off their lists.
-  To let a remembered retirement win over a join would come too late, since a moment is enough to make an access token. Left to try: a restored node gets the others' lists with the cluster's charter, before it opens a port.
-  `TestARetiredMachineDoesNotJoinARestoreThroughANewDisk`, in `test/e2e`, is marked as failing sometimes.
+- **Attack.** A tester of the fixes restored a backup from before a retirement, with one new disk, while the retired machine ran. It joined through that disk before the manifests had told the store, and the others then took it off their lists.
+  Now the initial members pool their lists as they found the cluster, and every other node gets that with the charter, before it opens a port. `TestARetiredMachineDoesNotJoinARestoreThroughANewDisk`, in `test/e2e`.
+  If no initial member's disk knows of the retirement, nothing that is running can. A node that does know then keeps refusing the name, unless that is an initial member, and `status` says to retire it again.
+- **The same kind.** A node that was down during a retirement took the key until its store answered. It now asks two others as it starts, which costs up to a second if they are silent. `TestANodeThatMissedARetirementRefusesTheKeyBeforeTheStoreAnswers`.

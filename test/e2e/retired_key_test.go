@@ -16,7 +16,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 )
@@ -99,12 +98,9 @@ func TestARetiredMachinesKeyOpensNothingAtANewDiskOrAfterARestore(t *testing.T) 
 	}
 }
 
-// n4 joins through n3, whose disk is new, before the others' manifests have told the restored store of its retirement.
+// n4 would join through n3, whose disk is new, before the others' manifests have told the restored store of its retirement.
 func TestARetiredMachineDoesNotJoinARestoreThroughANewDisk(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "retired-key") {
-		return
-	}
 	c := startSecure(t, localcluster.Config{Nodes: 4})
 	c.createLog(t, "orders", nil)
 	run, n1, n4, backup := c.command(t), c.Node("n1"), c.Node("n4"), filepath.Join(t.TempDir(), "backup")
@@ -119,7 +115,12 @@ func TestARetiredMachineDoesNotJoinARestoreThroughANewDisk(t *testing.T) {
 	require.NoError(t, errors.Join(os.RemoveAll(c.Node("n3").Dir), os.RemoveAll(n4.Dir)))
 	c.prepareRestore(t, c.Nodes(), backup)
 	require.NoError(t, n4.Start())
-	c.restart(t, c.Nodes()[:3]...)
+	for _, p := range c.Nodes()[:3] {
+		require.NoError(t, p.Start())
+	}
+	for _, p := range c.Nodes()[:3] { // n4 never is.
+		require.NoError(t, p.WaitReady(bounded(t)))
+	}
 	leaked := must(certs.Load(n4.Certs, nil))(t).Config()
 	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
 		conn := dialTLS(t, n1.Endpoint, leaked)
@@ -127,4 +128,31 @@ func TestARetiredMachineDoesNotJoinARestoreThroughANewDisk(t *testing.T) {
 		conn.Close()
 		require.Error(t, err, "n1 takes the retired key again")
 	}
+}
+
+func TestANodeThatMissedARetirementRefusesTheKeyBeforeTheStoreAnswers(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{Nodes: 5})
+	await(t, "the cluster is healthy", func() bool {
+		status, err := c.client.Status(bounded(t))
+		return err == nil && status.Healthy
+	})
+	n1, away, n5 := c.Node("n1"), c.Node("n4"), c.Node("n5")
+	away.Kill()
+	c.command(t).ok("node", "retire", "n5", "--as-node", n1.Certs)
+	await(t, "n1 remembers the retirement", func() bool {
+		return bytes.Contains(must(os.ReadFile(filepath.Join(n1.Dir, "node.json")))(t), []byte(`"retired"`))
+	})
+	for _, name := range []string{"n2", "n3", "n5"} {
+		c.Node(name).Kill()
+	}
+	require.NoError(t, away.Start())
+	opens := func(key *localcluster.Process) bool {
+		conn := dialTLS(t, away.Endpoint, must(certs.Load(key.Certs, nil))(t).Config())
+		defer conn.Close()
+		_, err := api.NewAdminClient(conn).Status(bounded(t), &api.StatusRequest{})
+		return err == nil
+	}
+	await(t, "it takes the key of a node that serves", func() bool { return opens(n1) })
+	require.False(t, opens(n5))
 }
