@@ -646,6 +646,28 @@ func TestAMirrorAnswersForAnArchiveThatIsDown(t *testing.T) {
 	})
 }
 
+// The mirror was added later, so the log may have segments without it too.
+func TestASegmentKeepsItsMirror(t *testing.T) {
+	for _, kind := range []string{"that is down", "that is not mounted", "if the archive is spelled in another way"} {
+		t.Run(kind, func(t *testing.T) {
+			tell(t, func(s *scenario) {
+				log := &s.manifest.Logs[0]
+				log.Archives = append(log.Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: here, Mirror: there})
+				first := s.write(chain.Description{}, 6)
+				s.write(first.next(6), 1)
+				if id := first.description.Segment.ID; kind == "that is down" {
+					s.archive.down = there
+				} else if kind != "that is not mounted" {
+					s.urls = []string{here + "/"}
+					s.archive.shelves[id] = append(s.archive.shelves[id], &shelf{location: here + "/", batches: first.batches}, &shelf{location: there, batches: first.batches})
+				}
+				s.restore()
+				require.Equal(t, log.Archives[1], chain.DestinationOf(s.expect("0-6 6-7", "").Segment(0).Placement))
+			})
+		})
+	}
+}
+
 func TestAnotherClustersLogInTheSameArchiveIsLeftAlone(t *testing.T) {
 	tell(t, func(s *scenario) {
 		s.write(chain.Description{}, 3)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -25,11 +26,13 @@ type walk struct {
 	reopening bool
 	// segments are those so far, last first.
 	segments []*chain.Segment
+	// showing has the answers of [walk.shows].
+	showing map[string]bool
 }
 
 // walkLog walks one log's chain.
 func (r *Rebuilder) walkLog(t *loop.Task, e *evidence, l *logEvidence, reopening bool) *walk {
-	w := &walk{Rebuilder: r, logEvidence: l, e: e, t: t, reopening: reopening}
+	w := &walk{Rebuilder: r, logEvidence: l, e: e, t: t, reopening: reopening, showing: map[string]bool{}}
 	last := w.findLast()
 	w.makeHead(last)
 	if !w.endInRemnant(last) {
@@ -360,18 +363,19 @@ func (w *walk) locate(s *chain.Segment, length loglet.Offset) assembly {
 	if !ok {
 		return assembly{stored: new(stored)}
 	}
+	was := s.Placement
 	if a.tail(1) >= length || length == endless || s.Unplaced() || !w.awaited(s.Placement) || a.resembles(s.Placement) {
 		s.Placement, s.Whole = w.e.place(a, length, w.head.Layout.Replicas, w.NewID, s.Placement, original)
 	}
 	if a.stored != nil && s.Placement.ID == a.stored.ID {
-		w.findMirror(s, found)
+		w.findMirror(s, found, was)
 	}
 	return a
 }
 
 // findMirror gives an archived segment its second location again: the one at which it was also found,
 // or else the one that the log's archive has. Repair then writes the copy that is missing there.
-func (w *walk) findMirror(s *chain.Segment, found *traces) {
+func (w *walk) findMirror(s *chain.Segment, found *traces, was loglet.Placement) {
 	p := s.Placement
 	if p.Protocol != api.ArchiveProtocol || p.Location == "" {
 		return
@@ -379,21 +383,43 @@ func (w *walk) findMirror(s *chain.Segment, found *traces) {
 	mirrored := func(location, mirror string) loglet.Placement {
 		return chain.Archived{Log: chain.ArchivedOf(p).Log, Mirror: mirror}.At(p.ID, location)
 	}
-	var locations []string
+	var locations []string // An operator may have spelled one in another way.
 	for _, other := range found.stored {
-		if other.ID == p.ID {
+		if other.ID == p.ID && !slices.ContainsFunc(locations, at(other.Location)) {
 			locations = append(locations, other.Location)
 		}
 	}
-	pair := slices.IndexFunc(w.archives, func(d chain.Destination) bool {
-		return d.Mirror != "" && !slices.ContainsFunc(locations, func(l string) bool { return l != d.Location && l != d.Mirror })
-	})
-	switch alone := slices.Contains(w.archives, chain.Destination{Protocol: p.Protocol, Location: p.Location}); {
-	case pair >= 0 && (len(locations) > 1 || !alone):
+	fits := func(d chain.Destination) bool {
+		return d.Mirror != "" && !slices.ContainsFunc(locations, func(l string) bool { return !at(d.Location)(l) && !at(d.Mirror)(l) })
+	}
+	pair := slices.IndexFunc(w.archives, func(d chain.Destination) bool { return fits(d) && was.ID == p.ID && d == chain.DestinationOf(was) })
+	alone := pair < 0 && slices.ContainsFunc(w.archives, func(d chain.Destination) bool { return d.Mirror == "" && at(d.Location)(p.Location) })
+	if pair < 0 {
+		pair = slices.IndexFunc(w.archives, fits)
+	}
+	switch {
+	case pair >= 0 && (len(locations) > 1 || !alone || !w.shows(w.archives[pair].Location) || !w.shows(w.archives[pair].Mirror)):
 		s.Placement, s.Whole = mirrored(w.archives[pair].Location, w.archives[pair].Mirror), s.Whole && len(locations) > 1
 	case len(locations) > 1:
 		s.Placement = mirrored(locations[0], locations[1])
 	}
+}
+
+// at returns a test for the spellings of a location.
+func at(location string) func(string) bool {
+	return func(other string) bool { return other == location || blob.Same(other, location) }
+}
+
+// shows reports whether a location has been listed in full, and has something of the log. A directory looks empty until it is mounted.
+func (w *walk) shows(location string) bool {
+	shows, asked := w.showing[location]
+	if !asked {
+		shows = w.e.listed[chain.Destination{Protocol: api.ArchiveProtocol, Location: location}] && slices.ContainsFunc(w.described, func(s *traces) bool {
+			return slices.ContainsFunc(s.stored, func(p stored) bool { return p.Location == location })
+		})
+		w.showing[location] = shows
+	}
+	return shows
 }
 
 // awaited reports whether some part of a placement is with a node or at a place that has not answered.
