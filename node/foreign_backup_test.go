@@ -23,6 +23,22 @@ func TestABackupOfAnAncestorIsNotForeignThoughAllItsLogsAreGone(t *testing.T) {
 	require.False(t, f.foreignTo(&metastore.Backup{Cluster: "before", Logs: logs}))
 }
 
+func TestANodeDoesNotFallBackIntoAClusterThatBeganAsTheSameBackup(t *testing.T) {
+	dir, backup := t.TempDir(), backupID(metastore.NoBackup())
+	f, err := openDataDir(dir, "n1", "")
+	require.NoError(t, err)
+	require.NoError(t, f.update(func(m *memory) { m.Cluster, m.Backup = "left", backup }))
+	f.close()
+	require.NoError(t, Restore("n1", dir, RestoreOptions{}))
+	f, err = openDataDir(dir, "n1", "")
+	require.NoError(t, err)
+	defer f.close()
+
+	r := &incarnation{dataDir: f}
+	require.False(t, r.suits(nodeInfo{charter: charter{Cluster: "left", Backup: backup}}))
+	require.True(t, r.suits(nodeInfo{charter: charter{Cluster: "next", Backup: backup}}))
+}
+
 func TestARestoreThatIsRepeatedForgetsTheFirstBackup(t *testing.T) {
 	dir := t.TempDir()
 	for _, cluster := range []string{"wrong", "right"} {

@@ -146,6 +146,8 @@ func (r *incarnation) findCluster() error {
 				silent = append(silent, seeds[i])
 			} else if nodeInfo.Backup != backup {
 				errs[i] = fmt.Errorf("%s and this node were not restored alike: give both the same backup, or none, and the same flags", nodeInfo.Node)
+			} else if nodeInfo.Cluster != "" {
+				errs[i] = fmt.Errorf("%s is still of the cluster that this node has left: restore it too, or if only this node was restored again, empty its data directory", nodeInfo.Node)
 			} else {
 				tickets[nodeInfo.Node], ancestors = nodeInfo.Ticket, append(ancestors, nodeInfo.Ancestors...)
 				retired = append(retired, nodeInfo.Retired...)
@@ -170,8 +172,8 @@ func (r *incarnation) findCluster() error {
 // suits reports whether the info names a cluster that this node may join. One that has
 // been restored must not fall back into the cluster that it has left.
 func (r *incarnation) suits(c nodeInfo) bool {
-	backup := r.dataDir.get().Backup
-	return c.Cluster != "" && (backup == "" || backup == c.Backup)
+	self := r.dataDir.get()
+	return c.Cluster != "" && (self.Backup == "" || self.Backup == c.Backup && !slices.Contains(self.Ancestors, c.Cluster))
 }
 
 // gatherNodeInfos asks all the addresses at once, and stops at the first answer that suits.
