@@ -298,6 +298,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Under an overload of the `etcd` protocol a node passes its `--memory`](bugs/etcd-overload-memory.md) | A3.2, a crash | Fixed |
 | [A failed read of etcd's mapped database ends the whole node](bugs/mapped-file-read-fails.md) | A3.1, a crash | **Open** |
 | [One flipped bit in a page of an embedded etcd's database ends the whole node at every start](bugs/damaged-page-crashes-node.md) | Found by a tester, a crash | Fixed |
+| [One flipped bit in an etcd member's list of members stops a sound member on another node](bugs/member-list-bit-rot.md) | Found from a tester's lead, an outage | Fixed |
 | [After a plain kill on a busy machine, a sound member panics as it starts, and may be thrown away](bugs/member-panics-at-restart.md) | Found by a tester, an outage | Fixed |
 | [A successor whose driver died keeps its nodes from retiring](bugs/orphaned-successor-blocks-retire.md) | CORE14, a hang | Fixed |
 | [In a ring of cuts, a read that needs the tail waits for up to 18 s](bugs/ring-reads-wait.md) | REC4, an outage | Fixed |

@@ -65,4 +65,3 @@ These were seen once or only read, and none has been shown to be a bug.
 - **Slow links.** When every link is slow, Raft's leaders may keep resigning: one run at 20 Mbit/s did worse than 0.1.0, and two on faster links better. With two slow nodes of five, a log on `etcd` stalled for 11 to 13 s in two turns of four.
   A node with a slow downlink may lead the takeover from a dead sequencer and hold the others up: with a kill every 6.5 s, nobody was served for 17 s.
 - **The database.** A recipe's lock that was void may take effect when it is replayed behind a gap.
-- **Damage.** Nothing checks the bits of an etcd member's own list of members, or of its saved Raft configuration.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
 // CutOff drops all Raft messages to and from the member, until mend is called.
@@ -37,15 +38,29 @@ func (m *Member) MoveLeader(ctx context.Context, to string) error {
 	return fmt.Errorf("etcd has no voting member named %q", to)
 }
 
-// WedgeDatabase does what a failed commit of the database does: its lock is never released, and a
-// request waits for that. It first lets a cluster of two running members finish starting.
-func (m *Member) WedgeDatabase() {
+// AwaitAttributes lets a cluster of two running members finish starting.
+func (m *Member) AwaitAttributes() {
 	for published := 0; published < 2 || m.server.ClusterVersion() == nil; time.Sleep(retryPause) {
 		published = 0
 		for _, member := range m.server.Cluster().Members() {
 			published += len(member.ClientURLs)
 		}
 	}
+}
+
+// ForgetAMember takes one from the database behind etcd's back.
+func (m *Member) ForgetAMember() {
+	key := schema.BackendMemberKey(m.server.Cluster().Members()[0].ID)
+	tx := m.server.Backend().BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	tx.UnsafeDelete(schema.Members, key)
+}
+
+// WedgeDatabase does what a failed commit of the database does: its lock is never released, and a
+// request waits for that. It first lets a cluster of two running members finish starting.
+func (m *Member) WedgeDatabase() {
+	m.AwaitAttributes()
 	m.server.Backend().BatchTx().LockOutsideApply()
 	m.users.Add(1)
 	m.wedge(errors.New("failed to commit tx"))
@@ -88,3 +103,5 @@ func (m *Member) Flush() { m.server.Backend().ForceCommit() }
 func (m *Member) KeptBytes() int { return m.backlog.bytes(0, math.MaxUint64) }
 
 var CheckPages = checkPages
+
+const Silence = silence

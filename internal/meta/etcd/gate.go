@@ -47,6 +47,8 @@ type gate struct {
 
 	// replaying is positive while etcd may drop entries from memory before Raft knows that they are applied. Raft panics if it stands then.
 	replaying atomic.Int32
+	// rosterChanged is the index of the last entry that etcd has been given and that [mayChangeRoster].
+	rosterChanged atomic.Uint64
 
 	mu       sync.Mutex
 	position Position
@@ -99,6 +101,11 @@ func (g *gate) note(ready raft.Ready) {
 	if !g.replays && uint64(len(ready.CommittedEntries)) >= tunings[Data].logEntries { // No profile keeps fewer.
 		g.replays = true
 		g.replaying.Add(1)
+	}
+	for _, entry := range ready.CommittedEntries {
+		if mayChangeRoster(entry) {
+			g.rosterChanged.Store(entry.GetIndex())
+		}
 	}
 	g.tenure.note(ready)
 	g.position.Term = max(g.position.Term, ready.HardState.GetTerm())

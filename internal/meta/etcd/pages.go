@@ -34,9 +34,10 @@ type pageWalk struct {
 	file     *os.File
 	pageSize int64
 	used     []bool
+	roster   roster
 }
 
-// checkPages fails if a database's pages do not make up its trees. bbolt itself reports a file that has no valid beginning.
+// checkPages fails if a database's pages do not make up its trees, or its [roster] is damaged. bbolt itself reports a file that has no valid beginning.
 func checkPages(path string) error {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -64,7 +65,9 @@ func checkPages(path string) error {
 		err = errors.New("the file has been cut short")
 	} else {
 		w.used = make([]bool, pages)
-		err = w.tree(native.Uint64(meta[16:]), nil, nil, nil)
+		if err = w.tree(native.Uint64(meta[16:]), nil, nil, nil); err == nil {
+			err = w.roster.check()
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("its database is damaged: %w", err)
@@ -143,6 +146,12 @@ func (w *pageWalk) elements(page span, bucket, low, high []byte) error {
 			if err := w.bucket(key, value); err != nil {
 				return err
 			}
+		} else if kind == leafPage && (inRoster(bucket) || bytes.Equal(bucket, schema.Meta.Name())) {
+			contents, err := page.read(next-valueLength, valueLength)
+			if err != nil {
+				return err
+			}
+			w.roster.add(bucket, key, contents)
 		}
 	}
 	for i, limits := 0, append(keys, high); kind == branchPage && i < len(keys); i++ {

@@ -28,7 +28,6 @@ const (
 func checkRevisions(server *etcdserver.EtcdServer, m *Member) error {
 	checked := checkedStore{server.KV(), m}
 	*privateField(server, "kv").Addr().Interface().(*mvcc.WatchableKV) = checked
-	defer keepAppliedTwice(server)
 	return checked.restore(server.Backend(), true)
 }
 

@@ -72,6 +72,7 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 	m.backlog = newBacklog(server, m.config)
 	g.deaf = m.backlog.overfull
 	*node = g
+	checkCommits(server, &rosterKeeper{member: m, gate: g})
 	server.Start()
 	return server, g, nil
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
@@ -108,21 +109,26 @@ func (b checkedBackend) checkTally(store mvcc.KV, starting bool) error {
 	return nil
 }
 
-// keepAppliedTwice is for a server that has not started.
-func keepAppliedTwice(server *etcdserver.EtcdServer) {
+// checkCommits has each commit store the last entry twice, and the roster's checksum. It is for a server that has not started.
+func checkCommits(server *etcdserver.EtcdServer, roster *rosterKeeper) {
 	tx := server.Backend().BatchTx()
 	tx.LockOutsideApply()
 	defer tx.Unlock()
 	indexer := privateField(server, "beHooks", "indexer").Addr().Interface().(*cindex.ConsistentIndexer)
-	*indexer = twiceIndexer{*indexer}
+	*indexer = checkedIndexer{*indexer, roster}
 }
 
-type twiceIndexer struct{ cindex.ConsistentIndexer }
+type checkedIndexer struct {
+	cindex.ConsistentIndexer
+	roster *rosterKeeper
+}
 
 // UnsafeSave is called before each commit.
-func (i twiceIndexer) UnsafeSave(tx backend.UnsafeReadWriter) {
+func (i checkedIndexer) UnsafeSave(tx backend.UnsafeReadWriter) {
+	sum := i.roster.next(tx)
 	i.ConsistentIndexer.UnsafeSave(tx)
 	if applied := metaValue(tx, schema.MetaConsistentIndexKeyName); len(applied) > 0 {
 		tx.UnsafePut(schema.Meta, appliedKey, applied)
+		tx.UnsafePut(schema.Meta, rosterKey, slices.Concat(applied, sum))
 	}
 }
