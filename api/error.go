@@ -29,6 +29,8 @@ const (
 	SmallRequestBytes = 4 << 10
 	// MaxUnanswered is how many of a writer's latest answers a log keeps.
 	MaxUnanswered = 4096
+	// RandomWriter begins the name of a writer that always gives an epoch, and of which a log therefore keeps no fingerprint.
+	RandomWriter = "random/"
 	// MaxDedupBytes is the size of a log's deduplication table, unless its policy asks for less.
 	MaxDedupBytes = 64 << 20
 )

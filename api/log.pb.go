@@ -166,7 +166,9 @@ func (Error_Code) EnumDescriptor() ([]byte, []int) {
 // writer and a sequence number.
 type Writer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Up to 256 bytes, and never shared by two writers of one log.
+	// Up to 256 bytes, and never shared by two writers of one log. A name that begins
+	// with "random/" must come with an epoch. Unless it replays, it leaves nothing
+	// behind when it is forgotten, and so does not count towards the million below.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The epoch from a tail check that ended before the writer first sent any batch
 	// that it may still send again, in this process or any other. A writer that the
@@ -178,7 +180,8 @@ type Writer struct {
 	// rather than reach a later log of the same name.
 	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// The writer may restart and send settled batches again, so the log keeps their
-	// answers too while it has room. A writer without an epoch is always taken to.
+	// answers too while it has room. Any whose name does not begin with "random/" is
+	// always taken to.
 	Replays       bool `protobuf:"varint,4,opt,name=replays,proto3" json:"replays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

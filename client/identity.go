@@ -33,7 +33,7 @@ func (w *Writer) ensureEpoch() error {
 	}
 	var used uint64
 	if !w.named {
-		identity.Name = rand.Text()
+		identity.Name = api.RandomWriter + rand.Text()
 	} else if used, err = w.nextSequence(identity); err != nil {
 		return err
 	}

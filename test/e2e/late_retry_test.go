@@ -74,6 +74,27 @@ func TestALateRetryWithAnIdempotencyKeyDoesNotLandAgain(t *testing.T) {
 	require.Contains(t, postWithKey(t, c.Node("n1"), "order-18", "fresh"), `"position"`)
 }
 
+func TestALateRetryThatLeavesOutItsEpochDoesNotLandAgain(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	log := c.createLogOfShortMemory(t, &api.Layout{})
+	bare := api.NewLogClient(dialBare(t, c.Node("n1")))
+	epoch := must(bare.Tail(bounded(t), &api.TailRequest{Log: "orders"}))(t).Epoch
+	send := func(name string, epoch *uint64) error {
+		_, err := bare.Append(bounded(t), &api.AppendRequest{Log: "orders", Writer: &api.Writer{Name: name, Epoch: epoch}, Batch: &api.Batch{Entries: [][]byte{[]byte(name)}}})
+		return err
+	}
+	names := []string{"till", api.RandomWriter + "till"}
+	for _, name := range names {
+		require.NoError(t, send(name, &epoch))
+	}
+	otherKeysGoBy(t, c.Node("n1"))
+	for _, name := range names {
+		t.Log("the retry got", send(name, nil))
+		requireOnceAmong(t, readAll(t, log), name)
+	}
+}
+
 func TestALateRerunOfANamedWriterDoesNotLandAgain(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)

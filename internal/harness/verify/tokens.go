@@ -73,7 +73,7 @@ func (w *workload) writeOnce(rng *rand.Rand) {
 	number := w.writers.Add(1)
 	id := t.BeginAppend(w.now(), checker.Batch{Writer: number, Entries: 1})
 	only := token{id, &api.AppendRequest{
-		Log: t.name, Writer: &api.Writer{Name: fmt.Sprint("once-", number), Epoch: &bounds.Epoch}, Batch: &api.Batch{Entries: t.Entries(id, 1, 0)},
+		Log: t.name, Writer: &api.Writer{Name: fmt.Sprint(api.RandomWriter, number), Epoch: &bounds.Epoch}, Batch: &api.Batch{Entries: t.Entries(id, 1, 0)},
 	}}
 	position, err := w.send(only.request, rng)
 	t.EndAppend(id, w.now(), position, err)

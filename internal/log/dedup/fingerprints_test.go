@@ -147,3 +147,26 @@ func TestAnEpochFromBeforeTheFirstAttemptExpiresThoughThatHadNone(t *testing.T) 
 	r.forgetNames(0, maxFingerprints)
 	require.Equal(t, api.Error_EXPIRED, r.once(retry))
 }
+
+func TestAWriterThatBeganWithAnEpochIsKnownByItsFingerprintOnceItGoesWithout(t *testing.T) {
+	r := newForgetfulRig()
+	first := r.newWriter(0, false)
+	require.Zero(t, r.send(first).Code)
+	second := batch.Record{Writer: first.Writer, Named: true, Sequence: 1, Settled: 1}
+	require.Zero(t, r.once(second))
+	require.Zero(t, r.Len())
+	require.Empty(t, r.used)
+	require.Equal(t, api.Error_EXPIRED, r.once(second))
+}
+
+// A stream goes on with the epoch that it was opened with.
+func TestATokenIsNotRepeatedWithALaterEpochThanItsFirstAttemptHad(t *testing.T) {
+	r := newForgetfulRig()
+	record := r.newWriter(0, false)
+	require.Zero(t, r.send(record).Code)
+	record.Sequence, record.Settled = 1, 1
+	retry := r.withEpoch(record)
+	require.Zero(t, r.once(record))
+	require.Zero(t, r.Len())
+	require.Equal(t, api.Error_EXPIRED, r.once(retry))
+}

@@ -96,7 +96,7 @@ func (m *model) decide(r batch.Record) (answer Answer, fresh bool) {
 
 func (m *model) expires(epoch uint64) bool {
 	return m.any(func(d decision) bool {
-		return d.forgotten && (epoch == 0 || d.HasEpoch && epoch <= d.Epoch || d.Named && epoch <= d.age)
+		return d.forgotten && epoch <= d.age
 	})
 }
 

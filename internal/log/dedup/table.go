@@ -152,12 +152,16 @@ func (t *Table) remember(r *batch.Record) {
 		charged = w.bytes()
 		t.unlink(w)
 	}
-	if w.named { // Another run may repeat the token with any epoch from before now, whichever this one gave.
-		w.pastEpoch = max(w.pastEpoch, t.Age+1)
+	if r.Named && !w.named { // It may repeat this token without an epoch, whatever it gave before.
+		t.charge(w, -charged)
+		w.named, charged = true, 0
 	}
+	// The token may be repeated with any epoch from before now, whichever this attempt gave.
+	past := t.Age
 	if r.HasEpoch {
-		w.pastEpoch = max(w.pastEpoch, r.Epoch+1)
+		past = max(past, r.Epoch)
 	}
+	w.pastEpoch = max(w.pastEpoch, past+1)
 	if r.Verdict != batch.Landed {
 		w.stoppedBelow = r.Sequence + 1
 	}

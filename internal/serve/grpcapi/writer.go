@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,8 +40,13 @@ func callersWriter(ctx context.Context, w *api.Writer) (*writer, error) {
 	if w.Name == "" || len(w.Name) > maxWriterName {
 		return nil, api.Errorf(api.Error_INVALID, "a writer's name has 1 to %d bytes", maxWriterName)
 	}
+	// A log knows a forgotten writer that is not named only by its epoch. So the name must show that no retry will come without one.
+	random := strings.HasPrefix(w.Name, api.RandomWriter)
+	if random && w.Epoch == nil {
+		return nil, api.Errorf(api.Error_INVALID, "a writer whose name begins with %q needs an epoch, which a tail check gives", api.RandomWriter)
+	}
 	id := batch.NameWriter(auth.From(ctx).Principal(), w.Name)
-	return &writer{id: id, epoch: w.GetEpoch(), hasEpoch: w.Epoch != nil, named: w.Replays || w.Epoch == nil}, nil
+	return &writer{id: id, epoch: w.GetEpoch(), hasEpoch: w.Epoch != nil, named: w.Replays || !random}, nil
 }
 
 func (s *Server) newOwnWriter(ctx context.Context, log *virtuallog.Log) (*writer, error) {

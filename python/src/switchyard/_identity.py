@@ -12,6 +12,8 @@ from switchyard.v1 import log_pb2
 LAST_SEQUENCE = (1 << 64) - 1
 # An accepted loss makes a log forget its writers. It takes an outage of so many seconds.
 _LEAST_LOSS_OUTAGE = 2.0
+# This begins the name of a writer that always gives an epoch, and of which a log therefore keeps no fingerprint.
+_RANDOM_WRITER = "random/"
 
 
 class Identity:
@@ -76,7 +78,7 @@ class Identity:
         # that the token is new, and a log that has forgotten the name would take it again.
         may_replay = self.named and (self.log_id != bounds.log_id or queue.sequence < queue.replay_end)
         writer = log_pb2.Writer(
-            name=self._name or secrets.token_urlsafe(16),
+            name=self._name or _RANDOM_WRITER + secrets.token_urlsafe(16),
             epoch=bounds.epoch if self._epoch is None and not may_replay else self._epoch,
             log_id=bounds.log_id,
             replays=self.named,

@@ -373,7 +373,7 @@ var bugs = []bug{
 		{"internal/log/sequencer/inbox.go", "case sequence != next:", "case sequence.Stream < next.Stream:"},
 	}},
 	{"forgotten-writer-is-new", "", []edit{
-		{"internal/log/dedup/table.go", "w.pastEpoch = max(w.pastEpoch, r.Epoch+1)", "w.pastEpoch = max(w.pastEpoch, r.Epoch)"},
+		{"internal/log/dedup/table.go", "w.pastEpoch = max(w.pastEpoch, past+1)", "if w.named { past++ } else { past = r.Epoch }; w.pastEpoch = max(w.pastEpoch, past)"},
 	}},
 	{"busy-writers-evict-answers", "", []edit{
 		{"internal/log/dedup/table.go", "w.keep(min(keep, t.limits.Answers))", "if t.Len() > 2 { keep = 1 }; w.keep(min(keep, t.limits.Answers))"},

@@ -33,7 +33,10 @@ class Writer(_message.Message):
     LOG_ID_FIELD_NUMBER: _builtins.int
     REPLAYS_FIELD_NUMBER: _builtins.int
     name: _builtins.str
-    """Up to 256 bytes, and never shared by two writers of one log."""
+    """Up to 256 bytes, and never shared by two writers of one log. A name that begins
+    with "random/" must come with an epoch. Unless it replays, it leaves nothing
+    behind when it is forgotten, and so does not count towards the million below.
+    """
     epoch: _builtins.int
     """The epoch from a tail check that ended before the writer first sent any batch
     that it may still send again, in this process or any other. A writer that the
@@ -47,7 +50,8 @@ class Writer(_message.Message):
     """
     replays: _builtins.bool
     """The writer may restart and send settled batches again, so the log keeps their
-    answers too while it has room. A writer without an epoch is always taken to.
+    answers too while it has room. Any whose name does not begin with "random/" is
+    always taken to.
     """
     def __init__(
         self,
