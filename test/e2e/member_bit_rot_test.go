@@ -212,15 +212,9 @@ func TestReplacingDisksInTurnDoesNotSpreadAFlippedBitOfTheEtcdProtocol(t *testin
 	requireEntries(t, want, got, "a reader")
 }
 
-// The flaw is on the leader, and no member restarts. Reads pass over it meanwhile.
-func TestTheScrubReplacesAMemberWhoseDatabaseRotsWhileItRuns(t *testing.T) {
-	t.Parallel()
-	const entry = "an entry on a bad disk"
-	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--scrub-every", "1s"}})
-	c.createLog(t, "orders", onEtcd, entry)
-	c.command(t).finishes("status", "--wait")
-	flawed := c.Node("n2")
-	c.leadEtcdProtocol(t, flawed)
+// rotWhileItRuns changes an entry in the database of a node's member of the etcd protocol. It returns a way to search that.
+func rotWhileItRuns(t *testing.T, flawed *localcluster.Process, entry, rotten string) (has func(string) bool) {
+	t.Helper()
 	database := func() (path string, contents []byte) {
 		for _, path := range must(filepath.Glob(filepath.Join(flawed.Dir, "etcd", "*", "member", "snap", "db")))(t) {
 			contents, _ = os.ReadFile(path)
@@ -228,10 +222,9 @@ func TestTheScrubReplacesAMemberWhoseDatabaseRotsWhileItRuns(t *testing.T) {
 		}
 		return "", nil
 	}
-	has := func(text string) bool { _, contents := database(); return bytes.Contains(contents, []byte(text)) }
+	has = func(text string) bool { _, contents := database(); return bytes.Contains(contents, []byte(text)) }
 	await(t, "the database has the entry", func() bool { return has(entry) })
 
-	rotten := "c" + entry[1:]
 	freeze(t, flawed)
 	path, contents := database()
 	file := must(os.OpenFile(path, os.O_WRONLY, 0))(t)
@@ -241,6 +234,46 @@ func TestTheScrubReplacesAMemberWhoseDatabaseRotsWhileItRuns(t *testing.T) {
 		}
 	}
 	require.NoError(t, errors.Join(file.Close(), flawed.Signal(syscall.SIGCONT)))
+	return has
+}
+
+// A request that it took on would wait for the others to return, and then be answered from the damaged database.
+func TestADamagedMemberTakesNoRequestWhileTheOthersAreDown(t *testing.T) {
+	t.Parallel()
+	const entry, rotten = "an entry on a bad disk", "cn entry on a bad disk"
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--scrub-every", "1s"}})
+	c.createLog(t, "orders", onEtcd, entry)
+	c.command(t).finishes("status", "--wait")
+	flawed := c.Node("n3")
+	host, first, _ := net.SplitHostPort(flawed.Endpoint)
+	conn := must(grpc.NewClient(net.JoinHostPort(host, strconv.Itoa(must(strconv.Atoi(first))(t)+6)), grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+	defer conn.Close()
+	read := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, CountOnly: true})
+		return err
+	}
+	await(t, "the member has the entry", func() bool { return read() == nil })
+	c.Node("n1").Kill()
+	c.Node("n2").Kill()
+	awaitProblem(t, at(t, flawed), "node n1 has been down")
+	awaitProblem(t, at(t, flawed), "node n2 has been down")
+
+	rotWhileItRuns(t, flawed, entry, rotten)
+	await(t, "the member refuses to read", func() bool { return strings.Contains(fmt.Sprint(read()), "is damaged") })
+}
+
+// The flaw is on the leader, and no member restarts. Reads pass over it meanwhile.
+func TestTheScrubReplacesAMemberWhoseDatabaseRotsWhileItRuns(t *testing.T) {
+	t.Parallel()
+	const entry, rotten = "an entry on a bad disk", "cn entry on a bad disk"
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--scrub-every", "1s"}})
+	c.createLog(t, "orders", onEtcd, entry)
+	c.command(t).finishes("status", "--wait")
+	flawed := c.Node("n2")
+	c.leadEtcdProtocol(t, flawed)
+	has := rotWhileItRuns(t, flawed, entry, rotten)
 
 	c.requireAgreement(t, "orders", []string{entry})
 	await(t, "the member has a new copy", func() bool { return has(entry) && !has(rotten) })

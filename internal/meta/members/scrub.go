@@ -15,7 +15,7 @@ import (
 
 // etcd never checks its database, and gives a new member a copy of the leader's. So each member is scrubbed: when it
 // starts, before it gets its vote, once a period, and when any member turns out to be damaged. A damaged one goes on
-// running, since it may have the last good copy of everything else, but answers only while no other can.
+// running, since it may have the last good copy of everything else, but answers only if most voters are damaged and no other is up.
 // Only a leader that has since been found intact removes it. Its node then gets a new copy, like any spare.
 
 const (
@@ -59,7 +59,7 @@ func (h *Host) scrub(t *loop.Task) {
 		if s.Unsummed && s.Damage == nil && !s.summing.Running() {
 			s.summing = t.Go(h.addChecksums)
 		}
-		member.Withhold(s.Damage != nil && slices.ContainsFunc(h.State.Memberships, h.canAnswer))
+		member.Withhold(s.Damage != nil && !h.onlyDamagedCanAnswer())
 		if h.intact() && slices.ContainsFunc(h.State.Memberships, func(m etcd.Membership) bool { return m.Name == member.Leader() && h.damaged(m) }) &&
 			!h.membership(h.State.Memberships).Learner {
 			_ = t.Block(changeTimeout, func(context.Context) error { return member.TakeLead() })
@@ -85,6 +85,17 @@ func (h *Host) Damaged() []uint64 {
 
 func (h *Host) damaged(s etcd.Membership) bool {
 	return slices.Contains(h.Peers.Get(s.Name).Damaged, s.ID)
+}
+
+// onlyDamagedCanAnswer is for a node whose own member is damaged. That the sound voters are down is not enough. If the
+// damaged ones are no majority, what this one takes on meanwhile waits for a sound one's return, and is then answered from here.
+func (h *Host) onlyDamagedCanAnswer() bool {
+	voters, damaged := 0, 0
+	for _, s := range h.State.Memberships {
+		voters += count(!s.Learner)
+		damaged += count(!s.Learner && (s.Name == h.Witness.Name || h.damaged(s)))
+	}
+	return 2*damaged > voters && !slices.ContainsFunc(h.State.Memberships, h.canAnswer)
 }
 
 // canAnswer reports whether a membership is another voter's, which is not known to be down or damaged.
