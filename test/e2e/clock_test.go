@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
 // One node comes back with a wrong date, and sequences a log for a while, as it might after any failover or deploy.
@@ -45,4 +46,15 @@ func TestOneWrongClockTrimsNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// etcd's leader notes its times by the machine's clock, which the flag does not move.
+func TestALeaderWhoseClockIsWrongRemovesAMemberThatStaysAway(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "2s", "--clock-error=-720h"}})
+	c.awaitAllHealthy(t)
+	c.Node("n3").Kill()
+	await(t, "n3 is no longer a member", func() bool {
+		return slices.ContainsFunc(c.status(t).Nodes, func(n *api.NodeStatus) bool { return n.Name == "n3" && !n.MetadataMember })
+	})
 }

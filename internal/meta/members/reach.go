@@ -25,8 +25,20 @@ func (h *Host) justBack() bool {
 	if h.member == nil {
 		return false
 	}
-	elected, _ := h.member.Heard(0)
+	elected, _ := h.heard(0)
 	return min(h.loop.Since(elected), h.loop.Since(h.Peers.Resumed())) < min(linksReturn, h.ReplaceAfter)
+}
+
+// heard is [etcd.Member.Heard] by the loop's clock, which a test may have set wrong.
+func (h *Host) heard(id uint64) (leadsSince, last time.Time) {
+	onLoop := func(at time.Time) time.Time {
+		if at.IsZero() {
+			return at
+		}
+		return h.loop.Now().Add(-time.Since(at))
+	}
+	leadsSince, last = h.member.Heard(id)
+	return onLoop(leadsSince), onLoop(last)
 }
 
 // A start is when this node first heard of another's incarnation.
@@ -47,7 +59,7 @@ func (h *Host) muteFor(s etcd.Membership) time.Duration {
 	if h.member == nil || s.Learner || s.ID == h.member.ID() {
 		return 0
 	}
-	elected, heard := h.member.Heard(s.ID)
+	elected, heard := h.heard(s.ID)
 	if elected.IsZero() {
 		return 0
 	}
