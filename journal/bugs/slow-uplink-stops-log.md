@@ -12,4 +12,6 @@ Found by a tester of the core, an outage. **Fixed.**
 - **Tests.** `TestALogOnEtcdLeavesASequencerWhoseUplinkIsSlow` and `TestALogLeavesASequencerThatCannotSucceedItself`, in `test/sim`.
 - **Attack.** A pinned log kept going back to the slow node, with 32 handovers in 90 s, since most often another node had taken the log from it, and that earned it no penalty.
   It does now, and the same run had 7: `TestAPinnedLogReturnsEverMoreRarelyToANodeThatCannotServeIt`.
-- **Cost.** If the fault was not the sequencer's, the log moves for nothing, or waits up to 5 s for the one node that is asked. After such a move it stays for 8 s, then 32, and so on.
+- **Attack.** A review saw that only one node was ever asked. In the simulator, with that request lost, the log stayed for the whole minute. The sequencer now tries once by itself, and then asks the next:
+  `TestALogLeavesASequencerThatCannotSucceedItselfThoughItsRescuerFails`.
+- **Cost.** If the fault was not the sequencer's, the log moves for nothing, or waits up to 5 s for each node that is asked. After such a move it stays for 8 s, then 32, and so on.

@@ -58,3 +58,14 @@ func TestAPinnedLogReturnsEverMoreRarelyToANodeThatCannotServeIt(t *testing.T) {
 		s.expect(returns >= 1 && returns <= 2, "the log returned to n1 %d times", returns)
 	})
 }
+
+// None of the sequencer's writes arrives, and the first node that it asks to take over never hears of it.
+func TestALogLeavesASequencerThatCannotSucceedItselfThoughItsRescuerFails(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
+		s.hold(func(m *message) bool { return messages("quorum.append", "n1", "")(m) && m.to != "n1" })
+		s.at(messages("controller.takeover", "n1", ""), func() bool { return true })
+		s.start(s.n1)
+		s.soon(20*time.Second, "the log has left n1", func() bool { return s.chain().Open().Sequencer != "n1" })
+	})
+}

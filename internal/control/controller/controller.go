@@ -80,8 +80,9 @@ type logState struct {
 	lostSince time.Time
 	// blamed are the members that have dropped out of it.
 	blamed []string
-	// declined are the nodes that were asked to take over from it, and failed.
-	declined map[string]bool
+	// declined are the nodes that were asked to take over from it, and failed. The last did so at lastDeclined.
+	declined     map[string]bool
+	lastDeclined time.Time
 	// blindTries counts those that were asked while this node could not reach the metadata store.
 	blindTries int
 }
@@ -159,7 +160,7 @@ func (s *logState) startAttempt(assess func() *cause, failed func(error)) {
 		s.neededSince = s.Now()
 	}
 	s.handover = s.Go(func(t *loop.Task) {
-		swapping := s.pendingSwap() != nil
+		swapping, began := s.pendingSwap() != nil, t.Now()
 		err := s.attempt(t, assess)
 		if !t.Running() {
 			return
@@ -175,7 +176,12 @@ func (s *logState) startAttempt(assess func() *cause, failed func(error)) {
 			s.logger.Warn("a handover failed", "log", s.log.Name(), "error", err)
 		}
 		s.stuck = err
-		s.backoff.Wait(t)
+		if err != nil && !s.lostSince.IsZero() && t.Since(began) > timeouts.Coping {
+			// The others leave a takeover to a node that is at it. If its link is what timed out, they need a gap that outlasts their backoff.
+			t.Sleep(timeouts.Stall)
+		} else {
+			s.backoff.Wait(t)
+		}
 		s.Soon(s.review)
 	})
 }

@@ -83,7 +83,7 @@ func (s *logState) delegate(t *loop.Task, to string, cause *cause) error {
 	}
 	_, err := call.Wait(t)
 	if err != nil {
-		s.declined[to] = true
+		s.declined[to], s.lastDeclined = true, t.Now()
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -31,6 +32,8 @@ const (
 	starvedLimit = 3
 	// A segment that breaks within relapseLimit of mending the last is taken to have the same fault.
 	relapseLimit = 30 * time.Second
+	// askAgainAfter outlasts a backoff, so that a sequencer tries once by itself after each node that has failed to rescue its log.
+	askAgainAfter = timeouts.Stall
 )
 
 // These are the reasons for a handover that name no culprit.
@@ -116,13 +119,13 @@ func (s *logState) breakdown(own *sequencer.Sequencer, reason string, since time
 // rescuer names the node to which a broken log should go, if this one has tried in vain to mend it, or is empty.
 //
 // A link may carry pings and not batches. Its node would then succeed itself for ever, or fail to for ever, while the others
-// take it to be coping. A handover is due anyway. Only one node is asked, and ever more rarely, in case the fault is not this one's.
+// take it to be coping. A handover is due anyway. One node is asked at a time, and ever more rarely, in case the fault is not this one's.
 func (s *logState) rescuer(own *sequencer.Sequencer) string {
 	open, last, request := own.Segment, s.log.Chain.Segment(own.Segment.Number-1), s.pendingSwap()
 	relapsed := last != nil && last.Sequencer == s.Name && s.Since(s.log.Opened) < relapseLimit &&
 		(open.Origin.Reason == logletFailed || open.Origin.Reason == logletStalled)
 	unmended := s.stuck != nil && s.Since(s.neededSince) > own.Patience()
-	if !relapsed && !unmended || !s.broken() || len(s.declined) > 0 || s.moves.Avoided(s.Now()) {
+	if !relapsed && !unmended || !s.broken() || s.Since(s.lastDeclined) < askAgainAfter || s.moves.Avoided(s.Now()) {
 		return ""
 	}
 	explained := s.log.Chain.Open().AcceptedEnd != nil || slices.ContainsFunc(open.Placement.AllMembers(), func(m loglet.Member) bool {
