@@ -184,6 +184,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A learner that is killed as it starts waits for word from nobody](bugs/learner-killed-at-start.md) | Found by a tester, a hang | Fixed |
 | [A sound member is removed in the moment after a cut heals](bugs/removed-as-cut-heals.md) | Found by a tester, a loss of margin | Fixed |
 | [A member whose etcd ports alone are cut keeps its seat](bugs/mute-member-keeps-seat.md) | A2.11, a loss of margin | Fixed |
+| [With the tests' `--clock-error`, Raft's leader takes every member for mute, or removes none](bugs/clock-error-misleads-leader.md) | Found by a tester, a wrong status | Fixed |
 | [A disk that the other nodes could refute decides a tail, if every replica answers](bugs/unvouched-disk-decides.md) | LIM3, a loss | Fixed |
 | [Five nodes are shut down in turn, and four of them never start again](bugs/store-shrinks-to-two.md) | LIM5, a hang | Fixed |
 | [On three nodes, one was cut off and another dies, and the two that are left do not serve](bugs/three-nodes-shrink-to-two.md) | LIM5 on three or four nodes, a hang | **Open** |
@@ -199,6 +200,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [An operator's own etcd goes back, the nodes believe it, and positions are given twice](bugs/own-etcd-goes-back.md) | LIM6, a loss | Fixed |
 | [One flipped bit in one embedded etcd member trims a log, or is spread to every copy](bugs/member-bit-rot.md) | STOR3, a loss | Fixed |
 | [One damaged etcd member stops a node, says that a key is absent, or applies a write alone](bugs/damaged-member-answers.md) | Found later, a loss | Fixed |
+| [A damaged etcd member takes requests while the others are down, and answers them when they return](bugs/damaged-member-answers-late.md) | Found from a tester's lead, a wrong answer | Fixed |
 | [One flipped bit hides a record in one etcd member, and an acknowledged entry is replaced](bugs/member-lacks-record.md) | Found by a tester, a loss | Fixed |
 | [A machine that is late for a restore makes every node delete the `etcd` protocol's entries](bugs/late-machine-erases-etcd.md) | Found by a tester, a loss | Fixed |
 | [One flipped bit in one `node.json` erases the `etcd` protocol on all nodes](bugs/flipped-node-json.md) | Found by a tester, a loss | Fixed |
@@ -271,6 +273,8 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | Fixed |
 | [A log on `etcd` fills the disks to the last byte, and no trim revives the cluster](bugs/etcd-fills-disks.md) | CORE2 and STOR2, a hang | Fixed |
 | [One node with a slow uplink can stop a log on `etcd` for as long as that lasts](bugs/slow-uplink-stops-log.md) | Found later, an outage | Fixed |
+| [A node with a slow downlink keeps the others from taking over a log](bugs/slow-node-hogs-takeover.md) | Found by a tester, an outage | Fixed |
+| [With a slow link and a second fault, or with every link slow, a log may stall for over 10 s](bugs/slow-links-stall-log.md) | Found by testers, an outage | **Open** |
 | [A Raft leader whose uplink is slow keeps the lead, and stops every log on `etcd`](bugs/slow-uplink-keeps-raft-lead.md) | Found by a tester, an outage | Fixed |
 | [A sequencer that was slow only to receive kept its log](bugs/slow-to-receive.md) | A2.15, an outage | Fixed |
 | [After an overload of slow links, a log stays at a quarter of its rate](bugs/overload-collapse.md) | REC1, an outage | **Partly fixed** |

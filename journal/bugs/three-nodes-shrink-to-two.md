@@ -8,6 +8,7 @@ LIM5 on three or four nodes, a hang. **Open.** It is a choice between two cases 
 - **Why both cannot be had.** Say that n2 may go on with a returning n3 when n1 is dead. Take a run in which n3 is dead and n2 restarts. Take another in which n3 returns while n1 is cut off,
   n2 and n3 acknowledge a write, n3 dies, the cut ends, and n2 restarts on its disk from before n3 returned. n1 and n2 hold the same bytes in both, and hear the same.
   If they serve in the first run, they lose that write in the second. So either n2 never goes on with n3 alone, or a restart while n3 is dead waits for `node vouch`.
+  The stop is the same choice: n3 cannot know that n1 will return, nor that its own disk is to go, and if it left n1 its vote, its own restart would wait for n1.
 - **Fix.** None. Removing a member only for a spare was tried. It passes this test, and makes "one is dead and another restarts" wait for an operator. That case is commoner, and is promised, so it was kept. Five nodes have both.
-- **Tests.** `TestTwoOfThreeServeThoughOneOfThemHadBeenCutOff`, in `test/e2e`, is marked as expected to fail. `TestARestartNeedsNoOperatorOnceThreeNodesHaveShrunk` holds the other case.
+- **Tests.** `TestTwoOfThreeServeThoughOneOfThemHadBeenCutOff` and `TestThreeServeThoughOneWasDownWhileAnotherStoppedForANewDisk`, in `test/e2e`, are marked as expected to fail. `TestARestartNeedsNoOperatorOnceThreeNodesHaveShrunk` holds the other case.
 - **Cost.** None.

@@ -66,6 +66,9 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 5.9 | A SIGBUS whose stack was not kept | It came on a dead disk, and etcd's database is the only data that a node maps, so it is [3.1](../bugs/mapped-file-read-fails.md) |
 | 5.10 | Stalls of up to 4.3 s, and false failovers | Not bugs: each is within the 10 s of promise 6, and a false failover costs one handover |
 | 5.11 | The run at full size was not read back | Not a bug, but a measurement that is [still to be made](../README.md#what-is-left-open) |
+| A lead | `node list` calls a learner a member, and two of the first three died just after two had joined | Not a bug: [a member](../../docs/glossary.md) is a voter or a learner, as in etcd. `status` is unhealthy until five vote, so `status --wait` is what says that two may be lost |
+| A lead | A Raft leader skips its ticks while it [applies many entries](../bugs/member-panics-at-restart.md) | Not a bug: etcd ticks on the goroutine that handles Raft's output, so it never ticks during one anyway. A tick is lost only if it falls as the output is handed over, and the entries themselves keep the followers from standing |
+| A lead | The node that is asked to rescue a broken log treats its segment as working | Not a bug: it waits 200 ms for a drain and then seals, and its guards are old replicas, most of which the seal needs anyway. The tests of [the slow uplink](../bugs/slow-uplink-stops-log.md) take that path |
 
 ## The old seeds
 

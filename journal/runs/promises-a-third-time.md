@@ -62,6 +62,4 @@ These were seen once or only read, and none has been shown to be a bug.
 
 - **Restores.** A repeated restore without one of five machines may ask for `node vouch`. A retirement that ends during a restore reaches the manifests up to 10 s late.
   `take-archives` does not claim an archive that the log is only about to move to. `node retire` does not mention `given-up/`, which may be the only copy of its entries.
-- **Slow links.** When every link is slow, Raft's leaders may keep resigning: one run at 20 Mbit/s did worse than 0.1.0, and two on faster links better. With two slow nodes of five, a log on `etcd` stalled for 11 to 13 s in two turns of four.
-  A node with a slow downlink may lead the takeover from a dead sequencer and hold the others up: with a kill every 6.5 s, nobody was served for 17 s.
 - **The database.** A recipe's lock that was void may take effect when it is replayed behind a gap.

@@ -61,6 +61,29 @@ func TestTwoOfThreeServeThoughOneOfThemHadBeenCutOff(t *testing.T) {
 	requireEntryWithinOutage(t, "acknowledged", n2, n3)
 }
 
+// n1 reboots, and meanwhile n3 is stopped to have its disk replaced. Two disks of three are intact, and all three nodes are then up.
+func TestThreeServeThoughOneWasDownWhileAnotherStoppedForANewDisk(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "three-nodes-shrink-to-two") {
+		return
+	}
+	c := start(t, localcluster.Config{Nodes: 3})
+	n1, n3 := c.Node("n1"), c.Node("n3")
+	c.createLog(t, "orders", nil, "acknowledged")
+	c.awaitAllHealthy(t)
+
+	n1.Kill()
+	awaitProblem(t, at(t, n3), "node n1 has been down")
+	n3.Stop()
+	require.NoError(t, n3.Wipe())
+	require.NoError(t, n1.Start())
+	require.NoError(t, n3.Start())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*maxOutage)
+	defer cancel()
+	require.NoError(t, c.client.CreateLog(ctx, "other", nil), "the metadata store does not serve")
+	requireEntryWithinOutage(t, "acknowledged", c.Nodes()...)
+}
+
 // Three machines are away in turn, and return on their own disks. Four of the five are then up.
 func TestFourOfFiveServeThoughThreeOfThemHadBeenAway(t *testing.T) {
 	t.Parallel()
