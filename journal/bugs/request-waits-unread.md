@@ -9,6 +9,8 @@ REC9, a broken promise. **Partly fixed.**
 - **Still open.** The Go and Python clients send a refused request again, with all that their writer has gathered, and it queues from the back. So a caller can wait for as long as the overload lasts, and the recorder's `overload` still reports G20 for that.
   Some wait is unavoidable: 3,000 writers at 600 entries a second get one answer each in 5 s. To come near that, each would have to send one entry at a time while answers are slow.
   That was not tried, since smaller requests cost more processor time for each entry, and may keep [a blackout's backlog](../queued-streams.md#a-backlog-that-did-not-drain) from draining.
+  Nor is it a small change. A writer joins its callers' entries under one token, which can never be split once it may have landed, and a refusal comes only after the joining. So it would have to stop joining before it is refused,
+  and then hold more tokens than the 4,096 that a log keeps for it. The Go client already sends a quiet writer's oldest batch first and alone.
 - **Tests.** `TestAStreamsRequestIsAdmittedOrRefusedWithinSeconds`, `TestARequestThatCouldNotUseItsTurnDoesNotWaitAsLongAgain`, and `TestANodeAdmitsNoMoreOfASlowLogThanItsGatewayCanSend`, in `internal/serve/grpcapi`.
   `TestAWriterThatRetriesHasAnAnswerWithinSecondsInADeepOverload` is marked.
 - **Attack.** Two small overloads, side by side with the earlier build, carried 52 to 55 appends a second against 31 to 33, though that one had false failovers. Each byte was sent up to 3.6 times.
