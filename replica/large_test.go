@@ -3,6 +3,7 @@ package replica_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -98,14 +99,16 @@ func TestAReplicaThatCatchesUpInUnderFiveSecondsPutsNoSnapshotOff(t *testing.T) 
 	files.file(t, "table", []byte("rows"))
 	old.snapshot()
 
-	began := time.Now()
-	db.startCabinet("fresh")
-	if took := time.Since(began); took >= 5*time.Second {
-		t.Skip("the machine is so busy that the start took", took)
+	var name string
+	for i, took := 0, time.Hour; took >= 5*time.Second; i++ { // One that a busy machine has kept for longer may ask.
+		began := time.Now()
+		name = fmt.Sprint("fresh", i)
+		db.startCabinet(name)
+		took = time.Since(began)
 	}
 	for entry, err := range db.config.Log.Read(db.ctx) {
 		require.NoError(t, err)
-		require.NotContains(t, string(entry.Data), "\xffSR\x08"+`{"Name":"fresh"`)
+		require.NotContains(t, string(entry.Data), "\xffSR\x08"+`{"Name":"`+name+`"`)
 	}
 }
 

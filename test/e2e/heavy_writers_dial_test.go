@@ -24,15 +24,19 @@ import (
 
 func TestBusyWritersThatCannotReachTheSequencerHoldUpNoOtherCall(t *testing.T) {
 	const writers = 5
-	c := start(t, localcluster.Config{Nodes: 5, Binary: localtest.PlainBinary(t)})
+	c := start(t, localcluster.Config{Nodes: 5, Binary: localtest.PlainBinary(t), NodeArgs: localtest.NoFalseFailovers})
 	c.command(t).ok("status", "--wait")
 	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n3"}, Pin: new(true)}, "first")
 	c.createLog(t, "quiet", &api.Layout{Nodes: []string{"n3", "n4", "n5"}}, "first")
 
 	// Packets from this client to n1 are dropped. The nodes all reach each other.
-	unreachable, tried := c.Node("n1").Endpoint, make(chan struct{}, 1)
+	unreachable, tried, backlogged := c.Node("n1").Endpoint, make(chan struct{}, 1), make(chan struct{})
 	user := must(client.Dial(startingAt(c.Endpoints(), 1), client.InOrder(), client.WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
 		if endpoint != unreachable {
+			select {
+			case <-backlogged:
+			case <-ctx.Done():
+			}
 			return new(net.Dialer).DialContext(ctx, "tcp", endpoint)
 		}
 		select {
@@ -44,23 +48,27 @@ func TestBusyWritersThatCannotReachTheSequencerHoldUpNoOtherCall(t *testing.T) {
 	})))(t)
 	defer user.Close()
 
-	// A writer counts as heavy from about 500 responses a second, which takes a machine that is not busy.
+	// However slow the machine is, a writer counts as heavy if it has 4 MiB left to be answered when an answer comes.
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
 	for range writers {
 		w := user.Log("orders").NewWriter()
+		for range 12 {
+			require.NoError(t, w.Send(ctx, client.Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes)}}, nil))
+		}
 		running.Go(func() {
 			for sleep.For(ctx, time.Millisecond) {
 				_ = w.Send(ctx, client.Batch{Entries: [][]byte{[]byte("entry")}}, nil)
 			}
 		})
 	}
+	close(backlogged)
 	select {
 	case <-tried:
-	case <-time.After(10 * time.Second):
-		t.Skip("no writer became heavy on this machine")
+	case <-time.After(testTimeout):
+		t.Fatal("no writer has tried to reach the sequencer")
 	}
 
 	for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(500 * time.Millisecond) {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -30,7 +31,6 @@ type lateMachine struct {
 
 	mu     sync.Mutex
 	marker []byte // of the request, once armed
-	skip   int    // how many earlier requests have the marker too
 	paused bool
 	conns  []net.Conn
 }
@@ -48,13 +48,11 @@ func (c lateMachineConn) Write(b []byte) (int, error) {
 		return len(b), nil
 	}
 	if m.marker != nil && bytes.Contains(b, m.marker) {
-		if m.skip--; m.skip < 0 {
-			m.paused = true
-			if err := m.node.Signal(syscall.SIGSTOP); err != nil {
-				return 0, err
-			}
-			time.Sleep(5 * time.Millisecond) // The signal takes a moment.
+		m.paused = true
+		if err := m.node.Signal(syscall.SIGSTOP); err != nil {
+			return 0, err
 		}
+		time.Sleep(5 * time.Millisecond) // The signal takes a moment.
 	}
 	return c.Conn.Write(b)
 }
@@ -68,7 +66,7 @@ func (c lateMachineConn) Close() error {
 	return c.Conn.Close()
 }
 
-// startWithLateMachine returns a cluster, and a client that uses the machine until that is paused.
+// startWithLateMachine returns a cluster, and a client that can reach no other node until the machine is paused.
 func startWithLateMachine(t *testing.T) (*cluster, *client.Client, *lateMachine) {
 	c := start(t, small)
 	c.command(t).ok("status", "--wait")
@@ -83,6 +81,9 @@ func startWithLateMachine(t *testing.T) (*cluster, *client.Client, *lateMachine)
 		}
 	}
 	user, err := client.Dial(endpoints, client.InOrder(), client.WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
+		if endpoint != m.node.Endpoint && !m.isPaused() {
+			return nil, syscall.ECONNREFUSED
+		}
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
 		if err != nil || endpoint != m.node.Endpoint {
 			return conn, err
@@ -106,20 +107,22 @@ func startWithLateMachine(t *testing.T) (*cluster, *client.Client, *lateMachine)
 	return c, user, m
 }
 
-func (m *lateMachine) pauseAt(marker string, skip int) {
+// pauseAt takes bytes that the request has, and no call before it.
+func (m *lateMachine) pauseAt(marker []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.marker, m.skip = []byte(marker), skip
+	m.marker = marker
+}
+
+func (m *lateMachine) isPaused() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.paused
 }
 
 // wake gives the machine the time to catch up, and to do what it will with the request.
 func (m *lateMachine) wake(t *testing.T) {
-	m.mu.Lock()
-	paused := m.paused
-	m.mu.Unlock()
-	if !paused {
-		t.Skip("the client had left the machine before it made the request")
-	}
+	require.True(t, m.isPaused(), "the request did not go to the machine")
 	require.NoError(t, m.node.Signal(syscall.SIGCONT))
 	time.Sleep(4 * time.Second)
 }
@@ -127,7 +130,7 @@ func (m *lateMachine) wake(t *testing.T) {
 // A job starts clean: it deletes its log if there is one, and makes it.
 func TestALateDeletionSparesTheNextLogOfTheName(t *testing.T) {
 	_, user, machine := startWithLateMachine(t)
-	machine.pauseAt("orders", 0)
+	machine.pauseAt([]byte("orders"))
 	if err := user.DeleteLog(bounded(t), "orders"); !errors.Is(err, client.ErrNoSuchLog) {
 		require.NoError(t, err)
 	}
@@ -145,7 +148,7 @@ func TestALateDeletionSparesACursorThatWasSetAgain(t *testing.T) {
 	c.createLog(t, "orders", nil, "a", "b", "c")
 	require.NoError(t, c.client.Log("orders").SetCursor(bounded(t), "billing", 0))
 	log := user.Log("orders")
-	machine.pauseAt("billing", 0)
+	machine.pauseAt([]byte("billing"))
 	require.NoError(t, log.DeleteCursor(bounded(t), "billing"))
 	require.NoError(t, log.SetCursor(bounded(t), "billing", 1))
 	require.EqualValues(t, 1, must(log.Trim(bounded(t), 3))(t))
@@ -159,7 +162,7 @@ func TestALateTrimStaysWithdrawn(t *testing.T) {
 	c.createLog(t, "orders", nil, "a", "b", "c")
 	require.NoError(t, c.client.Log("orders").SetCursor(bounded(t), "billing", 0))
 	log := user.Log("orders")
-	machine.pauseAt("orders", 1) // Identify comes first.
+	machine.pauseAt(must(proto.Marshal(&api.TrimRequest{Log: "orders", Before: 3}))(t))
 	require.EqualValues(t, 0, must(log.Trim(bounded(t), 3))(t))
 	require.EqualValues(t, 0, must(log.CancelTrim(bounded(t)))(t))
 	require.NoError(t, log.DeleteCursor(bounded(t), "billing"))
@@ -171,9 +174,9 @@ func TestALateTrimStaysWithdrawn(t *testing.T) {
 func TestALatePolicyDoesNotReplaceTheNext(t *testing.T) {
 	c, user, machine := startWithLateMachine(t)
 	c.createLog(t, "orders", nil, "a", "b", "c")
-	log := user.Log("orders")
-	machine.pauseAt("orders", 1) // Identify comes first.
-	require.NoError(t, log.SetPolicy(bounded(t), &api.Policy{RetainBytes: 1 << 30}))
+	log, first := user.Log("orders"), &api.Policy{RetainBytes: 1 << 30}
+	machine.pauseAt(must(proto.Marshal(first))(t))
+	require.NoError(t, log.SetPolicy(bounded(t), first))
 	require.NoError(t, log.SetPolicy(bounded(t), &api.Policy{}))
 
 	machine.wake(t)

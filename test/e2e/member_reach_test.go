@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,26 +60,32 @@ func TestNoMemberIsRemovedInTheMomentAfterACutHeals(t *testing.T) {
 	const repairAfter = 3 * time.Second
 	c := startCuttable(t, 3, "--repair-after", repairAfter.String())
 	nodes := c.Nodes()
-	removed := func() bool {
-		return slices.ContainsFunc(nodes, func(p *localcluster.Process) bool {
-			return bytes.Contains(must(os.ReadFile(p.Log))(t), []byte("removed a metadata member"))
-		})
+	removals := func() (n int) {
+		for _, p := range nodes {
+			n += bytes.Count(must(os.ReadFile(p.Log))(t), []byte("removed a metadata member"))
+		}
+		return n
 	}
-	if removed() {
-		t.Skip("this machine is so busy that a node was away for", repairAfter)
-	}
-	healFirst, healLast := c.network.Cut(bothWays(nodes[:1], nodes[1:2])), c.network.Cut(bothWays(nodes[2:], nodes[:2]))
-	time.Sleep(repairAfter + time.Second)
+	// A round shows nothing if a busy machine keeps n3 away for repairAfter more, since it may then be removed.
+	for round := range 10 {
+		c.awaitAllHealthy(t)
+		c.awaitMembers(t, "n1", "n2", "n3")
+		before := removals()
+		healFirst, healLast := c.network.Cut(bothWays(nodes[:1], nodes[1:2])), c.network.Cut(bothWays(nodes[2:], nodes[:2]))
+		time.Sleep(repairAfter + time.Second)
 
-	healed := time.Now()
-	healFirst(true)
-	require.NoError(t, at(t, nodes[0]).CreateLog(bounded(t), "orders", nil))
-	time.Sleep(time.Second / 2)
-	healLast(true)
-	early := removed()
-	if time.Since(healed) < repairAfter {
-		require.False(t, early, "n3 was removed before its links had had time to return")
+		healed := time.Now()
+		healFirst(true)
+		require.NoError(t, at(t, nodes[0]).CreateLog(bounded(t), fmt.Sprint("orders", round), nil))
+		time.Sleep(time.Second / 2)
+		healLast(true)
+		after, took := removals(), time.Since(healed)
+		if t.Log("n3 returned", took, "after the others"); took < repairAfter {
+			require.Equal(t, before, after, "n3 was removed before its links had had time to return")
+			return
+		}
 	}
+	t.Fatal("in no round did n1 and n2 serve soon enough")
 }
 
 // Its node has then saved a membership that does not have its name yet.
