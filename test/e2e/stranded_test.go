@@ -11,6 +11,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/harness/partition"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
@@ -76,9 +77,10 @@ func returnToN1(t *testing.T, n2 *localcluster.Process) {
 }
 
 // The fifth node loses only its link to the sequencer. It is still in touch, and sends a single call elsewhere too.
+// If it missed two more nodes for a moment, as when the proxy is starved, it would rightly say that it is not in touch.
 func TestATailCheckIsNotKeptAtANodeThatHasLostOnlyTheSequencer(t *testing.T) {
 	t.Parallel()
-	c := startCuttable(t, 5)
+	c := startCuttable(t, 5, localtest.NoFalseFailovers...)
 	ctx, stranded := bounded(t), c.Nodes()[4:]
 	require.NoError(t, at(t, c.Node("n1")).CreateLog(ctx, "log", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}))
 	defer c.network.Cut(slices.Concat(partition.Links(stranded, c.Nodes()[:1]), partition.Links(c.Nodes()[:1], stranded)))(true)
