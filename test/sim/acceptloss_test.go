@@ -253,11 +253,25 @@ func TestASecondAcceptedLossGivesNoPositionAfterTheFirstGapAgain(t *testing.T) {
 }
 
 func TestASecondAcceptedLossKeepsNoBatchThatTheSuccessorLeftOut(t *testing.T) {
+	secondLossAfterALoneBatch(t, false)
+}
+
+func TestASecondAcceptedLossKeepsNoBatchThatTheSuccessorLeftOutThoughItCanBeRead(t *testing.T) {
+	secondLossAfterALoneBatch(t, true)
+}
+
+// The successor is cut off with its nodes, and n1 may be one. To stay readable the batch goes to n2 too, without n1 hearing so, and n2 is kept out of the successor.
+func secondLossAfterALoneBatch(t *testing.T, readable bool) {
 	tell(t, setting{nodes: 9}, func(s *scenario) {
 		// One batch is on n1 alone. The first loss keeps it, since the successor is known to be empty.
 		s.readAll(s.n1)
+		if readable {
+			s.drop(messages("quorum.append.reply", "n2", "n1"))
+			s.drop(messages("quorum.prepare", "", "n2"))
+		}
 		mend := s.drop(func(m *message) bool {
-			return m.to != "n1" && slices.Contains([]string{"quorum.append", "quorum.check", "quorum.prepare", "quorum.seal"}, m.method)
+			spared := m.to == "n1" || readable && m.to == "n2" && m.method == "quorum.append"
+			return !spared && slices.Contains([]string{"quorum.append", "quorum.check", "quorum.prepare", "quorum.seal"}, m.method)
 		})
 		s.send(s.n1).task.Cancel()
 		s.acceptLoss(s.n1, new(batch.Position))
