@@ -172,7 +172,7 @@ need different rates over different times. Each says when a different cost is wo
 | One read's | 16 MiB/s, or far behind | It goes by stripes | A read of a quiet log's history is heavy too | `TestAFollowerOfALightLogIsNotToldToReadByStripes` |
 | One writer's | 8 MiB/s, or 512 answers a second | It moves to the sequencer's node | 60,000 light writers of a busy log must stay spread | `TestALightWriterStaysWhereItIs`, `TestHeavyWriterMovesToTheSequencer` |
 | One writer's | 20 appends in a second or two | It may have several requests out | A writer that is far too light to move still needs that | `TestOnlyAQuietWriterHoldsItsAppendsBehindOneThatIsUnanswered` |
-| A node's replicas', of all logs | 8 appends in a tick | Acknowledgements do not wait for a witness's fsync | It is part of [a guarantee](witness-quorum.md) | `TestTwoQuietReplicasThatAreCutOffAcknowledgeNothing`, `TestTwoBusyReplicasThatAreCutOffStopWithinTwoTicks` |
+| A node's replicas', of all logs | 8 appends in a tick | Acknowledgements do not wait for a witness's fsync | It was part of [a guarantee](witness-quorum.md). **It has since gone, for [it lost entries](bugs/disk-loses-last-writes.md)** | Now all wait: `TestTwoQuietReplicasThatAreCutOffAcknowledgeNothing`, `TestTwoBusyReplicasThatAreCutOffAcknowledgeNothing` |
 
 Each was set both ways, and a test in its row failed each time. Four of those tests were written for this.
 

@@ -115,7 +115,10 @@ func TestPowerCutWithOneMachineLost(t *testing.T) {
 		w.run(long)
 		w.kill("a", "b", "c")
 		clear(w.cut)
-		w.start("a", "c")
+		w.start("c")
+		w.run(long)
+		waits(t, w.verdict("c"))
+		w.start("a")
 		w.run(long)
 		for _, name := range []string{"a", "c"} {
 			waits(t, w.verdict(name))
