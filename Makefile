@@ -108,7 +108,7 @@ spec: ## Check the models of the handover with Spin, and that they catch planted
 python: build ## Check the Python client, against real clusters.
 	python/check.sh
 
-planted: rigs ## Plant bugs one at a time, and say which check catches each. It takes about an hour; try ARGS='-verify 0'.
+planted: rigs ## Plant bugs one at a time, and say which check catches each. Each takes minutes, and all of them many hours; try ARGS='-quick no-sync'.
 	bin/planted $(ARGS)
 
 promises: ## Record clients under faults, and check the record against test/promises. It takes about an hour; try ARGS='mixed --seed 7'.
