@@ -21,5 +21,5 @@ Found by a tester of the fixes, an outage. **Fixed.**
   So if frames still queue 10 s after the suspension began, the eight oldest claims are met, and the others take their places as those catch up: `TestManyFollowersCatchUpInTurnOnAMachineThatIsVeryBusy`.
   Until its turn a follower may fall further behind. On a link that stays full without them, the appends yield to eight again. The table's runs were not repeated.
 - **Attack.** A tester of the clients found that on links of 50 Mbit/s, 24 followers still stalled the appends for 21 to 34 s, through 5 to 8 handovers: eight claims at each node were never suspended.
-  Now every claim is, for 5 s, once the appends themselves queue for 400 ms: `TestEvenAFewClaimsYieldToAppendsThatStarve`. With that and [windows that are bounded in time](overload-collapse.md), the worst append took 4.4, 5.6 and 8.6 s in three runs, with one handover. At 500 ms it took 10 to 12 s. At 300 ms it took 4 to 6, but an append of `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave` took 202 ms, where 200 are allowed; that test exceeds its limit under other seeds with or without this fix.
+  Now every claim is, for 5 s, once the appends themselves queue for 400 ms: `TestEvenAFewClaimsYieldToAppendsThatStarve`. With that and [windows that are bounded in time](overload-collapse.md), the worst append took 4.4, 5.6 and 8.6 s in three runs, with one handover. At 500 ms it took 10 to 12 s. At 300 ms it took 4 to 6, but an append of `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave` took 202 ms, where 200 are allowed; that test [exceeds its limit under other seeds](catch-up-slows-appends.md) with or without this fix.
   So a follower may not gain on a log whose appends are that slow on the network, for whatever reason.

@@ -10,7 +10,7 @@ CLT4, a broken promise. **Fixed.**
   from the followers' share of 32 MiB/s, or beyond it for a log that is faster. A fixed large share would have filled slow links.
 - **Tests.** `TestAFollowerThatWasAwayCatchesUpThoughRoundTripsVary`, in `test/sim`, and `TestAFollowerThatIsFarBehindGetsWhatItClaimsAndLittleMore`, in `headroom`. The recorder's `catch-up`, seed 2, holds.
 - **Cost.** On a link that really is full, the appends now yield to such a follower: 1.5 times the log's rate for each of its connections, where all history together had 2 MiB/s. With more than eight claims on a node, [they yield in turn](catch-up-starves-appends.md).
-  In the simulator, beside twelve of them on links that carry the log three times, no append takes 200 ms. In `catch-up` the worst append took 0.5 s, and had taken 0.6.
+  In the simulator, beside twelve of them on links that carry the log three times, [an append takes up to 330 ms](catch-up-slows-appends.md), where it took under 80. In `catch-up` the worst append took 0.5 s, and had taken 0.6.
   A read between nodes has a new optional field, `loglet.Range.CatchUp`. The claim begins at 64 MiB behind, so on such machines the follower of a log of over 32 MiB/s may stay that far behind.
 - **Attack.** In `headroom`, twelve claims cut a follower at the tail from 32 to 2.5 MiB/s. A gateway's claims now take one turn together, so it keeps half: `TestFollowersThatAreFarBehindDoNotStarveOneAtTheTail`.
   At a replica, each node's claim still competes with the followers' fetches, which was not measured. With the default shares, twelve followers stalled appends on simulated links of 12 MB/s for seconds, with claims and without.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -294,33 +295,48 @@ func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tell(t, setting{nodes: 5, busy: true, relaying: true, large: true}, func(s *scenario) {
-				b := s.busy(0)
-				defer b.stop()
-				s.wait(6 * time.Second)
-				for i := range 12 {
-					m := s.machines[i%len(s.machines)]
-					m.link = &link{rate: 3 * busyRate}
-					m.node.engine.Logs.LimitCache(4 * busyEntry)
-					b.add(start(s, m))
-					b.readers[i].next = batch.Position(100 * i)
-				}
-				segment := s.chain().Open().Number
-				s.wait(2 * time.Second)
-				var places []batch.Position
-				for _, r := range b.readers {
-					places = append(places, r.next)
-				}
-				b.slowest = 0
-				s.wait(3 * time.Second)
-				s.expect(b.slowestAppend() < 200*time.Millisecond, "an append took %v", b.slowestAppend())
-				s.expect(s.chain().Open().Number == segment, "the log was handed over")
-				for i, r := range b.readers {
-					s.expect(r.next > places[i], "reader %d has got nothing", i)
-				}
-			})
+			readersBehindOnFullLinks(t, 0, start)
 		})
 	}
+}
+
+// The seed above is a lucky one.
+func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveWithOtherSeeds(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "catch-up-slows-appends") {
+		return
+	}
+	for seed := range uint64(7) {
+		readersBehindOnFullLinks(t, 1+seed, (*scenario).follow)
+	}
+}
+
+func readersBehindOnFullLinks(t *testing.T, seed uint64, start func(*scenario, *machine) *follower) {
+	tell(t, setting{nodes: 5, busy: true, relaying: true, large: true, firstSeed: seed}, func(s *scenario) {
+		b := s.busy(0)
+		defer b.stop()
+		s.wait(6 * time.Second)
+		for i := range 12 {
+			m := s.machines[i%len(s.machines)]
+			m.link = &link{rate: 3 * busyRate}
+			m.node.engine.Logs.LimitCache(4 * busyEntry)
+			b.add(start(s, m))
+			b.readers[i].next = batch.Position(100 * i)
+		}
+		segment := s.chain().Open().Number
+		s.wait(2 * time.Second)
+		var places []batch.Position
+		for _, r := range b.readers {
+			places = append(places, r.next)
+		}
+		b.slowest = 0
+		s.wait(3 * time.Second)
+		s.expect(b.slowestAppend() < 200*time.Millisecond, "an append took %v", b.slowestAppend())
+		s.expect(s.chain().Open().Number == segment, "the log was handed over")
+		for i, r := range b.readers {
+			s.expect(r.next > places[i], "reader %d has got nothing", i)
+		}
+	})
 }
 
 func TestReadersThatLagShareOneFetch(t *testing.T) {
