@@ -103,7 +103,7 @@ func (l *logEvidence) withhold() {
 		seen = append(seen, l.known.Open())
 	}
 	for _, s := range l.described {
-		if !s.onlyArchived() || s.description.Restore != 0 {
+		if !s.onlyArchived() || s.description.Restore != 0 || l.provesOwn(s) {
 			seen = append(seen, &s.description.Segment)
 		}
 	}
@@ -119,6 +119,12 @@ func (l *logEvidence) withhold() {
 		l.withheld, l.disownedTo = true, max(l.disownedTo, own.Start)
 		return true
 	})
+}
+
+// provesOwn reports whether an archived segment that names no restore is the log's, whatever the nodes remember. Their disks may all be older copies.
+func (l *logEvidence) provesOwn(s *traces) bool {
+	restored := slices.ContainsFunc(l.records, func(r LogRecord) bool { return len(r.Restores) > 0 })
+	return s.description.Lineage && !restored && slices.ContainsFunc(s.stored, func(p stored) bool { return !p.foreign })
 }
 
 // compareNumbers orders two segments of a log as [later] does, but for their attempts.

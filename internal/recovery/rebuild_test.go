@@ -383,6 +383,47 @@ func TestArchivedSegmentsThatNoNodeRemembersAreTheLogsOwnIfAnOperatorSaysSo(t *t
 	})
 }
 
+// archiveBeyondTheNodes makes a log whose second segment no node remembers, and which says that it followed no restore.
+func (s *scenario) archiveBeyondTheNodes() {
+	first := s.write(chain.Description{Lineage: true}, 6)
+	s.manifest.Logs[0].Open = chain.Link{ID: first.description.Segment.ID, End: first.batches[3].End()}
+	next := first.next(6)
+	next.Lineage = true
+	s.write(next, 5).commit = 6
+}
+
+// Every disk is last night's copy, so none refutes another.
+func TestARestoreOfOlderDisksKeepsWhatWasArchivedSince(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.archiveBeyondTheNodes()
+		s.restore()
+		s.expect("0-6 6-11", "is read-only")
+
+		lost, err := s.engine.AcceptLoss(s.Task, engine.Ref{Name: "log"}, 1, nil)
+		require.NoError(t, err)
+		require.EqualValues(t, 11, lost.From)
+		require.Greater(t, lost.To, batch.Position(gap))
+	})
+}
+
+func TestASegmentThatFollowedNoRestoreIsNoPartOfALogThatHasHadOne(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.archiveBeyondTheNodes()
+		s.manifest.Logs[0].Restores = []uint64{7}
+		s.restore()
+		s.expect("0-6", "")
+	})
+}
+
+func TestARehearsalByAnOlderVersionIsNoPartOfTheLogThoughItWasUpgraded(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.archiveBeyondTheNodes()
+		s.archive.foreign = here
+		s.restore()
+		s.expect("0-6", "")
+	})
+}
+
 func TestNoSettingOfARecoveringLogIsChangedOrConfirmedBeforeItIsKnown(t *testing.T) {
 	tell(t, func(s *scenario) {
 		s.manifest.Nodes = append(s.manifest.Nodes, recovery.NodeRecord{Name: "b"}, recovery.NodeRecord{Name: "c"})

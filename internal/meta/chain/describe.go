@@ -22,6 +22,8 @@ type Description struct {
 	// Restore is the last of [Head.Restores], if there is one. It tells the segments of a rehearsal from those of the live cluster.
 	// In a copy with fillers it is that of the cluster which wrote those.
 	Restore uint64 `json:"restore,omitempty"`
+	// Lineage is set by every version after 0.1.0, which left Restore out even if there had been one.
+	Lineage bool `json:"lineage,omitempty"`
 	// Salvages is the [Segment.Salvages] of this copy.
 	Salvages int `json:"salvages,omitempty"`
 
@@ -44,7 +46,7 @@ type Link struct {
 // Describe returns the description of one of the chain's segments.
 func (c *Chain) Describe(s *Segment) *Description {
 	d := &Description{
-		Log: c.ID, Name: c.Name, Segment: *s,
+		Log: c.ID, Name: c.Name, Segment: *s, Lineage: true,
 		First: c.First, Layout: c.Layout, Trim: c.Trim, Policy: c.Policy, Migration: c.Migration, LostTo: c.LostTo,
 	}
 	if n := len(c.Restores); n > 0 {

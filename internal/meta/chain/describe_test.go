@@ -18,7 +18,7 @@ func TestADescriptionLinksToTheLastSegmentThatIsNotEmpty(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if !reflect.DeepEqual(d.Previous, want) || d.Log != c.ID || d.Name != "log" || !reflect.DeepEqual(&d.Segment, s) {
+		if !reflect.DeepEqual(d.Previous, want) || d.Log != c.ID || d.Name != "log" || !d.Lineage || !reflect.DeepEqual(&d.Segment, s) {
 			t.Errorf("segment %d says %+v after %+v, want it after %+v", number, d, d.Previous, want)
 		}
 	}
