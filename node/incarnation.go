@@ -97,7 +97,7 @@ func openIncarnation(ctx context.Context, config Config, dataDir *dataDir) (*inc
 func (r *incarnation) join() error {
 	for _, step := range []func() error{
 		r.awaitVolume, r.checkOldCluster, r.meet, r.dataDir.adoptSegments, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
-		r.finishRestore, r.shareAncestors, r.register, r.rememberSecurity, r.attachHTTP,
+		r.finishRestore, r.followAncestors, r.register, r.rememberSecurity, r.attachHTTP,
 	} {
 		if err := step(); err != nil {
 			return err

@@ -132,7 +132,7 @@ func (r *incarnation) meet() error {
 // disk, and nor can a majority of them: one may have lost its disk and the other
 // have never been started. So it takes every initial member to found a cluster.
 func (r *incarnation) findCluster() error {
-	c, seeds, backup := &r.config, r.config.seeds(), r.dataDir.get().Backup
+	c, seeds, backup, own := &r.config, r.config.seeds(), r.dataDir.get().Backup, r.dataDir.get().Ancestors
 	complained, pause := time.Now(), meetPause
 	for {
 		nodeInfos, errs := r.gatherNodeInfos(seeds)
@@ -146,6 +146,8 @@ func (r *incarnation) findCluster() error {
 				silent = append(silent, seeds[i])
 			} else if nodeInfo.Backup != backup {
 				errs[i] = fmt.Errorf("%s and this node were not restored alike: give both the same backup, or none, and the same flags", nodeInfo.Node)
+			} else if metastore.Unrelated(nodeInfo.Ancestors, own) || metastore.Unrelated(nodeInfo.Ancestors, ancestors) {
+				errs[i] = fmt.Errorf("%s cannot join this node or another: %w", nodeInfo.Node, metastore.ErrUnrelated)
 			} else if nodeInfo.Cluster != "" {
 				errs[i] = fmt.Errorf("%s is still of the cluster that this node has left: restore it too, or if only this node was restored again, empty its data directory", nodeInfo.Node)
 			} else {
@@ -170,10 +172,10 @@ func (r *incarnation) findCluster() error {
 }
 
 // suits reports whether the info names a cluster that this node may join. One that has
-// been restored must not fall back into the cluster that it has left.
+// been restored must not fall back into the cluster that it has left, or join the restore of another.
 func (r *incarnation) suits(c nodeInfo) bool {
 	self := r.dataDir.get()
-	return c.Cluster != "" && (self.Backup == "" || self.Backup == c.Backup && !slices.Contains(self.Ancestors, c.Cluster))
+	return c.Cluster != "" && (self.Backup == "" || self.Backup == c.Backup && !slices.Contains(self.Ancestors, c.Cluster) && !metastore.Unrelated(self.Ancestors, c.Ancestors))
 }
 
 // gatherNodeInfos asks all the addresses at once, and stops at the first answer that suits.

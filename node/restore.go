@@ -84,13 +84,19 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 		return f.errNoVolume()
 	}
 	if f.foreignTo(backup) {
-		return fmt.Errorf("the backup is of another cluster than the data directory %s, and has none of its logs: give this cluster's own backup, or none", dir)
+		return fmt.Errorf("the backup is of another cluster than the data directory %s, and has none of its logs: give this cluster's own backup, "+
+			"or if it is the directory that is another cluster's, empty it", dir)
 	}
 	if trusted && f.servedBeyond(backup) {
 		return fmt.Errorf("the data directory %s has served another cluster than the backup's, where its logs may have gone on: "+
 			"take a new backup, or leave out --store-lost", dir)
 	}
-	if !f.has(backupFile) { // Or else the last restore has not ended, and the directory has served no cluster since.
+	if manifest, blank := f.blankFor(backup); blank {
+		file, _ := f.manifest()
+		if err := file.Save(manifest.Disclaimed()); err != nil {
+			return err
+		}
+	} else if !f.has(backupFile) { // Or else the last restore has not ended, and the directory has served no cluster since.
 		err := f.update(func(m *memory) {
 			if m.Cluster != "" {
 				m.Served = slices.Concat(m.ancestry(), []string{m.Cluster})
@@ -121,6 +127,26 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 	})
 }
 
+// blankFor reports whether the data directory has no log, and is of a cluster that may not be the one which is restored.
+// Initial members that have all lost their disks found a new cluster as they start, in which they lack nothing. They must still count as lost.
+func (f *dataDir) blankFor(b *metastore.Backup) (recovery.Manifest, bool) {
+	self := f.get()
+	file, _ := f.manifest()
+	manifest, err := recovery.ReadManifest(file.Found)
+	if err != nil || len(file.Found) == 0 || len(manifest.Logs) > 0 || self.Cluster == "" || self.Backup != "" || f.isOf(b) {
+		return manifest, false
+	} else if b.Cluster != "" {
+		return manifest, true
+	}
+	files, err := os.ReadDir(f.path(segmentsDir))
+	return manifest, err == nil && len(manifest.Deletions) == 0 && !slices.ContainsFunc(files, func(file fs.DirEntry) bool { return disk.IsCopy(file.Name()) })
+}
+
+// isOf reports whether the data directory is of the backup's cluster, or of one that that was restored from.
+func (f *dataDir) isOf(b *metastore.Backup) bool {
+	return f.get().Cluster == b.Cluster || slices.Contains(b.Ancestors, f.get().Cluster)
+}
+
 // servedBeyond reports whether the data directory has served a cluster other than the backup's,
 // as it has if that was restored before. A staged backup goes before the node serves.
 func (f *dataDir) servedBeyond(b *metastore.Backup) bool {
@@ -130,7 +156,8 @@ func (f *dataDir) servedBeyond(b *metastore.Backup) bool {
 }
 
 // foreignTo reports whether the data directory and the backup are of unrelated clusters. A restore gives a cluster
-// a new ID, and its earlier backups stay good. So the backup must be of no ancestor, and the two must have logs, and none in common.
+// a new ID, and its earlier backups stay good. So the backup must be of no ancestor, and the two must have no log in common.
+// One without logs tells nothing about a directory that has been restored before, since 0.1.0 kept no ancestors.
 func (f *dataDir) foreignTo(b *metastore.Backup) bool {
 	file, _ := f.manifest()
 	manifest, _ := recovery.ReadManifest(file.Found) // A directory that remembers nothing takes any backup.
@@ -142,7 +169,8 @@ func (f *dataDir) foreignTo(b *metastore.Backup) bool {
 		known[deletion.Log] = true
 	}
 	self := f.get()
-	return self.Cluster != b.Cluster && !slices.Contains(self.Ancestors, b.Cluster) && len(manifest.Logs) > 0 && len(b.Logs) > 0 &&
+	return self.Cluster != b.Cluster && !slices.Contains(self.Ancestors, b.Cluster) && len(manifest.Logs) > 0 &&
+		(len(b.Logs) > 0 || b.Cluster != "" && self.Backup == "" && !f.isOf(b)) &&
 		!slices.ContainsFunc(b.Logs, func(log metastore.BackedUpLog) bool { return known[log.Chain.ID] })
 }
 
@@ -218,6 +246,9 @@ func (r *incarnation) finishRestore() error {
 	}
 	err = r.loop.Do(r.ctx, func(t *loop.Task) error {
 		err := metastore.Restore(t, r.kv.KV, id, backup)
+		if err == nil {
+			err = r.shareAncestors(t) // The manifest must not follow a store that this node may not join.
+		}
 		r.kv.shut = err != nil
 		return err
 	})
@@ -227,27 +258,24 @@ func (r *incarnation) finishRestore() error {
 	return os.RemoveAll(r.dataDir.path(backupFile))
 }
 
-// shareAncestors tells the other nodes of an operator's own store which clusters this one was restored from, and learns that of them. With the
-// embedded store they come with the charter. A node shares before it registers, so the others look again whenever the nodes change.
-func (r *incarnation) shareAncestors() error {
-	if len(r.dataDir.get().Metadata) == 0 {
+// shareAncestors tells the other nodes of an operator's own store which clusters this one was restored
+// from, and learns that of them. With the embedded store they come with the charter.
+func (r *incarnation) shareAncestors(t *loop.Task) error {
+	self := r.dataDir.get()
+	if len(self.Metadata) == 0 {
 		return nil
 	}
-	share := func(t *loop.Task) error {
-		var (
-			self      = r.dataDir.get()
-			ancestors []string
-			backup    string
-		)
-		err := metastore.Persist(t, func() (err error) {
-			ancestors, backup, err = metastore.ShareAncestors(t, r.kv.KV, self.Ancestors)
-			return err
-		})
-		if err == nil && backup != "" && (backup != self.Backup || !slices.Equal(ancestors, self.Ancestors)) {
-			r.remember(t, func(m *memory) { m.Backup, m.Ancestors = backup, ancestors })
-		}
-		return err
+	ancestors, backup, err := metastore.ShareAncestors(t, r.kv.KV, self.Ancestors)
+	if errors.Is(err, metastore.ErrUnrelated) {
+		return fmt.Errorf("this node cannot join the others: %w, with etcd's keys under %s deleted", err, storePrefix)
+	} else if err == nil && backup != "" && (backup != self.Backup || !slices.Equal(ancestors, self.Ancestors)) {
+		r.remember(t, func(m *memory) { m.Backup, m.Ancestors = backup, ancestors })
 	}
+	return err
+}
+
+// followAncestors looks again whenever the nodes change, since each shares its own before it registers.
+func (r *incarnation) followAncestors() error {
 	return r.loop.Do(r.ctx, func(t *loop.Task) error {
 		var (
 			stale   bool
@@ -260,11 +288,11 @@ func (r *incarnation) shareAncestors() error {
 					changed.Wait(t)
 				}
 				if stale = false; r.engine.Store.Restoration().ID != 0 {
-					_ = share(t) // The next change brings another attempt.
+					_ = r.shareAncestors(t) // The next change brings another attempt.
 				}
 			}
 		})
-		return share(t)
+		return r.shareAncestors(t)
 	})
 }
 

@@ -53,6 +53,12 @@ type Manifest struct {
 	Revoked []byte `json:"revoked,omitempty"`
 }
 
+// Disclaimed returns the encoding of a manifest that no longer claims to have all its node's copies, or to know all the nodes.
+func (m Manifest) Disclaimed() []byte {
+	m.Disk, m.Complete = 0, false
+	return m.encode()
+}
+
 // unrecordedEpoch returns the highest epoch in which a restore may have chosen a begin without recording that.
 func (m Manifest) unrecordedEpoch() uint64 {
 	if m.ChoosingEpoch == m.Epoch {

@@ -6,4 +6,4 @@ Found by a tester of the tools, a hang leading to a loss. **Fixed.**
 - **Cause.** The list of ancestors was only in `node.json`. With the embedded store a new node gets it with the charter, and with an own etcd it got only the cluster's ID.
 - **Fix.** A node puts its ancestors in that etcd before it registers, and reads the others' then and whenever the nodes change.
 - **Tests.** `TestANewDiskLearnsFromWhichClusterAnOwnEtcdWasRestored`, in `test/e2e`.
-- **Cost.** Keys under `switchyard/ancestors/`, and a read at each start.
+- **Cost.** A key, `switchyard/ancestors`, and a read at each start.

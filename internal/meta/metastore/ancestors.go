@@ -1,42 +1,56 @@
 package metastore
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// ancestorPrefix has a key for each cluster that this one was restored from, in a store that is an operator's own.
-const ancestorPrefix = "ancestors/"
+// ancestorsKey has the clusters that this one was restored from, in a store that is an operator's own.
+const ancestorsKey = "ancestors"
 
-// ShareAncestors makes one attempt to add some ancestors to those in a store. It returns them all, and the ID of the backup that the store began as, if any.
-func ShareAncestors(t *loop.Task, kv KV, own []string) (all []string, backup string, _ error) {
-	restored, _, err := kv.Range(t, restoreKey, 0)
-	if err != nil {
-		return nil, "", unreachable(err)
+// ErrUnrelated means that a restore has been given the data directories of two clusters. Logs of one name would replace each other.
+var ErrUnrelated = errors.New("they were restored from unrelated clusters, as when nodes that had lost their disks have founded a new one: " +
+	"stop every node, empty the data directories of the cluster that you do not want, and restore again")
+
+// Unrelated reports whether two lists of ancestors are known, and have none in common.
+func Unrelated(a, b []string) bool {
+	known := func(ids []string) bool { return len(ids) > 0 && !slices.Contains(ids, "") }
+	return known(a) && known(b) && !slices.ContainsFunc(a, func(id string) bool { return slices.Contains(b, id) })
+}
+
+// ShareAncestors adds some ancestors to those in a store, unless they are unrelated. It returns them all, and the ID of the backup that the store began as, if any.
+func ShareAncestors(t *loop.Task, kv KV, own []string) (all []string, backup string, err error) {
+	read := func(key string, value any) (Pair, error) {
+		pairs, _, err := kv.Range(t, key, 0)
+		if err != nil {
+			return Pair{}, unreachable(err)
+		} else if len(pairs) == 0 {
+			return Pair{Key: key}, nil
+		}
+		return Pair{Key: key, Revision: pairs[0].Revision}, decode(pairs[0], value)
 	}
 	var state filling
-	if len(restored) == 0 {
-		return own, "", nil
-	} else if err := decode(restored[0], &state); err != nil {
-		return nil, "", err
-	}
-	pairs, _, err := kv.Range(t, ancestorPrefix, 0)
-	if err != nil {
-		return nil, "", unreachable(err)
-	}
-	for _, pair := range pairs {
-		all = append(all, pair.Key[len(ancestorPrefix):])
-	}
-	for _, id := range own {
-		if slices.Contains(all, id) {
-			continue
+	err = Persist(t, func() error {
+		if _, err := read(restoreKey, &state); err != nil || state.Backup == "" {
+			return err
 		}
-		if _, err := kv.Commit(t, Txn{Then: []Pair{{Key: ancestorPrefix + id, Value: encode(id)}}}); err != nil {
-			return nil, "", unreachable(err)
+		for {
+			var stored []string
+			unchanged, err := read(ancestorsKey, &stored)
+			if err != nil {
+				return err
+			} else if Unrelated(stored, own) {
+				return ErrUnrelated
+			}
+			if all = slices.Compact(slices.Sorted(slices.Values(slices.Concat(stored, own)))); len(all) == len(stored) {
+				return nil
+			}
+			if _, err := kv.Commit(t, Txn{If: []Pair{unchanged}, Then: []Pair{{Key: ancestorsKey, Value: encode(all)}}}); err != nil {
+				return unreachable(err)
+			}
 		}
-		all = append(all, id)
-	}
-	slices.Sort(all)
-	return all, state.Backup, nil
+	})
+	return all, state.Backup, err
 }

@@ -41,6 +41,9 @@ func parseName(name string) (i identity, found uint32, suffix string) {
 	return i, found, suffix
 }
 
+// IsCopy reports whether a file has the frames of a copy.
+func IsCopy(name string) bool { return path.Ext(name) == copySuffix }
+
 type listing struct {
 	copies []listedFile // in order of id
 	spares []listedFile
