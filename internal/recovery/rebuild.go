@@ -42,6 +42,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -228,6 +229,13 @@ func (r *Rebuilder) round(t *loop.Task) error {
 	for _, l := range logs {
 		if err := r.rebuild(t, e, l); err != nil {
 			failures = append(failures, fmt.Errorf("log %q: %w", l.name, err))
+		}
+	}
+	// Nothing else names the logs in such an archive, and a directory looks empty until it is mounted.
+	for _, url := range store.Restoration().Archives {
+		s := r.places[chain.Destination{Protocol: api.ArchiveProtocol, Location: url}]
+		if !e.remembers && store.Inventoried() != nil && len(s.answer) == 0 {
+			s.stale, failures = true, append(failures, fmt.Errorf("no segment was found in the archive %s: see that every node can read it, or restore again without it", url))
 		}
 	}
 	if len(failures) > 0 {

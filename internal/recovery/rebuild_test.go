@@ -709,6 +709,19 @@ func TestASegmentKeepsItsMirror(t *testing.T) {
 	}
 }
 
+func TestARestoreFromAnArchiveAloneWaitsUntilThatIsMounted(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.manifest, s.urls = recovery.Manifest{Format: 2}, []string{here}
+		only := s.write(chain.Description{}, 6)
+		only.location = there
+		s.restore()
+		s.Sleep(12 * time.Second)
+		require.Contains(t, fmt.Sprint(s.engine.Problems(s.Task)), "no segment was found in the archive")
+		only.location = here
+		s.expect("0-5", "only an archive has it")
+	})
+}
+
 func TestAnotherClustersLogInTheSameArchiveIsLeftAlone(t *testing.T) {
 	tell(t, func(s *scenario) {
 		s.write(chain.Description{}, 3)
