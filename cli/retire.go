@@ -18,7 +18,8 @@ func newRetireCommand() *cobra.Command {
 cluster does the work, so this command may be interrupted and repeated. With --wait
 it shows what is left and why any of it is stuck, and succeeds once the machine is
 safe to remove and the cluster could lose any one of the others. If too few nodes
-remain for that, it fails at once.`,
+remain for that, it fails at once. Nothing moves the files that 'log accept-loss' has
+saved under given-up/ in its data directory: copy those yourself.`,
 		Example: `  switchyard node retire n4 --wait
   switchyard node retire n4 --cancel`,
 		Args:              takes("NAME"),

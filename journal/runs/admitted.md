@@ -18,6 +18,8 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 1.15 | A restore without two machines moves unproven entries to a file | No fix is possible: those two may hold a successor that gave the positions to other entries |
 | 1.15 | The last batch before a segment whose first batch is damaged goes to a file | Not a bug: only that batch said where its predecessor ended, so nothing proves the entries final. The operator names them, and they are saved |
 | 1.15 | A segment that was kept from a remnant begins earlier in the chain than it did | Not a bug: its start was lost with its first batch. An accepted loss changes bounds, and each position that it gains gives `LOST` or `TRIMMED` |
+| 1.15 | That file is the only copy of its entries, and goes with its disk | Not a bug: the operator has given them up, and is told where they are. The runbooks now say to copy it before a disk is replaced or a machine wiped |
+| 1.15 | A cluster accepts the loss of a log's end twice, all its machines are lost, and a restore from an older backup within about two days goes on below its last positions | No fix is possible: nothing that is left says how many losses there were, and each must take the log further than any appends could. The positions differ, unless the two go on at the same one to the second |
 | 1.16, 1.17 | A restore undoes trims and cursors | [Two](../bugs/restore-undoes-trim.md) [bugs](../bugs/restore-loses-cursors.md) |
 | 1.18 | The last member's disk lacks changes | No fix is possible: one member of three need not have had a write. Entries are rebuilt from the disks |
 | 1.19 | A restore in the first moments forgets a log | [A bug](../bugs/restore-forgets-first-log.md) |
@@ -30,6 +32,8 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 1.28 | `status` is wrong | [Two](../bugs/status-false-outage.md) [bugs](../bugs/status-before-audit.md) |
 | 2.1 | The store shrinks to two voters | [Two](../bugs/store-shrinks-to-two.md) [bugs](../bugs/three-nodes-shrink-to-two.md) |
 | 2.2, 2.3, 2.8 | Waits for an operator | Not bugs: in each the disks may be those of a history that lost an entry, and a wait is better than a loss |
+| 2.3 | A repeated restore without one of five machines may ask for `node vouch`. A node that has missed a restore refuses its backup once they have no log in common. `take-archives` must be given again for an archive that the log moves to later | Not bugs: each waits or refuses, destroys nothing, and says what to do |
+| 2.3 | A retirement that ends during a restore reaches the manifests up to 10 s late | Not a bug: [the guarantees](../../docs/guarantees.md) say that a restore may forget one that had only just ended. It then waits for that node, and loses nothing |
 | 2.4 | A swap's new machines are lost | [A bug](../bugs/successor-lost-in-swap.md) |
 | 2.5, 2.7 | Full disks | [Two](../bugs/no-space-stops-reads.md) [bugs](../bugs/repair-takes-last-space.md) |
 | 2.6 | A failed write spoils a copy | [A bug](../bugs/failed-write-spoils-copy.md) |

@@ -60,6 +60,4 @@ Of the promises: B19, G2, G3, G21, G26, C7, M10, S2 and S5 to S7. Nothing tested
 
 These were seen once or only read, and none has been shown to be a bug.
 
-- **Restores.** A repeated restore without one of five machines may ask for `node vouch`. A retirement that ends during a restore reaches the manifests up to 10 s late.
-  `take-archives` does not claim an archive that the log is only about to move to. `node retire` does not mention `given-up/`, which may be the only copy of its entries.
 - **The database.** A recipe's lock that was void may take effect when it is replayed behind a gap.
