@@ -57,7 +57,7 @@ has held back meanwhile.`,
 	}
 	// Retention frees disks with nobody trimming; no gain in speed was measured. It is off because it destroys entries. Set it when
 	// readers need only the recent ones, and no program trims the log. See journal/retention.md.
-	size("retain-bytes", "trim entries once what follows them takes this much of a disk", func(p *api.Policy) *uint64 { return &p.RetainBytes })
+	size("retain-bytes", "trim entries once what follows them takes this much of a disk, checkpoints aside", func(p *api.Policy) *uint64 { return &p.RetainBytes })
 	age("retain-age", "trim entries once they are this old", func(p *api.Policy) **durationpb.Duration { return &p.RetainAge })
 	// These limits keep a dead reader's cursor from filling the disks; nothing was measured. They are off because a slow reader
 	// then misses entries. Set them when room matters more than that reader. See journal/retention.md.

@@ -40,13 +40,42 @@ func (w *logState) measured(s *chain.Segment, to batch.Boundary) uint64 {
 	return to.Bytes
 }
 
+// checkpoint is the size of a segment's checkpoint of the deduplication table, if that is large.
+// Until the chain has it, the nearest that are known stand in for it.
+func (k *Repairer) checkpoint(w *logState, number uint64) (bytes uint64) {
+	undated := w.Chain.Undated()
+	if before := w.Chain.Segment(min(number, undated) - 1); before != nil {
+		bytes = before.NextCheckpoint
+	}
+	if own := k.sequencers.Sequencer(w.Log); own != nil && number > undated {
+		if own.Segment.Number == number && own.CommitPoint().Checkpointed() {
+			return own.LargeCheckpoint()
+		}
+		return max(bytes, own.LargeCheckpoint())
+	}
+	return bytes
+}
+
+// counted is the space that counts towards a limit on size. Checkpoints do not, or a few handovers would push every entry out of a quiet log.
+func (k *Repairer) counted(w *logState) chain.Space {
+	return func(s *chain.Segment, to batch.Boundary) uint64 {
+		return lessCheckpoint(w.measured(s, to), to, k.checkpoint(w, s.Number))
+	}
+}
+
+// lessCheckpoint takes a checkpoint off a segment's space, with the most padding that its parts can have. The other batches' bytes are always left.
+func lessCheckpoint(space uint64, to batch.Boundary, checkpoint uint64) uint64 {
+	return max(space-min(space, checkpoint+checkpoint/16), to.Bytes-min(to.Bytes, checkpoint))
+}
+
 // measure asks about the segments whose padding decides how far the policy trims.
 func (k *Repairer) measure(t *loop.Task, w *logState) {
 	c, began, now, commitPoint := w.Chain, t.Now(), k.peers.Reached(), w.CommitPoint()
 	if c.Policy.Retain.Bytes == 0 && c.Policy.Cursors.Bytes == 0 {
 		return
 	}
-	most, least := c.Retain(now, commitPoint, (*chain.Segment).Footprint), c.Retain(now, commitPoint, w.measured)
+	counted := k.counted(w)
+	most, least := c.Retain(now, commitPoint, (*chain.Segment).Footprint), c.Retain(now, commitPoint, counted)
 	if most == nil || least != nil && least.Head.TrimTarget == most.Head.TrimTarget && least.Head.Overrule == most.Head.Overrule {
 		return
 	}
@@ -59,7 +88,7 @@ func (k *Repairer) measure(t *loop.Task, w *logState) {
 				w.measurements[s.Number] = measurement{s.ID, to.Offset, space}
 			}
 		}
-		return w.measured(s, to)
+		return counted(s, to)
 	})
 }
 

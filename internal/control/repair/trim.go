@@ -52,7 +52,7 @@ func (k *Repairer) trim(t *loop.Task, w *logState) error {
 		if change := k.drop(w, c); change != nil {
 			return change
 		}
-		return c.Retain(k.peers.Reached(), w.CommitPoint(), w.measured)
+		return c.Retain(k.peers.Reached(), w.CommitPoint(), k.counted(w))
 	})
 	// Each change to the chain brings another run, so cursors that never rest would have it written all the time.
 	if err == nil && t.Since(w.followed) >= retainEvery {
@@ -103,7 +103,7 @@ func (k *Repairer) date(t *loop.Task, w *logState) error {
 	if date.IsZero() {
 		return errNoDate
 	}
-	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.SetDate(open, date) })
+	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.SetDate(open, date, k.checkpoint(w, open)) })
 }
 
 // drop removes the segments that trimming has passed, but for the newest committed
@@ -123,7 +123,7 @@ func (k *Repairer) overdue(w *logState, own *sequencer.Sequencer) string {
 	if commitPoint.Position == start || age < retainEvery {
 		return ""
 	}
-	footprint := own.Segment.Footprint(commitPoint)
+	footprint := lessCheckpoint(own.Segment.Footprint(commitPoint), commitPoint, own.LargeCheckpoint()) // The next segment would have one too.
 	trimmed := c.Trim > start && c.Trim-start >= (commitPoint.Position-start+1)/2
 	if trimmed && (age >= idleAge || age >= trimmedAge && footprint >= worthFreeing) {
 		return "most of the segment was trimmed"

@@ -14,6 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 func TestTrimmingFreesDisksThatAreAllFull(t *testing.T) {
@@ -172,6 +173,54 @@ func TestRetentionBySizeKeepsThatMuchWhenBatchesShareWrites(t *testing.T) {
 			kept = max(kept, used)
 		}
 		require.GreaterOrEqual(t, kept, int64(limit))
+	})
+}
+
+// Each segment begins with a checkpoint of the log's writers, which here is larger than the limit.
+func TestCheckpointsPushNoEntryOutOfALimitOnSize(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		const limit = 512 << 10
+		r.create(chain.Layout{})
+		appendWithKeys := func(entries int) {
+			records := make([]batch.Record, entries)
+			for i := range records {
+				records[i] = batch.Record{Writer: batch.NameWriter("", fmt.Sprint("key ", r.tail)), Count: 1, Entries: batch.PackEntries([][]byte{r.entry(r.tail)})}
+				records[i].Sign()
+				r.tail++
+			}
+			answers, err := loop.Await(r.Task, func(done func([]dedup.Answer, error)) { r.home().Gateway.Append(r.log(), records, done) })
+			require.NoError(t, err)
+			require.Equal(t, dedup.Answer{Value: uint64(r.tail - 1)}, answers[entries-1])
+		}
+		for range 30 {
+			appendWithKeys(1000)
+		}
+		r.swap()
+		r.Sleep(5 * time.Second)
+		require.Greater(t, r.log().CommitPoint().Bytes, uint64(limit))
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: limit}}))
+		quiet, open := r.tail, r.chain().Open().Number
+		for range 10 {
+			appendWithKeys(1)
+			r.Sleep(time.Second)
+		}
+		require.Equal(t, open, r.chain().Open().Number, "a checkpoint alone made the log roll")
+		for _, on := range [][]string{{"n2", "n3", "n1"}, {"n3", "n1", "n2"}, {"n2", "n3", "n1"}} {
+			r.swap(on...)
+			appendWithKeys(1)
+			r.Sleep(3 * time.Second)
+		}
+		r.kill(r.chain().Open().Sequencer)
+		r.Sleep(10 * time.Second)
+		require.LessOrEqual(t, r.chain().Trim, quiet)
+
+		// The limit still holds for entries.
+		r.entryBytes = 32 << 10
+		for range 2 * limit / r.entryBytes {
+			appendWithKeys(1)
+			r.Sleep(time.Second)
+		}
+		require.Greater(t, r.chain().Trim, quiet+12)
 	})
 }
 

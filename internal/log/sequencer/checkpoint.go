@@ -33,6 +33,14 @@ func (s *Sequencer) sendBegin(description []byte) {
 	s.send(batch.Checkpoint(s.Segment.ID, s.next, s.host.peers.Time(), description, body, whole), nil)
 }
 
+// LargeCheckpoint is the size of the segment's checkpoint if that takes several parts, and otherwise zero.
+func (s *Sequencer) LargeCheckpoint() uint64 {
+	if s.checkpointBytes <= partBytes {
+		return 0
+	}
+	return s.checkpointBytes
+}
+
 // sendPart sends the next part of the checkpoint, if it is due.
 func (s *Sequencer) sendPart() {
 	if !s.is(Open) || s.partOut || s.unwritten == nil {

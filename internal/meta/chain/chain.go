@@ -128,6 +128,8 @@ type Segment struct {
 	// Date is a time by which the segment had been sealed, according to a majority of the nodes' clocks.
 	// Its age is counted from there. It is set soon after the seal, and until then the segment has no age.
 	Date time.Time `json:"date,omitzero"`
+	// NextCheckpoint is the size of the checkpoint that the next segment begins with, if that is large. It is set with the date.
+	NextCheckpoint uint64 `json:"next_checkpoint,omitempty"`
 
 	Placement loglet.Placement `json:"placement"`
 	// Whole is set once every copy is known to hold all of the segment. Until

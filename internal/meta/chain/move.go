@@ -31,7 +31,7 @@ func (c *Chain) Revise(versions []*Segment) *Change {
 			continue
 		}
 		revised := *next
-		revised.Origin, revised.Date = old.Origin, old.Date
+		revised.Origin, revised.Date, revised.NextCheckpoint = old.Origin, old.Date, old.NextCheckpoint
 		change.Segments = append(change.Segments, &revised)
 		for _, p := range old.Placements() {
 			if rest, ok := revised.Leftover(p); ok {

@@ -75,11 +75,12 @@ func (c *Chain) Undated() uint64 {
 }
 
 // SetDate gives a date to the undated segments below a number, all of which had been sealed by then.
-func (c *Chain) SetDate(below uint64, date time.Time) *Change {
+// It also records the size of the checkpoint that follows them.
+func (c *Chain) SetDate(below uint64, date time.Time, checkpoint uint64) *Change {
 	change := &Change{Head: c.Head}
 	for number := c.Undated(); number < below && len(change.Segments) < MaxRevised; number++ {
 		dated := *c.Segment(number)
-		dated.Date = date
+		dated.Date, dated.NextCheckpoint = date, checkpoint
 		change.Segments = append(change.Segments, &dated)
 	}
 	if len(change.Segments) == 0 {

@@ -10,7 +10,7 @@ import (
 // dated returns a chain whose two sealed segments end at 10 and 20, and were dated at a time.
 func dated(t *testing.T, at time.Time) *Chain {
 	c := ending(t, 10, 20)
-	return apply(t, c, c.SetDate(2, at))
+	return apply(t, c, c.SetDate(2, at, 0))
 }
 
 func TestRaisingALimitWithdrawsWhatOnlyTheOldOneAskedToTrim(t *testing.T) {
