@@ -212,21 +212,25 @@ func TestReplacingDisksInTurnDoesNotSpreadAFlippedBitOfTheEtcdProtocol(t *testin
 	requireEntries(t, want, got, "a reader")
 }
 
-// rotWhileItRuns changes an entry in the database of a node's member of the etcd protocol. It returns a way to search that.
-func rotWhileItRuns(t *testing.T, flawed *localcluster.Process, entry, rotten string) (has func(string) bool) {
-	t.Helper()
-	database := func() (path string, contents []byte) {
-		for _, path := range must(filepath.Glob(filepath.Join(flawed.Dir, "etcd", "*", "member", "snap", "db")))(t) {
-			contents, _ = os.ReadFile(path)
-			return path, contents
-		}
-		return "", nil
+// etcdDatabase reads the database of a node's member of the etcd protocol.
+func etcdDatabase(t *testing.T, p *localcluster.Process) (path string, contents []byte) {
+	for _, path := range must(filepath.Glob(filepath.Join(p.Dir, "etcd", "*", "member", "snap", "db")))(t) {
+		contents, _ = os.ReadFile(path)
+		return path, contents
 	}
-	has = func(text string) bool { _, contents := database(); return bytes.Contains(contents, []byte(text)) }
-	await(t, "the database has the entry", func() bool { return has(entry) })
+	return "", nil
+}
 
+func etcdDatabaseHas(t *testing.T, p *localcluster.Process, text string) bool {
+	_, contents := etcdDatabase(t, p)
+	return bytes.Contains(contents, []byte(text))
+}
+
+// rotWhileItRuns changes an entry there.
+func rotWhileItRuns(t *testing.T, flawed *localcluster.Process, entry, rotten string) {
+	t.Helper()
 	freeze(t, flawed)
-	path, contents := database()
+	path, contents := etcdDatabase(t, flawed)
 	file := must(os.OpenFile(path, os.O_WRONLY, 0))(t)
 	for at := range contents {
 		if bytes.HasPrefix(contents[at:], []byte(entry)) {
@@ -234,7 +238,6 @@ func rotWhileItRuns(t *testing.T, flawed *localcluster.Process, entry, rotten st
 		}
 	}
 	require.NoError(t, errors.Join(file.Close(), flawed.Signal(syscall.SIGCONT)))
-	return has
 }
 
 // A request that it took on would wait for the others to return, and then be answered from the damaged database.
@@ -242,7 +245,7 @@ func TestADamagedMemberTakesNoRequestWhileTheOthersAreDown(t *testing.T) {
 	t.Parallel()
 	const entry, rotten = "an entry on a bad disk", "cn entry on a bad disk"
 	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--scrub-every", "1s"}})
-	c.createLog(t, "orders", onEtcd, entry)
+	log := c.createLog(t, "orders", onEtcd, entry)
 	c.command(t).finishes("status", "--wait")
 	flawed := c.Node("n3")
 	host, first, _ := net.SplitHostPort(flawed.Endpoint)
@@ -254,14 +257,18 @@ func TestADamagedMemberTakesNoRequestWhileTheOthersAreDown(t *testing.T) {
 		_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, CountOnly: true})
 		return err
 	}
-	await(t, "the member has the entry", func() bool { return read() == nil })
+	await(t, "the database has the entry", func() bool { return etcdDatabaseHas(t, flawed, entry) })
+	requireAppend(t, log, "another", 1) // etcd reads its last writes from memory until there are more.
+	await(t, "the member has applied that", func() bool { return read() == nil })
 	c.Node("n1").Kill()
 	c.Node("n2").Kill()
 	awaitProblem(t, at(t, flawed), "node n1 has been down")
 	awaitProblem(t, at(t, flawed), "node n2 has been down")
 
-	rotWhileItRuns(t, flawed, entry, rotten)
-	await(t, "the member refuses to read", func() bool { return strings.Contains(fmt.Sprint(read()), "is damaged") })
+	await(t, "the member refuses to read", func() bool {
+		rotWhileItRuns(t, flawed, entry, rotten) // A commit that was under way may have written the entry again.
+		return strings.Contains(fmt.Sprint(read()), "is damaged")
+	})
 }
 
 // The flaw is on the leader, and no member restarts. Reads pass over it meanwhile.
@@ -273,7 +280,9 @@ func TestTheScrubReplacesAMemberWhoseDatabaseRotsWhileItRuns(t *testing.T) {
 	c.command(t).finishes("status", "--wait")
 	flawed := c.Node("n2")
 	c.leadEtcdProtocol(t, flawed)
-	has := rotWhileItRuns(t, flawed, entry, rotten)
+	has := func(text string) bool { return etcdDatabaseHas(t, flawed, text) }
+	await(t, "the database has the entry", func() bool { return has(entry) })
+	rotWhileItRuns(t, flawed, entry, rotten)
 
 	c.requireAgreement(t, "orders", []string{entry})
 	await(t, "the member has a new copy", func() bool { return has(entry) && !has(rotten) })
