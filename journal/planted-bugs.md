@@ -157,6 +157,30 @@ Twelve of the 14 had got through all of that. More seeds might have caught some 
 
 The run also showed that `make planted` took the quoted failure of a test that is marked as expected to fail for a catch, so any bug in `configdb` would have passed for caught. It no longer does.
 
+## Once more, at `5228412`
+
+**`make planted` has not been run in full on this code.** It was started on eight cores that had other work, and stopped after 17 minutes. By then the simulator had passed every scenario and 500 seeds with no bug planted, and two bugs were done.
+Those took one and three minutes, since they fail every scenario at once. The third had taken nearly seven when it was stopped. At that pace all would take about a day.
+
+So each of the 220 was again given to the check that had caught it last time, and traced if that missed. The models were left out: `make spec` runs their twins. **One got through, and has a new scenario.**
+
+| Caught by | Bugs |
+|---|--:|
+| A scenario | 166 |
+| One of 20 seeds | 11 |
+| `verify` | 6 |
+| `TestChaos`, with the promise that it breaks | 11 |
+| Another test of its package | 25 |
+| The new scenario | 1 |
+
+| Bug | What had changed |
+|---|---|
+| `loss-keeps-what-is-contested` | Its scenario and its package's tests missed it, and no others were tried. The scenario's successor is now on the only node with the contested batch, so that could not be read anyway. `TestASecondAcceptedLossKeepsNoBatchThatTheSuccessorLeftOutThoughItCanBeRead` catches it |
+| `saturation-is-blamed-on-the-sequencer` | The scenario that had caught it by chance no longer does. Two others do, such as `TestALoadThatIsTooMuchForAnyLinkMovesNothing` |
+| `readers-take-the-whole-link` | Its scenario no longer catches it. A test of `headroom` does |
+| `restore-forgets-the-last-commit-points` | Likewise. Sixteen other scenarios catch it, and so do seeds with restores |
+| `member-has-no-floor`, `member-runs-on-anothers-data`, `etcd-member-keeps-its-membership-on-an-older-disk` | 20 s of `verify` missed them. Their packages' tests catch them |
+
 ## Holes that this closed
 
 The first round had 32 bugs, and four got through both 2,000 seeds and the scenarios.

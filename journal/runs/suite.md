@@ -92,7 +92,11 @@ The next runs were made beside other work, at a load of 100 to 160, and these fa
 | `TestAnAccessTokenForEachService` | Inferred: it planted its tokens without checksums, as 0.1.0 would, and a late scrub had them rewritten while it measured a poll | They have checksums |
 
 **Not explained.** `TestReadsThatAreNeverTaken…` failed once with the plain binary too, and the node logged nothing. It is silent if it closes a connection that has sent no byte in 5 s, so the test's own process may be what stalled.
-`TestATailCheckIsNotKeptAtANode…` failed once, when its node said that it was not in touch. Neither has failed since the stages ran in turn.
+Three other causes were tried, and none made it fail: twenty pauses of the node for 600 ms, a handler that stalls for 900 ms before its first response, and so might be evicted, and the kernel's limit on the memory of sockets, of which the test uses a fortieth.
+It has not failed since the stages ran in turn.
+
+`TestATailCheckIsNotKeptAtANode…` failed once, when its node said that it was not in touch. A pause of two other nodes for 400 ms brings that answer about, and all their links go through a proxy in the test's process, which a busy machine may stall.
+The node has then lost three of five, and is right. The test's nodes now get `--least-silence`, with which ten pauses of 400 ms did nothing. One of 1.5 s still can.
 
 `TestChaos`, in `replica`, for a time vouched for any replica that waited at a gap. Its second reader found that less strict, since a wrong wait passed. It now vouches only for the furthest, and only if a restart has cost that the commands which the next lacks.
 Three scenarios of `restore_loss_test.go` turn the chain's audit off, and count the entries behind a hole without comparing them. The recorder's slow disks no longer have a mode that slows only `fsync`.
@@ -106,3 +110,29 @@ Before any fault, 1 append of 6,668 was answered within the test's 250 ms. In th
 A direct connection carries one append stream, so each writer that is replaced costs one. That was one for each client in 3.4 s, which is the pace that [the fix](../bugs/impatient-writers.md) sets, and no storm.
 On the same cores, idle, every append was answered in time before the fault, 1,187 streams followed it, and the test passed with 2.2.
 So the test's limit holds only on a machine that can answer in 250 ms, and it rightly runs alone.
+
+## The tests that were removed
+
+Of the 1,146 Go tests and 63 Python tests at `66ff66f`, four no longer exist by name. None has been marked as expected to fail, and `spec/checks.txt` has all its old lines. Someone who had written neither read each against its replacement.
+Each of the four demanded a behaviour that lost entries.
+
+| Test | It demanded | Its replacement | Verdict |
+|---|---|---|---|
+| `TestAfterAPowerCutTwoOfThreeResume` | That two of three go on by themselves, though [one may have an older disk](../bugs/older-disk-decides.md) | `TestAfterAPowerCutWithOneMachineLost` has the same two power cuts, load and comparison of entries, on three, four and five nodes. Five must resume by themselves. Fewer must decide nothing, and then resume by the command that `status` names | As strict, and wider |
+| `TestAReplicaThatWasBornSealedIsAWitness` | The same, on the word of a replica that had been down | `TestAReplicaThatWasBornSealedCannotVouchForAWriter` has the same script. The log must wait, go on once an operator vouches, and keep its last entry, which was not checked there before | Stricter |
+| `TestPowerCutWhileOneMachineIsAway` | That a node is vouched for while one that may have heard more is absent | A case of `TestPowerCutWithOneMachineLost`, in which both must wait | As strict. But that test had lost its check that one node alone waits, which is back |
+| `TestTwoBusyReplicasThatAreCutOffStopWithinTwoTicks` | That busy replicas acknowledge [before their witnesses have heard](../bugs/disk-loses-last-writes.md), for up to two ticks | `TestTwoBusyReplicasThatAreCutOffAcknowledgeNothing` | Stricter on safety. The speed was given up on purpose |
+
+## Tests that could pass without checking
+
+Four skips depended on speed or on a race. None was there at `66ff66f`. All are gone, and each test was seen to fail with its bug put back.
+
+| Test | It skipped | How often | Now |
+|---|---|---|---|
+| `TestBusyWritersThatCannotReach…` | If no writer had 512 answers a second | In two of five runs of the suite | Each writer has 12 MiB queued before the client may connect, which makes it heavy at any speed. The nodes get `--least-silence`, so the sequencer stays. It fails with the code of `66ff66f`, but not if only the separate slot for dialling is taken out |
+| The four with a `lateMachine` | If the client had moved to another node | Once in those runs | The client can reach no other until the pause. The pause is at bytes that only the change has, so a repeated `Identify` cannot set it off |
+| `TestNoMemberIsRemovedInTheMoment…` | If a member had been removed during the start. It also passed in silence if its round took over 3 s | Not in six runs on loaded cores, whose rounds took up to 1.3 s | It counts removals within a round, and repeats a round that was too slow to judge. It fails if ten are |
+| `TestAReplicaThatCatchesUpInUnderFiveSeconds…` | If the start took 5 s | Not in five runs | It starts replicas until one has taken less, and judges that one |
+
+The skips that remain are for a system that lacks something, such as `/proc` or `/dev/fuse`, or for a case that does not apply.
+`TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave` passes only by its seed, and that is [a bug of the system](../bugs/catch-up-slows-appends.md).
