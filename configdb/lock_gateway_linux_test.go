@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/switchyard-log/switchyard/configdb"
 )
@@ -109,4 +110,49 @@ func TestLockCallsInJSONWithOneLeaseAreAllGranted(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+// Such a caller takes no 100 Continue, like Node's fetch, so it can be asked only seven times.
+func TestLockCallsInHTTP10WithOneLeaseAreAllGranted(t *testing.T) {
+	t.Parallel()
+	log, config := newLog(t, startCluster(t)), configdb.Config{LogTimeout: testTimeout}
+	var addresses []string
+	for range 2 {
+		db, _ := serveDB(t, log, config)
+		server := httptest.NewUnstartedServer(must(db.NewHandler())(t))
+		server.Listener = configdb.HTTPListener(server.Listener)
+		server.Start()
+		defer server.Close()
+		addresses = append(addresses, server.Listener.Addr().String())
+	}
+	c := connect(t, serve(t, log, config))
+	for _, path := range []string{"/v3/lock/lock", "/v3/election/campaign"} {
+		for _, held := range []bool{false, true} {
+			ctx := testContext(t)
+			rival, lease := must(c.Grant(ctx, 600))(t).ID, must(c.Grant(ctx, 600))(t).ID
+			if held {
+				must(c.Put(ctx, fmt.Sprintf("lock/%x", rival), "", clientv3.WithLease(rival)))(t)
+			}
+			queued := c.Watch(ctx, fmt.Sprintf("lock/%x", lease), clientv3.WithPrefix(), clientv3.WithRev(1))
+			var callers sync.WaitGroup
+			for i := range 48 {
+				callers.Go(func() {
+					caller, err := net.Dial("tcp", addresses[i%2])
+					if !assert.NoError(t, err) {
+						return
+					}
+					defer caller.Close()
+					body := fmt.Sprintf(`{"name": "bG9jaw==", "lease": "%d", "value": "%04d"}`, lease, i)
+					fmt.Fprintf(caller, "POST %s HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
+					answer, _ := io.ReadAll(caller)
+					assert.Contains(t, string(answer), " 200 OK")
+				})
+			}
+			<-queued
+			must(c.Revoke(ctx, rival))(t)
+			callers.Wait()
+			require.EqualValues(t, 1, must(c.Get(ctx, "lock/", clientv3.WithPrefix()))(t).Count)
+			must(c.Revoke(ctx, lease))(t)
+		}
+	}
 }

@@ -145,3 +145,25 @@ func TestARecipesLockThatLandsAfterTheUnlockLeavesTheLockFree(t *testing.T) {
 		})
 	}
 }
+
+// The retry's put is void, since that of the call before it lands first. It waits on that one, which is then withdrawn.
+func TestALockCallThatBorrowsAWithdrawnPutQueuesAgain(t *testing.T) {
+	t.Parallel()
+	s := newLockScene(t)
+	locks, req := v3lockpb.NewLockClient(s.healthy.ActiveConnection()), &v3lockpb.LockRequest{Name: []byte("door"), Lease: int64(s.lease())}
+	held := must(locks.Lock(testContext(t), &v3lockpb.LockRequest{Name: req.Name, Lease: int64(s.lease())}))(t)
+	s.holdAppends()
+	s.giveUpLock(req)
+	ctx, retried := testContext(t), make(chan error, 1)
+	go func() {
+		_, err := v3lockpb.NewLockClient(s.doomed.ActiveConnection()).Lock(ctx, req)
+		retried <- err
+	}()
+	time.Sleep(500 * time.Millisecond) // Its put is on its way too.
+	s.settle()
+	require.Empty(t, retried, "another holds the lock")
+	must(locks.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key}))(t)
+	require.NoError(t, <-retried)
+	s.settle()
+	require.EqualValues(t, 1, must(s.healthy.Get(ctx, "door/", clientv3.WithPrefix()))(t).Count)
+}

@@ -1,6 +1,7 @@
 package configdb
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,6 +25,9 @@ import (
 // may have been granted the lock elsewhere, under the same lease and so the same key. Hence every
 // call puts its key, even one that is there already, and every put or delete is conditional on the
 // key's last put as the call saw it while its caller waited. What an old call leaves on its way cannot touch a later one's key.
+//
+// So calls with one lease make each other's puts void. If each tried until its own took effect, the last of n would ask
+// its caller n times, and HTTP/1 allows only a few. Instead it borrows another's put where that does as well.
 type queue struct {
 	db          *DB
 	prefix, end []byte
@@ -50,9 +54,9 @@ func (q queue) acquire(ctx context.Context, lease int64, suffix string, value []
 		if own.waits {
 			header, err = q.awaitTurn(ctx, own.KeyValue)
 		}
-		if errors.Is(err, errLookAgain) {
-			continue
-		} else if err = cmp.Or(err, etcdError(ctx.Err())); err != nil {
+		if errors.Is(err, errLookAgain) || own.borrowed && own.waits && (err == nil || errors.Is(err, concurrency.ErrSessionExpired)) {
+			continue // The put that it has borrowed may be withdrawn, or have been.
+		} else if err = cmp.Or(err, etcdError(ctx.Err())); err != nil && !own.borrowed {
 			go q.withdraw(own)
 		}
 		return own.KeyValue, header, err
@@ -64,19 +68,22 @@ type place struct {
 	*mvccpb.KeyValue
 	header *pb.ResponseHeader
 	waits  bool // Another key was ahead at the time.
+	// borrowed says that the put was another call's.
+	borrowed bool
 }
 
 // placeOf reads the response to the transaction of [queue.enter].
 func placeOf(resp *pb.TxnResponse) place {
 	holder, own := found(resp, 0), found(resp, 2)
-	return place{own, resp.Header, holder != nil && holder.CreateRevision != own.CreateRevision}
+	return place{KeyValue: own, header: resp.Header, waits: holder != nil && holder.CreateRevision != own.CreateRevision}
 }
 
 // enter puts the lease's key.
 func (q queue) enter(ctx context.Context, lease int64, suffix string, value []byte) (place, error) {
 	leases := q.first()
 	leases.Key, leases.RangeEnd = fmt.Appendf(nil, "%s%x", q.prefix, lease), fmt.Appendf(nil, "%s%x%c", q.prefix, lease, tagMark+1)
-	for {
+	var atHead *mvccpb.KeyValue // the key, as this call has seen it there
+	for tries := 1; ; tries++ {
 		seen, err := kvServer{db: q.db}.Range(ctx, leases)
 		if err != nil {
 			return place{}, err
@@ -92,12 +99,24 @@ func (q queue) enter(ctx context.Context, lease int64, suffix string, value []by
 		resp, err := q.join(ctx, &pb.TxnRequest{
 			Compare: unchanged,
 			Success: []*pb.RequestOp{rangeOp(q.first()), putOp(key, value, lease), rangeOp(&pb.RangeRequest{Key: key})},
+			Failure: []*pb.RequestOp{rangeOp(q.first()), rangeOp(leases)},
 		})
 		if err != nil {
 			return place{}, err
 		} else if resp.Succeeded {
 			return placeOf(resp), nil
 		}
+		holder, own := found(resp, 0), found(resp, 1)
+		if own == nil || own.Lease != lease {
+			continue
+		}
+		// A key that has been put again at the head is never withdrawn, and that put has made void what earlier calls left on their way.
+		// Where the values differ, this call's counts as replaced by it, but only after a few tries: the other may have been given up.
+		putAgain := atHead != nil && own.CreateRevision == atHead.CreateRevision && own.ModRevision > atHead.ModRevision
+		if waits := holder.CreateRevision != own.CreateRevision; waits || putAgain && (bytes.Equal(own.Value, value) || tries > 3) {
+			return place{own, resp.Header, waits, true}, nil
+		}
+		atHead = own
 	}
 }
 

@@ -26,7 +26,7 @@ Found beside DB5, a wrong answer. **Partly fixed.** Behind a proxy, no fix is po
   `TestALateCopyOfAnUnlockSparesTheNextLock` needs the tag. `TestARecipesLateUnlockBehindAProxySparesTheNextLock` and `TestALateUnlockThatWasNotRepeatedSparesTheNextLock` are the last column, and are expected to fail.
 - **Attack.** The first fix had the recipe wait for its delete, which a broken connection or a deadline got round. It also tried again without end on a busy key that only looks like a lock's.
 - **Attack.** A tester found that `Lock` calls in JSON with one lease failed with no fault, 66 of 128 at worst. They void each other's puts, each try takes an early byte, and only seven begin every response.
-  From the eighth the bytes make one `100 Continue`, of any length: `TestLockCallsInJSONWithOneLeaseAreAllGranted`. HTTP/1.0 allows none, so its eighth try still tells the caller to send the call again.
+  From the eighth the bytes make one `100 Continue`, of any length: `TestLockCallsInJSONWithOneLeaseAreAllGranted`. But HTTP/1.0 allows none, and Node's `fetch` hangs up on it, so [such calls now share their puts](json-locks-share-lease.md).
 - **Cost.** A recipe that finds its key takes a revision, which watchers see. The delete of any key that ends in `/` and a hexadecimal number takes a tail check more, and that of a lock's a round trip to its caller.
   In JSON that takes as long as the caller's system delays its acknowledgements, on Linux up to 40 ms.
   If the key is put meanwhile, it fails with `Unavailable` and no effect, and etcd's Go client sends it again.

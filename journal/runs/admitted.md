@@ -92,6 +92,5 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
-- **Shown, and not yet given a test.** Eight or more `Lock` calls in JSON that share one lease may fail, for a caller that takes no `100 Continue`: Node's `fetch`, or HTTP/1.0. They did not on 0.1.0.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
