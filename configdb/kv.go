@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 type kvServer struct {
@@ -18,7 +19,12 @@ func (s kvServer) Range(ctx context.Context, req *pb.RangeRequest) (*pb.RangeRes
 	if err := checkRange(req); err != nil {
 		return nil, err
 	}
-	return read(ctx, s.db, req.Serializable, inTurn(ctx, s.db, s.db.store.Breadth(req), func() (*pb.RangeResponse, error) { return s.db.store.Range(req) }))
+	return read(ctx, s.db, req.Serializable, inTurn(ctx, s.db, s.db.store.Breadth(req), func() (*pb.RangeResponse, error) {
+		if s.db.lostItsPlace(req) {
+			return nil, rpctypes.ErrGRPCCompacted
+		}
+		return s.db.store.Range(req)
+	}))
 }
 
 // RangeStream sends what Range would, in pieces. The last has the header and the count.

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/internal/transport/ping"
 )
@@ -88,6 +91,28 @@ func (m *machine) take(req *pb.TxnRequest, since uint64, wasThere, answer bool) 
 	return resp, err
 }
 
+// A correction moves keys to new revisions, while the recipes and the Election service know a caller's key by its old one.
+
+var errKeyMoved = status.Error(codes.FailedPrecondition, "entries were lost or skipped, and the key has another revision: campaign again and then resign, or revoke the lease")
+
+// lostItsPlace reports whether a request is that of a recipe for the key ahead of its own, which a correction has moved
+// or left out. The keys ahead may have moved beyond the revision that it names, and it would take the lock.
+func (db *DB) lostItsPlace(req *pb.RangeRequest) bool {
+	if req.MaxCreateRevision <= 0 || req.MaxCreateRevision == math.MaxInt64 || req.SortTarget != pb.RangeRequest_CREATE || req.SortOrder != pb.RangeRequest_DESCEND || req.Limit != 1 {
+		return false
+	}
+	predates, _ := db.store.Predates(req.MaxCreateRevision+1, req.Key, req.RangeEnd)
+	return predates
+}
+
+// checkUnmoved keeps a Resign from doing nothing, and succeeding, because its key has moved.
+func (db *DB) checkUnmoved(key []byte, created int64) error {
+	if _, moved := db.store.Predates(created, key, nil); moved && created > 0 {
+		return errKeyMoved
+	}
+	return nil
+}
+
 // lockKeyAt returns the revision at the log's tail if a request deletes a lock's key, and otherwise 0.
 // A key only looks like one if the lease in its name does not exist, or if it is there without that lease.
 func (db *DB) lockKeyAt(ctx context.Context, req *pb.DeleteRangeRequest) (revision int64, err error) {
@@ -140,6 +165,11 @@ func (db *DB) resign(ctx context.Context, key []byte, revision int64, req *pb.Tx
 	resp, header, err := db.unlock(ctx, key, revision, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: req}})
 	if err != nil {
 		return nil, err
+	}
+	if !resp.GetResponseTxn().Succeeded && len(req.Compare) == 1 && len(req.Failure) == 0 {
+		if err := db.checkUnmoved(key, req.Compare[0].GetCreateRevision()); err != nil {
+			return nil, err
+		}
 	}
 	resp.GetResponseTxn().Header = header
 	return resp.GetResponseTxn(), nil

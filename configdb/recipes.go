@@ -77,7 +77,7 @@ func (s electionServer) Resign(ctx context.Context, req *v3electionpb.ResignRequ
 		return nil, v3election.ErrMissingLeaderKey
 	}
 	header, err := s.db.release(ctx, req.Leader.Key, func(kv *mvccpb.KeyValue) bool { return kv.CreateRevision == req.Leader.Rev })
-	if err != nil {
+	if err = cmp.Or(err, s.db.checkUnmoved(req.Leader.Key, req.Leader.Rev)); err != nil {
 		return nil, err
 	}
 	return &v3electionpb.ResignResponse{Header: header}, nil

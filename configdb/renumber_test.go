@@ -1,11 +1,18 @@
 package configdb_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/replica"
@@ -85,4 +92,56 @@ func TestKeysThatMoveTwiceLeaveRoomForTheNextCorrection(t *testing.T) {
 	skip("x", from, to)
 	_, _, next := put("x")
 	require.Greater(t, next, givenOut)
+}
+
+// A recipe that waits asks for the keys before its own revision. Once all have moved beyond that there are none, and it would take the lock.
+func TestARecipeWhoseKeyHasMovedIsNotToldThatNobodyIsAhead(t *testing.T) {
+	t.Parallel()
+	log := newLog(t, startCluster(t))
+	endpoint := serve(t, log, configdb.Config{LogTimeout: testTimeout})
+	c, asks, skipped := connect(t, endpoint), make(chan struct{}, 1), make(chan struct{})
+	slow := must(clientv3.New(clientv3.Config{Endpoints: []string{endpoint}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+			if read, ok := req.(*pb.RangeRequest); ok && read.MaxCreateRevision > 0 && len(asks) == 0 {
+				asks <- struct{}{}
+				<-skipped
+			}
+			return invoke(ctx, method, req, reply, conn, opts...)
+		})}}))(t)
+	defer slow.Close()
+	skip := shiftLater(t, log, c, shifts["down"])
+	holder, waiter := must(concurrency.NewSession(c, concurrency.WithTTL(600)))(t), must(concurrency.NewSession(slow, concurrency.WithTTL(600)))(t)
+	holder.Orphan()
+	waiter.Orphan()
+	require.NoError(t, byMutex(testContext(t), holder))
+	ctx, ended := testContext(t), make(chan error, 1)
+	go func() { ended <- byMutex(ctx, waiter) }()
+	<-asks
+	skip()
+	close(skipped)
+	require.ErrorIs(t, <-ended, rpctypes.ErrCompacted, "the lock has two holders")
+}
+
+func TestAResignOfAKeyThatHasMovedDoesNotPassForDone(t *testing.T) {
+	t.Parallel()
+	log := newLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	skip := shiftLater(t, log, c, shifts["down"])
+	session := must(concurrency.NewSession(c, concurrency.WithTTL(600)))(t)
+	session.Orphan()
+	recipe, service := concurrency.NewElection(session, "recipe"), v3electionpb.NewElectionClient(c.ActiveConnection())
+	campaign := func() *v3electionpb.ResignRequest {
+		require.NoError(t, recipe.Campaign(testContext(t), ""))
+		resp := must(service.Campaign(testContext(t), &v3electionpb.CampaignRequest{Name: []byte("service"), Lease: int64(session.Lease())}))(t)
+		return &v3electionpb.ResignRequest{Leader: resp.Leader}
+	}
+	resign := campaign()
+	skip()
+	require.ErrorContains(t, recipe.Resign(testContext(t)), "campaign again")
+	_, err := service.Resign(testContext(t), resign)
+	require.ErrorContains(t, err, "campaign again")
+
+	must(service.Resign(testContext(t), campaign()))(t)
+	require.NoError(t, recipe.Resign(testContext(t)))
+	require.Empty(t, contents(t, c))
 }

@@ -35,6 +35,23 @@ func (s *Store) Corrected() {
 // LastCorrection returns the place just behind that, if there is one. Only the goroutine that writes may call it, also within a [Run].
 func (s *Store) LastCorrection() Place { return s.corrected }
 
+// Predates reports whether a revision is from before the last correction, and no key in a range was created at it.
+// If a key there was created later, but before that correction too, it may be the one meant, and moved is set.
+func (s *Store) Predates(revision int64, key, end []byte) (predates, moved bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if revision >= s.corrected.Revision {
+		return false, false
+	}
+	for v := range s.scan(spanOf(key, end), s.revision) {
+		if v.created == revision {
+			return false, false
+		}
+		moved = moved || revision < v.created && v.created < s.corrected.Revision
+	}
+	return true, moved
+}
+
 // A Verdict is how a comparison came out at some place.
 type Verdict struct {
 	Holds bool
