@@ -117,7 +117,7 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	if config.ClientURL != "" { // so that a replica which restarts takes its own place on the list
 		db.memberID = xxhash.Sum64String(config.ClientURL) | 1
 	}
-	db.quota.limit = config.QuotaBytes
+	db.quota.limit, db.quota.turn = config.QuotaBytes, make(chan struct{}, 1)
 	db.large, db.joining = make(chan struct{}, maxLarge), make(chan struct{}, maxJoining)
 	db.watchRoom.quota.Size = int(max(minRoom, config.QuotaBytes/8))
 	db.answerRoom.quota.Size = db.watchRoom.quota.Size
@@ -138,6 +138,7 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	db.running.Go(func() { db.probe(background) })
 	db.measure()
 	db.running.Go(func() { every(background, upkeepInterval, db.measure) })
+	db.running.Go(func() { every(background, upkeepInterval, func() { db.followAbandoned(background) }) })
 	if config.ClientURL != "" {
 		joining, cancel := context.WithTimeout(ctx, config.LogTimeout)
 		defer cancel()

@@ -50,18 +50,22 @@ type lockScene struct {
 	undo             []func()
 }
 
-func newLockScene(t *testing.T) *lockScene {
-	cluster, links, appends := switchyardtest.Start(t), new(partition.ClientLinks), new(sync.RWMutex)
-	hold := grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+// holdingAppends keeps a client's appends back while the lock is held.
+func holdingAppends(appends *sync.RWMutex) client.Option {
+	return client.WithDialOptions(grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
 		stream, err := open(ctx, desc, conn, method, opts...)
 		if err == nil && strings.Contains(method, "Append") {
 			stream = heldStream{stream, appends}
 		}
 		return stream, err
-	})
+	}))
+}
+
+func newLockScene(t *testing.T) *lockScene {
+	cluster, links, appends := switchyardtest.Start(t), new(partition.ClientLinks), new(sync.RWMutex)
 	log := newLog(t, cluster.Client())
 	s := &lockScene{T: t, ctx: t.Context(), log: log, healthy: connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))}
-	s.doomedEndpoint = serve(t, cluster.Client(client.WithDialer(links.Dial), client.WithDialOptions(hold)).Log(log.Name()), configdb.Config{})
+	s.doomedEndpoint = serve(t, cluster.Client(client.WithDialer(links.Dial), holdingAppends(appends)).Log(log.Name()), configdb.Config{})
 	s.doomed = connect(t, s.doomedEndpoint)
 	s.cut = func() {
 		for _, endpoint := range cluster.Endpoints() {

@@ -247,13 +247,20 @@ func (db *DB) admit(start []byte, req proto.Message) ([]byte, error) {
 	case err != nil:
 	case size > db.config.MaxRequestBytes:
 		err = rpctypes.ErrGRPCRequestTooLarge
-	case grows(req) && !db.quota.admit(int64(size)):
+	case additions(req) > 0 && !db.quota.admit(int64(size)):
 		err = rpctypes.ErrGRPCNoSpace
 	}
 	return command, err
 }
 
 func (db *DB) submit(ctx context.Context, command []byte, req proto.Message) (_ result, err error) {
+	if keys := additions(req); keys > 0 {
+		cost, fits, interrupted := db.reserve(ctx, int64(len(command)), keys)
+		if !fits {
+			return result{err: rpctypes.ErrGRPCNoSpace}, interrupted
+		}
+		defer func() { db.quota.settle(cost, err) }()
+	}
 	if op(command[0]) == opTxn {
 		if command, err = db.stamped(ctx, command, req.(*pb.TxnRequest)); err != nil {
 			return result{}, err

@@ -1,6 +1,7 @@
 package configdb_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // docs/configdb.md: "A replica refuses a put or a new lease that would pass --quota."
@@ -33,6 +35,54 @@ func TestWritesAtTheSameMomentDoNotPassTheQuota(t *testing.T) {
 	}
 	writers.Wait()
 	require.LessOrEqual(t, must(c.Get(ctx, "k", clientv3.WithPrefix(), clientv3.WithCountOnly()))(t).Count, int64(4))
+}
+
+func TestWritesAtTheSameMomentAtOneReplicaDoNotPassTheQuota(t *testing.T) {
+	t.Parallel()
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{QuotaBytes: 1 << 20, LogTimeout: testTimeout}))
+	putAll := func(keys int) (refused int64) {
+		var writers sync.WaitGroup
+		for i := range 32 {
+			writers.Go(func() {
+				if _, err := c.Put(ctx, fmt.Sprint("k", i%keys), strings.Repeat("x", 256<<10)); err != nil {
+					assert.ErrorIs(t, err, rpctypes.ErrNoSpace)
+					atomic.AddInt64(&refused, 1)
+				}
+			})
+		}
+		writers.Wait()
+		return refused
+	}
+	require.Zero(t, putAll(2), "writes that replace each other fit")
+	must(c.Delete(ctx, "k", clientv3.WithPrefix()))(t)
+	require.Eventually(t, func() bool { // The room is measured now and then.
+		resp, err := c.Txn(ctx).If(clientv3.Compare(clientv3.Version("k"), ">", 0)).Then(clientv3.OpPut("k", strings.Repeat("x", 900<<10))).Commit()
+		return err == nil && !resp.Succeeded
+	}, testTimeout, time.Millisecond)
+	require.EqualValues(t, 29, putAll(32))
+	require.EqualValues(t, 3, must(c.Get(ctx, "k", clientv3.WithPrefix(), clientv3.WithCountOnly()))(t).Count)
+}
+
+func TestWritesThatAreGivenUpCountUntilTheyLand(t *testing.T) {
+	t.Parallel()
+	cluster, appends := switchyardtest.Start(t), new(sync.RWMutex)
+	log := cluster.Client(holdingAppends(appends)).Log(newLog(t, cluster.Client()).Name())
+	c := connect(t, serve(t, log, configdb.Config{QuotaBytes: 1 << 20, LogTimeout: testTimeout}))
+	appends.Lock()
+	for i := range 8 {
+		soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		_, err := c.Put(soon, fmt.Sprint("k", i), strings.Repeat("x", 256<<10))
+		cancel()
+		assert.Error(t, err)
+	}
+	appends.Unlock()
+	must(c.Delete(testContext(t), "other"))(t)
+	require.LessOrEqual(t, must(c.Get(testContext(t), "k", clientv3.WithPrefix(), clientv3.WithCountOnly()))(t).Count, int64(3))
+	must(c.Delete(testContext(t), "k", clientv3.WithPrefix()))(t)
+	insist(t, func(ctx context.Context) (*clientv3.PutResponse, error) {
+		return c.Put(ctx, "k", strings.Repeat("x", 900<<10))
+	})
 }
 
 // docs/replica.md: "Entries after the gap are applied on top." The quota has no say in that, either way.

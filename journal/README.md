@@ -327,7 +327,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [`Lock` calls in JSON that share a lease fail, for Node's `fetch` or in HTTP/1.0](bugs/json-locks-share-lease.md) | Found by a tester, an error | Fixed |
 | [After a skip or a loss, a recipe that waits takes a lock that is held](bugs/moved-key-takes-lock.md) | Found in a review, a wrong answer | Fixed |
 | [A skip or a loss of other keys undoes compare-and-swaps and unlocks](bugs/skip-rejudges-locks.md) | Found later, a loss | **Partly fixed** |
-| [Writes that are on their way together take the config database past its quota](bugs/quota-in-flight.md) | A3.4, a broken promise | **Open** |
+| [Writes that are on their way together take the config database past its quota](bugs/quota-in-flight.md) | A3.4, a broken promise | **Partly fixed** |
 | [While replicas restart in turn, trims come late or not at all](bugs/restarts-put-snapshots-off.md) | Found later, a broken promise | Fixed |
 | [After a restore without one machine, logs go on seconds later than promised](bugs/restore-oversleeps.md) | Found later, a broken promise | Fixed |
 | [A client certificate's expiry does not end a database's stream](bugs/expired-certificate-keeps-stream.md) | A4.6, access | Fixed |
