@@ -108,6 +108,10 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 		}
 		m.course = course{{position: batch.Correction, revision: m.store.Stats().Revision}}
 	}
+	if batch.Withdrawn != 0 { // What was void because it landed behind that correction stays so.
+		m.store.Reached(batch.Withdrawn + 1)
+		m.store.Corrected()
+	}
 	if !batch.Displaced {
 		m.settled, m.course = 0, nil
 	} else if m.settled == 0 {

@@ -3,6 +3,7 @@ package configdb_test
 // A replay that leaves entries out shifts the revisions. That must change the outcome of no command on other keys.
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -252,6 +253,15 @@ func TestAComparisonOnItsWayDuringASkipKeepsItsOutcomeAtTheNext(t *testing.T) {
 	before := contents(t, s.healthy)
 	skipEarlier()
 	require.Equal(t, before, contents(t, s.healthy))
+
+	// Nor does it have any once both skips are taken back.
+	for e, err := range s.log.Read(testContext(t)) {
+		if require.NoError(t, err); bytes.HasPrefix(e.Data, []byte("\xffSR\x05")) {
+			must(replica.Skip(testContext(t), s.log, e.Position, e.Position+1))(t)
+		}
+	}
+	require.Equal(t, before, contents(t, s.healthy))
+	require.EqualValues(t, 2, must(s.healthy.Get(testContext(t), "shift0"))(t).Kvs[0].Version)
 }
 
 // The replica has applied nothing since its snapshot, so only that tells it its position.

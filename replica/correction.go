@@ -177,7 +177,10 @@ func (r *Replica[R]) passCorrection(body []byte, hash uint64, at time.Time) erro
 		return errUnplanned
 	}
 	r.Position, r.LastEntry, r.AfterCorrection = c.Position+1, hash, c.Position+1
-	if !planned {
+	if !planned && valid && c.Dated {
+		r.batch.Withdrawn, r.batch.Displaced = c.Position, r.Plan.displaces(r.Position)
+		return r.applyBatch()
+	} else if !planned {
 		return nil
 	}
 	r.config.Logger.Warn("entries have been left out of the database", "omitted", fmt.Sprint(c.Omit), "correction", c.Position)

@@ -73,6 +73,8 @@ type Batch[R any] struct {
 	// the commands take may have been given out for others, and the machine should replace them at the correction.
 	// No client sees the state until then, and no snapshot is taken.
 	Displaced bool
+	// Withdrawn, if not zero, is the position of a correction that a later one leaves out. The commands that follow may have been applied behind it at first.
+	Withdrawn uint64
 
 	commands []Command[R]
 	// finished counts the commands that the machine has moved on from.

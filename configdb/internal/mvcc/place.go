@@ -25,7 +25,7 @@ func (s *Store) Reached(position uint64) {
 	s.position = position
 }
 
-// Corrected follows the [Store.Leap] of a correction that may have moved keys.
+// Corrected notes that the state is just behind a correction that may have moved keys.
 func (s *Store) Corrected() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
