@@ -327,6 +327,9 @@ func (s *appendStream) match(outcomes []*api.Outcome) error {
 			continue
 		}
 		b.err = e
+		if e.Code == api.Error_OUT_OF_SEQUENCE && b.attempts > 1 { // An earlier attempt lands if the numbers before it are used first.
+			b.err = unknownOutcome(e)
+		}
 		switch {
 		case e.Code == api.Error_ALREADY_LANDED:
 		case !w.independent:

@@ -238,6 +238,25 @@ func TestForgottenWriterCarriesOn(t *testing.T) {
 	}
 }
 
+func TestOutOfSequenceSpeaksOnlyForTheLastAttempt(t *testing.T) {
+	f := startFake(t, 2)
+	log := f.dial(t).Log("log")
+	send := func(name string) <-chan error {
+		w, ended := log.NewWriter(Named(name, 1)), make(chan error, 1)
+		t.Cleanup(func() { w.Close() })
+		must(t, w.Send(bounded(t), Batch{Entries: [][]byte{[]byte("x")}}, func(_ uint64, err error) { ended <- err }))
+		return ended
+	}
+	wantError(t, <-send("once"), ErrOutOfSequence)
+
+	before := len(f.received())
+	f.nodes[0].mute.Store(true)
+	ended := send("twice")
+	eventually(t, "the first attempt has been sent", func() bool { return len(f.received()) > before })
+	f.nodes[0].stop()
+	wantError(t, <-ended, ErrUnknown)
+}
+
 func TestExpiryIsReportedWhenAnEarlierAttemptMayHaveLanded(t *testing.T) {
 	f := startFake(t, 2)
 	l := newNumberedWriter(t, f.dial(t))

@@ -57,6 +57,14 @@ def test_a_batch_unresolved_never_takes_a_new_token() -> None:
     assert expired.value.value == 0
 
 
+def test_out_of_sequence_speaks_only_for_the_last_attempt() -> None:
+    skipped = log_pb2.Outcome(error=log_pb2.Error(code=log_pb2.Error.OUT_OF_SEQUENCE))
+    with pytest.raises(errors.OutOfSequence):
+        asyncio.run(append([skipped]))
+    with pytest.raises(errors.Unknown):
+        asyncio.run(append([UNKNOWN, skipped]))
+
+
 class SlowNode(log_pb2_grpc.LogServicer):
     """Forgets its first writer while that one's first append is unresolved, and gives any other position 7."""
 

@@ -8,7 +8,7 @@ from typing import Any
 from switchyard import errors
 from switchyard._closed import ClosedWriters
 from switchyard._connection import Connection, result, running
-from switchyard._failures import FAILED_CONDITION, RETRYABLE, from_message, timed_out
+from switchyard._failures import FAILED_CONDITION, RETRYABLE, from_message, timed_out, unknown_outcome
 from switchyard._identity import LAST_SEQUENCE, Identity
 from switchyard._nodes import Nodes
 from switchyard._queue import Queue
@@ -157,6 +157,8 @@ class Stream:
             batch = queue.pop()
             if isinstance(error, errors.Expired) and batch.attempts > 1:
                 error.value = 0  # It speaks only for the last attempt.
+            if isinstance(error, errors.OutOfSequence) and batch.attempts > 1:
+                error = unknown_outcome(error)  # An earlier attempt lands if the numbers before it are used first.
             identity.used(batch.first_sent or 0)
             batch.finish(outcome.position if error is None else error)
             if error is None or isinstance(error, errors.AlreadyLanded):
