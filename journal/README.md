@@ -326,6 +326,8 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Replicas exit when the nodes answer without their log, with writes that only they held](bugs/replica-exits-without-log.md) | Found by a tester, a loss | Fixed |
 | [`Lock` calls in JSON that share a lease fail, for Node's `fetch` or in HTTP/1.0](bugs/json-locks-share-lease.md) | Found by a tester, an error | Fixed |
 | [After a skip or a loss, a recipe that waits takes a lock that is held](bugs/moved-key-takes-lock.md) | Found in a review, a wrong answer | Fixed |
+| [After a loss, a replica whose store is not mounted gives up what its snapshots hold](bugs/unmounted-store-gives-up.md) | Found in a review, a loss | Fixed |
+| [A batch is said to be `OUT_OF_SEQUENCE`, though an earlier attempt can still land](bugs/out-of-sequence-not-final.md) | Found in a review, a wrong answer | Fixed |
 | [A skip or a loss of other keys undoes compare-and-swaps and unlocks](bugs/skip-rejudges-locks.md) | Found later, a loss | **Partly fixed** |
 | [Writes that are on their way together take the config database past its quota](bugs/quota-in-flight.md) | A3.4, a broken promise | **Partly fixed** |
 | [While replicas restart in turn, trims come late or not at all](bugs/restarts-put-snapshots-off.md) | Found later, a broken promise | Fixed |

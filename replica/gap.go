@@ -132,6 +132,8 @@ type crossing[R any] struct {
 	others holders
 	// written is the furthest snapshot that the log tells of. elsewhere is the furthest that is known, if it is beyond those in the store.
 	written, elsewhere uint64
+	// storeLacks says that the store lacks the snapshot at its own cursor. That is the older of two, so the newer may be anywhere.
+	storeLacks bool
 	// quiet counts the rounds since there was last anything to wait for.
 	quiet    int
 	unusable uint64
@@ -327,7 +329,7 @@ func (c *crossing[R]) confirmed() bool {
 // With no store they could not be kept, for no other replica could ever start.
 func (c *crossing[R]) mustWait() bool {
 	i := slices.IndexFunc(c.lost, func(s span) bool { return !c.Plan.omits(s.To - 1) })
-	return c.config.Snapshots != nil && !c.chosen && (c.holds() || i >= 0 && (c.elsewhere > c.lost[i].From || c.others.anyBeyond(c.lost[i].From)))
+	return c.config.Snapshots != nil && !c.chosen && (c.holds() || i >= 0 && (c.storeLacks || c.elsewhere > c.lost[i].From || c.others.anyBeyond(c.lost[i].From)))
 }
 
 // asks reports whether the replica wants the others' commands. One that has none to save gives a snapshot time to come first.

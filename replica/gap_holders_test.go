@@ -6,7 +6,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -270,4 +273,28 @@ func TestAReplicaThatLacksTheOthersSnapshotsGivesNothingUp(t *testing.T) {
 			require.Equal(t, 7, db.start(new(tally)).count())
 		})
 	}
+}
+
+// The word that the newer snapshot was written is lost too, and the cursor stands at the older one, before the gap.
+func TestAReplicaWhoseStoreIsNotMountedGivesNothingUp(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "store")
+	require.NoError(t, os.Mkdir(dir, 0o700))
+	db := newFragile(t, replica.Config{Snapshots: blob.Directory(dir), RecoveryDelay: time.Second, SingleReplica: true})
+	a := db.start(new(tally))
+	a.add(3)
+	a.snapshot()
+	db.expose()
+	a.add(2)
+	a.snapshot()
+	a.Close()
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
+
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	require.NoError(t, os.Mkdir(dir, 0o700))
+	started := db.startLater("single", &disk{tally: new(tally)})
+	db.awaitWaiting("single")
+	require.NoError(t, syscall.Rename(dir+".away", dir)) // Unlike os.Rename, it replaces an empty directory.
+	require.Equal(t, 5, started().count())
 }

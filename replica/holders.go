@@ -86,6 +86,7 @@ func (c *crossing[R]) lookElsewhere(held holdings) error {
 	if c.elsewhere = slices.Max(append(slices.Collect(maps.Values(cursors)), c.written)); c.elsewhere <= held.newest() {
 		c.elsewhere = 0
 	}
+	c.storeLacks = cursors[c.config.Cursor] > held.newest()
 	return nil
 }
 

@@ -67,6 +67,11 @@ func (r *Replica[R]) guardSnapshots(ctx context.Context) error {
 	cursors, _ := r.config.Log.Cursors(ctx, r.config.Cursor)
 	if at, exists := cursors[r.config.Cursor]; exists && at == wanted {
 		return nil
+	} else if at > held.newest() {
+		// The store's volume may not be mounted. After a loss the cursor may be all that tells of its snapshots.
+		if bounds, err := r.bounds(ctx); err != nil || bounds.LostTo > held.newest() {
+			return err
+		}
 	}
 	return r.setCursor(ctx, wanted)
 }

@@ -58,6 +58,6 @@ Of the promises: B19, G2, G3, G21, G26, C7, M10, S2 and S5 to S7. Nothing tested
 
 ## Leads
 
-These were seen once or only read, and none has been shown to be a bug.
+These were seen once or only read.
 
-- **The database.** A recipe's lock that was void may take effect when it is replayed behind a gap.
+- **The database.** A recipe's lock that was void may take effect when it is replayed behind a gap. That [was a bug](../bugs/skip-rejudges-locks.md).
