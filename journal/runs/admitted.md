@@ -73,6 +73,9 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | A lead | `node list` calls a learner a member, and two of the first three died just after two had joined | Not a bug: [a member](../../docs/glossary.md) is a voter or a learner, as in etcd. `status` is unhealthy until five vote, so `status --wait` is what says that two may be lost |
 | A lead | A Raft leader skips its ticks while it [applies many entries](../bugs/member-panics-at-restart.md) | Not a bug: etcd ticks on the goroutine that handles Raft's output, so it never ticks during one anyway. A tick is lost only if it falls as the output is handed over, and the entries themselves keep the followers from standing |
 | A lead | The node that is asked to rescue a broken log treats its segment as working | Not a bug: it waits 200 ms for a drain and then seals, and its guards are old replicas, most of which the seal needs anyway. The tests of [the slow uplink](../bugs/slow-uplink-stops-log.md) take that path |
+| A lead | A `CreateLog` that was given up lands after a `DeleteLog` has found no log | Not a bug: its outcome was unknown, and the promise is for a call that has had its answer. It makes an empty log, and takes nothing away |
+| A lead | A recipe's lock that was given up lands after its caller has deleted the absent key | Not a bug: a call that fails may have been granted the lock, so its caller must try again or revoke the lease, as in etcd |
+| A lead | `db skip --force` names a position from which no replica can replay | Not a loss: the replicas stop and say so, the log and the snapshots stay as they are, and that skip [can be skipped](../../docs/replica.md#an-entry-that-no-replica-can-apply) |
 
 ## The old seeds
 
@@ -92,5 +95,6 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
+- **Only read.** `Last(n)` with a `To` before a log's last gap may give `LOST` at an earlier gap, where fewer entries are promised.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
