@@ -13,4 +13,4 @@ Found by testers, an outage. **Open.** Nothing was lost or answered wrongly in a
 - **Tried.** Having [a slow node stand back](slow-node-hogs-takeover.md) mends the case in which no seal needs it, and does nothing for the first. That needs a seal which copies in parts, through one node at a time.
   Nothing was tried for the others: a leader that waits longer before it resigns would help the second and hurt the third.
 - **Tests.** `TestATakeoverIsPromptThoughAReplicaThatItNeedsHasASlowLink`, in `test/sim`, is marked as expected to fail.
-  `TestALogOnEtcdTakesLargeEntriesThoughEveryLinkIsSlow` and `TestALogOnEtcdLeavesBothASequencerAndARaftLeaderWhoseUplinksAreSlow`, in `test/e2e`, are marked as failing sometimes.
+  `TestALogOnEtcdTakesLargeEntriesThoughEveryLinkIsSlow` and `TestALogOnEtcdLeavesBothASequencerAndARaftLeaderWhoseUplinksAreSlow`, in `test/e2e`, are marked as failing sometimes. The last failed in two runs of six.

@@ -9,5 +9,6 @@ Found by a tester of the core, a wrong answer. **Fixed.**
   A fingerprint for those too would soon use up a principal's million. Any forgotten writer expires every epoch from before its last append, and any named record makes its writer named.
 - **Tests.** `TestALateRetryThatLeavesOutItsEpochDoesNotLandAgain`, in `test/e2e`. `TestAWriterThatBeganWithAnEpochIsKnownByItsFingerprintOnceItGoesWithout`
   and `TestATokenIsNotRepeatedWithALaterEpochThanItsFirstAttemptHad`, in `internal/log/dedup`.
+- **Attack.** The tester's three forms hold, with the prefix and without.
 - **Cost.** A named writer may no longer be called `random/...` unless it gives an epoch. The unnamed writers of clients of 0.1.0, and of others without the prefix, count as named:
   towards the million, and when the table chooses which idle writers to keep beyond the window. A writer that only nodes of 0.1.0 have heard from is not covered.

@@ -3,11 +3,14 @@ package etcd
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"slices"
 	"sync/atomic"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
@@ -55,6 +58,15 @@ func (r *roster) current() bool { return len(r.saved) == 16 && bytes.Equal(r.sav
 func (r *roster) check() error {
 	if r.current() && binary.BigEndian.Uint64(r.saved[8:]) != r.sum {
 		return errRoster
+	}
+	return nil
+}
+
+// checkMember needs no checksum, and so also covers what 0.1.0 wrote: etcd files each member under its ID.
+func checkMember(key, value []byte) error {
+	var member membership.Member
+	if json.Unmarshal(value, &member) != nil || !bytes.Equal(key, schema.BackendMemberKey(member.ID)) {
+		return fmt.Errorf("the record of member %q is not that member's", key)
 	}
 	return nil
 }

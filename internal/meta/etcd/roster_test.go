@@ -81,6 +81,19 @@ func TestAMemberWhoseListOfMembersIsDamagedDoesNotStart(t *testing.T) {
 	require.ErrorContains(t, err, "its list of members fails its checksum")
 }
 
+func TestADamagedMemberIDIsFoundInADatabaseWithoutTheChecksum(t *testing.T) {
+	t.Parallel()
+	member, config, path := oneOfThree(t)
+	member.Close()
+	editDatabase(t, config.Dir, func(_, meta *bolt.Bucket) error { return meta.Delete([]byte("switchyard-roster")) })
+	require.NoError(t, etcd.CheckPages(path))
+	from, to := findBucket(t, path, "members")
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	flip(t, path, from+bytes.Index(contents[from:to], []byte(`"id":`))+10, 1)
+	require.ErrorContains(t, etcd.CheckPages(path), "is not that member's")
+}
+
 func TestAListOfMembersThatRotsUnderARunningMemberIsNotGivenANewChecksum(t *testing.T) {
 	t.Parallel()
 	member, config, _ := oneOfThree(t)
