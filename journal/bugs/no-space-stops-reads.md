@@ -8,13 +8,13 @@ REC6, a hang. **Partly fixed.**
 - **Fix.** A begin and a seal's repair are now refused only by the file system, which is safe since [a failed write no longer spoils its copy](failed-write-spoils-copy.md). A new segment is prepared down to 2 MiB, and below that a swap is refused before it ends anything.
   A successor whose begin fails all the same now *stands in*: it answers tail checks with its boundary, if the old sequencer had published that, until somebody ends it. Nobody does while the store takes no writes.
 - **Still open.** Two cases, both with the sequencer lost and no byte free.
-  - There is no successor, as after the standby's restart. Only the metadata store can name another, and it is on those disks.
+  - There is no successor, as after the standby's restart, or when a handover began as the disks filled and the node that stands in is the one that is lost. Only the metadata store can name another, and it is on those disks.
   - The seal finds a batch that the standby does not know to be published. If just one survivor has it, no answer is safe without a write: the lost node may have acknowledged it, or may lack it and return in that survivor's place.
     If a majority has it, the lost sequencer could still return and close the segment below it.
 - **Why no fix is possible.** Both need a decision that outlasts a restart, and no majority of the disks can save one. In the first case a node might answer by itself with the tail that a seal finds.
   But without the store it cannot know that no successor was recorded, and has answered appends on nodes that it does not reach. To keep space in a file that is deleted at need only moves the limit:
   the program that took the last byte takes those too.
 - **Tests.** In `test/sim`: `TestASuccessorsBeginMayTakeTheLastOfTheReserve`, `TestTailChecksOutliveTheSequencerOnDisksWithNoByteFree`, `TestReadsOutlastAHandoverThatBeginsAsTheDisksFill`, and three of standing in.
-  `TestTailChecksOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree` is marked. `TestReadsAndTailChecksOutlastDisksThatRefuseEveryWrite`, in `test/e2e`, met the bug in one run of five. `spec/successor.pml` has the rule.
-- **Attack.** Disks were filled during swaps, with stand-ins seen, and the recorder's `no-space` ran twice. Nothing broke.
+  `TestTailChecksOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree` and `TestTailChecksOutliveASuccessorThatStandsInOnDisksWithNoByteFree` are marked. `TestReadsAndTailChecksOutlastDisksThatRefuseEveryWrite`, in `test/e2e`, met the bug in one run of five. `spec/successor.pml` has the rule.
+- **Attack.** Disks were filled during swaps, with stand-ins seen, and the recorder's `no-space` ran twice. Nothing broke. A later run, seed 822, killed a stand-in, and reads waited the 12.5 s until space returned.
 - **Cost.** A handover may take space that the metadata store would have had. The attempt after a failed begin first makes one more write to the store.

@@ -169,3 +169,18 @@ func TestTailChecksOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree(t *test
 		s.requireTailAfterFailover(0)
 	})
 }
+
+// One node is lost, with no append in flight. Its successor had taken the place of the standby's, and only the store could name another.
+func TestTailChecksOutliveASuccessorThatStandsInOnDisksWithNoByteFree(t *testing.T) {
+	if knownbug.Open(t, "no-space-stops-reads") {
+		return
+	}
+	tell(t, setting{timed: true}, func(s *scenario) {
+		s.swapAsTheDisksFill(func() { s.drop(across(storeName)) })
+		s.readAll(s.n3)
+		s.n2.cutPower()
+		s.wait(3 * time.Second)
+		_, err := s.checkTail(s.task, s.n3, 7*time.Second)
+		s.succeed(err)
+	})
+}
