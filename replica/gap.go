@@ -130,6 +130,8 @@ type crossing[R any] struct {
 	// parts has the commands that others have passed on so far, by sender.
 	parts  map[uint64]*part
 	others holders
+	// namesake is the incarnation that has last spoken under this replica's name, from further on.
+	namesake uint64
 	// written is the furthest snapshot that the log tells of. elsewhere is the furthest that is known, if it is beyond those in the store.
 	written, elsewhere uint64
 	// storeLacks says that the store lacks the snapshot at its own cursor. That is the older of two, so the newer may be anywhere.
@@ -384,6 +386,9 @@ func (c *crossing[R]) exchange(holding, waits, decide bool) error {
 			}
 		case kindStuck, kindReport: // A report comes from beyond the gap.
 			other, ok := parseMessage[stuck](body)
+			if ok && k == kindStuck && other.Name == own.Name && other.Position > own.Position {
+				c.noteNamesake(other)
+			}
 			if !ok || other.Name == own.Name {
 				return
 			}

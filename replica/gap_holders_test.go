@@ -298,3 +298,34 @@ func TestAReplicaWhoseStoreIsNotMountedGivesNothingUp(t *testing.T) {
 	require.NoError(t, syscall.Rename(dir+".away", dir)) // Unlike os.Rename, it replaces an empty directory.
 	require.Equal(t, 5, started().count())
 }
+
+func TestAReplicaGivesUpNothingThatAnotherOfItsNameHolds(t *testing.T) {
+	t.Parallel()
+	db := newFragileWithStore(t)
+	holder := &disk{tally: new(tally)}
+	first := db.startDisk("twin", holder)
+	db.expose()
+	first.add(2)
+	first.Close()
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
+
+	db.startLater("twin", holder)
+	db.awaitWaiting("twin")
+	db.startLater("twin", &disk{tally: new(tally)})
+	for e, err := range db.config.Log.Read(db.ctx, client.From(db.tail()), client.Follow()) {
+		require.NoError(t, err)
+		require.False(t, bytes.HasPrefix(e.Data, []byte("\xffSR\x05")), "it has given commands up: %s", e.Data)
+		if bytes.Contains(e.Data, []byte(`"Waits":true`)) && bytes.Contains(e.Data, []byte(`"Unheard":["twin`)) {
+			break
+		}
+	}
+	other := db.startLater("other", &disk{tally: new(tally)})
+	// It is given the lost commands, comes to the gap again, and waits like the others.
+	db.await("a snapshot holds them", func() bool {
+		objects, _ := db.config.Snapshots.List(db.ctx, "snapshot-")
+		return len(objects) > 0
+	})
+	db.vouchFor("other")
+	require.Equal(t, 2, other().count())
+}

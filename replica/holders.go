@@ -103,6 +103,15 @@ func (c *crossing[R]) note(k kind, other stuck) {
 	c.expectAll(other.Unheard)
 }
 
+// noteNamesake has all replicas wait if two machines have one name, since they would take one's word for the other's.
+// The first word may be the last of this replica's previous life.
+func (c *crossing[R]) noteNamesake(other stuck) {
+	if c.namesake == other.Incarnation {
+		c.others.expect(other.Name + " (a second replica has this name)")
+	}
+	c.namesake = other.Incarnation
+}
+
 // notePeer remembers a named replica for as long as the check on which it has reported is open. The lock is held for writing.
 func (r *Replica[R]) notePeer(other report) {
 	if other.Named && other.Name != r.config.Name {

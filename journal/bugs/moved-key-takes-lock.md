@@ -1,8 +1,8 @@
 # After a skip or a loss, a recipe that waits takes a lock that is held
 
-Found in a review, a wrong answer. **Fixed.**
+Found in a review and by a tester of the clients, a wrong answer. **Fixed.**
 
-- **How it showed.** In a test. `concurrency.Mutex.Lock` had put its key, a skip took effect before its next call, and it returned while another held the lock. And a `Resign` succeeded but left its leader in place.
+- **How it showed.** Six times in 22 skips, a lock or an election had two holders. `concurrency.Mutex.Lock` had put its key, a skip took effect before its next call, and it returned while another held the lock. And a `Resign` succeeded but left its leader in place.
 - **Cause.** A correction gives new revisions to the keys behind what it leaves out, so that none is used twice. A recipe asks for the keys before its own revision, and they had all moved beyond it.
   One that was already watching was told that history is compacted. A `Resign` names its key's old revision, which looked like an earlier term's.
 - **Fix.** That very request, for the last key created up to a revision, fails with `ErrCompacted` if the next revision is from before the last correction and no key in the range was created at it.

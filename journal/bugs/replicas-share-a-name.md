@@ -1,0 +1,9 @@
+# After a loss, a replica gives up what another of the same name holds
+
+Found in a review, a loss. **Fixed.**
+
+- **How it showed.** In a test. `switchyard db` is named after its host and `--listen`, so two machines with one hostname and a wildcard address have one name. At a gap, the one that was behind corrected away the other's commands.
+- **Cause.** A replica took any word under its name for its own.
+- **Fix.** One that hears another run of its name twice, from further on, has all replicas wait as for one that is not heard, and the log says "a second replica has this name". Stop or rename the one that is behind before `db vouch`, which goes by name.
+- **Tests.** `TestAReplicaGivesUpNothingThatAnotherOfItsNameHolds`, in `replica`.
+- **Cost.** Such a database needs `db vouch` after a loss. A namesake that is silent is not waited for, so names must still differ.
