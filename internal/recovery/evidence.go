@@ -152,7 +152,7 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 		e.roster = append(e.roster, roster[name])
 		if found := e.answered[name]; found == nil {
 			e.silent = append(e.silent, name)
-		} else if !found.intact() {
+		} else if !found.intact() || e.replaced(name) {
 			e.diskLost = append(e.diskLost, name)
 		} else if !found.comparedWithAll(answering) {
 			e.uncompared = append(e.uncompared, name)
@@ -169,6 +169,17 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 		return compareBools(r.peers.Get(a).Degraded != "", r.peers.Get(b).Degraded != "")
 	})
 	return e
+}
+
+// replaced reports whether some node that has answered knows another by a different disk. An operator's own store may
+// have gone back, and empty disks that joined it then lack nothing by its chains. The nodes that had seen more stayed out.
+func (e *evidence) replaced(name string) bool {
+	for _, found := range e.answered {
+		if slices.ContainsFunc(found.manifest.Nodes, func(n NodeRecord) bool { return n.Name == name && n.Disk != 0 && n.Disk != e.answered[name].disk }) {
+			return true
+		}
+	}
+	return false
 }
 
 // addChains takes the recovering chains as the mirror has them now.

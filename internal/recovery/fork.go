@@ -56,7 +56,7 @@ func (e *evidence) sightings(t *loop.Task) map[uint64][]sighting {
 		for i, s := range l.described {
 			t.Breathe(i)
 			for _, c := range s.copies {
-				if d := s.description; d.Restore != 0 {
+				if d := s.description; d.Restore != 0 && d.Salvages == 0 { // A copy with fillers names the restore that wrote those.
 					all[id] = append(all[id], sighting{c.node, []uint64{d.Restore}, d.Segment.Start, d.LostTo, d.Segment.StartTime.UTC(), d.Segment.Origin.Time, false})
 				}
 			}
@@ -138,6 +138,47 @@ func rehearsed(seen []sighting) string {
 	return fmt.Sprintf("the one in the backup has come through a restore, perhaps a rehearsal, and the one in %s has not, and was written afterwards", sources(rivals))
 }
 
+// outlived describes the two histories if a node has come through some restore, and another has not, and was written after that had opened a segment.
+// That needs no gap either. A restored history that has got further leaves the other out: see [evidence.dropAbandoned].
+func outlived(seen []sighting) string {
+	var checked []uint64
+	for _, record := range seen {
+		restore := record.restore()
+		if !record.whole || record.source == "" || restore == 0 || slices.Contains(checked, restore) {
+			continue
+		}
+		checked = append(checked, restore)
+		var (
+			wentOn          time.Time
+			holders, rivals []string
+			furthest        sighting
+		)
+		low, high := record.position, record.position
+		for _, s := range seen {
+			if slices.Contains(s.restores, restore) {
+				low, high, holders = min(low, s.position), max(high, s.position), append(holders, s.source)
+				if at := latest(s.written, s.opened); !s.whole && (wentOn.IsZero() || at.Before(wentOn)) {
+					wentOn = at
+				}
+			}
+		}
+		for _, s := range seen {
+			if s.whole && !wentOn.IsZero() && !slices.Contains(s.restores, restore) {
+				if s.position >= furthest.position {
+					furthest = s
+				}
+				if s.written.Sub(wentOn) >= clockAllowance {
+					rivals = append(rivals, s.source)
+				}
+			}
+		}
+		if leftOut := furthest.restore() != 0 && (furthest.position > high || furthest.position == low && low == high); len(rivals) > 0 && !leftOut {
+			return fmt.Sprintf("the one in %s has come through a restore, perhaps a rehearsal, and the one in %s has not, and was written afterwards", sources(holders), sources(rivals))
+		}
+	}
+	return ""
+}
+
 func latest(a, b time.Time) time.Time {
 	if a.After(b) {
 		return a
@@ -163,7 +204,7 @@ func (r *Rebuilder) refuseFork(t *loop.Task, e *evidence) error {
 			why = l.known.Recovery.Forked
 			break
 		} else if why == "" && l.wanted(store) {
-			found := fork(seen[id])
+			found := cmp.Or(fork(seen[id]), outlived(seen[id]))
 			if found == "" && l.known != nil && !l.known.Recovery.Inventoried {
 				found = rehearsed(seen[id])
 			}

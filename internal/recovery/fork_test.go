@@ -31,3 +31,25 @@ func TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory(t *testing.T) {
 		assert.Equal(t, c.forked, fork(append(furthest, c.other)) != "", name)
 	}
 }
+
+// The rehearsal ran on copies of the disks at noon, so it has no gap.
+func TestALogThatIsWrittenAfterARestoreWhichItHasMissedIsAnotherHistory(t *testing.T) {
+	noon := time.Date(2027, time.January, 1, 12, 0, 0, 0, time.UTC)
+	rehearsal := []sighting{
+		{source: "a", restores: []uint64{1, 2}, position: 16, written: noon, whole: true},
+		{source: "a", restores: []uint64{2}, position: 10, written: noon.Add(-time.Hour), opened: noon},
+	}
+	for name, c := range map[string]struct {
+		other  sighting
+		forked bool
+	}{
+		"a machine that missed the restore":    {sighting{restores: []uint64{1}, position: 7, written: noon.Add(-time.Hour)}, false},
+		"a later restore of it":                {sighting{restores: []uint64{1, 2, 3}, position: 16, written: noon.Add(time.Hour)}, false},
+		"a restored log that has got further":  {sighting{restores: []uint64{1}, position: 30, written: noon.Add(time.Hour)}, false},
+		"one that has not":                     {sighting{restores: []uint64{1}, position: 12, written: noon.Add(time.Hour)}, true},
+		"one that has, and was never restored": {sighting{position: 30, written: noon.Add(time.Hour)}, true},
+	} {
+		c.other.source, c.other.whole = "b", true
+		assert.Equal(t, c.forked, outlived(append(rehearsal, c.other)) != "", name)
+	}
+}

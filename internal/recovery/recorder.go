@@ -55,6 +55,8 @@ type File struct {
 	Save func([]byte) error
 	// OnDisk, if it is set, is told [Manifest.Disk] whenever that has been looked into.
 	OnDisk func(disk uint64)
+	// OwnStore is set if the metadata store is an operator's own.
+	OwnStore bool
 }
 
 // A Recorder keeps one node's manifest up to date with its mirror of the metadata store.
@@ -346,6 +348,11 @@ func (b *Recorder) recordNodes(t *loop.Task) {
 			nodes = slices.Insert(nodes, i, NodeRecord{Name: n.Name, Since: store.Restoration().ID, Joining: true})
 		}
 		nodes[i].Address, nodes[i].Joining = n.Address, nodes[i].Joining && n.Joining
+		if !b.file.OwnStore && !store.Restoring() {
+			nodes[i].Disk = 0
+		} else if !store.Restoring() {
+			nodes[i].Disk = n.Disk
+		}
 	}
 	b.manifest.Complete = b.manifest.Complete || store.Inventoried() == nil
 	if !store.Restoring() {

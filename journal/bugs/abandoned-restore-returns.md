@@ -8,8 +8,8 @@ Found by a tester of the tools, a loss. **Fixed.**
   The returning machine still names the lost restore's other nodes, so retire those, or a later restore waits for them.
 - **Attack.** If the lost restore had accepted two losses, its positions were the higher, and it still won. Now a restore stops if a log was written below such a gap *after* it had gone on beyond it.
   No log is then rebuilt, read or given up, and `status` names the machines of each history. The operator restores again without one side. The clocks only ever stop a restore, and choose nothing.
-- **The same kind.** It stops too if a rehearsal's machines or its backup are given to a real restore, and some live log has been written for a minute or more after the rehearsal. The backup would have brought its trims.
+- **The same kind.** It stops too if a rehearsal's machines or its backup are given to a real restore, and some live log has been written for a minute or more after the rehearsal. The backup would have brought its trims, and a rehearsal on copies of the disks needs no gap.
   If none has, the disks are those of a real restore and of machines that missed it, and nothing can tell. A recovering chain of another history also put its losses into the manifests, and no longer does.
 - **Tests.** `TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`, `TestAMachineOfALostRestoreThatHadAcceptedTwoLossesBringsNoneOfItsHistoryBack` and `TestARehearsalsBackupDoesNotTrimTheLiveLog`, in `test/sim`.
-  `TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory`, in `internal/recovery`.
+  `TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory` and `TestALogThatIsWrittenAfterARestoreWhichItHasMissedIsAnotherHistory`, in `internal/recovery`.
 - **Cost.** A field in a recovering chain. After an accepted loss, a clock that was far out can stop a restore needlessly, until it is repeated without the machine that had been away.

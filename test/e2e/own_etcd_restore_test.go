@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"errors"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,12 +18,12 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
 
-// restoreOnOwnEtcd stops the nodes and restores them without a backup. It deletes the keys of the store, if it is given that.
-func (c *cluster) restoreOnOwnEtcd(t *testing.T, store *etcdtest.Cluster) {
+// restoreOnOwnEtcd stops the nodes and restores them. It deletes the keys of the store, if it is given that.
+func (c *cluster) restoreOnOwnEtcd(t *testing.T, store *etcdtest.Cluster, args ...string) {
 	t.Helper()
 	c.Kill()
 	for _, p := range c.Nodes() {
-		command{t: t}.ok("metadata", "restore", "--name", p.Name, "--dir", p.Dir)
+		command{t: t}.ok(append([]string{"metadata", "restore", "--name", p.Name, "--dir", p.Dir}, args...)...)
 	}
 	if store == nil {
 		return
@@ -83,4 +86,39 @@ func TestANewDiskLearnsFromWhichClusterAnOwnEtcdWasRestored(t *testing.T) {
 	require.NoError(t, n1.Wipe())
 	c.restart(t, n1)
 	require.Equal(t, []string{old}, tail().AncestorIds)
+}
+
+// n1 and n2 may have had a later segment. They lose their disks, and etcd goes back to before that, so by its chains they lack nothing.
+func TestEmptyDisksThatHaveJoinedAnOlderEtcdStillCountAsLostInARestore(t *testing.T) {
+	t.Parallel()
+	store := etcdtest.Start(t, etcd.Metadata)
+	c := start(t, localcluster.Config{Nodes: 3, Metadata: store.Endpoints()})
+	c.awaitAllHealthy(t)
+	eachMember := func(do func(dir string) error) {
+		for _, m := range store.Members {
+			m.Kill()
+		}
+		for _, m := range store.Members {
+			require.NoError(t, do(m.Config.Dir))
+			m.Start()
+		}
+		store.AwaitAll()
+	}
+	eachMember(func(dir string) error { return exec.Command("cp", "-Rp", dir, dir+".copy").Run() })
+	c.createLog(t, "orders", nil, "order 0")
+	awaitInManifests(t, c.Nodes(), `"orders"`)
+	c.Kill()
+	eachMember(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".copy", dir)) })
+	emptied := c.Nodes()[:2]
+	for _, p := range emptied {
+		require.NoError(t, p.Wipe())
+	}
+	c.restart(t, emptied...)
+	awaitInManifests(t, emptied, `"format":2,"disk"`)
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.command(t).ok("metadata", "backup", backup)
+	c.restoreOnOwnEtcd(t, store, backup)
+	c.restart(t, c.Nodes()...)
+	awaitProblem(t, dial(t, c.Endpoints()), "n1 or n2 may have held a later part of it")
 }
