@@ -39,6 +39,20 @@ func TestANodeDoesNotFallBackIntoAClusterThatBeganAsTheSameBackup(t *testing.T) 
 	require.True(t, r.suits(nodeInfo{charter: charter{Cluster: "next", Backup: backup}}))
 }
 
+func TestARestoreThatIsRepeatedStillKnowsThatTheLogsHaveGoneOn(t *testing.T) {
+	dir := t.TempDir()
+	f, err := openDataDir(dir, "n1", "")
+	require.NoError(t, err)
+	require.NoError(t, f.update(func(m *memory) { m.Cluster, m.Backup, m.Ancestors = "now", "rescue", []string{"before"} }))
+	f.close()
+	require.NoError(t, Restore("n1", dir, RestoreOptions{}))
+	f, err = openDataDir(dir, "n1", "")
+	require.NoError(t, err)
+	defer f.close()
+	require.True(t, f.servedBeyond(&metastore.Backup{Cluster: "before"}))
+	require.False(t, f.servedBeyond(&metastore.Backup{Cluster: "now"}))
+}
+
 func TestARestoreThatIsRepeatedForgetsTheFirstBackup(t *testing.T) {
 	dir := t.TempDir()
 	for _, cluster := range []string{"wrong", "right"} {

@@ -149,7 +149,7 @@ func (r *incarnation) findCluster() error {
 			} else if metastore.Unrelated(nodeInfo.Ancestors, own) || metastore.Unrelated(nodeInfo.Ancestors, ancestors) {
 				errs[i] = fmt.Errorf("%s cannot join this node or another: %w", nodeInfo.Node, metastore.ErrUnrelated)
 			} else if nodeInfo.Cluster != "" {
-				errs[i] = fmt.Errorf("%s is still of the cluster that this node has left: restore it too, or if only this node was restored again, empty its data directory", nodeInfo.Node)
+				errs[i] = fmt.Errorf("%s is still of the cluster that this node has left: stop every node, and restore them all", nodeInfo.Node)
 			} else {
 				tickets[nodeInfo.Node], ancestors = nodeInfo.Ticket, append(ancestors, nodeInfo.Ancestors...)
 				retired = append(retired, nodeInfo.Retired...)

@@ -85,7 +85,7 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 	}
 	if f.foreignTo(backup) {
 		return fmt.Errorf("the backup is of another cluster than the data directory %s, and has none of its logs: give this cluster's own backup, "+
-			"or if it is the directory that is another cluster's, empty it", dir)
+			"or if it is the directory that is another cluster's, move it away", dir)
 	}
 	if trusted && f.servedBeyond(backup) {
 		return fmt.Errorf("the data directory %s has served another cluster than the backup's, where its logs may have gone on: "+
@@ -150,9 +150,11 @@ func (f *dataDir) isOf(b *metastore.Backup) bool {
 // servedBeyond reports whether the data directory has served a cluster other than the backup's,
 // as it has if that was restored before. A staged backup goes before the node serves.
 func (f *dataDir) servedBeyond(b *metastore.Backup) bool {
-	_, err := os.Stat(f.path(backupFile))
-	cluster := f.get().Cluster
-	return cluster != "" && cluster != b.Cluster && err != nil
+	self := f.get()
+	if self.Cluster != "" && !f.has(backupFile) {
+		return self.Cluster != b.Cluster
+	}
+	return len(self.Served) > 0 && self.Served[len(self.Served)-1] != b.Cluster
 }
 
 // foreignTo reports whether the data directory and the backup are of unrelated clusters. A restore gives a cluster

@@ -5,7 +5,7 @@ Found by a tester of the tools, a loss. **Fixed.**
 - **How it showed.** The initial members lost their disks and were started again, so they founded an empty cluster. In the restore that followed the log went on by itself, and gave positions twice.
   If a program had made a log of the same name in the empty cluster, that replaced the real one.
 - **Cause.** A manifest says that its node lacks no copy, but not of which cluster. And nothing kept a restore without a backup from merging two clusters.
-- **Fix.** `metadata restore` withdraws that claim from a directory that has no log, unless it is known to be of the backup's cluster. Restored nodes whose clusters have no ancestor in common do not join each other, and their logs say to empty one side.
+- **Fix.** `metadata restore` withdraws that claim from a directory that has no log, unless it is known to be of the backup's cluster. Restored nodes whose clusters have no ancestor in common do not join each other, and their logs say to move one side away.
   A directory that has logs and is not of the backup's cluster is refused even if the backup has none.
 - **Attack.** With an own etcd that had been put back from a snapshot, the empty disks joined the same cluster, and lacked nothing by its older chains. There a manifest now has each node's disk, and a node that any other knows by a different one counts as lost.
 - **Tests.** `TestNodesThatHaveFoundedAnEmptyClusterStillCountAsLostInARestore`, `TestEmptyDisksThatHaveJoinedAnOlderEtcdStillCountAsLostInARestore` and `TestARestoreDoesNotPutTheLogOfAnotherClusterInThePlaceOfItsNamesake`, in `test/e2e`.

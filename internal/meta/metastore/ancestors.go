@@ -12,7 +12,7 @@ const ancestorsKey = "ancestors"
 
 // ErrUnrelated means that a restore has been given the data directories of two clusters. Logs of one name would replace each other.
 var ErrUnrelated = errors.New("they were restored from unrelated clusters, as when nodes that had lost their disks have founded a new one: " +
-	"stop every node, empty the data directories of the cluster that you do not want, and restore again")
+	"stop every node, move away the data directories of the cluster that you do not want, and restore again")
 
 // Unrelated reports whether two lists of ancestors are known, and have none in common.
 func Unrelated(a, b []string) bool {
