@@ -363,6 +363,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [With an own etcd, a second restore goes on from the keys that it was to replace](bugs/second-restore-takes-old-keys.md) | Found by a tester, a loss | Fixed |
 | [`--retain-bytes` keeps a fraction of what it says](bugs/retention-keeps-too-little.md) | Found by a tester, a loss | Fixed |
 | [`--retain-bytes` rolls a quiet log for its own checkpoint, and trims all but its last seconds](bugs/checkpoints-eat-retention.md) | Found by a tester, a loss | Fixed |
+| [`--retain-bytes` bounds nothing while a log rolls before each checkpoint is whole](bugs/retention-rolls-before-checkpoint.md) | Found by a tester, a full disk | Fixed |
 | [With an own etcd, a new disk does not know which cluster was restored](bugs/own-etcd-forgets-ancestors.md) | Found by a tester, leading to a loss | Fixed |
 | [A restore forgets a segment's mirror](bugs/restore-drops-mirror.md) | Found by a tester, a loss | Fixed |
 | [Nodes that lost their disks and founded a new cluster pass for intact in a restore](bugs/emptied-nodes-pass-for-intact.md) | Found by a tester, a loss | Fixed |

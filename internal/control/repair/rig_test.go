@@ -125,6 +125,8 @@ func nodes(n int) []string { return make([]string, n) }
 type incarnation struct {
 	loop.Driver
 	ended, stalled bool
+	// slower is added to each operation of the disk.
+	slower time.Duration
 	// readings counts the looks at the clock.
 	readings   int
 	clockError time.Duration
@@ -150,7 +152,7 @@ func (d *incarnation) After(delay time.Duration, f func()) func() {
 }
 
 func (d *incarnation) Offload(work func(context.Context), done func()) {
-	d.After(time.Millisecond, func() {
+	d.After(time.Millisecond+d.slower, func() {
 		if d.stalled {
 			d.After(100*time.Millisecond, func() { d.Offload(work, done) })
 			return

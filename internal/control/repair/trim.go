@@ -120,7 +120,8 @@ func (k *Repairer) drop(w *logState, c *chain.Chain) *chain.Change {
 // should. Only sealed segments are deleted or archived, and an idle one never fills.
 func (k *Repairer) overdue(w *logState, own *sequencer.Sequencer) string {
 	c, start, commitPoint, age := w.Chain, own.Segment.Start, own.CommitPoint(), k.Since(w.Opened)
-	if commitPoint.Position == start || age < retainEvery {
+	// One that ends before its checkpoint does lets none of those before it go.
+	if commitPoint.Position == start || age < retainEvery || !commitPoint.Checkpointed() {
 		return ""
 	}
 	footprint := lessCheckpoint(own.Segment.Footprint(commitPoint), commitPoint, own.LargeCheckpoint()) // The next segment would have one too.

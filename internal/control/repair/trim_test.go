@@ -176,24 +176,25 @@ func TestRetentionBySizeKeepsThatMuchWhenBatchesShareWrites(t *testing.T) {
 	})
 }
 
+func (r *rig) appendWithKeys(entries int) {
+	records := make([]batch.Record, entries)
+	for i := range records {
+		records[i] = batch.Record{Writer: batch.NameWriter("", fmt.Sprint("key ", r.tail)), Count: 1, Entries: batch.PackEntries([][]byte{r.entry(r.tail)})}
+		records[i].Sign()
+		r.tail++
+	}
+	answers, err := loop.Await(r.Task, func(done func([]dedup.Answer, error)) { r.home().Gateway.Append(r.log(), records, done) })
+	require.NoError(r.t, err)
+	require.Equal(r.t, dedup.Answer{Value: uint64(r.tail - 1)}, answers[entries-1])
+}
+
 // Each segment begins with a checkpoint of the log's writers, which here is larger than the limit.
 func TestCheckpointsPushNoEntryOutOfALimitOnSize(t *testing.T) {
 	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		const limit = 512 << 10
 		r.create(chain.Layout{})
-		appendWithKeys := func(entries int) {
-			records := make([]batch.Record, entries)
-			for i := range records {
-				records[i] = batch.Record{Writer: batch.NameWriter("", fmt.Sprint("key ", r.tail)), Count: 1, Entries: batch.PackEntries([][]byte{r.entry(r.tail)})}
-				records[i].Sign()
-				r.tail++
-			}
-			answers, err := loop.Await(r.Task, func(done func([]dedup.Answer, error)) { r.home().Gateway.Append(r.log(), records, done) })
-			require.NoError(t, err)
-			require.Equal(t, dedup.Answer{Value: uint64(r.tail - 1)}, answers[entries-1])
-		}
 		for range 30 {
-			appendWithKeys(1000)
+			r.appendWithKeys(1000)
 		}
 		r.swap()
 		r.Sleep(5 * time.Second)
@@ -201,13 +202,13 @@ func TestCheckpointsPushNoEntryOutOfALimitOnSize(t *testing.T) {
 		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: limit}}))
 		quiet, open := r.tail, r.chain().Open().Number
 		for range 10 {
-			appendWithKeys(1)
+			r.appendWithKeys(1)
 			r.Sleep(time.Second)
 		}
 		require.Equal(t, open, r.chain().Open().Number, "a checkpoint alone made the log roll")
 		for _, on := range [][]string{{"n2", "n3", "n1"}, {"n3", "n1", "n2"}, {"n2", "n3", "n1"}} {
 			r.swap(on...)
-			appendWithKeys(1)
+			r.appendWithKeys(1)
 			r.Sleep(3 * time.Second)
 		}
 		r.kill(r.chain().Open().Sequencer)
@@ -217,10 +218,30 @@ func TestCheckpointsPushNoEntryOutOfALimitOnSize(t *testing.T) {
 		// The limit still holds for entries.
 		r.entryBytes = 32 << 10
 		for range 2 * limit / r.entryBytes {
-			appendWithKeys(1)
+			r.appendWithKeys(1)
 			r.Sleep(time.Second)
 		}
 		require.Greater(t, r.chain().Trim, quiet+12)
+	})
+}
+
+// No segment can be dropped until a later one has a whole checkpoint, which on these disks takes longer than to reach the limit.
+func TestALogRollsForItsLimitOnlyBehindAWholeCheckpoint(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{})
+		for range 30 {
+			r.appendWithKeys(1000)
+		}
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: 256 << 10}}))
+		for _, n := range r.nodes {
+			n.incarnation.slower = 50 * time.Millisecond
+		}
+		r.entryBytes = 128 << 10
+		for began := r.Now(); r.Since(began) < 30*time.Second; {
+			r.appendWithKeys(1)
+			require.LessOrEqual(t, r.chain().Segments.Len(), 4)
+		}
+		require.NotZero(t, r.chain().First)
 	})
 }
 
