@@ -7,8 +7,10 @@ Found from a tester's lead, an outage. **Fixed.**
 - **Cause.** Only the keys were checked. etcd also keeps the members, the removed members, the cluster's version and the alarms in its database, and takes Raft's voters from there at each start.
 - **Fix.** Each commit stores a checksum of those. A member that fails it does not start, and is replaced. A new checksum is taken only after an entry that may change them, so damage under a running member is found at its next commit.
   The saved Raft configuration needs none, since etcd 3.7 never reads it. The term in the database is only compared with zero: Raft's own is in the write-ahead log, which has checksums.
-- **Tests.** `TestAMemberWhoseListOfMembersIsDamagedDoesNotStart`, `TestADamagedMemberIDIsFoundInADatabaseWithoutTheChecksum`,
+- **Tests.** `TestAMemberWhoseListOfMembersIsDamagedDoesNotStart`, `TestADamagedMemberIDOrVersionIsFoundInADatabaseWithoutTheChecksum`,
   `TestAListOfMembersThatRotsUnderARunningMemberIsNotGivenANewChecksum` and `TestTheChecksumOfTheMembersOutlastsChangesAndABuildThatKeepsNone`, in `internal/meta/etcd`.
 - **Attack.** A tester of the core found both forms too, and a flip in a member's own ID that left `status` healthy until the next failure stopped the store. Those scripts hold with the fix.
 - **Cost.** About a kilobyte is read at each commit. A lone member with such a bit needs a restore, even if the bit would have done no harm.
-- **Not covered.** In a database that 0.1.0 wrote last only the IDs are checked, against the keys that they are filed under. So it is for damage that a running member first reads in the very commit that changes the members.
+- **Attack.** A bit that flipped under a running member of an idle store got a new checksum, since the next commit was that of a neighbour's restart, which does change the list.
+  A start now also checks each member's ID against the key that it is filed under, and the form of the version. That needs no checksum, so it covers a database of 0.1.0 too.
+- **Not covered.** In those two cases, a bit in a member's name or address, or in an alarm, is taken as it is found. Flips in a name, a host and a port did no harm when they were tried.

@@ -148,8 +148,8 @@ func (w *pageWalk) elements(page span, bucket, low, high []byte) error {
 			}
 		} else if kind == leafPage && (inRoster(bucket) || bytes.Equal(bucket, schema.Meta.Name())) {
 			contents, err := page.read(next-valueLength, valueLength)
-			if err == nil && bytes.Equal(bucket, schema.Members.Name()) {
-				err = checkMember(key, contents)
+			if err == nil {
+				err = checkPair(bucket, key, contents)
 			}
 			if err != nil {
 				return err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"regexp"
 	"slices"
 	"sync/atomic"
 
@@ -62,11 +63,17 @@ func (r *roster) check() error {
 	return nil
 }
 
-// checkMember needs no checksum, and so also covers what 0.1.0 wrote: etcd files each member under its ID.
-func checkMember(key, value []byte) error {
+var versionForm = regexp.MustCompile(`^\d+\.\d+\.\d+$`)
+
+// checkPair finds the damage that does most harm without a checksum, and so also in what 0.1.0 wrote.
+// etcd files each member under its ID, and ends the process on a version that it cannot parse.
+func checkPair(bucket, key, value []byte) error {
 	var member membership.Member
-	if json.Unmarshal(value, &member) != nil || !bytes.Equal(key, schema.BackendMemberKey(member.ID)) {
+	switch {
+	case bytes.Equal(bucket, schema.Members.Name()) && (json.Unmarshal(value, &member) != nil || !bytes.Equal(key, schema.BackendMemberKey(member.ID))):
 		return fmt.Errorf("the record of member %q is not that member's", key)
+	case bytes.Equal(bucket, schema.Cluster.Name()) && bytes.Equal(key, schema.ClusterClusterVersionKeyName) && !versionForm.Match(value):
+		return fmt.Errorf("its cluster's version is %q", value)
 	}
 	return nil
 }

@@ -76,17 +76,22 @@ func TestAMemberWhoseListOfMembersIsDamagedDoesNotStart(t *testing.T) {
 	require.NoError(t, etcd.CheckPages(path))
 
 	_, to := findBucket(t, path, "cluster")
-	flip(t, path, to-1, 0x40) // etcd would end the process, on a version that it cannot parse.
+	flip(t, path, to-1, 1)
 	_, err := etcd.StartMember(config)
 	require.ErrorContains(t, err, "its list of members fails its checksum")
 }
 
-func TestADamagedMemberIDIsFoundInADatabaseWithoutTheChecksum(t *testing.T) {
+func TestADamagedMemberIDOrVersionIsFoundInADatabaseWithoutTheChecksum(t *testing.T) {
 	t.Parallel()
 	member, config, path := oneOfThree(t)
 	member.Close()
 	editDatabase(t, config.Dir, func(_, meta *bolt.Bucket) error { return meta.Delete([]byte("switchyard-roster")) })
 	require.NoError(t, etcd.CheckPages(path))
+	_, to := findBucket(t, path, "cluster")
+	flip(t, path, to-1, 0x40)
+	require.ErrorContains(t, etcd.CheckPages(path), "its cluster's version")
+	flip(t, path, to-1, 0x40)
+
 	from, to := findBucket(t, path, "members")
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
