@@ -188,17 +188,22 @@ func (r *rig) appendWithKeys(entries int) {
 	require.Equal(r.t, dedup.Answer{Value: uint64(r.tail - 1)}, answers[entries-1])
 }
 
-// Each segment begins with a checkpoint of the log's writers, which here is larger than the limit.
+// Each segment begins with a checkpoint of the log's writers, which here takes much of the limit, or more.
 func TestCheckpointsPushNoEntryOutOfALimitOnSize(t *testing.T) {
+	t.Run("of many parts", func(t *testing.T) { checkpointsPushNothingOut(t, 30, 512<<10) })
+	t.Run("of one part", func(t *testing.T) { checkpointsPushNothingOut(t, 1, 192<<10) })
+}
+
+func checkpointsPushNothingOut(t *testing.T, thousandsOfKeys int, limit uint64) {
 	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
-		const limit = 512 << 10
+		r.entryBytes = 8
 		r.create(chain.Layout{})
-		for range 30 {
+		for range thousandsOfKeys {
 			r.appendWithKeys(1000)
 		}
 		r.swap()
 		r.Sleep(5 * time.Second)
-		require.Greater(t, r.log().CommitPoint().Bytes, uint64(limit))
+		require.Greater(t, r.log().CommitPoint().Bytes, limit/8)
 		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: limit}}))
 		quiet, open := r.tail, r.chain().Open().Number
 		for range 10 {
@@ -217,7 +222,7 @@ func TestCheckpointsPushNoEntryOutOfALimitOnSize(t *testing.T) {
 
 		// The limit still holds for entries.
 		r.entryBytes = 32 << 10
-		for range 2 * limit / r.entryBytes {
+		for range 2 * int(limit) / r.entryBytes {
 			r.appendWithKeys(1)
 			r.Sleep(time.Second)
 		}

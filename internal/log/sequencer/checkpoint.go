@@ -33,9 +33,9 @@ func (s *Sequencer) sendBegin(description []byte) {
 	s.send(batch.Checkpoint(s.Segment.ID, s.next, s.host.peers.Time(), description, body, whole), nil)
 }
 
-// LargeCheckpoint is the size of the segment's checkpoint if that takes several parts, and otherwise zero.
+// LargeCheckpoint is the size of the segment's checkpoint if that takes more than a block of a disk, and otherwise zero.
 func (s *Sequencer) LargeCheckpoint() uint64 {
-	if s.checkpointBytes <= partBytes {
+	if s.checkpointBytes <= 4<<10 {
 		return 0
 	}
 	return s.checkpointBytes
