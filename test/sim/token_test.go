@@ -85,6 +85,25 @@ func TestAForgottenWriterIsNeverAppendedAgain(t *testing.T) {
 	})
 }
 
+// The retry is sent inside the window, but only after the pause can it follow another writer's append.
+func TestAPauseOfAllNodesDoesNotCountAgainstTheWindow(t *testing.T) {
+	limits := dedup.DefaultLimits
+	limits.Window, limits.Bytes = time.Second, 64<<10
+	tell(t, setting{limits: limits}, func(s *scenario) {
+		a := s.write(s.n2)
+		var resumes []func()
+		for _, m := range s.machines {
+			resumes = append(resumes, s.pause(m))
+		}
+		s.wait(2 * limits.Window)
+		for _, resume := range resumes {
+			resume()
+		}
+		s.write(s.n1)
+		s.expect(s.retry(a, s.n2) == dedup.Answer{Value: 1}, "the retry did not get its first position")
+	})
+}
+
 // manyWriters has so many writers append that a checkpoint takes many batches.
 func (s *scenario) manyWriters() {
 	const n = 45_000

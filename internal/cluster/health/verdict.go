@@ -91,6 +91,14 @@ func (t *Table) notePause() {
 // Resumed is when this node last came back from a long pause. What it had been waiting for has had no chance before that.
 func (t *Table) Resumed() time.Time { return t.resumed }
 
+// RunningSince is like [Table.Resumed], but also counts a pause that has only just ended, and that the next tick will note.
+func (t *Table) RunningSince() time.Time {
+	if now := t.endpoint.Now(); !t.due.IsZero() && now.Sub(t.due) > timeouts.ReplicaLag {
+		return now
+	}
+	return t.resumed
+}
+
 // noteReturn is called when a link that was down comes up.
 func (t *Table) noteReturn() {
 	if !t.cutOffAt.IsZero() {

@@ -200,6 +200,9 @@ func (s *Sequencer) maxLatency() time.Duration {
 func (s *Sequencer) cut(description []byte) {
 	now := s.host.Now()
 	ceiling, room := s.host.ceiling(s.dedupState, now)
+	if since := s.host.peers.RunningSince(); since.After(s.lastTick) {
+		s.lastTick = since // A retry has had no chance while this node was paused.
+	}
 	if elapsed := now.Sub(s.lastTick).Truncate(dedup.TickEvery); elapsed != 0 {
 		s.longestCommit = max(s.longestCommit, s.window.Age(now))
 		s.records = append(s.records, room.Tell(dedup.Tick(max(elapsed, 0), s.longestCommit, s.limits())))
