@@ -3,10 +3,13 @@ package configdb_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
@@ -31,5 +34,25 @@ func TestNoNewCommandIsSentWhileAReplicaWouldStopOnIt(t *testing.T) {
 		return op
 	}
 	require.EqualValues(t, 3, opAfter(`{"Name": "other"}`), "a plain transaction")
-	require.EqualValues(t, 14, opAfter(`{"Name": "other", "Commands": 1}`), "a recipe's lock")
+	require.EqualValues(t, 3, opAfter(`{"Name": "other", "Commands": 1}`), "a plain transaction")
+	require.EqualValues(t, 15, opAfter(`{"Name": "other", "Commands": 2}`), "a recipe's lock")
+}
+
+// Command version 1 took a recipe's lock with operation 14, and its last comparison named a revision.
+func TestATakeOfAnEarlierVersionIsReplayedAsItWasApplied(t *testing.T) {
+	t.Parallel()
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	key := []byte("door/1")
+	take := must(proto.Marshal(&pb.TxnRequest{
+		Compare: []*pb.Compare{
+			{Key: key, Target: pb.Compare_CREATE},
+			{Key: key, Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: 2}},
+		},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key}}}},
+	}))(t)
+	for _, taken := range []int64{1, 0} { // The second lands after the unlock.
+		must(log.Append(ctx, slices.Concat([]byte("\xffSR\x01"), make([]byte, 16), []byte{14}, take)))(t)
+		require.Equal(t, taken, must(c.Delete(ctx, string(key)))(t).Deleted)
+	}
 }

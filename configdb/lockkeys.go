@@ -91,6 +91,19 @@ func (m *machine) take(req *pb.TxnRequest, since uint64, wasThere, answer bool) 
 	return resp, err
 }
 
+// takeByRevision runs a take whose last comparison names a revision from which its key must be unchanged.
+// What it does must stay as it is, or a replay would come to another state than its clients saw.
+func (m *machine) takeByRevision(req *pb.TxnRequest, answer bool) (response, error) {
+	if len(req.Compare) != 2 {
+		return nil, errMalformed
+	}
+	if displaced := m.settled != 0; !displaced && !m.store.UnchangedFrom(req.Compare[1].Key, req.Compare[1].GetModRevision()) {
+		return nil, errLookAgain
+	}
+	req.Compare = req.Compare[:1]
+	return m.writes.Txn(req, answer)
+}
+
 // A correction moves keys to new revisions, while the recipes and the Election service know a caller's key by its old one.
 
 var errKeyMoved = status.Error(codes.FailedPrecondition, "entries were lost or skipped, and the key has another revision: campaign again and then resign, or revoke the lease")

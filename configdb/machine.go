@@ -38,13 +38,15 @@ const (
 	opImport
 	opAddMember
 	opRemoveMember
+	// opTakeByRevision is no longer proposed, but logs have it.
+	opTakeByRevision
 	opTake
 	// opUnknown and above come from a later version.
 	opUnknown
 )
 
-// commandVersion is raised with each new op. At 1 came opTake.
-const commandVersion = 1
+// commandVersion is raised with each new op. At 1 came opTakeByRevision, and at 2 opTake.
+const commandVersion = 2
 
 type result struct {
 	response response
@@ -148,6 +150,8 @@ func (m *machine) apply(c *replica.Command[result]) result {
 	case opTxn:
 		stamp, body := cutStamp(body)
 		return run(body, m.decoder.txn, func(req *pb.TxnRequest) (response, error) { return m.txn(req, stamp, c.Awaited) })
+	case opTakeByRevision:
+		return run(body, decode, func(req *pb.TxnRequest) (response, error) { return m.takeByRevision(req, c.Awaited) })
 	case opTake:
 		if len(body) >= 16 {
 			return run(body[16:], decode, func(req *pb.TxnRequest) (response, error) {

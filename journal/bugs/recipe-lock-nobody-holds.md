@@ -8,4 +8,4 @@ Found by a tester of the clients, a hang. **Fixed.**
 - **Fix.** The replica notes its position, pings the caller, and proposes a new command. That is void if the key is absent, and was there then or has been taken since, or 262,144 entries have passed. If the caller still waits, it tries again.
   To withdraw the key afterwards, as the services do, would be unsafe: a recipe that had read it meanwhile would take itself for the holder.
 - **Tests.** `TestARecipesLockThatLandsAfterTheUnlockLeavesTheLockFree`, in `configdb`.
-- **Cost.** A recipe's lock takes a round trip to its caller more. The command is sent only [once every replica is upgraded](../../docs/replica.md#upgrades), which `TestNoNewCommandIsSentWhileAReplicaWouldStopOnIt` checks. Behind a proxy, which answers the ping, a request that the proxy itself delays is not covered.
+- **Cost.** A recipe's lock takes a round trip to its caller more. The command is sent only [once every replica is upgraded](../../docs/replica.md#upgrades), which `TestNoNewCommandIsSentWhileAReplicaWouldStopOnIt` checks. Only such commands count as takes, so a key that the Election service, or a replica which still waits for that, has made and deleted meanwhile does not make it void. Behind a proxy, which answers the ping, a request that the proxy itself delays is not covered.

@@ -10,7 +10,9 @@ Found by testers of the fixes and of the clients, a loss. **Partly fixed.** It s
   that position gets that verdict, and one written later counts as newer. 0.1.0 passes over the stamp. A recipe's lock names only a position, and is judged by the takes of its own key, so no compaction has a say.
   A transaction whose stamp is older than a correction that it lands behind has no effect, and says so: the next skip could change any other verdict.
 - **Attack.** A tester skipped that correction in turn, which brought such a transaction back and turned one or two acknowledged ones. The machine now hears where a correction was withdrawn.
-- **What is open.** A command of 0.1.0 has no stamp, and the log does not say what its verdict was. For entries that are lost nothing can, so no fix is possible.
+- **Attack.** The fix first gave the take and the snapshot new layouts under their old numbers. An upgrade from a build between the releases then dropped its takes, and with them every later compare-and-swap.
+  They now have new numbers, and the old are read as before: `TestATakeOfAnEarlierVersionIsReplayedAsItWasApplied` and `TestASnapshotOfFormat3IsRestored`.
+- **What is open.** A correction that 0.1.0 makes is replayed as 0.1.0 would, without stamps. A command of 0.1.0, or of any build before this fix, has no stamp, and the log does not say what its verdict was. For entries that are lost nothing can, so no fix is possible.
   Three kinds of stamped transaction can still get another verdict, by reading. A compaction passed a revision that it reads while it was on its way. Over 254 keys of a range failed its comparison, and all of them changed meanwhile.
   Or it names a revision that did not exist yet, and the revisions shift meanwhile.
 - **Tests.** All of `configdb/stamp_test.go` and `lock_skip_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. `TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed` is marked.

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"bytes"
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -78,4 +80,16 @@ func TestAComparisonIsJudgedAsIfNoRevisionHadShifted(t *testing.T) {
 		_, landed := first.Verdicts([]*pb.Compare{c})
 		require.Equal(t, landed[0].Holds, replay.WouldHold(c, stamped[0], at.Revision, now))
 	})
+}
+
+func TestASnapshotOfFormat3IsRestored(t *testing.T) {
+	var saved []byte
+	// It has no member and nothing pending, lease 7, and the key "k" with the value "v".
+	for _, n := range []int64{3, 2, -1, 0, 0, 0, 1, 7, 60, 5, 1000, 1} {
+		saved = binary.AppendVarint(saved, n)
+	}
+	saved = append(saved, 2, 'k', 2, 'v', 4, 4, 2, 14)
+	s := New()
+	require.NoError(t, s.Restore(bytes.NewReader(saved)))
+	require.Equal(t, [][]byte{[]byte("k")}, s.TimeToLive(&pb.LeaseTimeToLiveRequest{ID: 7, Keys: true}).Keys)
 }

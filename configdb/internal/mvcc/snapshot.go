@@ -23,8 +23,10 @@ import (
 // First come the versions that were live just before the compacted revision, in
 // key order, and then history.
 const (
-	snapshotFormat = 3
-	// undatedFormat lacks the correction, the takes and began. An import has no use for those.
+	snapshotFormat = 4
+	// placelessFormat lacks the correction and the takes.
+	placelessFormat = 3
+	// undatedFormat lacks began too. An import has no use for those.
 	undatedFormat = 2
 )
 
@@ -91,7 +93,7 @@ func (im *image) write(to io.Writer) error {
 		w.Write(data)
 	}
 	numbers(im.format, im.revision, im.compacted, im.imported)
-	if im.format > undatedFormat {
+	if im.format > placelessFormat {
 		numbers(int64(im.corrected.Position), im.corrected.Revision, int64(len(im.takes)))
 		for _, t := range im.takes {
 			numbers(int64(t.keyHash), int64(t.after))
@@ -155,12 +157,12 @@ func (s *Store) replace(with state) {
 func readState(d *decoder) (state, error) {
 	s := newState()
 	format := d.number()
-	if d.err == nil && format != snapshotFormat && format != undatedFormat {
-		return s, fmt.Errorf("its format is %d, and this version knows only %d and %d", format, undatedFormat, snapshotFormat)
+	if d.err == nil && (format < undatedFormat || format > snapshotFormat) {
+		return s, fmt.Errorf("its format is %d, and this version knows only %d to %d", format, undatedFormat, snapshotFormat)
 	}
 	s.revision, s.compacted, s.imported = d.number(), d.number(), d.number()
 	s.pruned = max(0, s.compacted-1)
-	if format > undatedFormat {
+	if format > placelessFormat {
 		s.corrected = Place{uint64(d.number()), d.number()}
 		for n := d.number(); n > 0 && d.err == nil; n-- {
 			s.takes = append(s.takes, take{uint64(d.number()), uint64(d.number())})

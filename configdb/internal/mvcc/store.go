@@ -127,6 +127,15 @@ func (s *state) stats() Stats {
 	return Stats{s.revision, s.compacted, s.liveKeys, int64(len(s.leases.byID)), s.liveBytes + recordOverhead*s.liveKeys, s.history.costFrom(0)}
 }
 
+// UnchangedFrom reports whether a key is known not to have been put or deleted at a revision or after it. All
+// replicas say the same, since it goes only by history that none can have pruned.
+func (s *Store) UnchangedFrom(key []byte, revision int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r := s.records[string(key)]
+	return revision > s.compacted && (r == nil || r.versions[len(r.versions)-1].modified < revision)
+}
+
 // Watches counts the watches.
 func (s *Store) Watches() int64 {
 	s.mu.RLock()
