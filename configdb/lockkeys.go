@@ -111,16 +111,22 @@ var errKeyMoved = status.Error(codes.FailedPrecondition, "entries were lost or s
 // lostItsPlace reports whether a request is that of a recipe for the key ahead of its own, which a correction has moved
 // or left out. The keys ahead may have moved beyond the revision that it names, and it would take the lock.
 func (db *DB) lostItsPlace(req *pb.RangeRequest) bool {
-	if req.MaxCreateRevision <= 0 || req.MaxCreateRevision == math.MaxInt64 || req.SortTarget != pb.RangeRequest_CREATE || req.SortOrder != pb.RangeRequest_DESCEND || req.Limit != 1 {
-		return false
+	bounds := func(most int64) bool { return most > 0 && most < math.MaxInt64 }
+	switch {
+	case req.SortOrder != pb.RangeRequest_DESCEND || req.Limit != 1:
+	case req.SortTarget == pb.RangeRequest_CREATE && bounds(req.MaxCreateRevision):
+		predates, _ := db.store.Predates(req.MaxCreateRevision+1, pb.Compare_CREATE, req.Key, req.RangeEnd)
+		return predates
+	case req.SortTarget == pb.RangeRequest_MOD && bounds(req.MaxModRevision): // That is RWMutex, whose reader has its own key outside the range.
+		_, moved := db.store.Predates(req.MaxModRevision+1, pb.Compare_MOD, req.Key, req.RangeEnd)
+		return moved
 	}
-	predates, _ := db.store.Predates(req.MaxCreateRevision+1, req.Key, req.RangeEnd)
-	return predates
+	return false
 }
 
 // checkUnmoved keeps a Resign from doing nothing, and succeeding, because its key has moved.
 func (db *DB) checkUnmoved(key []byte, created int64) error {
-	if _, moved := db.store.Predates(created, key, nil); moved && created > 0 {
+	if _, moved := db.store.Predates(created, pb.Compare_CREATE, key, nil); moved && created > 0 {
 		return errKeyMoved
 	}
 	return nil

@@ -145,3 +145,23 @@ func TestAResignOfAKeyThatHasMovedDoesNotPassForDone(t *testing.T) {
 	require.NoError(t, recipe.Resign(testContext(t)))
 	require.Empty(t, contents(t, c))
 }
+
+// RWMutex asks for the keys that were put before its own.
+func TestAReadWriteLockWhoseKeyHasMovedIsNotToldThatNobodyIsAhead(t *testing.T) {
+	t.Parallel()
+	log := newLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	put := func(key string) int64 { return must(c.Put(testContext(t), key, ""))(t).Header.Revision }
+	ahead := func(prefix string, own int64) (*clientv3.GetResponse, error) {
+		return c.Get(testContext(t), prefix, append(clientv3.WithLastRev(), clientv3.WithMaxModRev(own-1))...)
+	}
+	skip := shiftLater(t, log, c, shifts["down"])
+	put("lock/write/1")
+	waiters := map[string]int64{"lock/": put("lock/write/2"), "lock/write": put("lock/read/1")}
+	skip()
+	for prefix, own := range waiters {
+		_, err := ahead(prefix, own)
+		require.ErrorIs(t, err, rpctypes.ErrCompacted)
+		require.Len(t, must(ahead(prefix, put("lock/read/2")))(t).Kvs, 1)
+	}
+}

@@ -35,19 +35,23 @@ func (s *Store) Corrected() {
 // LastCorrection returns the place just behind that, if there is one. Only the goroutine that writes may call it, also within a [Run].
 func (s *Store) LastCorrection() Place { return s.corrected }
 
-// Predates reports whether a revision is from before the last correction, and no key in a range was created at it.
-// If a key there was created later, but before that correction too, it may be the one meant, and moved is set.
-func (s *Store) Predates(revision int64, key, end []byte) (predates, moved bool) {
+// Predates reports whether a revision is from before the last correction, and no key in a range was created at it, or
+// by another target last put. If a key there has a later one, but from before that correction too, it may have been moved.
+func (s *Store) Predates(revision int64, target pb.Compare_CompareTarget, key, end []byte) (predates, moved bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if revision >= s.corrected.Revision {
 		return false, false
 	}
 	for v := range s.scan(spanOf(key, end), s.revision) {
-		if v.created == revision {
+		own := v.modified
+		if target == pb.Compare_CREATE {
+			own = v.created
+		}
+		if own == revision {
 			return false, false
 		}
-		moved = moved || revision < v.created && v.created < s.corrected.Revision
+		moved = moved || revision < own && own < s.corrected.Revision
 	}
 	return true, moved
 }
