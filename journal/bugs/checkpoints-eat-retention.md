@@ -7,4 +7,4 @@ Found by a tester of the tools, a loss. **Fixed.**
 - **Fix.** A checkpoint of more than 4 KiB counts neither towards a roll nor towards a limit. The chain records its size when the segment before it gets its date.
 - **Tests.** `TestCheckpointsPushNoEntryOutOfALimitOnSize`, in `internal/control/repair`.
 - **Attack.** The first fix began at 64 KiB, so a limit of 200 KB still kept only seconds.
-- **Cost.** An optional field in the chain. A log takes a checkpoint for each segment on top of its limit, so one that is quiet grows with each handover. The checkpoint after a segment that 0.1.0 dated still counts.
+- **Cost.** An optional field in the chain. A log takes a checkpoint for each segment on top of its limit, so one that is quiet grows with each handover, and with each roll for `--archive-after`. `--retain-age` bounds that. The checkpoint after a segment that 0.1.0 dated still counts.
