@@ -12,4 +12,4 @@ A3.4, a broken promise. **Partly fixed.** It stays for writes at different repli
   To waive the check in such a replay was tried too. Then the writes that had been refused take effect, and can replace acknowledged values. The log does not say which verdict a command had, so the check was taken out.
 - **Left to try.** Put each refusal in the log before its caller hears of it, and have a replay read ahead for those. Or judge a write only by the sizes of the commands between its proposer's position and its own, which snapshots would have to keep.
 - **Tests.** `TestWritesAtTheSameMomentAtOneReplicaDoNotPassTheQuota` and `TestWritesThatAreGivenUpCountUntilTheyLand`, in `configdb`. `TestWritesAtTheSameMomentDoNotPassTheQuota` has two replicas, and is marked as expected to fail. `TestASkipChangesNoVerdictOfTheQuota` fails with either attempt.
-- **Cost.** Close to the quota a replica has fewer writes in flight, down to one. After writes that were given up it sends an empty command.
+- **Cost.** Close to the quota a replica has fewer writes in flight, down to one: within 1% of it, overwrites ran at 3,800 a second against 8,600, in one run each. After writes that were given up it sends an empty command.

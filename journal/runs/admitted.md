@@ -98,6 +98,5 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Only read.** `Last(n)` with a `To` before a log's last gap may give `LOST` at an earlier gap, where fewer entries are promised.
   A replica that is paused just before its snapshot is renamed may leave one whose reused files another has deleted.
   A database that has crossed a restore's gap has revisions beyond the microseconds, so if it is imported elsewhere and that import is lost, the revision goes back.
-- **Seen with grpcio's blocking API alone.** A stream of appends that ended with `REFUSED` seemed to have dropped its last response. The Python client, which uses the other API, did not show that in 34,000 refusals.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).

@@ -96,7 +96,7 @@ Three other causes were tried, and none made it fail: twenty pauses of the node 
 It has not failed since the stages ran in turn.
 
 `TestATailCheckIsNotKeptAtANode…` failed once, when its node said that it was not in touch. A pause of two other nodes for 400 ms brings that answer about, and all their links go through a proxy in the test's process, which a busy machine may stall.
-The node has then lost three of five, and is right. The test's nodes now get `--least-silence`, with which ten pauses of 400 ms did nothing. One of 1.5 s still can.
+The node has then lost three of five, and is right. But nothing shows that this is what happened, so a second reader rejected `--least-silence` for it. The test is as it was, and now prints the node's answer.
 
 `TestChaos`, in `replica`, for a time vouched for any replica that waited at a gap. Its second reader found that less strict, since a wrong wait passed. It now vouches only for the furthest, and only if a restart has cost that the commands which the next lacks.
 Three scenarios of `restore_loss_test.go` turn the chain's audit off, and count the entries behind a hole without comparing them. The recorder's slow disks no longer have a mode that slows only `fsync`.
@@ -129,7 +129,7 @@ Four skips depended on speed or on a race. None was there at `66ff66f`. All are 
 
 | Test | It skipped | How often | Now |
 |---|---|---|---|
-| `TestBusyWritersThatCannotReach…` | If no writer had 512 answers a second | In two of five runs of the suite | Each writer has 12 MiB queued before the client may connect, which makes it heavy at any speed. The nodes get `--least-silence`, so the sequencer stays. It fails with the code of `66ff66f`, but not if only the separate slot for dialling is taken out |
+| `TestBusyWritersThatCannotReach…` | If no writer had 512 answers a second | In two of five runs of the suite | Each writer has 12 MiB queued before the client may connect, which makes it heavy at any speed. It fails with the code of `66ff66f`, but not if only the separate slot for dialling is taken out |
 | The four with a `lateMachine` | If the client had moved to another node | Once in those runs | The client can reach no other until the pause. The pause is at bytes that only the change has, so a repeated `Identify` cannot set it off |
 | `TestNoMemberIsRemovedInTheMoment…` | If a member had been removed during the start. It also passed in silence if its round took over 3 s | Not in six runs on loaded cores, whose rounds took up to 1.3 s | It counts removals within a round, and repeats a round that was too slow to judge. It fails if ten are |
 | `TestAReplicaThatCatchesUpInUnderFiveSeconds…` | If the start took 5 s | Not in five runs | It starts replicas until one has taken less, and judges that one |

@@ -24,7 +24,7 @@ import (
 
 func TestBusyWritersThatCannotReachTheSequencerHoldUpNoOtherCall(t *testing.T) {
 	const writers = 5
-	c := start(t, localcluster.Config{Nodes: 5, Binary: localtest.PlainBinary(t), NodeArgs: localtest.NoFalseFailovers})
+	c := start(t, localcluster.Config{Nodes: 5, Binary: localtest.PlainBinary(t)})
 	c.command(t).ok("status", "--wait")
 	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n3"}, Pin: new(true)}, "first")
 	c.createLog(t, "quiet", &api.Layout{Nodes: []string{"n3", "n4", "n5"}}, "first")

@@ -11,7 +11,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
-	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/harness/partition"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
@@ -77,10 +76,9 @@ func returnToN1(t *testing.T, n2 *localcluster.Process) {
 }
 
 // The fifth node loses only its link to the sequencer. It is still in touch, and sends a single call elsewhere too.
-// If it missed two more nodes for a moment, as when the proxy is starved, it would rightly say that it is not in touch.
 func TestATailCheckIsNotKeptAtANodeThatHasLostOnlyTheSequencer(t *testing.T) {
 	t.Parallel()
-	c := startCuttable(t, 5, localtest.NoFalseFailovers...)
+	c := startCuttable(t, 5)
 	ctx, stranded := bounded(t), c.Nodes()[4:]
 	require.NoError(t, at(t, c.Node("n1")).CreateLog(ctx, "log", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}))
 	defer c.network.Cut(slices.Concat(partition.Links(stranded, c.Nodes()[:1]), partition.Links(c.Nodes()[:1], stranded)))(true)
@@ -97,7 +95,8 @@ func TestATailCheckIsNotKeptAtANodeThatHasLostOnlyTheSequencer(t *testing.T) {
 	watch, err := log.WatchNode(ctx)
 	require.NoError(t, err)
 	require.NoError(t, watch.Send(new(api.WatchNodeRequest)))
-	require.True(t, must(watch.Recv())(t).InTouch)
+	said := must(watch.Recv())(t)
+	require.True(t, said.InTouch, "it said %v", said)
 }
 
 // A read has no keepalive before its first response either, and one that needs the tail has none until the check is made.

@@ -109,16 +109,23 @@ func waits(t *testing.T, v Verdict) {
 
 // a and c hold the same bytes as if c had been down while a and b went on, and a's disk had then gone back.
 func TestPowerCutWithOneMachineLost(t *testing.T) {
-	for _, away := range []string{"", "a"} {
+	for _, c := range []struct {
+		away   string
+		inTurn bool
+	}{{"", false}, {"a", false}, {"", true}, {"a", true}} {
 		w := newWorld("a", "b", "c")
-		w.cut[away] = true
+		w.cut[c.away] = true
 		w.run(long)
 		w.kill("a", "b", "c")
 		clear(w.cut)
-		w.start("c")
-		w.run(long)
-		waits(t, w.verdict("c"))
-		w.start("a")
+		if c.inTurn {
+			w.start("c")
+			w.run(long)
+			waits(t, w.verdict("c"))
+			w.start("a")
+		} else {
+			w.start("a", "c")
+		}
 		w.run(long)
 		for _, name := range []string{"a", "c"} {
 			waits(t, w.verdict(name))

@@ -190,11 +190,11 @@ func (r *rig) appendWithKeys(entries int) {
 
 // Each segment begins with a checkpoint of the log's writers, which here takes much of the limit, or more.
 func TestCheckpointsPushNoEntryOutOfALimitOnSize(t *testing.T) {
-	t.Run("of many parts", func(t *testing.T) { checkpointsPushNothingOut(t, 30, 512<<10) })
-	t.Run("of one part", func(t *testing.T) { checkpointsPushNothingOut(t, 1, 192<<10) })
+	t.Run("of many parts", func(t *testing.T) { checkpointsPushNothingOut(t, 30, 512<<10, 512<<10) })
+	t.Run("of one part", func(t *testing.T) { checkpointsPushNothingOut(t, 1, 24<<10, 192<<10) })
 }
 
-func checkpointsPushNothingOut(t *testing.T, thousandsOfKeys int, limit uint64) {
+func checkpointsPushNothingOut(t *testing.T, thousandsOfKeys int, leastCheckpoint, limit uint64) {
 	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.entryBytes = 8
 		r.create(chain.Layout{})
@@ -203,7 +203,7 @@ func checkpointsPushNothingOut(t *testing.T, thousandsOfKeys int, limit uint64) 
 		}
 		r.swap()
 		r.Sleep(5 * time.Second)
-		require.Greater(t, r.log().CommitPoint().Bytes, limit/8)
+		require.Greater(t, r.log().CommitPoint().Bytes, leastCheckpoint)
 		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: limit}}))
 		quiet, open := r.tail, r.chain().Open().Number
 		for range 10 {
