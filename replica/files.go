@@ -189,7 +189,8 @@ func (r *Replica[R]) stillWhole(ctx context.Context, u *upload) error {
 		return nil
 	}
 	held, err := r.takeStock(ctx)
-	if now := held.own; err == nil && !slices.Equal(now[:min(kept, len(now))], u.before[:kept]) {
+	now := slices.DeleteFunc(held.own, func(position uint64) bool { return position == u.position })
+	if err == nil && !slices.Equal(now[:min(kept, len(now))], u.before[:kept]) {
 		return errors.New("another replica has written one meanwhile")
 	}
 	return err

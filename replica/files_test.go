@@ -1,8 +1,10 @@
 package replica_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -175,6 +177,54 @@ func TestASnapshotThatIsOvertakenDuringItsUploadIsGivenUp(t *testing.T) {
 	slowFiles.file(t, "new", []byte("new"))
 	store.onPut.Store(new(func() { quick.snapshot() }))
 	_, err := slow.Snapshot(db.ctx)
+	require.ErrorContains(t, err, "another replica has written one")
+}
+
+// A pausingStore calls a hook once it has all of a snapshot's bytes, before the snapshot appears.
+type pausingStore struct {
+	blob.Store
+	onLastByte atomic.Pointer[func()]
+}
+
+func (s *pausingStore) Put(ctx context.Context, name string, r io.Reader) error {
+	data, err := io.ReadAll(r)
+	if err != nil {
+		return err
+	}
+	if strings.HasPrefix(name, "snapshot-") {
+		if hook := s.onLastByte.Swap(nil); hook != nil {
+			(*hook)()
+		}
+	}
+	return s.Store.Put(ctx, name, bytes.NewReader(data))
+}
+
+func TestASnapshotThatIsOvertakenAfterItsLastByteReplacesNoOther(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	store := &pausingStore{Store: blob.Directory(dir)}
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true})
+	slowFiles, slow := db.startCabinet("slow")
+	quickFiles, quick := db.startCabinet("quick")
+	slowFiles.file(t, "old", []byte("old"))
+	quickFiles.file(t, "own", []byte("own"))
+	slow.add(1)
+	slow.snapshot()
+	slow.snapshot()
+
+	var newest uint64
+	var overtaking error
+	store.onLastByte.Store(new(func() { newest, overtaking = quick.Snapshot(db.ctx) }))
+	_, err := slow.Snapshot(db.ctx)
+	require.NoError(t, overtaking)
+	slow.Close()
+	quick.Close()
+
+	// The slow one's piece is gone. So if the newest is lost, it takes the snapshot before both, and the log from there.
+	require.NoError(t, os.Remove(filepath.Join(dir, fmt.Sprintf("snapshot-%020d", newest))))
+	restored, fresh := db.startCabinet("fresh")
+	require.Equal(t, 1, fresh.count())
+	require.Equal(t, slowFiles.content(t), restored.content(t))
 	require.ErrorContains(t, err, "another replica has written one")
 }
 

@@ -195,6 +195,9 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 	}
 	from.Close()
 	<-written
+	if err == nil { // Another may have landed after the last byte. One that lands from now on sees this one, and spares its pieces.
+		err = r.stillWhole(ctx, u)
+	}
 	if err != nil {
 		return fmt.Errorf("write a snapshot: %w", err)
 	}
