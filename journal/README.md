@@ -332,6 +332,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [After a loss, a replica gives up what another of the same name holds](bugs/replicas-share-a-name.md) | Found in a review, a loss | Fixed |
 | [A skip or a loss of other keys undoes compare-and-swaps and unlocks](bugs/skip-rejudges-locks.md) | Found later, a loss | **Partly fixed** |
 | [A snapshot that lands late, without its files, takes the place of a whole one](bugs/overtaken-snapshot-lacks-files.md) | Found in a review, leading to a loss | Fixed |
+| [A read of the last entries before a position fails at an earlier gap](bugs/last-meets-earlier-gap.md) | Found by a tester, a broken promise | Fixed |
 | [Writes that are on their way together take the config database past its quota](bugs/quota-in-flight.md) | A3.4, a broken promise | **Partly fixed** |
 | [While replicas restart in turn, trims come late or not at all](bugs/restarts-put-snapshots-off.md) | Found later, a broken promise | Fixed |
 | [After a restore without one machine, logs go on seconds later than promised](bugs/restore-oversleeps.md) | Found later, a broken promise | Fixed |

@@ -23,11 +23,22 @@ func (r Range) limited(from, to batch.Position) batch.Position {
 
 // lastBefore returns the start of a read of the last entries before a position.
 func (r Range) lastBefore(log *virtuallog.Log, end batch.Position) batch.Position {
-	from := end - min(end, batch.Position(*r.Last))
-	if lostTo := log.Chain.LostTo; lostTo <= end {
-		from = max(from, lostTo)
+	c := log.Chain
+	from := max(end-min(end, batch.Position(*r.Last)), c.Trim)
+	if c.LostTo <= end {
+		return max(from, c.LostTo)
 	}
-	return max(from, log.Chain.Trim)
+	// Only the segments know of the earlier gaps.
+	first := c.Holding(from)
+	if first.Start <= end {
+		from = max(from, first.Start)
+	}
+	for s := first; s != nil && s.Start < end; s = c.Segment(s.Number + 1) {
+		if lost, next := c.GivenUp(s.Number); lost < next && next <= end {
+			from = max(from, next)
+		}
+	}
+	return from
 }
 
 // startRead yields the empty chunk with which a read begins, and returns the position of its first entry. For a read
