@@ -3,6 +3,9 @@ package configdb_test
 // An import brings revisions that no position accounts for. The jump after a correction must pass those even if it leaves the import out.
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,11 +13,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -62,4 +69,37 @@ func TestNoRevisionIsReusedAfterALossThatTakesTheImport(t *testing.T) {
 		t.Errorf("a watcher that resumes at %d is told nothing, and keeps its old value", seen+1)
 	}
 	require.Greater(t, put.Header.Revision, seen, "the revision of a new write, against one that was given out before")
+}
+
+// etcdFileAt writes a snapshot of an etcd that has one key, with the revision given.
+func etcdFileAt(t *testing.T, revision int64) (path string) {
+	path = filepath.Join(t.TempDir(), "etcd.snapshot")
+	file := must(bolt.Open(path, 0o600, nil))(t)
+	require.NoError(t, errors.Join(file.Update(func(tx *bolt.Tx) error {
+		must(tx.CreateBucket([]byte("meta")))(t)
+		must(tx.CreateBucket([]byte("lease")))(t)
+		key := append(binary.BigEndian.AppendUint64(nil, uint64(revision)), '_', 0, 0, 0, 0, 0, 0, 0, 0)
+		version := must(proto.Marshal(&mvccpb.KeyValue{Key: []byte("role"), CreateRevision: revision, ModRevision: revision, Version: 1}))(t)
+		return must(tx.CreateBucket([]byte("key")))(t).Put(key, version)
+	}), file.Close()))
+	data := must(os.ReadFile(path))(t)
+	sum := sha256.Sum256(data)
+	require.NoError(t, os.WriteFile(path, append(data, sum[:]...), 0o600))
+	return path
+}
+
+// A database whose log has gone on behind a lost end has such a revision.
+func TestTheRevisionDoesNotGoBackWhenAnImportFromBeyondTheMicrosecondsIsLeftOut(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "revisions-reused") {
+		return
+	}
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	db, endpoint := serveDB(t, log, configdb.Config{LogTimeout: testTimeout})
+	from := must(log.Tail(ctx))(t)
+	seen := must(db.Import(ctx, etcdFileAt(t, 2*time.Now().UnixMicro())))(t)
+	must(replica.Skip(ctx, log, from, must(log.Tail(ctx))(t)))(t)
+	c := connect(t, endpoint)
+	require.Empty(t, contents(t, c), "the import is left out")
+	require.Greater(t, must(c.Put(ctx, "role", "nobody"))(t).Header.Revision, seen)
 }

@@ -97,7 +97,7 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 	// Clients have seen revisions of entries that are now left out, and nobody knows
 	// how many. But no entry takes more than maxExpiries revisions, so none that came
 	// before the correction can have reached this one. An import starts from another
-	// database's revision, and may be left out too. No database has outrun the microseconds.
+	// database's revision, and may be left out too. No etcd has outrun the microseconds.
 	if batch.Correction != 0 {
 		base, beyond := max(0, batch.CorrectionTime.UnixMicro()), 1+maxExpiries*int64(batch.Correction+1)
 		if m.settled != 0 {

@@ -236,7 +236,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A lock has two holders after a cut mends](bugs/lock-two-holders.md) | DB5, a wrong answer | Fixed |
 | [A lock of etcd's client recipes has two holders after a cut mends](bugs/client-recipe-frees-lock.md) | Found beside DB5, a wrong answer | **Partly fixed** |
 | [After two `Lock` calls were given up at a cut-off replica, nobody can get the lock](bugs/lock-nobody-holds.md) | Found later, a hang | Fixed |
-| [A client recipe's lock comes back after its unlock, and nobody holds it](bugs/recipe-lock-nobody-holds.md) | Found by a tester of the clients, a hang | Fixed |
+| [A client recipe's lock comes back after its unlock, and nobody holds it](bugs/recipe-lock-nobody-holds.md) | Found by a tester of the clients, a hang | **Partly fixed** |
 | [A policy that limits cursors trims a database's log past its newest snapshot](bugs/trim-passes-snapshot.md) | DB8, a loss | Fixed |
 | [A rehearsal's snapshot stops the live database, or silently replaces it](bugs/rehearsal-snapshots.md) | DB2, a loss, a wrong answer and a crash | Fixed |
 | [Healthy replicas take acknowledged writes back, long after a loss that they had passed](bugs/writes-beyond-gap-taken-back.md) | DB4, a loss | Fixed |
@@ -253,7 +253,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [After a network outage a lease ends before its holder's replica has connected again](bugs/lease-ends-before-reconnection.md) | Found later, a broken promise | Fixed |
 | [A lease ends while full disks keep its holder from renewing](bugs/lease-expires-beside-renewal.md) | DB17, a wrong answer | Fixed |
 | [An observer at a replica that is cut off keeps the old leader](bugs/observer-keeps-old-leader.md) | DB13, a wrong answer | Fixed |
-| [Revisions are reused after a loss that takes the import, and a request for progress gets no answer](bugs/revisions-reused.md) | DB16, a wrong answer and a broken promise | Fixed |
+| [Revisions are reused after a loss that takes the import, and a request for progress gets no answer](bugs/revisions-reused.md) | DB16, a wrong answer and a broken promise | **Partly fixed** |
 | [After a loss or a skip, later writes take revisions that were given out](bugs/displaced-writes-reuse-revisions.md) | Found by a tester of the clients, a wrong answer | Fixed |
 | [One unreadable snapshot makes the whole store useless](bugs/unreadable-snapshot.md) | DB14, a hang | Fixed |
 | [A damaged snapshot beyond a gap keeps new replicas from starting](bugs/damaged-snapshot-beyond-gap.md) | DB15, a hang | Fixed |

@@ -76,6 +76,9 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | A lead | A `CreateLog` that was given up lands after a `DeleteLog` has found no log | Not a bug: its outcome was unknown, and the promise is for a call that has had its answer. It makes an empty log, and takes nothing away |
 | A lead | A recipe's lock that was given up lands after its caller has deleted the absent key | Not a bug: a call that fails may have been granted the lock, so its caller must try again or revoke the lease, as in etcd |
 | A lead | `db skip --force` names a position from which no replica can replay | Not a loss: the replicas stop and say so, the log and the snapshots stay as they are, and that skip [can be skipped](../../docs/replica.md#an-entry-that-no-replica-can-apply) |
+| A lead | `Last(n)` with a `To` before the last gap | [A bug](../bugs/last-meets-earlier-gap.md) |
+| A lead | A replica is paused just before its snapshot is renamed | [A bug](../bugs/overtaken-snapshot-lacks-files.md) |
+| A lead | An import whose revision is beyond the microseconds is lost | [An open bug](../bugs/revisions-reused.md) |
 
 ## The old seeds
 
@@ -95,8 +98,5 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
-- **Only read.** `Last(n)` with a `To` before a log's last gap may give `LOST` at an earlier gap, where fewer entries are promised.
-  A replica that is paused just before its snapshot is renamed may leave one whose reused files another has deleted.
-  A database that has crossed a restore's gap has revisions beyond the microseconds, so if it is imported elsewhere and that import is lost, the revision goes back.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).

@@ -28,11 +28,22 @@ func TestAReadOfTheLastEntriesStartsBehindEveryGapBeforeItsEnd(t *testing.T) {
 		last      uint64
 		end, from batch.Position
 	}{
-		{100, 1, 2}, {100, 10, 2}, {3, 10, 7},
-		{100, 20, 20}, {100, 25, 20}, {10, 25, 20}, {3, 25, 22}, {100, 32, 20},
-		{100, 35, 35}, {100, 50, 35}, {12, 50, 38}, {0, 50, 50},
-		{100, 65, 60}, {3, 65, 62},
-		{3, 15, 12}, {3, 34, 31}, // The end itself is among the lost positions, and the read will say so.
+		{100, 1, 2},
+		{100, 10, 2},
+		{3, 10, 7},
+		{100, 20, 20},
+		{100, 25, 20},
+		{10, 25, 20},
+		{3, 25, 22},
+		{100, 32, 20},
+		{100, 35, 35},
+		{100, 50, 35},
+		{12, 50, 38},
+		{0, 50, 50},
+		{100, 65, 60},
+		{3, 65, 62},
+		{3, 15, 12},
+		{3, 34, 31}, // The end itself is among the lost positions, and the read will say so.
 	} {
 		require.Equal(t, c.from, Range{Last: &c.last}.lastBefore(log, c.end), "the last %d before %d", c.last, c.end)
 	}
