@@ -3,12 +3,14 @@ package node
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/recovery"
 )
 
 func TestABackupOfAnAncestorIsNotForeignThoughAllItsLogsAreGone(t *testing.T) {
@@ -66,4 +68,56 @@ func TestARestoreThatIsRepeatedForgetsTheFirstBackup(t *testing.T) {
 	require.NoError(t, err)
 	defer f.close()
 	require.Equal(t, []string{"right"}, f.get().Ancestors)
+}
+
+// The node had lost its disk, and founded an empty cluster. That cluster's backup is the newest, so the operator tries it first.
+func TestAnEmptiedNodeCountsAsLostThoughItWasFirstGivenTheEmptyClustersBackup(t *testing.T) {
+	for name, c := range map[string]struct {
+		second        string
+		started, lost bool
+	}{
+		"then the right one":              {second: "real", lost: true},
+		"then none":                       {lost: true},
+		"then the same":                   {second: "empty"},
+		"started, and then the right one": {second: "real", started: true, lost: true},
+		"started, and then the same":      {second: "empty", started: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			with := func(use func(*dataDir)) {
+				f, err := openDataDir(dir, "n1", "")
+				require.NoError(t, err)
+				defer f.close()
+				use(f)
+			}
+			restore := func(cluster string) {
+				backup := metastore.NoBackup()
+				backup.Cluster = cluster
+				var file bytes.Buffer
+				require.NoError(t, backup.Write(&file))
+				require.NoError(t, Restore("n1", dir, RestoreOptions{Backup: &file}))
+			}
+			with(func(f *dataDir) {
+				require.NoError(t, f.update(func(m *memory) { m.Cluster = "empty" }))
+				require.NoError(t, os.MkdirAll(f.path(segmentsDir), 0o700))
+				require.NoError(t, os.WriteFile(f.path(manifestFile), []byte(`{"format": 2, "disk": 1, "complete": true}`), 0o600))
+			})
+			restore("empty")
+			if c.started {
+				with(func(f *dataDir) {
+					require.NoError(t, f.update(func(m *memory) { m.Cluster = "restored" }))
+					require.NoError(t, os.Remove(f.path(backupFile)))
+				})
+			}
+			restore(c.second)
+			with(func(f *dataDir) {
+				file, err := f.manifest()
+				require.NoError(t, err)
+				manifest, err := recovery.ReadManifest(file.Found)
+				require.NoError(t, err)
+				require.Equal(t, c.lost, manifest.Disk == 0, "whether it counts as lost")
+				require.Equal(t, !c.lost, slices.Contains(f.get().Ancestors, "empty"), "whether the empty cluster is an ancestor")
+			})
+		})
+	}
 }

@@ -96,6 +96,9 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 		if err := file.Save(manifest.Disclaimed()); err != nil {
 			return err
 		}
+		if err := f.update(func(m *memory) { m.Served = nil }); err != nil {
+			return err
+		}
 	} else if !f.has(backupFile) { // Or else the last restore has not ended, and the directory has served no cluster since.
 		err := f.update(func(m *memory) {
 			if m.Cluster != "" {
@@ -131,9 +134,17 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 // Initial members that have all lost their disks found a new cluster as they start, in which they lack nothing. They must still count as lost.
 func (f *dataDir) blankFor(b *metastore.Backup) (recovery.Manifest, bool) {
 	self := f.get()
+	served := self.Served // The last restore may not have ended, and may have been given the empty cluster's own backup.
+	if self.Cluster != "" && (self.Backup == "" || !f.has(backupFile)) {
+		served = slices.Concat(self.ancestry(), []string{self.Cluster})
+	}
 	file, _ := f.manifest()
 	manifest, err := recovery.ReadManifest(file.Found)
-	if err != nil || len(file.Found) == 0 || len(manifest.Logs) > 0 || self.Cluster == "" || self.Backup != "" || f.isOf(b) {
+	if err != nil || len(file.Found) == 0 || len(manifest.Logs) > 0 || len(served) == 0 {
+		return manifest, false
+	} else if len(served) > 1 { // It has been restored before.
+		return manifest, metastore.Unrelated(served, slices.Concat(b.Ancestors, []string{b.Cluster}))
+	} else if served[0] == b.Cluster || slices.Contains(b.Ancestors, served[0]) {
 		return manifest, false
 	} else if b.Cluster != "" {
 		return manifest, true
