@@ -173,13 +173,39 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 
 // replaced reports whether some node that has answered knows another by a different disk. An operator's own store may
 // have gone back, and empty disks that joined it then lack nothing by its chains. The nodes that had seen more stayed out.
+//
+// But a node was only away while the disk was replaced if it has seen no more, and another that has kept its disk knows the new one.
 func (e *evidence) replaced(name string) bool {
+	disk := e.answered[name].disk
 	for _, found := range e.answered {
-		if slices.ContainsFunc(found.manifest.Nodes, func(n NodeRecord) bool { return n.Name == name && n.Disk != 0 && n.Disk != e.answered[name].disk }) {
+		if known := found.manifest.diskOf(name); known == 0 || known == disk {
+			continue
+		}
+		seconded := false
+		for other, theirs := range e.answered {
+			seconded = seconded || found.manifest.diskOf(other) == theirs.disk && theirs.manifest.diskOf(name) == disk
+		}
+		if !seconded || e.hasSeenMore(found.manifest, e.answered[name].manifest) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasSeenMore reports whether one manifest has a log that another lacks, or a segment that the other has neither reached nor passed.
+func (e *evidence) hasSeenMore(one, other Manifest) bool {
+	records := map[uint64]LogRecord{}
+	for _, record := range other.Logs {
+		records[record.ID] = record
+	}
+	return slices.ContainsFunc(one.Logs, func(own LogRecord) bool {
+		theirs, known := records[own.ID]
+		if !known {
+			deletedAt := e.log(own.ID).deletedAt
+			return deletedAt == nil || *deletedAt != always
+		}
+		return theirs.Open.ID != own.Open.ID && (theirs.Open.Number <= own.Open.Number || theirs.Open.End.Position < own.Open.End.Position)
+	})
 }
 
 // addChains takes the recovering chains as the mirror has them now.

@@ -67,6 +67,14 @@ func (m Manifest) unrecordedEpoch() uint64 {
 	return m.Epoch
 }
 
+// diskOf returns a node's [NodeRecord.Disk], or zero.
+func (m Manifest) diskOf(name string) uint64 {
+	if i := slices.IndexFunc(m.Nodes, func(n NodeRecord) bool { return n.Name == name }); i >= 0 {
+		return m.Nodes[i].Disk
+	}
+	return 0
+}
+
 // A NodeRecord names another node.
 type NodeRecord struct {
 	Name    string `json:"name"`

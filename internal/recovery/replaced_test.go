@@ -1,0 +1,42 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// Node a has a new disk, and b remembers the old one. Either b was away meanwhile, or the store has gone back.
+func TestANodeThatWasOnlyAwayDoesNotMakeARepairedDiskCountAsLost(t *testing.T) {
+	record := func(log, number, segment uint64, p batch.Position) LogRecord {
+		return LogRecord{ID: log, Open: chain.Link{Number: number, ID: segment, End: batch.Boundary{Position: p}}}
+	}
+	for name, c := range map[string]struct {
+		seen LogRecord
+		lost bool
+	}{
+		"an earlier segment":          {record(1, 4, 40, 7), false},
+		"the same one":                {record(1, 5, 50, 12), false},
+		"a log that has been deleted": {record(2, 0, 20, 0), false},
+		"a later segment":             {record(1, 6, 60, 10), true},
+		"a rival one":                 {record(1, 5, 51, 10), true},
+		"one that had got further":    {record(1, 4, 41, 11), true},
+		"another log":                 {record(3, 0, 30, 0), true},
+	} {
+		e := &evidence{logs: map[uint64]*logEvidence{}, answered: map[string]*inventory{
+			"a": {disk: 3, manifest: Manifest{Logs: []LogRecord{record(1, 5, 50, 10)}}},
+			"b": {disk: 5, manifest: Manifest{Nodes: []NodeRecord{{Name: "a", Disk: 1}, {Name: "c", Disk: 7}}, Logs: []LogRecord{c.seen}}},
+			"c": {disk: 7, manifest: Manifest{Nodes: []NodeRecord{{Name: "a", Disk: 3}}, Deletions: []Deletion{{Log: 2, Number: always}}}},
+		}}
+		for _, found := range e.answered {
+			e.addManifest(found.manifest)
+		}
+		assert.Equal(t, c.lost, e.replaced("a"), name)
+
+		e.answered["c"].disk = 9 // A manifest may be ten seconds old, so the one that b has proves nothing by itself.
+		assert.True(t, e.replaced("a"), "%s, and only new disks know each other", name)
+	}
+}
