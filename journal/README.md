@@ -228,7 +228,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A restore forgets a log that was made in the cluster's first moments](bugs/restore-forgets-first-log.md) | LIM9, a loss | Fixed |
 | [A rehearsal can become an archive's owner, and a deletion can land after a takeover](bugs/archive-ownership.md) | A1.22, a loss | Fixed |
 | [Some restores with one machine missing wait until an operator gives entries up](bugs/repeated-restores-wait.md) | A2.9, a loss | Fixed |
-| [Two restores that each accept a loss go on at the same position](bugs/two-restores-one-position.md) | Found later, a wrong answer | Fixed |
+| [Two restores that each accept a loss go on at the same position](bugs/two-restores-one-position.md) | Found later, a wrong answer | **Partly fixed** |
 | [After an accepted loss, a plain `Append` could get `EXPIRED` at once](bugs/expired-after-loss.md) | SUITE4, a wrong answer | Fixed |
 | [`status --wait` passes a restarted node that has lost its copies](bugs/status-before-audit.md) | STOR13, a wrong answer | Fixed |
 | [Under a partial cut `status` says that a log does not serve, while it does](bugs/status-false-outage.md) | REC7, a wrong answer | Fixed |
@@ -271,7 +271,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A `db-read` token's watches take an empty replica to 2 GB](bugs/watches-fill-replica.md) | SEC12, a crash | Fixed |
 | [A web page can use a database that has no certificates](bugs/web-page-uses-database.md) | SEC13, access | Fixed |
 | [A node that is cut off from the metadata store accepts a revoked access token](bugs/revoked-token-at-cut-off-node.md) | A4.1, access | **Partly fixed** |
-| [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | Fixed |
+| [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | **Partly fixed** |
 | [A log on `etcd` fills the disks to the last byte, and no trim revives the cluster](bugs/etcd-fills-disks.md) | CORE2 and STOR2, a hang | Fixed |
 | [One node with a slow uplink can stop a log on `etcd` for as long as that lasts](bugs/slow-uplink-stops-log.md) | Found later, an outage | Fixed |
 | [A node with a slow downlink keeps the others from taking over a log](bugs/slow-node-hogs-takeover.md) | Found by a tester, an outage | Fixed |
@@ -359,10 +359,10 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A restore admits a node that only one other had recorded](bugs/restore-admits-unrecorded-node.md) | Found later, a loss | Fixed |
 | [A restore forgets the accepted loss of a sealed segment](bugs/restore-forgets-loss.md) | Found later, a loss | Fixed |
 | [A restore takes a rehearsal's archived segment for the end of the live log](bugs/rehearsal-replaces-live-log.md) | Found by a tester, a loss | Fixed |
-| [A restore of older disks leaves out what was archived since](bugs/older-disks-drop-archive.md) | Found in a review, a loss | Fixed |
+| [A restore of older disks leaves out what was archived since](bugs/older-disks-drop-archive.md) | Found in a review, a loss | **Partly fixed** |
 | [After a restore, `accept-loss` gives up what an archive or a running `etcd` member has](bugs/loss-before-places-are-listed.md) | Found by a tester, a loss | Fixed |
 | [A restore with every disk brings an older policy back](bugs/restore-takes-stale-policy.md) | Found in a review and by a tester, a wrong answer | Fixed |
-| [A machine of a restore that was lost brings its history back in the place of the log's](bugs/abandoned-restore-returns.md) | Found by a tester, a loss | Fixed |
+| [A machine of a restore that was lost brings its history back in the place of the log's](bugs/abandoned-restore-returns.md) | Found by a tester, a loss | **Partly fixed** |
 | [With an own etcd, a second restore goes on from the keys that it was to replace](bugs/second-restore-takes-old-keys.md) | Found by a tester, a loss | Fixed |
 | [`--retain-bytes` keeps a fraction of what it says](bugs/retention-keeps-too-little.md) | Found by a tester, a loss | Fixed |
 | [`--retain-bytes` rolls a quiet log for its own checkpoint, and trims all but its last seconds](bugs/checkpoints-eat-retention.md) | Found by a tester, a loss | Fixed |

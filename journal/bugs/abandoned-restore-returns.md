@@ -1,6 +1,6 @@
 # A machine of a restore that was lost brings its history back in the place of the log's
 
-Found by a tester of the tools, a loss. **Fixed.**
+Found by a tester of the tools, a loss. **Partly fixed.** No fix is possible for a rehearsal that has left the same disks as a real restore.
 
 - **How it showed.** Two restores of one backup shared no machine, and each accepted a loss. A machine of the first then returned. The next restore showed the first one's chain, and offered only `accept-loss`.
 - **Cause.** Both had gone on in the same era, so the history with more segments counted as the later.
@@ -9,7 +9,14 @@ Found by a tester of the tools, a loss. **Fixed.**
 - **Attack.** If the lost restore had accepted two losses, its positions were the higher, and it still won. Now a restore stops if a log was written below such a gap *after* it had gone on beyond it.
   No log is then rebuilt, read or given up, and `status` names the machines of each history. The operator restores again without one side. The clocks only ever stop a restore, and choose nothing.
 - **The same kind.** It stops too if a rehearsal's machines or its backup are given to a real restore, and some live log has been written for a minute or more after the rehearsal. The backup would have brought its trims, and a rehearsal on copies of the disks needs no gap.
-  If none has, the disks are those of a real restore and of machines that missed it, and nothing can tell. A recovering chain of another history also put its losses into the manifests, and no longer does.
+  A recovering chain of another history also put its losses into the manifests, and no longer does.
+- **What is left.** No live log was written a minute or more after the rehearsal, and its machines or its backup are given to a real restore. Its trims and its accepted losses then count, and its entries may be shown.
+  If nothing was written at all, or the rehearsal accepted a loss, the disks are those of a real restore and of machines that had missed it. There that history must win
+  (`TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`), so only the operator's word could tell the two apart, and there is no flag for it.
+  A rehearsal's backup is judged by the clocks alone, since its chain does not say where the restore went on. Comparing its segments with the nodes' has not been tried.
+- **Also left.** A machine of a rehearsal on copies has a live disk's identity, and has heard more from the others' copies. So it may refute the live disks before the restore stops.
+  Those keep their entries, but then count as lost, and the next restore may need `accept-loss`. That is just the evidence by which an older disk is caught, so it cannot be ignored. Holding it back until the histories have been compared has not been tried.
 - **Tests.** `TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`, `TestAMachineOfALostRestoreThatHadAcceptedTwoLossesBringsNoneOfItsHistoryBack` and `TestARehearsalsBackupDoesNotTrimTheLiveLog`, in `test/sim`.
   `TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory` and `TestALogThatIsWrittenAfterARestoreWhichItHasMissedIsAnotherHistory`, in `internal/recovery`.
+  `TestARehearsalsBackupDoesNotTrimALiveLogThatHasBeenIdleSince`, in `test/sim`, is marked as expected to fail.
 - **Cost.** A field in a recovering chain. After an accepted loss, a clock that was far out can stop a restore needlessly, until it is repeated without the machine that had been away.

@@ -1,6 +1,6 @@
 # A retired machine's key still opens every port
 
-A4.7, access. **Fixed.**
+A4.7, access. **Partly fixed.** No fix is possible if every disk that knew of the retirement is gone.
 
 - **How it showed.** It was a known limit: a node's certificate stayed good until it expired, so the key on a machine that had left could write to the
   metadata store and make access tokens.
@@ -18,5 +18,8 @@ A4.7, access. **Fixed.**
   `TestARetiredMachinesKeyOpensNothingAtANewDiskOrAfterARestore`, in `test/e2e`.
 - **Attack.** A tester of the fixes restored a backup from before a retirement, with one new disk, while the retired machine ran. It joined through that disk before the manifests had told the store, and the others then took it off their lists.
   Now the initial members pool their lists as they found the cluster, and every other node gets that with the charter, before it opens a port. `TestARetiredMachineDoesNotJoinARestoreThroughANewDisk`, in `test/e2e`.
-  If no initial member's disk knows of the retirement, nothing that is running can. A node that does know then keeps refusing the name, unless that is an initial member, and `status` says to retire it again.
+  If no initial member's disk knows of the retirement, a node that does know keeps refusing the name, unless that is an initial member, and `status` says to retire it again.
+- **What is left.** A restore whose backup and initial members know nothing of a retirement takes the key. They hold the same bytes as if the node had never retired, and must then let it in.
+  To wait for every node that the backup names would end restores without a machine. To ask those that happen to be up would only narrow the gap, and has not been tried.
+  `TestARetiredMachinesKeyStaysShutWhenEveryDiskThatKnewIsLost`, in `test/e2e`, is marked as expected to fail.
 - **The same kind.** A node that was down during a retirement took the key until its store answered. It now asks two others as it starts, which costs up to a second if they are silent. `TestANodeThatMissedARetirementRefusesTheKeyBeforeTheStoreAnswers`.

@@ -19,7 +19,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 1.15 | The last batch before a segment whose first batch is damaged goes to a file | Not a bug: only that batch said where its predecessor ended, so nothing proves the entries final. The operator names them, and they are saved |
 | 1.15 | A segment that was kept from a remnant begins earlier in the chain than it did | Not a bug: its start was lost with its first batch. An accepted loss changes bounds, and each position that it gains gives `LOST` or `TRIMMED` |
 | 1.15 | That file is the only copy of its entries, and goes with its disk | Not a bug: the operator has given them up, and is told where they are. The runbooks now say to copy it before a disk is replaced or a machine wiped |
-| 1.15 | A cluster accepts the loss of a log's end twice, all its machines are lost, and a restore from an older backup within about two days goes on below its last positions | No fix is possible: nothing that is left says how many losses there were, and each must take the log further than any appends could. The positions differ, unless the two go on at the same one to the second |
+| 1.15 | A cluster accepts the loss of a log's end twice, all its machines are lost, and a restore from an older backup within about two days goes on below its last positions | [An open bug](../bugs/two-restores-one-position.md), which no restore can fix: nothing that is left says how many losses there were, and each must take the log further than any appends could. The positions differ, unless the two go on at the same one to the second |
 | 1.16, 1.17 | A restore undoes trims and cursors | [Two](../bugs/restore-undoes-trim.md) [bugs](../bugs/restore-loses-cursors.md) |
 | 1.18 | The last member's disk lacks changes | No fix is possible: one member of three need not have had a write. Entries are rebuilt from the disks |
 | 1.19 | A restore in the first moments forgets a log | [A bug](../bugs/restore-forgets-first-log.md) |

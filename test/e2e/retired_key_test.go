@@ -16,6 +16,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 )
@@ -155,4 +156,31 @@ func TestANodeThatMissedARetirementRefusesTheKeyBeforeTheStoreAnswers(t *testing
 	}
 	await(t, "it takes the key of a node that serves", func() bool { return opens(n1) })
 	require.False(t, opens(n5))
+}
+
+func TestARetiredMachinesKeyStaysShutWhenEveryDiskThatKnewIsLost(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "retired-key") {
+		return
+	}
+	c := startSecure(t, localcluster.Config{Nodes: 4})
+	c.createLog(t, "orders", nil)
+	run, n1, left, backup := c.command(t), c.Node("n1"), c.Nodes()[:3], filepath.Join(t.TempDir(), "backup")
+	run.ok("metadata", "backup", backup, "--as-node", n1.Certs)
+	_, complaint, code := run.run([]string{"node", "retire", "n4", "--wait", "--as-node", n1.Certs})
+	require.Zero(t, code, complaint)
+
+	c.Kill()
+	for _, p := range left {
+		require.NoError(t, os.RemoveAll(p.Dir))
+	}
+	c.restore(t, left, backup)
+	opens := func(key *localcluster.Process) bool {
+		conn := dialTLS(t, n1.Endpoint, must(certs.Load(key.Certs, nil))(t).Config())
+		defer conn.Close()
+		_, err := api.NewAdminClient(conn).Status(bounded(t), &api.StatusRequest{})
+		return err == nil
+	}
+	await(t, "it takes the key of a node that serves", func() bool { return opens(n1) })
+	require.False(t, opens(c.Node("n4")), "n1 takes the retired key")
 }
