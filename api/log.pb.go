@@ -48,8 +48,8 @@ const (
 	Error_TOKEN_REUSED Error_Code = 11
 	// The sequence number skips ahead of the next one, which is in value.
 	Error_OUT_OF_SEQUENCE Error_Code = 12
-	// The token was used so long ago that its answer is forgotten. A batch
-	// without conditions landed then.
+	// The token was used so long ago that its answer is forgotten. The batch
+	// landed then. One that may have failed or been stopped gets EXPIRED instead.
 	Error_ALREADY_LANDED Error_Code = 13
 	// The log has forgotten the writer, or cannot tell it from one that it has, and
 	// takes nothing more from it with that epoch or with none. Value is 1 if this attempt is certain not to have landed.

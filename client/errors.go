@@ -43,7 +43,7 @@ var (
 	ErrOutOfSequence error = api.Errorf(api.Error_OUT_OF_SEQUENCE, "out of sequence")
 	// ErrAlreadyLanded means that a token was used so long ago that its answer is forgotten.
 	ErrAlreadyLanded error = api.Errorf(api.Error_ALREADY_LANDED, "already landed")
-	// ErrExpired means that the log forgot the writer while the append was unresolved.
+	// ErrExpired means that the log forgot the writer while the append was unresolved, or the answer to one that may have failed.
 	ErrExpired error = api.Errorf(api.Error_EXPIRED, "writer expired")
 	// ErrRefused means that a writer had no room for the batch. It is safe to send it again.
 	ErrRefused error = api.Errorf(api.Error_REFUSED, "refused")

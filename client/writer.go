@@ -89,7 +89,8 @@ type WriterOption func(*Writer)
 // one that is stopped by a failed condition, or fails before it has reached the log.
 //
 // A program that restarts can then send the same batches again: those that landed
-// get their old positions, or [ErrAlreadyLanded] if the log no longer keeps those.
+// get their old positions, or [ErrAlreadyLanded] if the log no longer keeps those. If it cannot
+// tell whether they landed, because one of the writer's conditions has failed since, they get [ErrExpired].
 // That holds for the log's deduplication window after the writer's last append. Later, the log may have
 // forgotten the name, and a new writer of it then fails with [ErrExpired]. One that is still running goes on, unless the log
 // has come to need epochs: see [WithEpoch]. A name starts at sequence 0, and must have one writer at a time.

@@ -108,7 +108,11 @@ func (w *writer) send(t *loop.Task, m *machine, timeout time.Duration, appends .
 			w.record.Retried(a.id, began, w.now, answer.Value, err)
 		}
 		w.tracef(Calls, w.name, "append %d (writer %d, sequence %d) at %s: %d, error %v", a.id, w.number, a.record.Sequence, m.name, answer.Value, err)
-		switch api.AsError(err).GetCode() {
+		code := api.AsError(err).GetCode()
+		if code == api.Error_EXPIRED && !first[i] && w.mayHaveFailedUnremembered(a) {
+			code = api.Error_ALREADY_LANDED // The same limits hold for both ways to say that an answer is forgotten.
+		}
+		switch code {
 		case api.Error_CODE_UNSPECIFIED:
 			if w.now-w.remembered >= w.plan.Limits.Window {
 				w.lapsedBelow = max(w.lapsedBelow, a.record.Sequence)
@@ -125,6 +129,9 @@ func (w *writer) send(t *loop.Task, m *machine, timeout time.Duration, appends .
 			w.reach(Stopped)
 		case api.Error_ALREADY_LANDED:
 			w.reach(Forgotten)
+			if answer.Code == api.Error_ALREADY_LANDED && a.answer != nil && a.answer.Err().FailedCondition() {
+				w.violate("append %d failed its condition, and was later said to have landed", a.id)
+			}
 			if a.answer == nil && len(w.sent)-int(a.record.Sequence) <= w.plan.Limits.Answers {
 				w.violate("append %d never learned its position, though its writer kept within its limit", a.id)
 			}
@@ -142,6 +149,15 @@ func (w *writer) send(t *loop.Task, m *machine, timeout time.Duration, appends .
 			return
 		}
 		a.answer = &answer
+	})
+}
+
+// mayHaveFailedUnremembered reports whether the log may still know the writer, and yet be unable to say that an append has landed: its answer
+// may be forgotten, and it or another since the start of its pipeline may have failed a condition.
+func (w *writer) mayHaveFailedUnremembered(a *appending) bool {
+	forgettable := a.answer != nil || len(w.sent)-int(a.record.Sequence) > w.plan.Limits.Answers
+	return forgettable && w.plan.Conditions && slices.ContainsFunc(w.sent[min(int(a.record.PipelineStart), len(w.sent)):], func(b *appending) bool {
+		return b.answer == nil || b.answer.Failed() && b.answer.Code != api.Error_ALREADY_LANDED
 	})
 }
 

@@ -26,7 +26,7 @@ func (w *workload) repeatTokens(t *target, withEpoch bool, rng *rand.Rand) {
 		writer.Epoch = new(uint64(0))
 	}
 	var used []token
-	var fence uint64
+	var fence, failedBelow uint64
 	for sleep.For(w.loading, between(rng, time.Millisecond, 50*time.Millisecond)) {
 		b := checker.Batch{Writer: number, Entries: 1 + rng.IntN(2), Fence: fence}
 		if t == w.leaders && oneIn(rng, 2) {
@@ -42,16 +42,21 @@ func (w *workload) repeatTokens(t *target, withEpoch bool, rng *rand.Rand) {
 		} else if !failedCondition(err) && !w.insist(err, "append %d to %s, with its token", id, t.name) {
 			return
 		}
-		used = append(used, next)
+		if used = append(used, next); failedCondition(err) {
+			failedBelow = uint64(len(used))
+		}
 
 		// Recent tokens have answers to compare, and old ones have been through more.
 		old := oneOf(rng, used)
 		if oneIn(rng, 2) {
 			old = oneOf(rng, used[max(0, len(used)-20):])
 		}
+		// The log cannot say whether one has landed if it has forgotten the answer, and a condition has failed since.
+		sequence := old.request.Batch.Sequence
+		doubtful := sequence < failedBelow && sequence+api.MaxUnanswered < uint64(len(used))
 		if oneIn(rng, 8) {
 			w.reuseToken(t, old, rng)
-		} else if err := w.resend(t, old, rng); api.AsError(err).GetCode() == api.Error_EXPIRED {
+		} else if err := w.resend(t, old, rng); api.AsError(err).GetCode() == api.Error_EXPIRED && !doubtful {
 			w.insist(err, "a retry by a writer in constant use")
 		}
 	}

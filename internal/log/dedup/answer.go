@@ -40,7 +40,7 @@ func (a Answer) Err() *api.Error {
 	case api.Error_ALREADY_LANDED:
 		return fail("this token was used long ago, and its position is forgotten; the next free number is %d", a.Value)
 	case api.Error_EXPIRED:
-		return fail("the log has forgotten this writer or key, or cannot tell it from one that it has; read the log to see what has landed, " +
+		return fail("the log has forgotten this writer or key or its answer, or cannot tell it from one that it has; read the log to see what has landed, " +
 			"and send the rest under a new name, with the epoch that a tail check gives")
 	case api.Error_REFUSED:
 		return fail("the log's deduplication table has no room for more of this principal's writers or unsettled answers; " +

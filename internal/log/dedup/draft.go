@@ -112,6 +112,8 @@ func repeat(r *batch.Record, w *writer, p *pending, next, stoppedBelow uint64) A
 		original, ok = w.find(r.Sequence)
 	}
 	switch {
+	case !ok && min(r.PipelineStart, r.Sequence) < stoppedBelow:
+		return Answer{Code: api.Error_EXPIRED} // It may be one that failed its condition, or was stopped.
 	case !ok:
 		return Answer{Code: api.Error_ALREADY_LANDED, Value: next}
 	case original.digest != r.StrongDigest() && original.digest != r.Digest: // See WeakDigests.

@@ -126,8 +126,12 @@ func (m *model) allows(r batch.Record, got, want Answer, fresh bool) bool {
 	if len(history) == 0 || r.Sequence < history[0].Sequence || r.Sequence > history[len(history)-1].Sequence {
 		return false
 	}
-	if got.Code == api.Error_ALREADY_LANDED {
-		return m.mayLack(r.Writer, r.Sequence) && got.Value == history[len(history)-1].Sequence+1
+	failedSince := slices.ContainsFunc(history, func(d decision) bool { return d.answer.Code != 0 && d.Sequence >= r.PipelineStart })
+	switch got.Code {
+	case api.Error_ALREADY_LANDED:
+		return m.mayLack(r.Writer, r.Sequence) && !failedSince && got.Value == history[len(history)-1].Sequence+1
+	case api.Error_EXPIRED:
+		return m.mayLack(r.Writer, r.Sequence) && (failedSince || r.PipelineStart < history[0].PipelineStart)
 	}
 	// A used token's pipeline is known to have stopped only while the failure's answer is kept.
 	r.PipelineStart = r.Sequence

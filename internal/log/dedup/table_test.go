@@ -212,3 +212,25 @@ func TestAWindowStartsWhenTheAppendCommits(t *testing.T) {
 	r.wait(time.Second)
 	require.Zero(t, r.Len())
 }
+
+func TestABatchThatMayHaveFailedIsNeverSaidToHaveLanded(t *testing.T) {
+	limits := DefaultLimits
+	limits.Answers = 4
+	r := newRig(limits)
+	writer := r.newWriter(1, true)
+	record := func(sequence, pipelineStart, fence uint64) batch.Record {
+		record := writer
+		record.Sequence, record.PipelineStart, record.Settled, record.Fence = sequence, pipelineStart, sequence, fence
+		return record
+	}
+	fenced, stopped := record(1, 0, 0), record(2, 0, 1)
+	require.False(t, r.send(record(0, 0, 1)).Failed())
+	require.Equal(t, api.Error_FENCED, r.send(fenced).Code)
+	require.Equal(t, api.Error_STOPPED, r.send(stopped).Code)
+	for sequence := range uint64(10) {
+		require.False(t, r.send(record(2+sequence, 2, 2)).Failed())
+	}
+	require.Equal(t, Answer{Code: api.Error_EXPIRED}, r.send(fenced))
+	require.Equal(t, Answer{Code: api.Error_EXPIRED}, r.send(stopped))
+	require.Equal(t, api.Error_ALREADY_LANDED, r.send(record(2, 2, 2)).Code, "nothing has failed since its pipeline started")
+}

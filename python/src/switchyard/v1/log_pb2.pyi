@@ -1059,8 +1059,8 @@ class Error(_message.Message):
         OUT_OF_SEQUENCE: Error._Code.ValueType  # 12
         """The sequence number skips ahead of the next one, which is in value."""
         ALREADY_LANDED: Error._Code.ValueType  # 13
-        """The token was used so long ago that its answer is forgotten. A batch
-        without conditions landed then.
+        """The token was used so long ago that its answer is forgotten. The batch
+        landed then. One that may have failed or been stopped gets EXPIRED instead.
         """
         EXPIRED: Error._Code.ValueType  # 14
         """The log has forgotten the writer, or cannot tell it from one that it has, and
@@ -1119,8 +1119,8 @@ class Error(_message.Message):
     OUT_OF_SEQUENCE: Error.Code.ValueType  # 12
     """The sequence number skips ahead of the next one, which is in value."""
     ALREADY_LANDED: Error.Code.ValueType  # 13
-    """The token was used so long ago that its answer is forgotten. A batch
-    without conditions landed then.
+    """The token was used so long ago that its answer is forgotten. The batch
+    landed then. One that may have failed or been stopped gets EXPIRED instead.
     """
     EXPIRED: Error.Code.ValueType  # 14
     """The log has forgotten the writer, or cannot tell it from one that it has, and
