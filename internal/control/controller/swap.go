@@ -126,8 +126,11 @@ func (c *Controller) awaitSwap(t *loop.Task, log *virtuallog.Log, id uint64) (*c
 			return segment, c.logs.Store.Record(t, log.Name()) // So that every node shows it.
 		case slices.Contains(log.Chain.Superseded, id):
 			return nil, api.Errorf(api.Error_SUPERSEDED, "a later swap of log %q has taken the place of this one", log.Name())
-		case log.Chain.Swap == nil || log.Chain.Swap.ID != id:
+		case log.Chain.KnowsRequest(id): // It still waits.
+		case log.Chain.KnowsAllSuperseded():
 			return log.Chain.Open(), nil // Its segment has been trimmed away already.
+		default:
+			return nil, api.Errorf(api.Error_UNKNOWN, "log %q has had so many swaps since that it cannot tell whether this one was made: look at its chain", log.Name())
 		}
 		log.Changed.Wait(t)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
@@ -25,5 +26,29 @@ func TestSwapsThatWaitCostTheMetadataStoreNothing(t *testing.T) {
 		}
 		few, many := requestsForEach(10), requestsForEach(200)
 		require.Less(t, many, 2*few)
+	})
+}
+
+// A node that was paused learns of all that happened meanwhile in one step.
+func TestASwapThatGaveWayLongAgoIsNotReportedAsMade(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.create(chain.Layout{}, "n2", "n3", "n4")
+		request := chain.SwapRequest{ID: r.NewID(), Layout: chain.Layout{Protocol: "striped"}}
+		r.Go(func(task *loop.Task) {
+			for r.chain().Swap == nil {
+				r.log().Changed.Wait(task)
+			}
+			require.NoError(t, r.log().Update(task, func(c *chain.Chain) (*chain.Change, error) {
+				later := *c
+				for range 20 {
+					later.Head = later.RequestSwap(chain.SwapRequest{ID: r.NewID(), Layout: c.Layout}).Head
+				}
+				return &chain.Change{Head: later.Head}, nil
+			}))
+		})
+		_, err := r.home().Swap(r.Task, "log", request)
+		require.False(t, r.chain().KnowsRequest(request.ID))
+		require.Equal(t, "quorum", r.chain().Open().Placement.Protocol)
+		require.Equal(t, api.Error_UNKNOWN, api.AsError(err).GetCode())
 	})
 }

@@ -69,11 +69,15 @@ func (c *Chain) Fulfilment(request uint64) *Segment {
 	return nil
 }
 
+const rememberedRequests = 16
+
 // remember puts a request's ID at the front of a short list.
 func remember(id uint64, ids []uint64) []uint64 {
-	const most = 16
-	return append([]uint64{id}, ids[:min(len(ids), most-1)]...)
+	return append([]uint64{id}, ids[:min(len(ids), rememberedRequests-1)]...)
 }
+
+// KnowsAllSuperseded reports whether no swap request that gave way can have been forgotten.
+func (c *Chain) KnowsAllSuperseded() bool { return len(c.Superseded) < rememberedRequests }
 
 // Tombstone is the head that a request to delete the log leaves in its place.
 func (c *Chain) Tombstone(request uint64) Head {
