@@ -16,3 +16,6 @@ func (r *Replica[R]) PretendRestored() {
 	l.own, l.ancestors = l.own+1, []uint64{l.own}
 	r.lineage.Store(&l)
 }
+
+// CheckEntry is the entry that calls a check.
+func CheckEntry() []byte { return encodeMessage(kindCheck, struct{}{}) }

@@ -329,3 +329,30 @@ func TestAReplicaGivesUpNothingThatAnotherOfItsNameHolds(t *testing.T) {
 	db.vouchFor("other")
 	require.Equal(t, 2, other().count())
 }
+
+// The holder was away when the snapshot was taken, and all that it has said since is lost.
+func TestAReplicaThatHasSeenACheckSinceItsSnapshotStillWaitsForThoseThatTheStoreNames(t *testing.T) {
+	t.Parallel()
+	db, d := newFragileWithStore(t), &disk{tally: new(tally)}
+	a, unnamed, late := db.startAs("a", new(tally)), db.start(new(tally)), db.startDisk("late", d)
+	db.await("they know of each other", func() bool { a.add(1); return a.Supporters() == 3 })
+	late.Close()
+	a.add(1)
+	a.snapshot()
+	a.Close()
+	unnamed.Close()
+	_, err := db.config.Log.Append(db.ctx, replica.CheckEntry())
+	require.NoError(t, err)
+	db.expose()
+	late = db.startDisk("late", d)
+	late.add(2)
+	count := late.count()
+	late.Close()
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
+
+	first := db.startLater("a", &disk{tally: new(tally)})
+	db.awaitWaiting("a")
+	second := db.startLater("late", d)
+	db.requireAlike(count, first(), second())
+}

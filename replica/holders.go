@@ -120,8 +120,8 @@ func (r *Replica[R]) notePeer(other report) {
 	r.Checks.forgetClosed(r.Peers)
 }
 
-// rollName is the object in the store that names the replicas as of the last snapshot. If that lies
-// inside a gap, a replica that starts from it has no reports to learn the names from.
+// rollName is the object in the store that names the replicas as of the last snapshot. A replica that
+// starts from it cannot learn the name of one whose later reports are all inside a gap.
 const rollName = "replicas"
 
 // roll names this replica and its peers. The caller holds the lock, or follows the log.
@@ -143,9 +143,10 @@ func (r *Replica[R]) writeRoll(ctx context.Context, names []string) error {
 	return r.config.Snapshots.Put(ctx, rollName, bytes.NewReader(list))
 }
 
-// readRoll expects the replicas that the store names, unless this one has seen a check since its snapshot.
+// readRoll expects the replicas that the store names, unless this one has seen enough checks since its snapshot
+// to have forgotten any that reported on none.
 func (c *crossing[R]) readRoll() error {
-	if c.config.Snapshots == nil || c.config.SingleReplica || len(c.Checks) > 0 {
+	if c.config.Snapshots == nil || c.config.SingleReplica || len(c.Checks) >= openChecks {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, storePatience)
