@@ -13,4 +13,5 @@ Found from a tester's lead, an outage. **Fixed.**
 - **Cost.** About a kilobyte is read at each commit. A lone member with such a bit needs a restore, even if the bit would have done no harm.
 - **Attack.** A bit that flipped under a running member of an idle store got a new checksum, since the next commit was that of a neighbour's restart, which does change the list.
   A start now also checks each member's ID against the key that it is filed under, and the form of the version. That needs no checksum, so it covers a database of 0.1.0 too.
-- **Not covered.** In those two cases, a bit in a member's name or address, or in an alarm, is taken as it is found. Flips in a name, a host and a port did no harm when they were tried.
+  And a commit that changes the list first checks it as the last commit left it, so a bit in a name, an address or an alarm is found too: `TestANameThatRotsJustBeforeAChangeOfTheMembersIsNotGivenANewChecksum`.
+- **Not covered.** What 0.1.0 wrote has no checksum, so nothing can show that a name, an address or an alarm in it is damaged. Flips in a name, a host and a port did no harm when they were tried.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -79,7 +80,8 @@ func checkPair(bucket, key, value []byte) error {
 }
 
 // A rosterKeeper carries the checksum from one commit to the next. It takes a new one only after an entry
-// that may change the roster, or it would set its seal on whatever rots while the member runs.
+// that may change the roster, and only if the old one still fits what was there before. Otherwise it would
+// set its seal on whatever rots while the member runs.
 type rosterKeeper struct {
 	member *Member
 	gate   *gate
@@ -96,7 +98,7 @@ func (k *rosterKeeper) next(tx backend.UnsafeReader) []byte {
 			return nil
 		})
 	}
-	if err := r.check(); err != nil && k.gate.rosterChanged.Load() <= binary.BigEndian.Uint64(r.applied) {
+	if err := r.check(); err != nil && (k.gate.rosterChanged.Load() <= binary.BigEndian.Uint64(r.applied) || wasDamaged(tx)) {
 		k.spoilt.Store(true)
 		k.member.condemn(err)
 	}
@@ -104,6 +106,22 @@ func (k *rosterKeeper) next(tx backend.UnsafeReader) []byte {
 		return r.saved[8:]
 	}
 	return binary.BigEndian.AppendUint64(nil, r.sum)
+}
+
+// wasDamaged reports whether the roster fails its checksum as the last commit left it, without the changes that are pending in tx.
+func wasDamaged(tx backend.UnsafeReader) bool {
+	var r roster
+	return errors.Is(privateField(tx, "tx").Interface().(*bolt.Tx).DB().View(func(committed *bolt.Tx) error {
+		for _, bucket := range append(slices.Clone(rosterBuckets), schema.Meta) {
+			if pairs := committed.Bucket(bucket.Name()); pairs != nil {
+				_ = pairs.ForEach(func(key, value []byte) error {
+					r.add(bucket.Name(), key, value)
+					return nil
+				})
+			}
+		}
+		return r.check()
+	}), errRoster)
 }
 
 // The fields of an entry's request that hold a transaction and a compaction.

@@ -158,3 +158,32 @@ func TestTheChecksumOfTheMembersOutlastsChangesAndABuildThatKeepsNone(t *testing
 		})
 	}
 }
+
+func TestANameThatRotsJustBeforeAChangeOfTheMembersIsNotGivenANewChecksum(t *testing.T) {
+	t.Parallel()
+	config := alone(t, etcd.Metadata)
+	member, path := startLocal(t, config), filepath.Join(config.Dir, "member", "snap", "db")
+	n := newNode(t, member, nil, "p/")
+	n.put(pair{Key: "a", Value: []byte("1")})
+	member.Flush()
+	func() {
+		defer member.HoldDatabase()()
+		from, to := findBucket(t, path, "members")
+		contents, err := os.ReadFile(path)
+		require.NoError(t, err)
+		flip(t, path, from+bytes.Index(contents[from:to], []byte(`"name":"`))+8, 1)
+	}()
+	eventually(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), etcd.Silence)
+		defer cancel()
+		if memberships, err := n.Client().Memberships(ctx); err != nil || len(memberships) == 2 {
+			return err
+		}
+		_ = n.Client().AddLearner(ctx, "127.0.0.1:1")
+		return errors.New("the members have not changed")
+	})
+	member.Flush()
+	require.True(t, member.Suspect())
+	member.Close()
+	require.ErrorContains(t, etcd.CheckPages(path), "its list of members fails its checksum")
+}
