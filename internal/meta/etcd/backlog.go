@@ -80,13 +80,19 @@ func (b *backlog) bytes(after, upTo uint64) (bytes int) {
 }
 
 func (b *backlog) entries(after, upTo uint64) []*raftpb.Entry {
-	first, _ := b.log.FirstIndex()
-	last, _ := b.log.LastIndex()
-	// The log lacks the last committed entries for a moment, and may hold others in their place.
-	if first, last = max(first, after+1), min(last, upTo, b.server.CommittedIndex()); last < first {
+	return committedEntries(b.log, b.server.CommittedIndex, after, upTo)
+}
+
+// committedEntries asks what is committed before it looks at the log. That lacks the last committed entries for a moment, and may
+// hold others in their place, but is never again cut below them. Raft panics if it is asked for entries beyond its last.
+func committedEntries(log *raft.MemoryStorage, committed func() uint64, after, upTo uint64) []*raftpb.Entry {
+	upTo = min(upTo, committed())
+	first, _ := log.FirstIndex()
+	last, _ := log.LastIndex()
+	if first, last = max(first, after+1), min(last, upTo); last < first {
 		return nil
 	}
-	entries, _ := b.log.Entries(first, last+1, math.MaxUint64)
+	entries, _ := log.Entries(first, last+1, math.MaxUint64)
 	return entries
 }
 

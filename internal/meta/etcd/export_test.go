@@ -102,6 +102,15 @@ func (m *Member) Flush() { m.server.Backend().ForceCommit() }
 // KeptBytes is the size of the committed entries that the member holds in memory.
 func (m *Member) KeptBytes() int { return m.backlog.bytes(0, math.MaxUint64) }
 
-var CheckPages = checkPages
+// ReceiveDamage does what the arrival of a database that fails its tally does.
+func (m *Member) ReceiveDamage() {
+	m.condemn(errors.New("its keys and its revision do not add up to its tally"))
+	m.Withhold(true)
+}
+
+// Withheld reports whether the member refuses to answer.
+func (m *Member) Withheld() bool { return m.withheld.Load() }
+
+var CheckPages, CommittedEntries = checkPages, committedEntries
 
 const Silence = silence

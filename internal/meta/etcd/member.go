@@ -87,6 +87,7 @@ type Member struct {
 	suspect       atomic.Bool
 	damage        atomic.Pointer[error] // see [Member.condemn]
 	withheld      atomic.Bool
+	withholding   sync.Mutex // is held to change that
 	closeOnce     sync.Once
 
 	// database is the one that etcd has now. It does not close that while databaseMu is held.

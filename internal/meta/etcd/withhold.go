@@ -13,12 +13,25 @@ import (
 // serializable reads, which are for when it has the last copy.
 
 // Withhold says whether the member refuses transactions and linearizable reads.
-func (m *Member) Withhold(withheld bool) { m.withheld.Store(withheld) }
+func (m *Member) Withhold(withheld bool) {
+	m.withholding.Lock()
+	defer m.withholding.Unlock()
+	m.withheld.Store(withheld)
+}
+
+// Pass ends the withholding after a check that found nothing, unless damage has turned up since, as in a database that the leader sent.
+func (m *Member) Pass() {
+	m.withholding.Lock()
+	defer m.withholding.Unlock()
+	if m.damage.Load() == nil {
+		m.withheld.Store(false)
+	}
+}
 
 // checkFirst ends the withholding with which a member starts, unless its database is damaged.
 func (m *Member) checkFirst() {
 	if damage, err := m.findDamage(m.stopping, m.config.CheckFirst, false); damage == nil && err == nil {
-		m.Withhold(false)
+		m.Pass()
 	}
 }
 

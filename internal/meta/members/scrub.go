@@ -59,7 +59,11 @@ func (h *Host) scrub(t *loop.Task) {
 		if s.Unsummed && s.Damage == nil && !s.summing.Running() {
 			s.summing = t.Go(h.addChecksums)
 		}
-		member.Withhold(s.Damage != nil && !h.onlyDamagedCanAnswer())
+		if s.Damage == nil {
+			member.Pass()
+		} else {
+			member.Withhold(!h.onlyDamagedCanAnswer())
+		}
 		if h.intact() && slices.ContainsFunc(h.State.Memberships, func(m etcd.Membership) bool { return m.Name == member.Leader() && h.damaged(m) }) &&
 			!h.membership(h.State.Memberships).Learner {
 			_ = t.Block(changeTimeout, func(context.Context) error { return member.TakeLead() })
