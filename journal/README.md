@@ -221,6 +221,9 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A late swap silently undoes one that was confirmed](bugs/late-swap-undoes-swap.md) | CORE7, a wrong answer | Fixed |
 | [A swap that was given up undoes a later one](bugs/given-up-swap-undoes-later.md) | Found by a tester of the clients, a wrong answer | Fixed |
 | [`archive` and `migrate` report success when another command has replaced their move](bugs/move-reports-anothers-success.md) | Found by a tester, a wrong answer | Fixed |
+| [A batch that failed or was stopped is later said to have landed](bugs/failed-batch-said-to-have-landed.md) | Found from a tester's lead, a wrong answer | Fixed |
+| [A swap that gave way long ago is reported as made](bugs/forgotten-swap-reported-made.md) | Found by a tester's reading, a wrong answer | Fixed |
+| [A replica that has seen one check since its snapshot gives up what an absent one holds](bugs/one-check-forgets-holder.md) | Found in a review, a loss | Fixed |
 | [Of two `log policy` commands at once, one undoes the other](bugs/policy-update-lost.md) | Found by a tester, a loss | Fixed |
 | [An accepted loss forgets a fence that was raised before the lost positions](bugs/loss-forgets-fence.md) | CORE8, a wrong answer | Fixed |
 | [A restore undoes a trim that was acknowledged](bugs/restore-undoes-trim.md) | LIM7, a wrong answer | Fixed |
@@ -306,6 +309,8 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A failed read of etcd's mapped database ends the whole node](bugs/mapped-file-read-fails.md) | A3.1, a crash | **Open** |
 | [One flipped bit in a page of an embedded etcd's database ends the whole node at every start](bugs/damaged-page-crashes-node.md) | Found by a tester, a crash | Fixed |
 | [One flipped bit in an etcd member's list of members stops a sound member on another node](bugs/member-list-bit-rot.md) | Found from a tester's lead, an outage | Fixed |
+| [A scrub that ends as a damaged database arrives lets the member answer](bugs/scrub-clears-new-damage.md) | Found in a review, leading to a wrong answer | Fixed |
+| [Measuring an etcd member's backlog can end the node as a new leader shortens its log](bugs/backlog-reads-beyond-log.md) | Found in a review, a crash | Fixed |
 | [After a plain kill on a busy machine, a sound member panics as it starts, and may be thrown away](bugs/member-panics-at-restart.md) | Found by a tester, an outage | Fixed |
 | [A successor whose driver died keeps its nodes from retiring](bugs/orphaned-successor-blocks-retire.md) | CORE14, a hang | Fixed |
 | [In a ring of cuts, a read that needs the tail waits for up to 18 s](bugs/ring-reads-wait.md) | REC4, an outage | Fixed |
