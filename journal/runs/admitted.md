@@ -98,5 +98,7 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
+- **Checkpoints, which `--retain-bytes` does not count.** A quiet log that a policy rolls often grows by one for each roll: by 14 MB in 25 s, with 24,000 keys and `--archive-after 1s`.
+  By reading, handovers that come faster than a checkpoint is written keep every segment until they stop.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
