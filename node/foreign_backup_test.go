@@ -121,3 +121,21 @@ func TestAnEmptiedNodeCountsAsLostThoughItWasFirstGivenTheEmptyClustersBackup(t 
 		})
 	}
 }
+
+// The node had lost its disk, and founded a cluster in which a program made its log again. The backup is from before the first log.
+func TestABackupWithoutLogsIsForeignThoughARestoreWasFirstRunWithNone(t *testing.T) {
+	dir := t.TempDir()
+	f, err := openDataDir(dir, "n1", "")
+	require.NoError(t, err)
+	require.NoError(t, f.update(func(m *memory) { m.Cluster = "new" }))
+	require.NoError(t, os.WriteFile(f.path(manifestFile), []byte(`{"format": 2, "logs": [{"id": 1}]}`), 0o600))
+	f.close()
+	require.NoError(t, Restore("n1", dir, RestoreOptions{}))
+	f, err = openDataDir(dir, "n1", "")
+	require.NoError(t, err)
+	defer f.close()
+	require.True(t, f.foreignTo(&metastore.Backup{Cluster: "real"}))
+	require.False(t, f.foreignTo(&metastore.Backup{Cluster: "new"}))
+	require.False(t, f.foreignTo(&metastore.Backup{Cluster: "later", Ancestors: []string{"new"}}))
+	require.False(t, f.foreignTo(metastore.NoBackup()))
+}

@@ -133,17 +133,13 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 // blankFor reports whether the data directory has no log, and is of a cluster that may not be the one which is restored.
 // Initial members that have all lost their disks found a new cluster as they start, in which they lack nothing. They must still count as lost.
 func (f *dataDir) blankFor(b *metastore.Backup) (recovery.Manifest, bool) {
-	self := f.get()
-	served := self.Served // The last restore may not have ended, and may have been given the empty cluster's own backup.
-	if self.Cluster != "" && (self.Backup == "" || !f.has(backupFile)) {
-		served = slices.Concat(self.ancestry(), []string{self.Cluster})
-	}
+	served := f.served()
 	file, _ := f.manifest()
 	manifest, err := recovery.ReadManifest(file.Found)
 	if err != nil || len(file.Found) == 0 || len(manifest.Logs) > 0 || len(served) == 0 {
 		return manifest, false
 	} else if len(served) > 1 { // It has been restored before.
-		return manifest, metastore.Unrelated(served, slices.Concat(b.Ancestors, []string{b.Cluster}))
+		return manifest, f.unrelatedTo(b)
 	} else if served[0] == b.Cluster || slices.Contains(b.Ancestors, served[0]) {
 		return manifest, false
 	} else if b.Cluster != "" {
@@ -151,6 +147,20 @@ func (f *dataDir) blankFor(b *metastore.Backup) (recovery.Manifest, bool) {
 	}
 	files, err := os.ReadDir(f.path(segmentsDir))
 	return manifest, err == nil && len(manifest.Deletions) == 0 && !slices.ContainsFunc(files, func(file fs.DirEntry) bool { return disk.IsCopy(file.Name()) })
+}
+
+// served lists the ancestors of the cluster that the data directory last served, and then that. A restore that has not ended does not count: it may have had the wrong backup.
+func (f *dataDir) served() []string {
+	self := f.get()
+	if self.Cluster != "" && (self.Backup == "" || !f.has(backupFile)) {
+		return slices.Concat(self.ancestry(), []string{self.Cluster})
+	}
+	return self.Served
+}
+
+// unrelatedTo reports whether the data directory and the backup are known to have no ancestor in common.
+func (f *dataDir) unrelatedTo(b *metastore.Backup) bool {
+	return metastore.Unrelated(f.served(), slices.Concat(b.Ancestors, []string{b.Cluster}))
 }
 
 // isOf reports whether the data directory is of the backup's cluster, or of one that that was restored from.
@@ -170,7 +180,7 @@ func (f *dataDir) servedBeyond(b *metastore.Backup) bool {
 
 // foreignTo reports whether the data directory and the backup are of unrelated clusters. A restore gives a cluster
 // a new ID, and its earlier backups stay good. So the backup must be of no ancestor, and the two must have no log in common.
-// One without logs tells nothing about a directory that has been restored before, since 0.1.0 kept no ancestors.
+// One without logs tells nothing about a directory that 0.1.0 has restored, since that kept no ancestors.
 func (f *dataDir) foreignTo(b *metastore.Backup) bool {
 	file, _ := f.manifest()
 	manifest, _ := recovery.ReadManifest(file.Found) // A directory that remembers nothing takes any backup.
@@ -183,7 +193,7 @@ func (f *dataDir) foreignTo(b *metastore.Backup) bool {
 	}
 	self := f.get()
 	return self.Cluster != b.Cluster && !slices.Contains(self.Ancestors, b.Cluster) && len(manifest.Logs) > 0 &&
-		(len(b.Logs) > 0 || b.Cluster != "" && self.Backup == "" && !f.isOf(b)) &&
+		(len(b.Logs) > 0 || b.Cluster != "" && self.Backup == "" && !f.isOf(b) || f.unrelatedTo(b)) &&
 		!slices.ContainsFunc(b.Logs, func(log metastore.BackedUpLog) bool { return known[log.Chain.ID] })
 }
 
