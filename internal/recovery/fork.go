@@ -193,6 +193,26 @@ func sources(names []string) string {
 	return strings.Join(names, ", ")
 }
 
+// namesakes describes two logs of one name, of which neither was deleted, if new disks have joined a store that had gone back. That store let a
+// program make its log again, and the later of the two would take the name.
+func (e *evidence) namesakes() string {
+	strangers := slices.DeleteFunc(slices.Clone(e.diskLost), func(name string) bool { return !e.replaced(name) })
+	if len(strangers) == 0 {
+		return ""
+	}
+	taken := map[string]bool{}
+	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
+		if l := e.logs[id]; len(l.records) > 0 && l.deletedAt == nil {
+			if taken[l.name] {
+				return fmt.Sprintf("log %q has two histories: it was made again after the metadata store had gone back, and %s had joined that on new disks. "+
+					"Stop every node, move away those data directories, and run 'switchyard metadata restore' again", l.name, sources(strangers))
+			}
+			taken[l.name] = true
+		}
+	}
+	return ""
+}
+
 // refuseFork fails if some log has two histories. No log is rebuilt then, since one that was idle has two as well and does not show it. Each
 // that has a chain is told why, for good: that chain may be of either history, and so may the nodes that the store has been told to wait for.
 func (r *Rebuilder) refuseFork(t *loop.Task, e *evidence) error {
@@ -213,6 +233,9 @@ func (r *Rebuilder) refuseFork(t *loop.Task, e *evidence) error {
 					"and run 'switchyard metadata restore' again, with a backup of the other or with none", l.name, found)
 			}
 		}
+	}
+	if why == "" {
+		why = e.namesakes()
 	}
 	if why == "" {
 		return nil

@@ -40,3 +40,24 @@ func TestANodeThatWasOnlyAwayDoesNotMakeARepairedDiskCountAsLost(t *testing.T) {
 		assert.True(t, e.replaced("a"), "%s, and only new disks know each other", name)
 	}
 }
+
+func TestALogThatWasMadeAgainOnAStoreThatHadGoneBackIsAnotherHistory(t *testing.T) {
+	for name, c := range map[string]struct {
+		disk      uint64
+		deletions []Deletion
+		forked    bool
+	}{
+		"a has joined it on a new disk": {disk: 3, forked: true},
+		"the first was deleted":         {disk: 3, deletions: []Deletion{{Log: 1, Number: always}}},
+		"its deletion is forgotten":     {disk: 1},
+	} {
+		e := &evidence{diskLost: []string{"a"}, logs: map[uint64]*logEvidence{}, answered: map[string]*inventory{
+			"a": {disk: c.disk, manifest: Manifest{Logs: []LogRecord{{ID: 2, Name: "log"}}, Deletions: c.deletions}},
+			"b": {disk: 5, manifest: Manifest{Logs: []LogRecord{{ID: 1, Name: "log"}}, Nodes: []NodeRecord{{Name: "a", Disk: 1}}}},
+		}}
+		for _, found := range e.answered {
+			e.addManifest(found.manifest)
+		}
+		assert.Equal(t, c.forked, e.namesakes() != "", name)
+	}
+}

@@ -10,6 +10,9 @@ Found by a tester of the tools, a loss. **Fixed.**
 - **Attack.** With an own etcd that had been put back from a snapshot, the empty disks joined the same cluster, and lacked nothing by its older chains. There a manifest now has each node's disk, and a node that any other knows by a different one counts as lost.
 - **Attack.** A tester of the fixes first gave the emptied nodes the empty cluster's own backup, and then the right one. The first restore had cleared the directory's cluster, so the second saw nothing.
   It now goes by the clusters that the directory has served. `TestAnEmptiedNodeCountsAsLostThoughItWasFirstGivenTheEmptyClustersBackup`, in `node`.
+  A first run with no backup likewise let a directory with a namesake take a backup that has no logs. `TestABackupWithoutLogsIsForeignThoughARestoreWasFirstRunWithNone`, in `node`.
+- **Attack.** On an own etcd that had been put back to before a log was made, a program made it again, and that empty one took the name. A restore now stops if it has such new disks, and two logs of one name of which neither was deleted.
+  `TestALogThatWasMadeAgainOnAStoreThatHadGoneBackIsAnotherHistory`, in `internal/recovery`.
 - **A bug of the fix.** With an own etcd, a node that had only been away while disks were replaced made those count as lost, so a restore with every machine advised `accept-loss`.
   Its word no longer counts if it has seen no later segment, and a node that has kept its disk knows the new one. `TestANodeThatWasOnlyAwayDoesNotMakeARepairedDiskCountAsLost`, in `internal/recovery`.
 - **Tests.** `TestNodesThatHaveFoundedAnEmptyClusterStillCountAsLostInARestore`, `TestEmptyDisksThatHaveJoinedAnOlderEtcdStillCountAsLostInARestore` and `TestARestoreDoesNotPutTheLogOfAnotherClusterInThePlaceOfItsNamesake`, in `test/e2e`.
