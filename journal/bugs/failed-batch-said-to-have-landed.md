@@ -7,5 +7,6 @@ Found from a tester's lead, a wrong answer. **Fixed.**
 - **Cause.** Every used token whose answer was forgotten got that code.
 - **Fix.** The table already knew each writer's last failed condition. If that is not before the batch's pipeline started, the answer is `EXPIRED`, which says to read the log.
 - **Tests.** `TestABatchThatMayHaveFailedIsNeverSaidToHaveLanded` in `internal/log/dedup`. That package's model and the simulator's writers no longer allow the old answer.
+- **The simulator's check.** Seed 62 then failed. Its table keeps two answers, a gateway sent three batches again across a swap, and the first had failed its condition. `EXPIRED` was right, where it had been told `ALREADY_LANDED`, but the check expected that only of the writer's own retries.
 - **Cost.** Such a writer's replay stops at its first forgotten answer, even if that batch did land. No format changes.
 - **Not a bug.** A stopped batch that is sent again after a later pipeline has used its number may get `TOKEN_REUSED`. That is true, and also says that it is not in the log.

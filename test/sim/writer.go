@@ -109,7 +109,7 @@ func (w *writer) send(t *loop.Task, m *machine, timeout time.Duration, appends .
 		}
 		w.tracef(Calls, w.name, "append %d (writer %d, sequence %d) at %s: %d, error %v", a.id, w.number, a.record.Sequence, m.name, answer.Value, err)
 		code := api.AsError(err).GetCode()
-		if code == api.Error_EXPIRED && !first[i] && w.mayHaveFailedUnremembered(a) {
+		if code == api.Error_EXPIRED && (!first[i] || answer.Value == 0) && w.mayHaveFailedUnremembered(a) {
 			code = api.Error_ALREADY_LANDED // The same limits hold for both ways to say that an answer is forgotten.
 		}
 		switch code {
