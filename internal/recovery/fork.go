@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -35,6 +36,8 @@ type sighting struct {
 	written, opened time.Time
 	// whole is set if the source knew of no later segment.
 	whole bool
+	// borneOut is set for a node whose open segment's description agrees on the last restore. Version 0.1.0 records none.
+	borneOut bool
 }
 
 func (s sighting) restore() uint64 {
@@ -49,7 +52,11 @@ func (e *evidence) sightings(t *loop.Task) map[uint64][]sighting {
 	all := map[uint64][]sighting{}
 	for _, node := range slices.Sorted(maps.Keys(e.answered)) {
 		for _, r := range e.answered[node].manifest.Logs {
-			all[r.ID] = append(all[r.ID], sighting{node, r.Restores, r.Open.End.Position, r.LostTo, r.Open.End.Time.UTC(), time.Time{}, true})
+			s := sighting{node, r.Restores, r.Open.End.Position, r.LostTo, r.Open.End.Time.UTC(), time.Time{}, true, false}
+			if open := e.segments[r.Open.ID]; open != nil && open.description != nil {
+				s.borneOut = open.description.Lineage && open.description.Restore == s.restore()
+			}
+			all[r.ID] = append(all[r.ID], s)
 		}
 	}
 	for id, l := range e.logs {
@@ -57,14 +64,14 @@ func (e *evidence) sightings(t *loop.Task) map[uint64][]sighting {
 			t.Breathe(i)
 			for _, c := range s.copies {
 				if d := s.description; d.Restore != 0 && d.Salvages == 0 { // A copy with fillers names the restore that wrote those.
-					all[id] = append(all[id], sighting{c.node, []uint64{d.Restore}, d.Segment.Start, d.LostTo, d.Segment.StartTime.UTC(), d.Segment.Origin.Time, false})
+					all[id] = append(all[id], sighting{c.node, []uint64{d.Restore}, d.Segment.Start, d.LostTo, d.Segment.StartTime.UTC(), d.Segment.Origin.Time, false, false})
 				}
 			}
 		}
 		if c := l.known; c != nil {
 			past := slices.DeleteFunc(slices.Clone(c.Restores), func(id uint64) bool { return id == e.restore })
 			open := c.Open()
-			all[id] = append(all[id], sighting{"", past, open.Restored.Position, c.LostTo, open.Restored.Time.UTC(), open.Origin.Time, true})
+			all[id] = append(all[id], sighting{"", past, open.Restored.Position, c.LostTo, open.Restored.Time.UTC(), open.Origin.Time, true, false})
 		}
 	}
 	return all
@@ -139,6 +146,7 @@ func rehearsed(seen []sighting) string {
 }
 
 // outlived describes the two histories if a node has come through some restore, and another has not, and was written after that had opened a segment.
+// The clocks may show that, or the positions: a restore goes on at or beyond all that had been committed before it.
 // That needs no gap either. A restored history that has got further leaves the other out: see [evidence.dropAbandoned].
 func outlived(seen []sighting) string {
 	var checked []uint64
@@ -153,12 +161,15 @@ func outlived(seen []sighting) string {
 			holders, rivals []string
 			furthest        sighting
 		)
-		low, high := record.position, record.position
+		low, high, start := record.position, record.position, batch.Position(math.MaxUint64)
 		for _, s := range seen {
 			if slices.Contains(s.restores, restore) {
 				low, high, holders = min(low, s.position), max(high, s.position), append(holders, s.source)
 				if at := latest(s.written, s.opened); !s.whole && (wentOn.IsZero() || at.Before(wentOn)) {
 					wentOn = at
+				}
+				if !s.whole {
+					start = min(start, s.position)
 				}
 			}
 		}
@@ -167,7 +178,8 @@ func outlived(seen []sighting) string {
 				if s.position >= furthest.position {
 					furthest = s
 				}
-				if s.written.Sub(wentOn) >= clockAllowance {
+				ancestor := s.restore() == 0 || slices.Contains(record.restores, s.restore())
+				if s.written.Sub(wentOn) >= clockAllowance || ancestor && s.borneOut && s.position > start {
 					rivals = append(rivals, s.source)
 				}
 			}

@@ -5,6 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+	"github.com/switchyard-log/switchyard/loop/looptest"
 )
 
 func TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory(t *testing.T) {
@@ -51,5 +56,33 @@ func TestALogThatIsWrittenAfterARestoreWhichItHasMissedIsAnotherHistory(t *testi
 	} {
 		c.other.source, c.other.whole = "b", true
 		assert.Equal(t, c.forked, outlived(append(rehearsal, c.other)) != "", name)
+	}
+}
+
+// The rehearsal ran on copies of the disks, and went on at position 10. The clocks show nothing.
+func TestALogThatHasCommittedBeyondWhereARestoreWentOnIsAnotherHistory(t *testing.T) {
+	noon := time.Date(2027, time.January, 1, 12, 0, 0, 0, time.UTC)
+	for name, c := range map[string]struct {
+		segment         uint64
+		position        batch.Position
+		lineage, forked bool
+	}{
+		"the live log":                         {segment: 1, position: 11, lineage: true, forked: true},
+		"a machine that missed the restore":    {segment: 1, position: 10, lineage: true},
+		"a node of 0.1.0 that came through it": {segment: 2, position: 16, lineage: true},
+		"one on a segment of 0.1.0":            {segment: 1, position: 20},
+	} {
+		record := func(segment uint64, p batch.Position, restores ...uint64) *inventory {
+			open := chain.Link{ID: segment, End: batch.Boundary{Position: p}}
+			return &inventory{manifest: Manifest{Logs: []LogRecord{{ID: 1, Open: open, Restores: restores}}}}
+		}
+		e := &evidence{
+			answered: map[string]*inventory{"a": record(2, 16, 7), "b": record(c.segment, c.position)},
+			logs:     map[uint64]*logEvidence{}, segments: map[uint64]*traces{},
+		}
+		e.describe(&chain.Description{Log: 1, Lineage: c.lineage, Segment: chain.Segment{ID: 1}})
+		e.describe(&chain.Description{Log: 1, Lineage: true, Restore: 7, Segment: chain.Segment{ID: 2, Number: 1, Start: 10, Origin: chain.Origin{Time: noon}}})
+		e.segment(2).copies = []foundCopy{{node: "a"}}
+		looptest.Run(t, func(task *loop.Task) { assert.Equal(t, c.forked, outlived(e.sightings(task)[1]) != "", name) })
 	}
 }

@@ -10,6 +10,8 @@ Found by a tester of the tools, a loss. **Partly fixed.** No fix is possible for
   No log is then rebuilt, read or given up, and `status` names the machines of each history. The operator restores again without one side. The clocks only ever stop a restore, and choose nothing.
 - **The same kind.** It stops too if a rehearsal's machines or its backup are given to a real restore, and some live log has been written for a minute or more after the rehearsal. The backup would have brought its trims, and a rehearsal on copies of the disks needs no gap.
   A recovering chain of another history also put its losses into the manifests, and no longer does.
+- **Without a clock.** A restore goes on at or beyond all that had been committed. So it also stops if a node which has not come through it has recorded a commit point beyond that.
+  This shows the machines of a rehearsal on copies of the disks after a single live entry, once a manifest has that, which takes up to 10 s. The live segment must be one that this version opened.
 - **What is left.** No live log was written a minute or more after the rehearsal, and its machines or its backup are given to a real restore. Its trims and its accepted losses then count, and its entries may be shown.
   If nothing was written at all, or the rehearsal accepted a loss, the disks are those of a real restore and of machines that had missed it. There that history must win
   (`TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`), so only the operator's word could tell the two apart, and there is no flag for it.
@@ -17,6 +19,6 @@ Found by a tester of the tools, a loss. **Partly fixed.** No fix is possible for
 - **Also left.** A machine of a rehearsal on copies has a live disk's identity, and has heard more from the others' copies. So it may refute the live disks before the restore stops.
   Those keep their entries, but then count as lost, and the next restore may need `accept-loss`. That is just the evidence by which an older disk is caught, so it cannot be ignored. Holding it back until the histories have been compared has not been tried.
 - **Tests.** `TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`, `TestAMachineOfALostRestoreThatHadAcceptedTwoLossesBringsNoneOfItsHistoryBack` and `TestARehearsalsBackupDoesNotTrimTheLiveLog`, in `test/sim`.
-  `TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory` and `TestALogThatIsWrittenAfterARestoreWhichItHasMissedIsAnotherHistory`, in `internal/recovery`.
+  `TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory` and `TestALogThatIsWrittenAfterARestoreWhichItHasMissedIsAnotherHistory`, in `internal/recovery`, with `TestALogThatHasCommittedBeyondWhereARestoreWentOnIsAnotherHistory`.
   `TestARehearsalsBackupDoesNotTrimALiveLogThatHasBeenIdleSince`, in `test/sim`, is marked as expected to fail.
 - **Cost.** A field in a recovering chain. After an accepted loss, a clock that was far out can stop a restore needlessly, until it is repeated without the machine that had been away.
