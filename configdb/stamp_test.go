@@ -309,3 +309,26 @@ func TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed(t *testing
 	skip()
 	require.Equal(t, before, contents(t, c))
 }
+
+// The transaction has its stamp, but the correction of 0.1.0 is not dated, so the replay does not read it.
+func TestASkipThatTheLastReleaseMakesUndoesNoComparisonOfOtherKeys(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "skip-rejudges-locks") {
+		return
+	}
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	from := must(log.Tail(ctx))(t)
+	must(c.Put(ctx, "shift0", ""))(t)
+	to := must(log.Tail(ctx))(t)
+	revision := must(c.Put(ctx, "key", "first"))(t).Header.Revision
+	swap := c.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision("key"), "=", revision)).Then(clientv3.OpPut("key", "second"))
+	require.True(t, must(swap.Commit())(t).Succeeded)
+
+	must(log.Append(ctx, fmt.Appendf(nil, "\xffSR\x05"+`{"Omit":[{"From":%d,"To":%d}],"MadeAt":%d}`, from, to, must(log.Tail(ctx))(t))))(t)
+	require.Eventually(t, func() bool {
+		resp, err := c.Get(t.Context(), "shift0")
+		return err == nil && resp.Count == 0
+	}, testTimeout, time.Millisecond)
+	require.Equal(t, []string{"key=second, version 2"}, contents(t, c))
+}

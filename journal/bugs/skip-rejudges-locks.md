@@ -16,5 +16,5 @@ Found by testers of the fixes and of the clients, a loss. **Partly fixed.** It s
   Three kinds of stamped transaction still get another verdict, because of what happened between the stamp and the entry. A compaction passed a revision that it reads: it failed, and the replay applies it.
   Over 254 keys of a range failed its comparison, and all of them were deleted. Or it names a revision that did not exist yet, and an entry in between is left out. Those two succeeded, and the replay undoes them.
   No fix was tried for these: they were shown too late to change how logs are replayed. A stamp is made before its entry has a position, so it cannot know. To make such a transaction void when it first lands would take a new command.
-- **Tests.** All of `configdb/stamp_test.go` and `lock_skip_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. `TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed` is marked, and so are the three `TestASkip…` of `configdb/in_flight_test.go`.
+- **Tests.** All of `configdb/stamp_test.go` and `lock_skip_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. `TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed` is marked, and so are `TestASkipThatTheLastReleaseMakesUndoesNoComparisonOfOtherKeys` and the three `TestASkip…` of `configdb/in_flight_test.go`.
 - **Cost.** Such a transaction has about 21 bytes more, and its proposer makes its comparisons once more. If it names a revision that the replica has not reached, it takes a tail check. The takes of the last 262,144 entries are kept, in at most 4 MiB, in snapshots too.
