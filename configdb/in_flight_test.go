@@ -172,3 +172,33 @@ func TestARecipesCampaignThatLandsAfterTheServicesResignLeavesNoLeader(t *testin
 	must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
 	require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")
 }
+
+// The caller gives up a recipe's campaign. With the same lease it wins and resigns while an older replica holds the new command back.
+func TestARecipesCampaignThatLandsAfterAResignDuringAnUpgradeLeavesNoLeader(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "recipe-lock-nobody-holds") {
+		return
+	}
+	f := newFlight(t)
+	lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
+	election := func(c *clientv3.Client) *concurrency.Election {
+		s := must(concurrency.NewSession(c, concurrency.WithLease(lease)))(t)
+		t.Cleanup(s.Orphan)
+		return concurrency.NewElection(s, "door")
+	}
+	late, prompt := election(f.slow), election(f.quick)
+	attempt, giveUp := context.WithCancel(testContext(t))
+	defer giveUp()
+	wait := f.start(func() error { return late.Campaign(attempt, "delayed") })
+	giveUp()
+	require.Error(t, wait())
+
+	must(f.log.Append(testContext(t), []byte("\xffSR\x03"+`{"Name": "older"}`)))(t)
+	contents(t, f.quick) // It has read that report.
+	require.NoError(t, prompt.Campaign(testContext(t), "prompt"))
+	key := prompt.Key()
+	require.NoError(t, prompt.Resign(testContext(t)))
+	f.land()
+	must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
+	require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")
+}

@@ -9,5 +9,5 @@ Found by a tester of the clients, a hang. **Partly fixed.**
   To withdraw the key afterwards, as the services do, would be unsafe: a recipe that had read it meanwhile would take itself for the holder.
 - **What is open.** Only such commands count as takes. So if the Election service, or a replica that does not yet send them, has made the key meanwhile and it has been deleted, the late one makes it again, as in etcd.
 - **Tried.** At first any put or delete of the key counted. That was read from the history, so a compaction or [a skip](skip-rejudges-locks.md) changed the verdict. To count other commands as takes now would change the verdicts of those that logs already have, so it needs another new command.
-- **Tests.** `TestARecipesLockThatLandsAfterTheUnlockLeavesTheLockFree`, in `configdb`. `TestARecipesCampaignThatLandsAfterTheServicesResignLeavesNoLeader` is marked.
+- **Tests.** `TestARecipesLockThatLandsAfterTheUnlockLeavesTheLockFree`, in `configdb`. `TestARecipesCampaignThatLandsAfterTheServicesResignLeavesNoLeader` and `TestARecipesCampaignThatLandsAfterAResignDuringAnUpgradeLeavesNoLeader` are marked.
 - **Cost.** A recipe's lock takes a round trip to its caller more. The command is sent only [once every replica is upgraded](../../docs/replica.md#upgrades), which `TestNoNewCommandIsSentWhileAReplicaWouldStopOnIt` checks. Behind a proxy, which answers the ping, a request that the proxy itself delays is not covered.
