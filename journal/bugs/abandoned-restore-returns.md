@@ -20,5 +20,5 @@ Found by a tester of the tools, a loss. **Partly fixed.** No fix is possible for
   Those keep their entries, but then count as lost, and the next restore may need `accept-loss`. That is just the evidence by which an older disk is caught, so it cannot be ignored. Holding it back until the histories have been compared has not been tried.
 - **Tests.** `TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`, `TestAMachineOfALostRestoreThatHadAcceptedTwoLossesBringsNoneOfItsHistoryBack` and `TestARehearsalsBackupDoesNotTrimTheLiveLog`, in `test/sim`.
   `TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory` and `TestALogThatIsWrittenAfterARestoreWhichItHasMissedIsAnotherHistory`, in `internal/recovery`, with `TestALogThatHasCommittedBeyondWhereARestoreWentOnIsAnotherHistory`.
-  `TestARehearsalsBackupDoesNotTrimALiveLogThatHasBeenIdleSince`, in `test/sim`, is marked as expected to fail.
+  `TestARehearsalsBackupDoesNotTrimALiveLogThatHasBeenIdleSince` and `TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost`, in `test/sim`, are marked as expected to fail.
 - **Cost.** A field in a recovering chain. After an accepted loss, a clock that was far out can stop a restore needlessly, until it is repeated without the machine that had been away.

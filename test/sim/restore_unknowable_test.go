@@ -51,3 +51,37 @@ func TestARestoreGoesOnBeyondALostClusterThatHadAcceptedTwoLosses(t *testing.T) 
 		s.over = true
 	})
 }
+
+// The rehearsal's n3 is not wiped, and stands in for the live one. It has heard counts from the copies of the other two disks.
+// The two clusters are runs of the same seeds, so they have the same disks until the rehearsal begins.
+func TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost(t *testing.T) {
+	if knownbug.Open(t, "abandoned-restore-returns") {
+		return
+	}
+	rehearsed := map[uint64]dataDir{} // by the disk's identity
+	tell(t, setting{}, func(s *scenario) {
+		s.write(s.n1)
+		s.restoreWithout()
+		s.wait(15 * time.Second)
+		s.n3.kill()
+		rehearsed[s.n3.disk] = s.n3.dataDir
+		s.record.GaveUp(0)
+		s.over = true
+	})
+	tell(t, setting{}, func(s *scenario) {
+		s.write(s.n1)
+		s.wait(2 * time.Minute)
+		s.write(s.n1)
+		s.wait(15 * time.Second)
+
+		s.record.Restored(s.now, forever)
+		s.replaceStore(s.fillStore(s.task, nil))
+		n1, n2 := s.n1.disk, s.n2.disk
+		s.n3.dataDir, s.n3.lossy = rehearsed[s.n3.disk], true
+		s.bringBack(s.machines)
+		s.wait(rebuildLimit)
+		s.expect(s.n1.disk == n1 && s.n2.disk == n2, "the live disks count as lost")
+		s.record.GaveUp(0)
+		s.over = true
+	})
+}
