@@ -51,8 +51,9 @@ type outage struct {
 }
 
 // begin notes that the client has needed an answer since a time, unless it knows of this outage already.
+// An idle client makes no attempt after a failure, and hears no answer that would end its outage. So that is forgotten before it counts as long.
 func (o *outage) begin(since time.Time) {
-	if o.began.IsZero() || !o.lastAttempt.IsZero() && time.Since(o.lastAttempt) > maxConnectTimeout {
+	if o.lastAttempt.IsZero() && time.Since(o.began) > longOutage || !o.lastAttempt.IsZero() && time.Since(o.lastAttempt) > maxConnectTimeout {
 		*o = outage{began: since}
 	}
 }

@@ -193,6 +193,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A named writer that renewed its epoch repeated a token of its earlier run](bugs/renewed-epoch-replays.md) | Found later, a wrong answer | Fixed |
 | [A token over bare gRPC landed twice if its writer had once given an epoch](bugs/unnamed-token-lands-twice.md) | Found by a tester, a wrong answer | Fixed |
 | [A retry that waited through a pause of all nodes got `EXPIRED`](bugs/pause-uses-up-window.md) | Found by the recorder, a false error | Fixed |
+| [A client that has been idle since a failure waits 10 s for a frozen node](bugs/idle-client-waits-for-frozen-node.md) | Found by the recorder, a hang | Fixed |
 | [A change that a client had retried elsewhere was made again later, and destroyed entries](bugs/late-change.md) | CLT1, a loss | Fixed |
 | [A trim waits for as long as a migration keeps the chain busy](bugs/busy-chain-starves-change.md) | Found later, a hang | Fixed |
 | [A new cursor fails with `UNKNOWN` at a node that has just started](bugs/restart-refuses-cursor.md) | Found later, a false error | Fixed |

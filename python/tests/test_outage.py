@@ -6,6 +6,8 @@ from typing import Any
 import pytest
 import virtual
 
+from switchyard import _timeouts
+
 
 @pytest.mark.parametrize("lasts", range(20, 40, 3))
 def test_machines_without_power_do_not_keep_a_client_from_the_nodes_that_are_back(
@@ -30,3 +32,14 @@ def test_machines_without_power_do_not_keep_a_client_from_the_nodes_that_are_bac
 
     monkeypatch.setattr(virtual.Cluster, "open_connection", some_are_silent)
     virtual.run(5, scenario)
+
+
+@pytest.mark.parametrize("idle", range(0, 30, 3))
+def test_a_failure_that_an_idle_client_never_acted_on_lengthens_no_attempt_much(
+    idle: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    outage = _timeouts.Outage()
+    outage.begin(100)
+    monkeypatch.setattr(_timeouts, "now", lambda: 100 + idle)
+    _, timeout = outage.attempt(_timeouts.CONNECT_TIMEOUT, 0)
+    assert timeout <= _timeouts.LONG_OUTAGE

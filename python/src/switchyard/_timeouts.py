@@ -49,8 +49,16 @@ class Outage:
         self._last_attempt: float | None = None
 
     def begin(self, since: float) -> None:
-        """Notes that the client has needed an answer since a time, unless it knows of this outage already."""
-        if self._began is None or (self._last_attempt is not None and now() - self._last_attempt > MAX_CONNECT_TIMEOUT):
+        """Notes that the client has needed an answer since a time, unless it knows of this outage already.
+
+        An idle client makes no attempt after a failure, and hears no answer that would end its outage. So that is
+        forgotten before it counts as long.
+        """
+        if self._last_attempt is not None:
+            over = now() - self._last_attempt > MAX_CONNECT_TIMEOUT
+        else:
+            over = self._began is None or now() - self._began > LONG_OUTAGE
+        if over:
             self._began, self._last_attempt = since, None
 
     def end(self) -> None:
