@@ -124,3 +124,22 @@ func TestARehearsalsBackupDoesNotTrimTheLiveLog(t *testing.T) {
 		s.expect(s.chain().Trim == 0, "the log is trimmed to %d", s.chain().Trim)
 	})
 }
+
+// The first restore had rebuilt the log without the machines that knew most, when a backup was taken and it was begun again.
+func TestABackupOfARestoreThatNeverWentOnIsNoRehearsals(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		s.write(s.n1)
+		s.swapTo("quorum")
+		s.write(s.n1)
+		backup := s.backUpMetadata(s.task)
+		rebuilt := backup.Logs[0].Chain
+		rebuilt.Restores, rebuilt.Recovery = []uint64{7}, &chain.Recovery{By: "n1", Inventoried: true, Undecided: "n2 has not answered"}
+		s.wait(2 * time.Minute)
+		s.write(s.n1)
+		s.swapTo("quorum")
+		s.wait(15 * time.Second)
+
+		s.restore(backup)
+		s.awaitGoingOn()
+	})
+}
