@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -20,6 +21,9 @@ const lossTimeout = 2 * time.Second
 
 // resumeTimeout allows a sequencer to give up a replay that had come to a hole, and to begin again.
 const resumeTimeout = 15 * time.Second
+
+// fillAttempts allows for repair, which revises a segment just after its seal and so can overtake the filling of its holes.
+const fillAttempts = 4
 
 func (e *Engine) works(t *loop.Task, log *virtuallog.Log) bool {
 	_, err := loop.Within(t, lossTimeout, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) })
@@ -176,8 +180,12 @@ func (e *Engine) fillHoles(t *loop.Task, log *virtuallog.Log, number uint64, giv
 			for began := t.Now(); log.Chain.Open().Number == number && t.Since(began) < resumeTimeout; {
 				log.Changed.WaitFor(t, time.Second)
 			}
-			if s := log.Chain.Segment(number); s != nil && s.End != nil {
-				_, _ = e.Repairer.AcceptLoss(t, log, s, giveUp, keep)
+			for range fillAttempts {
+				if s := log.Chain.Segment(number); s == nil || s.End == nil {
+					break
+				} else if _, err := e.Repairer.AcceptLoss(t, log, s, giveUp, keep); api.AsError(err).GetCode() != api.Error_UNKNOWN {
+					break
+				}
 			}
 			done(nil)
 		})

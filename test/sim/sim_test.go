@@ -100,3 +100,11 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+// Repair revises the segment between its seal and the filling of its hole. A change to the engine may give this seed another course.
+func TestAnAcceptedLossFillsAHoleThoughRepairOvertakesIt(t *testing.T) {
+	t.Parallel()
+	for _, v := range run(40000008073, 0, io.Discard, Silent).Violations {
+		t.Error(v)
+	}
+}
