@@ -177,3 +177,20 @@ func TestNothingFollowsABeginDuringItsVote(t *testing.T) {
 		s.expect(len(stored.batches) == 1 && stored.commit == 0, "it has %d batches, and its commit point is %d", len(stored.batches), stored.commit)
 	})
 }
+
+// The request is lost with the machine, which is back before anybody takes it for down. The sequencer mends nothing while it waits.
+func TestASequencerDoesNotWaitForANodeThatRestartedAsItWasAskedToTakeOver(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		s.write(s.n1)
+		s.wait(time.Second)
+		asked := false
+		s.at(messages("controller.takeover", "n1", "n2"), func() bool { asked = true; return true })
+		s.inBackground(func(t *loop.Task) error {
+			return s.swap(t, s.n1, chain.SwapRequest{Nodes: []string{"n2"}}, time.Second)
+		})
+		s.soon(time.Second, "n2 has been asked", func() bool { return asked })
+		s.n2.cutPower()
+		s.n2.start()
+		s.soon(2*time.Second, "the log has been handed over", func() bool { return s.chain().Open().Number > 0 })
+	})
+}

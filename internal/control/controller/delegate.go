@@ -75,9 +75,9 @@ func (s *logState) delegate(t *loop.Task, to string, cause *cause) error {
 	call := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
 		return takeOverMethod.Call(t, s.Endpoint, to, request, s.peers.Stretch(timeouts.Delegation))
 	})
-	for !call.DoneWithin(t, pollEvery/4) {
+	for asked := s.peers.Get(to).Incarnation; !call.DoneWithin(t, pollEvery/4); {
 		s.peers.Quicken()
-		if s.peers.Get(to).Down {
+		if p := s.peers.Get(to); p.Down || asked != 0 && p.Up && p.Incarnation != asked {
 			return errors.New(to + " was lost while taking over")
 		}
 	}
