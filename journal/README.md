@@ -194,6 +194,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A token over bare gRPC landed twice if its writer had once given an epoch](bugs/unnamed-token-lands-twice.md) | Found by a tester, a wrong answer | Fixed |
 | [A retry that waited through a pause of all nodes got `EXPIRED`](bugs/pause-uses-up-window.md) | Found by the recorder, a false error | Fixed |
 | [A client that has been idle since a failure waits 10 s for a frozen node](bugs/idle-client-waits-for-frozen-node.md) | Found by the recorder, a hang | Fixed |
+| [A sequencer waits for a node that restarted as it was asked to take over](bugs/delegate-restarts-unnoticed.md) | Found by the simulator, an outage | Fixed |
 | [A change that a client had retried elsewhere was made again later, and destroyed entries](bugs/late-change.md) | CLT1, a loss | Fixed |
 | [A trim waits for as long as a migration keeps the chain busy](bugs/busy-chain-starves-change.md) | Found later, a hang | Fixed |
 | [A new cursor fails with `UNKNOWN` at a node that has just started](bugs/restart-refuses-cursor.md) | Found later, a false error | Fixed |
@@ -378,6 +379,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [With an own etcd, a new disk does not know which cluster was restored](bugs/own-etcd-forgets-ancestors.md) | Found by a tester, leading to a loss | Fixed |
 | [A restore forgets a segment's mirror](bugs/restore-drops-mirror.md) | Found by a tester, a loss | Fixed |
 | [Nodes that lost their disks and founded a new cluster pass for intact in a restore](bugs/emptied-nodes-pass-for-intact.md) | Found by a tester, a loss | Fixed |
+| [A restore takes a log whose deletion is forgotten for a second history](bugs/namesake-stops-restore.md) | Found by a tester, a false refusal | Open |
 | [A restore from an archive that is not yet mounted ends with no logs](bugs/restore-from-unmounted-archive.md) | Found by a tester, a wrong answer | Fixed |
 | [After a restore from an archive alone, the next takes the log's own segments for a rehearsal's](bugs/restore-disowns-own-archive.md) | Found in a review, a loss | Fixed |
 | [A restore prefers a rehearsal's archived copy of a segment to the live one](bugs/restore-prefers-rehearsals-copy.md) | Found by a tester, a loss | Fixed |

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
@@ -60,4 +61,24 @@ func TestALogThatWasMadeAgainOnAStoreThatHadGoneBackIsAnotherHistory(t *testing.
 		}
 		assert.Equal(t, c.forked, e.namesakes() != "", name)
 	}
+}
+
+// The store never went back. While b was down, a's disk was replaced, the log was deleted and made again, and later deletions pushed that one out of the manifests.
+func TestALogWhoseDeletionIsForgottenIsNoSecondHistory(t *testing.T) {
+	if knownbug.Open(t, "namesake-stops-restore") {
+		return
+	}
+	var later []Deletion
+	for id := range uint64(maxDeletions) {
+		later = append(later, Deletion{Log: 100 + id, Number: always})
+	}
+	e := &evidence{diskLost: []string{"a"}, logs: map[uint64]*logEvidence{}, answered: map[string]*inventory{
+		"a": {disk: 3, manifest: Manifest{Logs: []LogRecord{{ID: 2, Name: "log"}}, Deletions: later}},
+		"b": {disk: 5, manifest: Manifest{Logs: []LogRecord{{ID: 1, Name: "log"}}, Nodes: []NodeRecord{{Name: "a", Disk: 1}, {Name: "c", Disk: 7}}}},
+		"c": {disk: 7, manifest: Manifest{Logs: []LogRecord{{ID: 2, Name: "log"}}, Nodes: []NodeRecord{{Name: "a", Disk: 3}}, Deletions: later}},
+	}}
+	for _, found := range e.answered {
+		e.addManifest(found.manifest)
+	}
+	assert.Empty(t, e.namesakes())
 }

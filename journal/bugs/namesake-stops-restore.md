@@ -1,0 +1,8 @@
+# A restore takes a log whose deletion is forgotten for a second history
+
+Found by a tester of the fixes, a false refusal. **Open.** Nothing is lost.
+
+- **How it showed.** With an own etcd, one node was down while a disk was replaced, a log was deleted and made again, and 1,050 more were deleted. A restore with all five machines rebuilt nothing, and blamed the node with the new disk. One without the node that had been down worked.
+- **Cause.** Manifests keep the last 1,024 deletions. The old log then looks like one that [a store which had gone back](emptied-nodes-pass-for-intact.md) had never known. So that fix caused this. It stays, since its bug gave up intact entries.
+- **What was considered.** No code was tried. To believe a manifest whose list of deletions is full would bring that bug back in any cluster that has deleted so many logs.
+- **Tests.** `TestALogWhoseDeletionIsForgottenIsNoSecondHistory`, in `internal/recovery`, is marked as expected to fail.
