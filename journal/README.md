@@ -155,6 +155,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The promises, on separate machines](runs/promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
 | [The promises, checked again](runs/promises-again.md) | Every scenario on fresh seeds, and a second harness |
 | [The promises, checked a third time](runs/promises-a-third-time.md) | Every scenario again, what the testers found and did not reach, and who read what |
+| [The promises, after the last fixes](runs/promises-at-the-end.md) | Every scenario, 20,000 seeds and `verify` on the last builds, and what was not run |
 | [The promises, after the fixes](runs/promises.md) | Every run of the two recorders, what broke, and what nobody checked |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |
 | [Visible on all](runs/visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
@@ -379,7 +380,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [With an own etcd, a new disk does not know which cluster was restored](bugs/own-etcd-forgets-ancestors.md) | Found by a tester, leading to a loss | Fixed |
 | [A restore forgets a segment's mirror](bugs/restore-drops-mirror.md) | Found by a tester, a loss | Fixed |
 | [Nodes that lost their disks and founded a new cluster pass for intact in a restore](bugs/emptied-nodes-pass-for-intact.md) | Found by a tester, a loss | Fixed |
-| [A restore takes a log whose deletion is forgotten for a second history](bugs/namesake-stops-restore.md) | Found by a tester, a false refusal | Open |
+| [A restore takes a log whose deletion is forgotten for a second history](bugs/namesake-stops-restore.md) | Found by a tester, a false refusal | **Open** |
 | [A restore from an archive that is not yet mounted ends with no logs](bugs/restore-from-unmounted-archive.md) | Found by a tester, a wrong answer | Fixed |
 | [After a restore from an archive alone, the next takes the log's own segments for a rehearsal's](bugs/restore-disowns-own-archive.md) | Found in a review, a loss | Fixed |
 | [A restore prefers a rehearsal's archived copy of a segment to the live one](bugs/restore-prefers-rehearsals-copy.md) | Found by a tester, a loss | Fixed |

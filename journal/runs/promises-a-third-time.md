@@ -3,7 +3,7 @@
 A tester who wrote none of the system ran every scenario of [the recorder](../../test/recorder/README.md) on fresh seeds. [The](promises.md) [earlier](promises-again.md) runs have their own pages.
 
 **No run of the recorder lost, duplicated or reordered an acknowledged entry, or gave a stale tail.** But attacks by hand found over thirty new bugs, among them many losses.
-Most needed a restore, an accepted loss or a damaged disk. Each has a page in [the index](../README.md#the-bugs), or is an attack on another's page. The recorder has not run in full since they were fixed.
+Most needed a restore, an accepted loss or a damaged disk. Each has a page in [the index](../README.md#the-bugs), or is an attack on another's page. [The last check](promises-at-the-end.md) followed their fixes.
 
 ## The recorder
 
