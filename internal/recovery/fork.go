@@ -128,12 +128,9 @@ func fork(seen []sighting) string {
 }
 
 // rehearsed describes the two histories if the chain of a backup has come through a restore that no node has, and a node has been written since.
-// Such a chain need have no gap, and the log would take its trim point. A restore that was only tentative has made no history of its own.
-func rehearsed(seen []sighting, tentative bool) string {
+// Such a chain need have no gap, and the log would take its trim point.
+func rehearsed(seen []sighting) string {
 	backup := seen[len(seen)-1]
-	if n := len(backup.restores); tentative && n > 0 {
-		backup.restores = backup.restores[:n-1]
-	}
 	var rivals []string
 	for _, s := range seen[:len(seen)-1] {
 		if backup.restore() == 0 || slices.Contains(s.restores, backup.restore()) {
@@ -241,7 +238,7 @@ func (r *Rebuilder) refuseFork(t *loop.Task, e *evidence) error {
 		} else if why == "" && l.wanted(store) {
 			found := cmp.Or(fork(seen[id]), outlived(seen[id]))
 			if found == "" && l.known != nil && !l.known.Recovery.Inventoried {
-				found = rehearsed(seen[id], l.known.Recovery.Tentative)
+				found = rehearsed(seen[id])
 			}
 			if found != "" {
 				why = fmt.Sprintf("log %q has two histories: %s. Stop every node, move away any data directory that has the history which you do not want, "+

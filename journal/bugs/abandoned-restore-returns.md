@@ -18,8 +18,7 @@ Found by a tester of the tools, a loss. **Partly fixed.** No fix is possible for
   A rehearsal's backup is judged by the clocks alone, since its chain does not say where the restore went on. Comparing its segments with the nodes' has not been tried.
 - **Also left.** A machine of a rehearsal on copies has a live disk's identity, and has heard more from the others' copies. So it may refute the live disks before the restore stops.
   Those keep their entries, but then count as lost, and the next restore may need `accept-loss`. That is just the evidence by which an older disk is caught, so it cannot be ignored. Holding it back until the histories have been compared has not been tried.
-- **A bug of the fix.** A backup that was taken while a restore had only rebuilt the logs passed for a rehearsal's, and stopped a later restore. A tester and seed 40000004165 found that.
-  Such a restore no longer counts, unless the log has a loss: `TestABackupOfARestoreThatNeverWentOnIsNoRehearsals`.
+- **A bug of the fix.** A backup that was taken while a restore had only rebuilt the logs [passes for a rehearsal's](backup-during-restore.md).
 - **Tests.** `TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`, `TestAMachineOfALostRestoreThatHadAcceptedTwoLossesBringsNoneOfItsHistoryBack` and `TestARehearsalsBackupDoesNotTrimTheLiveLog`, in `test/sim`.
   `TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory` and `TestALogThatIsWrittenAfterARestoreWhichItHasMissedIsAnotherHistory`, in `internal/recovery`, with `TestALogThatHasCommittedBeyondWhereARestoreWentOnIsAnotherHistory`.
   `TestARehearsalsBackupDoesNotTrimALiveLogThatHasBeenIdleSince` and `TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost`, in `test/sim`, are marked as expected to fail.

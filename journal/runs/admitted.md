@@ -101,7 +101,7 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Checkpoints, which `--retain-bytes` does not count.** A quiet log that a policy rolls often grows by one for each roll: by 14 MB in 25 s, with 24,000 keys and `--archive-after 1s`.
   By reading, handovers that come faster than a checkpoint is written keep every segment until they stop.
 - **Restores, only read.** With an own etcd, a node that was not restored may read the store before it has been filled. If every machine is lost, and the backup is older than the last restore, the lost cluster's database snapshots are refused.
-  Of a segment that is whole in two archives, a backup from before its move may keep the old one. A backup that was taken during a restore may pass for a rehearsal's if its log has had a loss.
+  Of a segment that is whole in two archives, a backup from before its move may keep the old one.
   Unrelated clusters are not told apart once a node's ancestors are unknown, as after a restore by 0.1.0.
 - **Restores, seen once each, with no loss.** With an own etcd, a node that had missed a restore made another exit as unrelated, until that was started after the rest.
   One empty archive among two `--archive` holds up the logs of the other. With certificates, a restore whose initial members include a retired node never begins.

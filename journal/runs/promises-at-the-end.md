@@ -83,11 +83,11 @@ LAST
 
 ## The simulator and `verify`
 
-At `158d815`, seeds 1 to 2,000 passed. Of 20,000 from 40000000000 on, a fifth with `-restores 1`, three failed. None broke safety, and each passes with its fix.
+At `158d815`, seeds 1 to 2,000 passed. Of 20,000 from 40000000000 on, a fifth with `-restores 1`, three failed. None broke safety. The first is still open, and the others pass with their fixes.
 
 | Seed | What failed |
 |---|---|
-| 40000004165 | A restore took [a backup from the middle of another](../bugs/abandoned-restore-returns.md) for a rehearsal's |
+| 40000004165 | A restore took [a backup from the middle of another](../bugs/backup-during-restore.md) for a rehearsal's |
 | 40000008073 | [An accepted loss left a hole unfilled](../bugs/repair-overtakes-fillers.md) |
 | 40000012472 | [A sequencer waited for a node that had restarted](../bugs/delegate-restarts-unnoticed.md) |
 

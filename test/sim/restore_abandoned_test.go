@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -127,6 +128,9 @@ func TestARehearsalsBackupDoesNotTrimTheLiveLog(t *testing.T) {
 
 // The first restore had rebuilt the log without the machines that knew most, when a backup was taken and it was begun again.
 func TestABackupOfARestoreThatNeverWentOnIsNoRehearsals(t *testing.T) {
+	if knownbug.Open(t, "backup-during-restore") {
+		return
+	}
 	tell(t, setting{}, func(s *scenario) {
 		s.write(s.n1)
 		s.swapTo("quorum")

@@ -32,8 +32,6 @@ type Recovery struct {
 	Confirmed bool   `json:"confirmed,omitempty"`
 	// Withheld is set if the chain lacks archived segments that may be a rehearsal's. The log is disabled then, and a rebuild adds them once it is confirmed.
 	Withheld bool `json:"withheld,omitempty"`
-	// Tentative is set, until the first rebuild, if the backup's last restore had only rebuilt the log, and had neither gone on nor given anything up.
-	Tentative bool `json:"tentative,omitempty"`
 	// Forked is set if this log or another has been found to have two histories, and says what to do. Only another restore clears it.
 	Forked string `json:"forked,omitempty"`
 	// Undecided says why the tail cannot be decided, if it cannot. Unanswered names the nodes and
@@ -99,7 +97,6 @@ func (c *Chain) Restored(commitPoint batch.Boundary, last bool) *Chain {
 	restored.Recovery = &Recovery{Beyond: c.Resumes()}
 	if c.Recovery != nil {
 		restored.Recovery.Beyond, restored.Recovery.Misfit = max(c.Resumes(), c.Recovery.Beyond), c.Recovery.Misfit
-		restored.Recovery.Tentative = c.Recovery.Tentative || c.Recovering() && c.Recovery.By != "" && c.LostTo == 0
 	} else if last {
 		restored.Recovery.Last = open.ID
 	}
