@@ -107,5 +107,6 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
   One empty archive among two `--archive` holds up the logs of the other. With certificates, a restore whose initial members include a retired node never begins.
 - **Only read.** A snapshot of files may fail if it is written again at the position of one of the newest two. A restore may stop as in [this bug](../bugs/namesake-stops-restore.md) if every disk that recorded a deletion was replaced while one node was down.
 - **Seen once.** After a restore, `take-archives` missed an archive that the log was not using at that moment. Giving it again helps.
+- **Seen in [the last checks](promises-at-the-end.md).** Twice, `status` was healthy a second after a blackout, before any client of one log had been answered. Two seeds of 20,000 fail checks that seem to be wrong.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).

@@ -2,7 +2,7 @@
 
 Testers who wrote none of the system ran [the recorder](../../test/recorder/README.md) on fresh seeds before, between and after the last batches of fixes. [The third check](promises-a-third-time.md) has its own page.
 
-**No run lost, duplicated or reordered an acknowledged entry, or gave a stale tail.** Two known issues break promises of service: [overload](../bugs/request-waits-unread.md) and [disks with no byte free](../bugs/no-space-stops-reads.md).
+**No run lost, duplicated or reordered an acknowledged entry, or gave a stale tail.** Two known issues break promises of service: [overload](../bugs/request-waits-unread.md) and [disks with no byte free](../bugs/no-space-stops-reads.md). One break of `status` after a blackout is not traced.
 Attacks by hand and reviews found some thirty new bugs, among them losses, mostly in restores, in retention by size and in the database's replay behind a gap. Some were caused by fixes. The last testers still found some, so more are likely.
 
 ## The recorder
@@ -77,9 +77,35 @@ Between, three at a time:
 
 With a first form of the client's fix, `blackout` 914 and `busy-blackout` 915 held too.
 
-After the last change to the product, four at a time:
+After the last fixes, four at a time. The only later change to the product [undid one of them](../bugs/backup-during-restore.md), which put its two files back as they were at `158d815`.
 
-LAST
+| Commit | Scenario | Seed | Load | Seconds | Faults | Swaps | Entries | Promises held | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 239496de | `lasting` | 1003 | 55 | 156 | 9 | 289 | 844,249 | 46 | Held |
+| 239496de | `lasting` | 905 | 55 | 160 | 9 | 291 | 863,635 | 46 | Held |
+| 239496de | `limping` | 1002 | 55 | 168 | 8 | 113 | 703,667 | 40 | Held |
+| 239496de | `rings` | 1001 | 55 | 171 | 6 | 100 | 764,410 | 42 | Held |
+| 239496de | `mixed` | 1004 | 183 | 135 | 47 | 226 | 1,309,389 | 42 | Held |
+| 239496de | `slow-disks` | 1005 | 176 | 145 | 6 | 72 | 421,126 | 42 | Held |
+| 239496de | `pairs` | 1006 | 166 | 143 | 7 | 261 | 602,826 | 42 | Held |
+| 239496de | `shutdown` | 1007 | 166 | 147 | 3 | 196 | 415,916 | 43 | Held |
+| 239496de | `overload` | 1010 | 132 | 85 | 1 | 26 | 47,143 | 40 | **Broke** G20 (4079 times, for up to 46.7 s). Known: [request-waits-unread](../bugs/request-waits-unread.md) |
+| 239496de | `pending-swap` | 1009 | 144 | 119 | 5 | 37 | 1,318,540 | 42 | Held |
+| 239496de | `disks` | 1008 | 152 | 135 | 9 | 176 | 521,060 | 44 | Held |
+| 239496de | `restores` | 1011 | 129 | 119 | 3 | 204 | 289,399 | 41 | Held |
+| 239496de | `blackout` | 1012 | 92 | 108 | 3 | 62 | 2,664,417 | 40 | **Broke** G18 (twice). 1 s after all nodes had started again, `status` was healthy and no client of one log had been answered yet. Its handover had ended, so they may only have been reconnecting. **Not traced**, like seed 720 before |
+| 239496de | `stale-disks` | 1014 | 90 | 104 | 3 | 133 | 295,689 | 43 | Held |
+| 239496de | `busy-blackout` | 1013 | 90 | 109 | 3 | 31 | 1,223,834 | 41 | Held |
+| 239496de | `full-disks` | 1015 | 89 | 104 | 1 | 65 | 456,316 | 41 | Held |
+| 239496de | `no-space` | 1016 | 79 | 98 | 5 | 96 | 65,747 | 42 | Held |
+| 239496de | `expiry` | 1017 | 77 | 93 | 8 | 240 | 215,399 | 44 | Held |
+| 239496de | `strangers` | 1019 | 71 | 89 | 4 | 172 | 261,267 | 45 | Held |
+| 239496de | `attrition` | 1018 | 73 | 95 | 2 | 192 | 368,846 | 44 | Held |
+| 239496de | `catch-up` | 1020 | 75 | 80 | 1 | 79 | 735,804 | 43 | Held |
+| 239496de | `calm` | 1023 | 73 | 67 | 0 | 713 | 678,167 | 38 | Held |
+| 239496de | `late-changes` | 1022 | 73 | 68 | 6 | 152 | 195,230 | 41 | Held |
+| 239496de | `full-etcd` | 1021 | 75 | 87 | 1 | 73 | 124,489 | 42 | Held |
+| 239496de | `self-test` | 1024 | 79 | 49 | 1 | 100 | 100,548 | 41 | Held. self-test: 52 of 52 falsifications were caught |
 
 ## The simulator and `verify`
 
@@ -91,9 +117,14 @@ At `158d815`, seeds 1 to 2,000 passed. Of 20,000 from 40000000000 on, a fifth wi
 | 40000008073 | [An accepted loss left a hole unfilled](../bugs/repair-overtakes-fillers.md) |
 | 40000012472 | [A sequencer waited for a node that had restarted](../bugs/delegate-restarts-unnoticed.md) |
 
-Ten runs of `verify` there, of a minute each with seeds 4001 to 4010, found no violation. Three had three nodes, and two TLS. None happened to test that no client stops another.
+Ten runs of `verify` there, of a minute each with seeds 4001 to 4010, found no violation. Three had three nodes, and two TLS. Most drew no fault that tests whether one client stops another.
 
-SWEEP
+At `239496d`, ten more (4011 to 4020) found none either. Of 20,000 seeds from 41000000000 on, again a fifth with `-restores 1`, two failed. Both seem to be the auditor's mistakes, by reading their traces. The auditor was not changed, so they still fail.
+
+| Seed | What it said | What the trace shows |
+|---|---|---|
+| 41000002277 | A segment was cut at 395, and the operator gave it up from 415 | It was a stand-in for three missing segments. The operator's previous command had given up 395 to 415 |
+| 41000005482 | A rebuild shows five batches of a segment, and only four were in the log | A seal had found the fifth and repaired it onto a majority, and the successor's begin, which reached a disk, recorded that. Nothing else had those positions |
 
 ## Other checks
 
