@@ -96,7 +96,9 @@ Three other causes were tried, and none made it fail: twenty pauses of the node 
 It has not failed since the stages ran in turn.
 
 `TestATailCheckIsNotKeptAtANode…` failed once, when its node said that it was not in touch. A pause of two other nodes for 400 ms brings that answer about, and all their links go through a proxy in the test's process, which a busy machine may stall.
-The node has then lost three of five, and is right. But nothing shows that this is what happened, so a second reader rejected `--least-silence` for it. The test is as it was, and now prints the node's answer.
+The node has then lost three of five, and is right. But nothing shows that this is what happened, so a second reader rejected `--least-silence` for it. It was made to print the node's answer, and failed once more.
+The node had lost all four others at once, three of them over links that were not cut. Stopping the test's process for 400 ms gives that same answer, five times of five, though no stall was measured in the failed run itself.
+So the test now measures stalls of its own process, and asks again only if there was one and the node has lost a majority. Its nodes keep the default timeouts.
 
 `TestChaos`, in `replica`, for a time vouched for any replica that waited at a gap. Its second reader found that less strict, since a wrong wait passed. It now vouches only for the furthest, and only if a restart has cost that the commands which the next lacks.
 Three scenarios of `restore_loss_test.go` turn the chain's audit off, and count the entries behind a hole without comparing them. The recorder's slow disks no longer have a mode that slows only `fsync`.

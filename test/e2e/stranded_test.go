@@ -3,6 +3,7 @@ package e2e
 import (
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	health "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/partition"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
@@ -83,20 +85,51 @@ func TestATailCheckIsNotKeptAtANodeThatHasLostOnlyTheSequencer(t *testing.T) {
 	require.NoError(t, at(t, c.Node("n1")).CreateLog(ctx, "log", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}))
 	defer c.network.Cut(slices.Concat(partition.Links(stranded, c.Nodes()[:1]), partition.Links(c.Nodes()[:1], stranded)))(true)
 
-	log := api.NewLogClient(dialBare(t, stranded[0]))
+	log, stalled := api.NewLogClient(dialBare(t, stranded[0])), watchForStalls(t)
 	await(t, "a tail check says why it has failed", func() bool {
+		began := time.Now()
 		_, err := log.Tail(ctx, &api.TailRequest{Log: "log"})
 		if err == nil { // On a busy machine another node may have taken over.
 			returnToN1(t, c.Node("n2"))
 			return false
+		} else if !strings.Contains(err.Error(), "and another can") {
+			return false
 		}
-		return strings.Contains(err.Error(), "and another can")
+		watch, err := log.WatchNode(ctx)
+		require.NoError(t, err)
+		require.NoError(t, watch.Send(new(api.WatchNodeRequest)))
+		said := must(watch.Recv())(t)
+		if !said.InTouch && len(said.Endpoints) <= 2 && stalled(began) {
+			t.Logf("the proxy stalled, so the node had lost more than the sequencer: it said %v", said)
+			return false
+		}
+		require.True(t, said.InTouch, "it said %v", said)
+		return true
 	})
-	watch, err := log.WatchNode(ctx)
-	require.NoError(t, err)
-	require.NoError(t, watch.Send(new(api.WatchNodeRequest)))
-	said := must(watch.Recv())(t)
-	require.True(t, said.InTouch, "it said %v", said)
+}
+
+// watchForStalls returns a function that reports whether this process has stood still, since some time, for so long that a node may give
+// its links up. The proxy that carries them all runs here, so such a stall is a cut that the test did not ask for.
+func watchForStalls(t *testing.T) (stalledSince func(time.Time) bool) {
+	var (
+		mu          sync.Mutex
+		last, ended = time.Now(), time.Time{}
+	)
+	look := func(since time.Time) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(last) >= timeouts.Silence/2 {
+			ended = time.Now()
+		}
+		last = time.Now()
+		return ended.After(since)
+	}
+	go func() {
+		for sleep.For(t.Context(), time.Millisecond) {
+			look(time.Time{})
+		}
+	}()
+	return look
 }
 
 // A read has no keepalive before its first response either, and one that needs the tail has none until the check is made.
