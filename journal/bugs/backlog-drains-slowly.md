@@ -1,6 +1,6 @@
 # On a nearly saturated machine with many followers, a backlog of appends takes over a minute to go
 
-Found by a benchmark, a slowdown. **Open.** Nothing is lost. No fix has been tried.
+Found by a benchmark, a slowdown. **Open.** Nothing is lost. Two fixes were tried, and each was worse in another way.
 
 - **How it showed.** [With 60,000 clients, TLS and twelve readers](../../docs/performance.md#what-the-fixes-cost) on one machine, the backlog after a kill or a pause of 5 s had not gone within a minute in two runs of three.
   After the pause, 0.1.0 took 12 to 46 s, and its readers fell 44 to 90 s behind.
@@ -19,4 +19,22 @@ Found by a benchmark, a slowdown. **Open.** Nothing is lost. No fix has been tri
   and a node takes all its followers for one client. The test kills no node, and does not wait for the whole minute.
   Its load was chosen to show the difference, and that depends on the number of writers. In one seed, all three builds failed with 16 writers, and all passed with 32.
   So the claims are enough to keep a backlog, but 0.1.0 could keep one too.
-- **Left to try.** Suspend the claims while writers have a backlog. Simply dropping them brings the old bug back, as did [suspending them at shorter queues](catch-up-slows-appends.md).
+- **Tried.** No node sees the writers' backlog, so each inferred it from the commit points, in `virtuallog/growth.go`. A gap of over a second was a stall, and left the log *in arrears* by what it usually gains in that time.
+  One fix suspended the claims for 20 s after a stall. The other suspended them whenever the log was in arrears, for up to three minutes, and forgave the arrears after 2 s at the usual rate.
+  **Both pass the test, and neither is a fix**: the test ends when the backlog first goes. These runs went on for 90 s after the pause, with four seeds and a sample every 5 s.
+
+  | The link is full to | Claims | The backlog | It is, at 90 s | The slowest follower is then behind by |
+  |---|---|---|---|---|
+  | 95% | As now | Never goes | 607 to 1,215 | 403 to 827 |
+  | | Suspended for 20 s | Goes in 10 s, and returns to a peak of 1,748 to 3,773 | 129 to 3,559 | 22 to 10,144 |
+  | | Suspended in arrears | Comes and goes | 6 to 1,439 | 9,664 to 12,509, and growing |
+  | 80% | As now | Goes in 20 to 30 s, for good | 2 to 5 | 1 to 313 |
+  | | Suspended for 20 s | Goes in 5 s, and returns to a peak of 724 to 1,017 | 2 to 118 | 1 to 5,428 |
+  | | Suspended in arrears | Comes and goes | 2 to 167 | 439 to 9,552, and growing in three seeds |
+
+  So the first only puts the backlog off, and at 95% makes it larger. The second brings the old bug back for as long as it applies, even at 80%, where the cluster now recovers by itself.
+  Variants of the second had one seed each: a claim of 1 or 1.2 times the usual rate, a claim that shrinks as the arrears grow, and arrears that are never forgiven. At 95% the slowest follower fell ever further behind in each, as it does with no claims.
+  A rule that forgave sooner had three seeds, and the backlog was back within 20 s. None was run with real processes, or with writers that saturate the log for good.
+- **Why it is hard.** A suspension saves no work. The followers must still be sent the backlog, and with a twentieth of the link spare, 5 s of it take 100 s under any schedule.
+  Writers can be served sooner only if the followers stay behind meanwhile, and then catch up on no more than what is spare. A claim takes more than that, and history gets too little.
+- **Left to try.** Have writers report their backlog, and size the claims by it. Judge any fix by the writers and the slowest follower together, for minutes after the backlog first goes.

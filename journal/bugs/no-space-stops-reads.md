@@ -14,6 +14,10 @@ REC6, a hang. **Partly fixed.**
 - **Why no fix is possible.** Both need a decision that outlasts a restart, and no majority of the disks can save one. In the first case a node might answer by itself with the tail that a seal finds.
   But without the store it cannot know that no successor was recorded, and has answered appends on nodes that it does not reach. To keep space in a file that is deleted at need only moves the limit:
   the program that took the last byte takes those too.
+- **Considered again**, after the recorder met the first case with seed 822 and the second with seed 922. Nothing was built, since each short cut can give a wrong tail.
+  - *The closed sequencer answers again once the node that stands in is lost.* That node's begin may have committed after all, or another successor's. In seed 822 the two were one node anyway.
+  - *A successor stands in at the last published commit point.* The lost sequencer may have acknowledged the next batch before any other node heard of that.
+  - *It stands in at the seal's tail if a majority has that.* No later handover may then take the old sequencer's word, which can be lower. That changes a rule of the handover for every node, and those of an older version would not keep it.
 - **Tests.** In `test/sim`: `TestASuccessorsBeginMayTakeTheLastOfTheReserve`, `TestTailChecksOutliveTheSequencerOnDisksWithNoByteFree`, `TestReadsOutlastAHandoverThatBeginsAsTheDisksFill`, and three of standing in.
   `TestTailChecksOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree` and `TestTailChecksOutliveASuccessorThatStandsInOnDisksWithNoByteFree` are marked. `TestReadsAndTailChecksOutlastDisksThatRefuseEveryWrite`, in `test/e2e`, met the bug in one run of five. `spec/successor.pml` has the rule.
 - **Attack.** Disks were filled during swaps, with stand-ins seen, and the recorder's `no-space` ran twice. Nothing broke. A later run, seed 822, killed a stand-in, and reads waited the 12.5 s until space returned.
