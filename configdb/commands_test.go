@@ -56,3 +56,29 @@ func TestATakeOfAnEarlierVersionIsReplayedAsItWasApplied(t *testing.T) {
 		require.Equal(t, taken, must(c.Delete(ctx, string(key)))(t).Deleted)
 	}
 }
+
+func TestACampaignIsAPlainTransactionWhileAReplicaWouldStopOnATake(t *testing.T) {
+	t.Parallel()
+	log := newLog(t, startCluster(t))
+	session := newSession(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	opsAfter := func(report string) []byte {
+		return opsOf(t, log, report, func() {
+			_, resign := byElectionService(t, session)
+			resign()
+		})
+	}
+	require.NotContains(t, opsAfter(`{"Name": "other", "Commands": 1}`), byte(15))
+	require.Contains(t, opsAfter(`{"Name": "other", "Commands": 2}`), byte(15))
+}
+
+// opsOf appends a report, makes a call, and returns the operations of the commands behind the report.
+func opsOf(t *testing.T, log *client.Log, report string, call func()) (ops []byte) {
+	position := must(log.Append(testContext(t), []byte("\xffSR\x03"+report)))(t)
+	call()
+	for e, err := range log.Read(testContext(t), client.From(position)) {
+		if require.NoError(t, err); bytes.HasPrefix(e.Data, []byte("\xffSR\x01")) {
+			ops = append(ops, e.Data[20])
+		}
+	}
+	return ops
+}

@@ -150,9 +150,6 @@ func TestASkipUndoesNoTransactionThatNamedARevisionYetToCome(t *testing.T) {
 // The caller gives up a recipe's campaign, and with the same lease campaigns and resigns through the service.
 func TestARecipesCampaignThatLandsAfterTheServicesResignLeavesNoLeader(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "recipe-lock-nobody-holds") {
-		return
-	}
 	f := newFlight(t)
 	lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
 	session := func(c *clientv3.Client) *concurrency.Session {
@@ -173,12 +170,9 @@ func TestARecipesCampaignThatLandsAfterTheServicesResignLeavesNoLeader(t *testin
 	require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")
 }
 
-// The caller gives up a recipe's campaign. With the same lease it wins and resigns while an older replica holds the new command back.
+// The caller gives up a recipe's campaign. With the same lease it wins and resigns after an older replica has reported.
 func TestARecipesCampaignThatLandsAfterAResignDuringAnUpgradeLeavesNoLeader(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "recipe-lock-nobody-holds") {
-		return
-	}
 	f := newFlight(t)
 	lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
 	election := func(c *clientv3.Client) *concurrency.Election {
@@ -198,6 +192,33 @@ func TestARecipesCampaignThatLandsAfterAResignDuringAnUpgradeLeavesNoLeader(t *t
 	require.NoError(t, prompt.Campaign(testContext(t), "prompt"))
 	key := prompt.Key()
 	require.NoError(t, prompt.Resign(testContext(t)))
+	f.land()
+	must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
+	require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")
+}
+
+// A replica of 0.1.0 must apply the late campaign as the others do, and no command of its own can tell that it is late.
+func TestARecipesCampaignThatWasSentBesideTheLastReleaseLeavesNoLeader(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "recipe-lock-nobody-holds") {
+		return
+	}
+	f := newFlight(t)
+	must(f.log.Append(testContext(t), []byte("\xffSR\x03"+`{"Name": "older"}`)))(t)
+	lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
+	session := func(c *clientv3.Client) *concurrency.Session {
+		s := must(concurrency.NewSession(c, concurrency.WithLease(lease)))(t)
+		t.Cleanup(s.Orphan)
+		return s
+	}
+	election := concurrency.NewElection(session(f.slow), "door")
+	attempt, giveUp := context.WithCancel(testContext(t))
+	defer giveUp()
+	wait := f.start(func() error { return election.Campaign(attempt, "delayed") })
+	giveUp()
+	require.Error(t, wait())
+	key, unlock := byMutexRecipe(t, session(f.quick))
+	unlock()
 	f.land()
 	must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
 	require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")

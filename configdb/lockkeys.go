@@ -58,9 +58,12 @@ func takenKey(req *pb.TxnRequest) []byte {
 func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	again := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, IgnoreValue: true, IgnoreLease: true}}}
 	txn := &pb.TxnRequest{Compare: req.Compare, Success: req.Success, Failure: append([]*pb.RequestOp{again}, req.Failure...)}
+	if err := db.beginTakes(ctx); err != nil {
+		return nil, err
+	}
 	for {
 		op, numbers := opTxn, []uint64(nil)
-		if db.replica.AllUpgraded() {
+		if db.store.HasTakes() {
 			at, absent := db.store.Verdicts(req.Compare)
 			op, numbers = opTake, []uint64{at.Position, 1}
 			if absent[0].Holds {
@@ -78,6 +81,27 @@ func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.Txn
 		}
 		return resp, err
 	}
+}
+
+// neverLate is the position for a take that cannot be void. It only makes earlier ones so.
+const neverLate = math.MaxInt64
+
+// beginTakes lands a take of no key, if the log has had none and every replica understands it.
+//
+// A plain transaction does not count as a take, so none may be sent once a take can be on its way. The replicas' views of
+// who is upgraded differ, and change back. So they go by whether the log has had a take, which no older replica gets past.
+func (db *DB) beginTakes(ctx context.Context) error {
+	switch {
+	case db.store.HasTakes():
+		return nil
+	case !db.replica.AllUpgraded():
+		if err := db.requireLeader(ctx); err != nil {
+			return err
+		}
+		return db.sync(ctx)
+	}
+	_, err := propose[*pb.TxnResponse](ctx, db, opTake, &pb.TxnRequest{Compare: []*pb.Compare{{}}}, neverLate, 0)
+	return err
 }
 
 func (m *machine) take(req *pb.TxnRequest, since uint64, wasThere, answer bool) (response, error) {

@@ -91,12 +91,16 @@ func (q queue) enter(ctx context.Context, lease int64, suffix string, value []by
 			return place{}, etcdError(err)
 		}
 		key, unchanged := fmt.Appendf(nil, "%s%s", leases.Key, suffix), []*pb.Compare{notPutAfter(leases.Key, seen.Header.Revision)}
-		unchanged[0].RangeEnd = leases.RangeEnd
+		start := []byte{byte(opTxn)}
 		if len(seen.Kvs) > 0 { // A key that has been deleted must not come back, for an unlock of it may be on its way.
 			key = seen.Kvs[0].Key
 			unchanged = append(unchanged, createdAt(key, seen.Kvs[0].CreateRevision))
+		} else if suffix == "" && (q.db.store.HasTakes() || q.db.replica.AllUpgraded()) {
+			// It makes the key that a recipe would, so it must count as a take: see [DB.take]. That has no stamp, and so names no revision.
+			start, unchanged[0] = appendNumbers([]byte{byte(opTake)}, neverLate, 0), createdAt(key, 0)
 		}
-		resp, err := q.join(ctx, &pb.TxnRequest{
+		unchanged[0].RangeEnd = leases.RangeEnd
+		resp, err := q.join(ctx, start, &pb.TxnRequest{
 			Compare: unchanged,
 			Success: []*pb.RequestOp{rangeOp(q.first()), putOp(key, value, lease), rangeOp(&pb.RangeRequest{Key: key})},
 			Failure: []*pb.RequestOp{rangeOp(q.first()), rangeOp(leases)},
@@ -122,11 +126,11 @@ func (q queue) enter(ctx context.Context, lease int64, suffix string, value []by
 
 // join proposes the transaction that puts a caller's key. If the call ends first, the put lands all
 // the same, and would block the lock for as long as its lease lasts. So someone stays to withdraw it.
-func (q queue) join(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (q queue) join(ctx context.Context, start []byte, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if err := q.db.requireLeader(ctx); err != nil {
 		return nil, err
 	}
-	command, err := q.db.admit([]byte{byte(opTxn)}, req)
+	command, err := q.db.admit(start, req)
 	if err != nil {
 		return nil, err
 	}
