@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,4 +82,23 @@ func opsOf(t *testing.T, log *client.Log, report string, call func()) (ops []byt
 		}
 	}
 	return ops
+}
+
+func TestOnlyRareTransactionsAreAttemptsAndOnlyOnceEveryReplicaKnowsThose(t *testing.T) {
+	t.Parallel()
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	revision := must(c.Put(ctx, "key", ""))(t).Header.Revision
+	opsAfter := func(report string, named int64, value string) []byte {
+		return opsOf(t, log, report, func() {
+			must(c.Get(ctx, "key"))(t)
+			must(c.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision("key"), "=", named)).Else(clientv3.OpPut("key", value)).Commit())(t)
+		})
+	}
+	require.Equal(t, []byte{3}, opsAfter(`{"Name": "other", "Commands": 2}`, revision+10, ""), "a plain transaction")
+	require.Equal(t, []byte{16}, opsAfter(`{"Name": "other", "Commands": 3}`, revision+10, ""), "an attempt")
+	require.Equal(t, []byte{3}, opsAfter(`{"Name": "other", "Commands": 3}`, revision, ""), "a compare-and-swap")
+	large := strings.Repeat("x", 1<<20)
+	require.Equal(t, []byte{16, 9, 9, 10}, opsAfter(`{"Name": "other", "Commands": 3}`, revision+10, large), "an attempt in parts")
+	require.Len(t, must(c.Get(ctx, "key"))(t).Kvs[0].Value, len(large))
 }

@@ -100,9 +100,6 @@ func (f *flight) requireUnchangedBy(skip func()) {
 
 func TestASkipRevivesNoTransactionWhoseReadWasCompactedOnItsWay(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "skip-rejudges-locks") {
-		return
-	}
 	f := newFlight(t)
 	skip := shiftLater(t, f.log, f.quick, shifts["down"])
 	revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
@@ -114,9 +111,6 @@ func TestASkipRevivesNoTransactionWhoseReadWasCompactedOnItsWay(t *testing.T) {
 
 func TestASkipUndoesNoTransactionWhoseManyFailingKeysWereDeletedOnItsWay(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "skip-rejudges-locks") {
-		return
-	}
 	f := newFlight(t)
 	skip := shiftLater(t, f.log, f.quick, shifts["down"])
 	revision := must(f.quick.Put(testContext(t), "key", ""))(t).Header.Revision
@@ -135,9 +129,6 @@ func TestASkipUndoesNoTransactionWhoseManyFailingKeysWereDeletedOnItsWay(t *test
 
 func TestASkipUndoesNoTransactionThatNamedARevisionYetToCome(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "skip-rejudges-locks") {
-		return
-	}
 	f := newFlight(t)
 	revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
 	land := f.txn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key"), "=", revision+2)})

@@ -94,7 +94,7 @@ func (db *DB) beginTakes(ctx context.Context) error {
 	switch {
 	case db.store.HasTakes():
 		return nil
-	case !db.replica.AllUpgraded():
+	case !db.replica.AllKnow(takeVersion):
 		if err := db.requireLeader(ctx); err != nil {
 			return err
 		}

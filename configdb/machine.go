@@ -21,7 +21,8 @@ import (
 
 // A command is one of these bytes, and then etcd's own request, already validated.
 // That of opExpire is a list of terms: a lease and a position, 8 bytes each. For
-// opPart, opRun and opImport see large.go, for opTake lockkeys.go, and for what may come before a transaction stamp.go.
+// opPart, opRun and opImport see large.go, for opTake lockkeys.go, for opAttempt attempt.go,
+// and for what may come before a transaction or a compaction stamp.go.
 type op byte
 
 const (
@@ -41,12 +42,17 @@ const (
 	// opTakeByRevision is no longer proposed, but logs have it.
 	opTakeByRevision
 	opTake
+	opAttempt
 	// opUnknown and above come from a later version.
 	opUnknown
 )
 
-// commandVersion is raised with each new op. At 1 came opTakeByRevision, and at 2 opTake.
-const commandVersion = 2
+// commandVersion is raised with each new op. At 1 came opTakeByRevision.
+const (
+	takeVersion    = 2
+	attemptVersion = 3
+	commandVersion = attemptVersion
+)
 
 type result struct {
 	response response
@@ -64,6 +70,8 @@ type machine struct {
 	settled int64
 	// course has the revisions that the displaced commands have come to.
 	course course
+	// compacted is, while commands are displaced, how far history had been compacted when they first landed.
+	compacted int64
 }
 
 // digestVersion is raised whenever [mvcc.Store.Digest] changes.
@@ -117,7 +125,8 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 	if !batch.Displaced {
 		m.settled, m.course = 0, nil
 	} else if m.settled == 0 {
-		m.settled = m.store.Stats().Revision
+		stats := m.store.Stats()
+		m.settled, m.compacted = stats.Revision, stats.Compacted
 	}
 	defer m.writes.End()
 	for c := range batch.Commands() {
@@ -158,8 +167,21 @@ func (m *machine) apply(c *replica.Command[result]) result {
 				return m.take(req, numberAt(body, 0), numberAt(body, 1) != 0, c.Awaited)
 			})
 		}
+	case opAttempt:
+		if len(body) >= 8 {
+			stamp, rest := cutStamp(body[8:])
+			return run(rest, decode, func(req *pb.TxnRequest) (response, error) {
+				return m.attempt(req, stamp, c.Position, numberAt(body, 0), c.Awaited)
+			})
+		}
 	case opCompact:
-		return run(body, decode, func(req *pb.CompactionRequest) (response, error) { return m.store.Compact(req.Revision) })
+		stamp, body := cutStamp(body)
+		return run(body, decode, func(req *pb.CompactionRequest) (response, error) {
+			if req.Revision <= stamp.Revision {
+				m.compacted = max(m.compacted, req.Revision)
+			}
+			return m.store.Compact(req.Revision)
+		})
 	case opGrant:
 		return run(body, decode, func(req *pb.LeaseGrantRequest) (response, error) {
 			return m.store.Grant(mvcc.Term{Lease: req.ID, Since: c.Position}, c.Time, req.TTL)
@@ -269,13 +291,24 @@ func (db *DB) submit(ctx context.Context, command []byte, req proto.Message) (_ 
 		}
 		defer func() { db.quota.settle(cost, err) }()
 	}
-	if op(command[0]) == opTxn {
-		if command, err = db.stamped(ctx, command, req.(*pb.TxnRequest)); err != nil {
+	switch op(command[0]) {
+	case opTxn:
+		return db.submitTxn(ctx, command, req.(*pb.TxnRequest))
+	case opCompact:
+		return db.submitCompaction(ctx, command, req.(*pb.CompactionRequest))
+	}
+	return db.send(ctx, command)
+}
+
+func (db *DB) send(ctx context.Context, command []byte) (result, error) {
+	if len(command) <= replica.MaxCommand {
+		return db.replica.Propose(ctx, command)
+	}
+	// An older replica that nobody knew of must stop. It would pass over a new op that comes in parts, so that goes ahead, alone and to no effect.
+	if op(command[0]) >= opTake {
+		if _, err := db.replica.Propose(ctx, command[:1]); err != nil {
 			return result{}, err
 		}
 	}
-	if len(command) > replica.MaxCommand {
-		return db.proposeLarge(ctx, bytes.NewReader(command))
-	}
-	return db.replica.Propose(ctx, command)
+	return db.proposeLarge(ctx, bytes.NewReader(command))
 }

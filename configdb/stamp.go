@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/switchyard-log/switchyard/client"
@@ -64,10 +65,13 @@ func (cs *conditions) count() int { return len(cs.compares) + len(cs.reads) }
 // beyond reports whether any names a later revision than the one given.
 func (cs *conditions) beyond(revision int64) bool {
 	return slices.ContainsFunc(cs.reads, func(read *pb.RangeRequest) bool { return read.Revision > revision }) ||
-		slices.ContainsFunc(cs.compares, func(c *pb.Compare) bool {
-			named := comparedRevision(c)
-			return named > revision && (c.Result != pb.Compare_LESS || named-1 > revision)
-		})
+		slices.ContainsFunc(cs.compares, func(c *pb.Compare) bool { return comparesBeyond(c, revision) })
+}
+
+// comparesBeyond reports whether a comparison tells apart the revisions after the one given.
+func comparesBeyond(c *pb.Compare, revision int64) bool {
+	named := comparedRevision(c)
+	return named > revision && (c.Result != pb.Compare_LESS || named-1 > revision)
 }
 
 func comparedRevision(c *pb.Compare) int64 {
@@ -80,35 +84,76 @@ func comparedRevision(c *pb.Compare) int64 {
 	return 0
 }
 
-// stamped returns a transaction's command, with a stamp if it needs one.
-func (db *DB) stamped(ctx context.Context, command []byte, req *pb.TxnRequest) ([]byte, error) {
-	var cs conditions
-	if cs.gather(req); cs.count() == 0 {
-		return command, nil
-	}
+// stampFor judges some conditions at this replica's place.
+func (db *DB) stampFor(ctx context.Context, cs conditions) (s stamp, err error) {
 	trust := db.replica.Trust()
-	at, verdicts := db.store.Verdicts(cs.compares)
-	if cs.beyond(at.Revision) { // The client has read at a replica that is further on.
+	s.Place, s.verdicts = db.store.Verdicts(cs.compares)
+	if cs.beyond(s.Revision) { // The client has read at a replica that is further on.
 		if err := db.replica.Sync(ctx); err != nil {
-			return nil, err
+			return s, err
 		}
-		at, verdicts = db.store.Verdicts(cs.compares)
+		s.Place, s.verdicts = db.store.Verdicts(cs.compares)
 	}
 	for _, read := range cs.reads {
-		verdicts = append(verdicts, mvcc.Verdict{Holds: db.store.Stats().Compacted <= read.Revision && read.Revision <= at.Revision})
+		s.verdicts = append(s.verdicts, mvcc.Verdict{Holds: db.store.Stats().Compacted <= read.Revision && read.Revision <= s.Revision})
 	}
 	if trust.Err() != nil {
-		return nil, fmt.Errorf("%w: %w", client.ErrRefused, context.Cause(trust))
+		return s, fmt.Errorf("%w: %w", client.ErrRefused, context.Cause(trust))
 	}
-	field := appendNumbers(nil, at.Position, uint64(at.Revision))
-	for _, v := range verdicts {
+	return s, nil
+}
+
+// submitTxn proposes a transaction's command, with a stamp if it needs one.
+func (db *DB) submitTxn(ctx context.Context, command []byte, req *pb.TxnRequest) (result, error) {
+	var cs conditions
+	if cs.gather(req); cs.count() == 0 {
+		return db.send(ctx, command)
+	}
+	for first := uint64(0); ; {
+		s, err := db.stampFor(ctx, cs)
+		if err != nil {
+			return result{}, err
+		}
+		if first == 0 && (s.suffices(cs) || !db.replica.AllKnow(attemptVersion)) {
+			for i, v := range s.verdicts {
+				if v.More { // Here the hashes must be those of all the failing keys, or of none.
+					s.verdicts[i].Failing = nil
+				}
+			}
+			return db.send(ctx, s.between(command[:1], command[1:]))
+		}
+		r, err := db.send(ctx, s.between(appendNumbers([]byte{byte(opAttempt)}, first), command[1:]))
+		void, again := r.err.(voidAttempt)
+		if err != nil || !again {
+			return r, err
+		}
+		first = void.first
+	}
+}
+
+// submitCompaction proposes a compaction only to a revision that there is, and says so with a stamp that has no verdicts.
+// So a replay knows that it did not fail as a future revision, whatever has shifted.
+func (db *DB) submitCompaction(ctx context.Context, command []byte, req *pb.CompactionRequest) (result, error) {
+	s, err := db.stampFor(ctx, conditions{reads: []*pb.RangeRequest{{Revision: req.Revision}}})
+	if err != nil {
+		return result{}, err
+	} else if req.Revision > s.Revision {
+		return result{err: rpctypes.ErrGRPCFutureRev}, nil
+	}
+	return db.send(ctx, stamp{Place: s.Place}.between(command[:1], command[1:]))
+}
+
+// between returns a command that has the stamp between its start and its request.
+func (s stamp) between(start, request []byte) []byte {
+	field := appendNumbers(nil, s.Position, uint64(s.Revision))
+	for _, v := range s.verdicts {
 		if v.Holds {
 			field = append(field, holds)
 		} else {
 			field = appendNumbers(append(field, byte(len(v.Failing))), v.Failing...)
 		}
 	}
-	return slices.Concat(command[:1], stampTag, protowire.AppendBytes(nil, field), command[1:]), nil
+	return slices.Concat(start, stampTag, protowire.AppendBytes(nil, field), request)
 }
 
 // cutStamp returns a stamp without verdicts if there is none.
@@ -143,12 +188,7 @@ func (m *machine) txn(req *pb.TxnRequest, s stamp, answer bool) (response, error
 		m.writes.End()
 		now := m.course.revisionAt(s.Position, min(s.Revision, m.settled))
 		for i, c := range cs.compares {
-			held := m.store.WouldHold(c, s.verdicts[i], s.Revision, now)
-			// No key's version is negative.
-			c.Target, c.Result, c.TargetUnion = pb.Compare_VERSION, pb.Compare_LESS, &pb.Compare_Version{Version: -1}
-			if held {
-				c.Result = pb.Compare_GREATER
-			}
+			decide(c, m.store.WouldHold(c, s.verdicts[i], s.Revision, now))
 		}
 		for i, read := range cs.reads { // Nobody gets the answer.
 			if read.Revision = math.MaxInt64; s.verdicts[len(cs.compares)+i].Holds {
@@ -157,6 +197,14 @@ func (m *machine) txn(req *pb.TxnRequest, s stamp, answer bool) (response, error
 		}
 	}
 	return m.writes.Txn(req, answer)
+}
+
+// decide makes a comparison come out one way. No key's version is negative.
+func decide(c *pb.Compare, holds bool) {
+	c.Target, c.Result, c.TargetUnion = pb.Compare_VERSION, pb.Compare_LESS, &pb.Compare_Version{Version: -1}
+	if holds {
+		c.Result = pb.Compare_GREATER
+	}
 }
 
 // A course has the revision after each command that has changed it, oldest first.

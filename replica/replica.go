@@ -113,8 +113,9 @@ type Replica[R any] struct {
 	ownTurn atomic.Uint64
 	hashed  hashedFiles
 	// vouched says that an operator's word confirms the next snapshot.
-	vouched  atomic.Bool
-	anyOlder atomic.Bool
+	vouched atomic.Bool
+	// oldest is the lowest [Config.CommandVersion] that a replica may have.
+	oldest atomic.Uint64
 	// catchingUp counts the start and the restore, while they are under way.
 	catchingUp atomic.Int32
 	// beforeRestore is the status while a restore holds the lock, which may be for hours.

@@ -5,7 +5,10 @@ import "maps"
 // AllUpgraded reports whether the other replicas understand this one's commands: none whose last report, on one of
 // the last 64 checks, had a lower [Config.CommandVersion]. One that has been away for longer is not known.
 // A state that an older version has saved counts as such a report, since it does not say who had reported before.
-func (r *Replica[R]) AllUpgraded() bool { return !r.anyOlder.Load() }
+func (r *Replica[R]) AllUpgraded() bool { return r.AllKnow(r.config.CommandVersion) }
+
+// AllKnow is [Replica.AllUpgraded] for the commands that came with some version, which need not wait for a later one.
+func (r *Replica[R]) AllKnow(version uint64) bool { return r.oldest.Load() >= version }
 
 // versions is what a replica knows of those that know fewer commands. It goes with a saved state.
 type versions struct {
@@ -13,6 +16,8 @@ type versions struct {
 	Commands uint64 `json:",omitempty"`
 	// Older has the position of the last report of each replica with a lower one.
 	Older map[string]uint64 `json:",omitempty"`
+	// Know has the versions of those. One that is missing counts as 0.
+	Know map[string]uint64 `json:",omitempty"`
 }
 
 // unread stands in Older for the replicas whose reports this one has not read. No replica has that name.
@@ -22,15 +27,27 @@ const unread = ""
 
 func (r *Replica[R]) noteVersion(other report) {
 	if delete(r.Older, other.Name); other.Commands < r.Commands && other.Name != r.config.Name {
-		r.Older[other.Name] = other.Position
+		r.Older[other.Name], r.Know[other.Name] = other.Position, other.Commands
 	}
 	r.Checks.forgetClosed(r.Older)
-	r.anyOlder.Store(len(r.Older) > 0)
+	r.noteOldest()
+}
+
+func (r *Replica[R]) noteOldest() {
+	maps.DeleteFunc(r.Know, func(name string, version uint64) bool {
+		_, older := r.Older[name]
+		return !older || version == 0
+	})
+	oldest := r.Commands
+	for name := range r.Older {
+		oldest = min(oldest, r.Know[name])
+	}
+	r.oldest.Store(oldest)
 }
 
 // resetVersions is for a state that has been replaced. What came with it may be nothing.
 func (r *Replica[R]) resetVersions(came versions) {
-	r.versions = versions{r.config.CommandVersion, map[string]uint64{}}
+	r.versions = versions{r.config.CommandVersion, map[string]uint64{}, map[string]uint64{}}
 	if r.Commands > 0 && r.Position > 0 {
 		r.Older[unread] = r.Position
 	}
@@ -39,15 +56,21 @@ func (r *Replica[R]) resetVersions(came versions) {
 
 // learnVersions takes what was known at a position, in place of the reports that were not read.
 func (r *Replica[R]) learnVersions(known versions, position uint64) {
-	if until, missed := r.Older[unread]; missed && position >= until && known.Commands >= r.Commands {
+	switch until, missed := r.Older[unread]; {
+	case !missed || position < until:
+	case known.Commands >= r.Commands:
 		delete(r.Older, unread)
 		for name, reported := range known.Older {
-			if name != r.config.Name {
-				r.Older[name] = max(r.Older[name], reported)
+			if last, heard := r.Older[name]; name != r.config.Name && (!heard || reported > last) {
+				r.Older[name], r.Know[name] = reported, known.Know[name]
 			}
 		}
+	case len(known.Older) == 0:
+		r.Know[unread] = known.Commands
 	}
-	r.anyOlder.Store(len(r.Older) > 0)
+	r.noteOldest()
 }
 
-func (v versions) clone() versions { return versions{v.Commands, maps.Clone(v.Older)} }
+func (v versions) clone() versions {
+	return versions{v.Commands, maps.Clone(v.Older), maps.Clone(v.Know)}
+}

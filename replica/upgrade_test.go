@@ -83,3 +83,35 @@ func TestADurableReplicaRemembersOlderOnes(t *testing.T) {
 	db.config.CommandVersion = 2
 	require.False(t, db.startDisk("d", d).AllUpgraded(), "its last life did not note the replicas of its own version")
 }
+
+func TestAnEarlierVersionsCommandsDoNotWaitForALaterOne(t *testing.T) {
+	t.Parallel()
+	cluster := switchyardtest.Start(t).Client()
+	for name, c := range map[string]struct {
+		writer, oldest uint64
+		report         string
+	}{
+		"the writer is older":                   {1, 1, `{"Name": "away", "Commands": 1}`},
+		"the writer is older, and knows of one": {1, 0, `{"Name": "away"}`},
+		"the writer knows of one":               {2, 1, `{"Name": "away", "Commands": 1}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			db := newDatabase(t, cluster, replica.Config{Snapshots: blob.Directory(t.TempDir()), SingleReplica: true, CommandVersion: c.writer})
+			m := db.startAs("a", new(tally))
+			db.reportAs(c.report)
+			m.add(1)
+			m.snapshot()
+			db.await("the snapshot is announced", db.announcedSnapshot)
+			m.Close()
+
+			db.config.CommandVersion = 2
+			m = db.startAs("a", new(tally))
+			require.Equal(t, 1, m.Status().Restores)
+			require.True(t, m.AllKnow(c.oldest))
+			require.False(t, m.AllKnow(c.oldest+1))
+			db.reportAs(`{"Name": "oldest"}`)
+			m.add(1)
+			require.False(t, m.AllKnow(1))
+		})
+	}
+}

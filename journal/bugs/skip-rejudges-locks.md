@@ -1,6 +1,6 @@
 # A skip or a loss of other keys undoes compare-and-swaps and unlocks
 
-Found by testers of the fixes and of the clients, a loss. **Partly fixed.** It stays for what a replica of 0.1.0 has proposed, and for three rare kinds of transaction.
+Found by testers of the fixes and of the clients, a loss. **Partly fixed.** It stays for what an older build has proposed or skipped.
 
 - **How it showed.** After `db skip --force` of an unrelated delete, acknowledged unlocks were undone. After two skips a lock that was held was gone, and a second client got it.
   After an accepted loss of one put, with the replicas restarted, all 90 acknowledged compare-and-swaps behind it were gone, on other keys. That is how Kubernetes updates an object.
@@ -12,9 +12,12 @@ Found by testers of the fixes and of the clients, a loss. **Partly fixed.** It s
 - **Attack.** A tester skipped that correction in turn, which brought such a transaction back and turned one or two acknowledged ones. The machine now hears where a correction was withdrawn.
 - **Attack.** The fix first gave the take and the snapshot new layouts under their old numbers. An upgrade from a build between the releases then dropped its takes, and with them every later compare-and-swap.
   They now have new numbers, and the old are read as before: `TestATakeOfAnEarlierVersionIsReplayedAsItWasApplied` and `TestASnapshotOfFormat3IsRestored`.
+- **Attack.** Three kinds of stamped transaction still got another verdict, because of what happened between the stamp and the entry. A compaction passed a revision that it read: it failed, and the replay applied it.
+  Over 254 keys of a range failed its comparison, and all of them were deleted. Or it named a revision that did not exist yet. Those two succeeded, and the replay undid them.
+- **Second fix.** Those three kinds, and no others, go as a new command, an [attempt](../../configdb/attempt.go). It is void if a replay could not tell its outcome, which only positions and the keys that it compares decide, and its proposer then makes another.
+  If a skip takes the very write that made an attempt void, that attempt runs and the later ones do not. A compaction to a future revision is refused before it is proposed, so a replay knows how far history had been compacted.
 - **What is open.** A correction that 0.1.0 makes is replayed as 0.1.0 would, without stamps. A command of 0.1.0, or of any build before this fix, has no stamp, and the log does not say what its verdict was. For entries that are lost nothing can, so no fix is possible.
-  Three kinds of stamped transaction still get another verdict, because of what happened between the stamp and the entry. A compaction passed a revision that it reads: it failed, and the replay applies it.
-  Over 254 keys of a range failed its comparison, and all of them were deleted. Or it names a revision that did not exist yet, and an entry in between is left out. Those two succeeded, and the replay undoes them.
-  No fix was tried for these: they were shown too late to change how logs are replayed. A stamp is made before its entry has a position, so it cannot know. To make such a transaction void when it first lands would take a new command.
-- **Tests.** All of `configdb/stamp_test.go` and `lock_skip_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. `TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed` is marked, and so are `TestASkipThatTheLastReleaseMakesUndoesNoComparisonOfOtherKeys` and the three `TestASkip…` of `configdb/in_flight_test.go`.
+  The three kinds are covered only once every replica knows attempts. And a transaction still depends on its own entries: those of the keys that it compares, and a compaction that passed its read. If one of those is left out, it is judged without.
+- **Tests.** All of `configdb/stamp_test.go`, `attempt_test.go` and `lock_skip_test.go`, the three `TestASkip…` of `in_flight_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. `TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed` is marked, and so is `TestASkipThatTheLastReleaseMakesUndoesNoComparisonOfOtherKeys`.
 - **Cost.** Such a transaction has about 21 bytes more, and its proposer makes its comparisons once more. If it names a revision that the replica has not reached, it takes a tail check. The takes of the last 262,144 entries are kept, in at most 4 MiB, in snapshots too.
+  An attempt has 8 bytes more again, counts as a take, and may need several round trips if others write its keys: at most one for each revision up to the one that it names. A compaction has a stamp too.

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"iter"
 	"slices"
 
@@ -59,8 +60,9 @@ func (s *Store) Predates(revision int64, target pb.Compare_CompareTarget, key, e
 // A Verdict is how a comparison came out at some place.
 type Verdict struct {
 	Holds bool
-	// Failing has the hashes of a range's keys that failed it, unless they are over MaxFailing. It holds once those are gone.
+	// Failing has the hashes of a range's keys that failed it. It holds once those are gone, unless there may be More.
 	Failing []uint64
+	More    bool
 }
 
 // MaxFailing bounds [Verdict.Failing].
@@ -74,23 +76,23 @@ func (s *Store) Verdicts(compares []*pb.Compare) (at Place, verdicts []Verdict) 
 		versions := s.scan(spanOf(c.Key, c.RangeEnd), s.revision)
 		verdict := Verdict{Holds: !fails(c, versions)}
 		if !verdict.Holds && len(c.RangeEnd) > 0 {
-			verdict.Failing = failing(c, versions)
+			verdict.Failing, verdict.More = failing(c, versions)
 		}
 		verdicts = append(verdicts, verdict)
 	}
 	return Place{s.position, s.revision}, verdicts
 }
 
-func failing(c *pb.Compare, versions iter.Seq[*version]) (hashes []uint64) {
+func failing(c *pb.Compare, versions iter.Seq[*version]) (hashes []uint64, more bool) {
 	for v := range versions {
 		if v.satisfies(c) {
 			continue
 		} else if len(hashes) == MaxFailing {
-			return nil
+			return hashes, true
 		}
 		hashes = append(hashes, xxhash.Sum64String(v.record.key))
 	}
-	return hashes
+	return hashes, false
 }
 
 // WouldHold judges a comparison of revisions as if none had shifted. At the place of a verdict the revision was
@@ -118,10 +120,42 @@ func (s *Store) WouldHold(c *pb.Compare, was Verdict, first, now int64) bool {
 	return !empty || new(version).satisfies(c)
 }
 
+// Foreseen reports whether [Store.WouldHold] is right about a comparison even if the revisions behind the verdict's place have
+// shifted too, and whatever keys the verdict leaves out. Near says that it names a revision which one of those may be.
+func (s *Store) Foreseen(c *pb.Compare, was Verdict, first, now int64, near bool) bool {
+	if !near && !was.More {
+		return true
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	doubt := false
+	for v := range s.scan(spanOf(c.Key, c.RangeEnd), s.revision) {
+		revision := v.modified
+		if c.Target == pb.Compare_CREATE {
+			revision = v.created
+		}
+		var fails bool
+		switch {
+		case revision > now && near:
+			doubt = true
+		case revision > now:
+			fails = !(&version{created: first + 1, modified: first + 1}).satisfies(c)
+		case len(was.Failing) > 0:
+			fails, doubt = slices.Contains(was.Failing, xxhash.Sum64String(v.record.key)), doubt || was.More
+		default:
+			fails = !was.Holds
+		}
+		if fails {
+			return true
+		}
+	}
+	return !doubt
+}
+
 // takeHorizon is for how many positions the store remembers a take. That is some seconds of the busiest log, and at most 4 MiB.
 const takeHorizon = 1 << 18
 
-// A take is the creation of a lock's key.
+// A take is the creation of a lock's key, or an attempt that has run.
 type take struct {
 	keyHash uint64
 	// after is the position behind its entry.
@@ -144,19 +178,47 @@ func (r *Run) Take(req *pb.TxnRequest, key []byte, since uint64, wasThere, answe
 		resp, err = w.txn(req)
 		return resp, false, err
 	}
-	if wasThere || since+takeHorizon < w.applying {
+	hash := xxhash.Sum64(key)
+	if wasThere || w.mayBeTaken(hash, since) {
 		return nil, true, nil
 	}
-	hash := xxhash.Sum64(key)
-	for i := len(w.takes) - 1; i >= 0 && w.takes[i].after > since; i-- {
-		if w.takes[i].keyHash == hash {
-			return nil, true, nil
-		}
-	}
-	for len(w.takes) > 0 && w.takes[0].after+takeHorizon < w.applying {
-		w.takes = w.takes[1:]
-	}
-	w.takes = append(w.takes, take{hash, w.applying})
+	w.noteTake(hash)
 	resp, err = w.txn(req)
 	return resp, false, err
+}
+
+// Attempt runs a transaction, and notes it if it has an effect. First is the position behind its first attempt.
+func (r *Run) Attempt(req *pb.TxnRequest, first uint64, answer bool) (*pb.TxnResponse, error) {
+	w := r.next(answer)
+	resp, err := w.txn(req)
+	if err == nil || errors.Is(err, ErrAnswerTooLarge) {
+		w.noteTake(hashOf(int64(first)))
+	}
+	return resp, err
+}
+
+// MayHaveRun reports whether [Run.Attempt] has noted a transaction, or may have forgotten it.
+func (s *Store) MayHaveRun(first uint64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.mayBeTaken(hashOf(int64(first)), first-1)
+}
+
+func (s *Store) mayBeTaken(hash, since uint64) bool {
+	if since+takeHorizon < s.applying {
+		return true
+	}
+	for i := len(s.takes) - 1; i >= 0 && s.takes[i].after > since; i-- {
+		if s.takes[i].keyHash == hash {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Store) noteTake(hash uint64) {
+	for len(s.takes) > 0 && s.takes[0].after+takeHorizon < s.applying {
+		s.takes = s.takes[1:]
+	}
+	s.takes = append(s.takes, take{hash, s.applying})
 }

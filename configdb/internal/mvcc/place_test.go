@@ -79,6 +79,18 @@ func TestAComparisonIsJudgedAsIfNoRevisionHadShifted(t *testing.T) {
 		change(false)
 		_, landed := first.Verdicts([]*pb.Compare{c})
 		require.Equal(t, landed[0].Holds, replay.WouldHold(c, stamped[0], at.Revision, now))
+
+		// Now the revisions shift behind the verdict too, and that may leave failing keys out.
+		change(true)
+		was, near := stamped[0], max(c.GetCreateRevision(), c.GetModRevision()) > at.Revision
+		if len(was.Failing) > 1 && rapid.Bool().Draw(t, "more") {
+			was.Failing, was.More = was.Failing[:1], true
+		}
+		foreseen := first.Foreseen(c, was, at.Revision, at.Revision, near)
+		require.Equal(t, foreseen, replay.Foreseen(c, was, at.Revision, now, near))
+		if _, landed = first.Verdicts([]*pb.Compare{c}); foreseen {
+			require.Equal(t, landed[0].Holds, replay.WouldHold(c, was, at.Revision, now))
+		}
 	})
 }
 
