@@ -378,6 +378,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [`--retain-bytes` rolls a quiet log for its own checkpoint, and trims all but its last seconds](bugs/checkpoints-eat-retention.md) | Found by a tester, a loss | Fixed |
 | [`--retain-bytes` bounds nothing while a log rolls before each checkpoint is whole](bugs/retention-rolls-before-checkpoint.md) | Found by a tester, a full disk | Fixed |
 | [With an own etcd, a new disk does not know which cluster was restored](bugs/own-etcd-forgets-ancestors.md) | Found by a tester, leading to a loss | Fixed |
+| [With an own etcd, a node on a new disk serves from a store that a restore has yet to fill](bugs/new-disk-reads-unfilled-store.md) | Found in a review, a wrong answer | Fixed |
 | [A restore forgets a segment's mirror](bugs/restore-drops-mirror.md) | Found by a tester, a loss | Fixed |
 | [Nodes that lost their disks and founded a new cluster pass for intact in a restore](bugs/emptied-nodes-pass-for-intact.md) | Found by a tester, a loss | Fixed |
 | [A backup from the middle of a restore passes for a rehearsal's](bugs/backup-during-restore.md) | Found by a tester and the simulator, a false refusal | **Open** |

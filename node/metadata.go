@@ -25,7 +25,7 @@ func endpointOf(peer string) string { return shift(peer, metadataClientPort-meta
 func (r *incarnation) dialMetadata() (err error) {
 	self := r.dataDir.get()
 	endpoints := slices.Concat(self.Metadata, members.Endpoints(self.Members.Memberships, endpointOf))
-	r.kv.shut = self.Backup != ""
+	r.kv.shut = self.Backup != "" || len(self.Metadata) > 0
 	var identity *etcd.Identity
 	if len(self.Metadata) == 0 {
 		identity = etcd.IdentityOf(self.Cluster, r.identity != nil, self.Members.Memberships)

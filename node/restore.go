@@ -258,7 +258,7 @@ func (r *incarnation) checkOldCluster() error {
 func (r *incarnation) finishRestore() error {
 	id := r.dataDir.get().Backup
 	if id == "" {
-		return nil
+		return r.awaitOthersRestore()
 	}
 	backup, err := r.dataDir.stagedBackup()
 	if err != nil {
@@ -279,6 +279,25 @@ func (r *incarnation) finishRestore() error {
 		return err
 	}
 	return os.RemoveAll(r.dataDir.path(backupFile))
+}
+
+// awaitOthersRestore keeps a node that was not restored, such as one with a new disk, from an operator's own
+// store while other nodes fill that. With the embedded store it learns of their backup with the charter.
+func (r *incarnation) awaitOthersRestore() error {
+	if len(r.dataDir.get().Metadata) == 0 {
+		return nil
+	}
+	return r.loop.Do(r.ctx, func(t *loop.Task) error {
+		complained := t.Now()
+		err := metastore.AwaitFilled(t, r.kv.KV, func() {
+			if t.Since(complained) > complainEvery {
+				complained = t.Now()
+				r.config.Logger.Warn("waiting for a restored node to fill the metadata store: start one")
+			}
+		})
+		r.kv.shut = err != nil
+		return err
+	})
 }
 
 // shareAncestors tells the other nodes of an operator's own store which clusters this one was restored

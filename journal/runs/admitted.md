@@ -79,6 +79,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | A lead | `Last(n)` with a `To` before the last gap | [A bug](../bugs/last-meets-earlier-gap.md) |
 | A lead | A replica is paused just before its snapshot is renamed | [A bug](../bugs/overtaken-snapshot-lacks-files.md) |
 | A lead | An import whose revision is beyond the microseconds is lost | [An open bug](../bugs/revisions-reused.md) |
+| A lead | With an own etcd, a node that was not restored reads the store before it has been filled | [A bug](../bugs/new-disk-reads-unfilled-store.md) |
 
 ## The old seeds
 
@@ -100,7 +101,7 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 
 - **Checkpoints, which `--retain-bytes` does not count.** A quiet log that a policy rolls often grows by one for each roll: by 14 MB in 25 s, with 24,000 keys and `--archive-after 1s`.
   By reading, handovers that come faster than a checkpoint is written keep every segment until they stop.
-- **Restores, only read.** With an own etcd, a node that was not restored may read the store before it has been filled. If every machine is lost, and the backup is older than the last restore, the lost cluster's database snapshots are refused.
+- **Restores, only read.** If every machine is lost, and the backup is older than the last restore, the lost cluster's database snapshots are refused.
   Of a segment that is whole in two archives, a backup from before its move may keep the old one.
   Unrelated clusters are not told apart once a node's ancestors are unknown, as after a restore by 0.1.0.
 - **Restores, seen once each, with no loss.** With an own etcd, a node that had missed a restore made another exit as unrelated, until that was started after the rest.

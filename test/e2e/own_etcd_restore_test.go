@@ -1,11 +1,16 @@
 package e2e
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -121,4 +126,41 @@ func TestEmptyDisksThatHaveJoinedAnOlderEtcdStillCountAsLostInARestore(t *testin
 	c.restoreOnOwnEtcd(t, store, backup)
 	c.restart(t, c.Nodes()...)
 	awaitProblem(t, dial(t, c.Endpoints()), "n1 or n2 may have held a later part of it")
+}
+
+// n3 has lost its disk, and is started without a restore. n1 was killed when it had only begun to fill the store.
+func TestANodeThatWasNotRestoredWaitsUntilAnOwnEtcdHasBeenFilled(t *testing.T) {
+	t.Parallel()
+	store := etcdtest.Start(t, etcd.Metadata)
+	c := start(t, localcluster.Config{Nodes: 3, Metadata: store.Endpoints()})
+	c.createLog(t, "orders", nil, "order 0")
+	c.awaitAllHealthy(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.command(t).ok("metadata", "backup", backup)
+	c.restoreOnOwnEtcd(t, store, backup)
+	id := regexp.MustCompile(`"backup": ?"(\w+)"`).FindSubmatch(must(os.ReadFile(filepath.Join(c.Node("n1").Dir, "node.json")))(t))[1]
+	own := must(etcd.NewClient(etcd.Metadata, nil, store.Endpoints(), nil))(t)
+	defer own.Close()
+	await(t, "the filling has begun", func() bool {
+		_, err := own.Write(bounded(t), &pb.TxnRequest{Success: []*pb.RequestOp{etcd.Put("switchyard/restore", fmt.Appendf(nil, `2{"backup":%q}`, id))}})
+		return err == nil
+	})
+
+	n3 := c.Node("n3")
+	require.NoError(t, n3.Wipe())
+	require.NoError(t, n3.Start())
+	logs := api.NewLogClient(dialBare(t, n3))
+	await(t, "n3 says that it waits", func() bool {
+		soon, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := logs.Tail(soon, &api.TailRequest{Log: "orders"})
+		require.NotEqual(t, api.Error_NO_SUCH_LOG, api.AsError(err).GetCode())
+		return bytes.Contains(must(os.ReadFile(n3.Log))(t), []byte("waiting for a restored node"))
+	})
+
+	c.restart(t, c.Nodes()[:2]...)
+	require.NoError(t, n3.WaitReady(bounded(t)))
+	log := dial(t, c.Endpoints()).Log("orders")
+	requireAppend(t, log, "order 1", 1)
+	require.Equal(t, []string{"order 0", "order 1"}, readAll(t, log))
 }

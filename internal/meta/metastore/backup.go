@@ -16,7 +16,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// restoreKey says which backup a store is being filled from, and whether that is done.
+// restoreKey says which backup a store is being filled from, and whether that is done. An operator's own store that began empty has it too, with no backup.
 const restoreKey = "restore"
 
 // A Backup is all that a mirror holds. To a restore it is one source of evidence, beside the copies themselves.
@@ -168,6 +168,32 @@ func Restore(t *loop.Task, kv KV, id string, b *Backup) error {
 			_, _ = kv.Commit(t, Txn{If: []Pair{{Key: restoreKey}}, Then: []Pair{{Key: restoreKey, Value: encode(filling{Backup: id})}}})
 		default:
 			_ = fill(t, kv, found[at], append(b.pairs(t.NewID()), Pair{Key: restoreKey, Value: encode(filling{id, true})}))
+		}
+	}
+}
+
+// AwaitFilled is for a node that was not restored, and whose store is an operator's own. It returns once no restore
+// is filling the store, and none can begin. It calls waiting each time that it finds one under way.
+func AwaitFilled(t *loop.Task, kv KV, waiting func()) error {
+	for backoff := (loop.Backoff{Min: 5 * time.Millisecond, Max: 250 * time.Millisecond}); ; backoff.Wait(t) {
+		// A restore writes its key before any node, so they are read in the other order.
+		nodes, _, err := kv.Range(t, nodePrefix, 0)
+		if err != nil {
+			continue
+		}
+		found, _, err := kv.Range(t, restoreKey, 0)
+		var state filling
+		switch {
+		case err != nil:
+		case len(found) > 0:
+			if err := decode(found[0], &state); err != nil || state.Done {
+				return err
+			}
+			waiting()
+		case len(nodes) > 0:
+			return nil
+		default: // Either this wins, or a restore does. The next round finds out.
+			_, _ = kv.Commit(t, Txn{If: []Pair{{Key: restoreKey}}, Then: []Pair{{Key: restoreKey, Value: encode(filling{Done: true})}}})
 		}
 	}
 }
