@@ -160,7 +160,8 @@ func (f *dataDir) served() []string {
 
 // unrelatedTo reports whether the data directory and the backup are known to have no ancestor in common.
 func (f *dataDir) unrelatedTo(b *metastore.Backup) bool {
-	return metastore.Unrelated(f.served(), slices.Concat(b.Ancestors, []string{b.Cluster}))
+	served, backedUp := f.served(), slices.Concat(b.Ancestors, []string{b.Cluster})
+	return !slices.Contains(served, "") && !slices.Contains(backedUp, "") && metastore.Unrelated(served, backedUp)
 }
 
 // isOf reports whether the data directory is of the backup's cluster, or of one that that was restored from.

@@ -12,12 +12,14 @@ const ancestorsKey = "ancestors"
 
 // ErrUnrelated means that a restore has been given the data directories of two clusters. Logs of one name would replace each other.
 var ErrUnrelated = errors.New("they were restored from unrelated clusters, as when nodes that had lost their disks have founded a new one: " +
-	"stop every node, move away the data directories of the cluster that you do not want, and restore again")
+	"stop every node, move away the data directories of the cluster that you do not want, and restore again " +
+	"(if one only missed a restore by version 0.1.0 or from an archive, give them all a backup of the other instead)")
 
-// Unrelated reports whether two lists of ancestors are known, and have none in common.
+// Unrelated reports whether two lists of ancestors each name some, and name none in common.
+// One that is not known may be in the other list, but may as well not be, so it relates nothing.
 func Unrelated(a, b []string) bool {
-	known := func(ids []string) bool { return len(ids) > 0 && !slices.Contains(ids, "") }
-	return known(a) && known(b) && !slices.ContainsFunc(a, func(id string) bool { return slices.Contains(b, id) })
+	named := func(id string) bool { return id != "" }
+	return slices.ContainsFunc(a, named) && slices.ContainsFunc(b, named) && !slices.ContainsFunc(a, func(id string) bool { return named(id) && slices.Contains(b, id) })
 }
 
 // ShareAncestors adds some ancestors to those in a store, unless they are unrelated. It returns them all, and the ID of the backup that the store began as, if any.

@@ -25,6 +25,24 @@ func (p *pausingKV) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision,
 	return p.KV.Commit(t, txn)
 }
 
+// Each node of a restore brings the ancestors that its directory knows.
+func TestANodeThatIsRefusedAsUnrelatedJoinsOnceAnotherHasShownTheRelation(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		kv := &metastoretest.Client{Store: new(metastoretest.Store)}
+		require.NoError(t, metastore.Restore(task, kv, "none", metastore.NoBackup()))
+		share := func(ancestors ...string) error {
+			_, _, err := metastore.ShareAncestors(task, kv, ancestors)
+			return err
+		}
+		require.NoError(t, share("", "first"))
+		require.NoError(t, share(), "a new disk")
+		require.ErrorIs(t, share("second"), metastore.ErrUnrelated)
+		require.ErrorIs(t, share("", "second"), metastore.ErrUnrelated)
+		require.NoError(t, share("first", "second"))
+		require.NoError(t, share("second"))
+	})
+}
+
 // Each has found the store empty, and is paused before it writes.
 func TestAnEmptyStoreGoesEitherToARestoreOrToANewCluster(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
