@@ -387,6 +387,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A restore from an archive that is not yet mounted ends with no logs](bugs/restore-from-unmounted-archive.md) | Found by a tester, a wrong answer | Fixed |
 | [After a restore from an archive alone, the next takes the log's own segments for a rehearsal's](bugs/restore-disowns-own-archive.md) | Found in a review, a loss | Fixed |
 | [A restore prefers a rehearsal's archived copy of a segment to the live one](bugs/restore-prefers-rehearsals-copy.md) | Found by a tester, a loss | Fixed |
+| [A restore keeps the damaged one of two archived copies, and deletes the intact one](bugs/restore-keeps-damaged-archive.md) | Found in a review, a loss | Fixed |
 | [A second `accept-loss` gave up the entries that the first had kept of a remnant](bugs/kept-remnant-lost-again.md) | Found in a review, a loss | Fixed |
 | [A restore takes a segment's start from a copy that does not count](bugs/unfinished-copy-describes-segment.md) | Found in a review, a loss | Fixed |
 | [A node that answers a restore cancels the copying of an accepted loss](bugs/rebuild-cancels-salvage.md) | Found in a review, a hang | Fixed |

@@ -12,6 +12,7 @@
 //	lineage.go                which archived segments are a rehearsal's, or may be
 //	fork.go                   whether a log has two histories, of which only an operator can choose
 //	assemble.go               the best placement for a segment, from the copies that were found
+//	rivals.go                 which of a segment's copies in two archives is kept
 //	walk.go                   the chain
 //	relink.go                 the links that an accepted loss has changed since they were written
 //	salvage.go                which copies of a segment count, if some have fillers
@@ -69,6 +70,8 @@ type Rebuilder struct {
 	// What the nodes and the places have said is kept between rounds, since a recovering log's copies do not change.
 	nodes  map[string]*source[*inventory]
 	places map[chain.Destination]*source[[]stored]
+	// readBack has the answers of [walk.readsBack].
+	readBack map[site]bool
 	// lastAnswer is when a node or a place last answered for the first time.
 	lastAnswer time.Time
 	// weighed has, by each log's ID, the view from which this node last stored a chain, or found none to store.
@@ -110,6 +113,7 @@ func Start(recorder *Recorder, copies *disk.Store, witness Witness) *Rebuilder {
 	r := &Rebuilder{
 		Recorder: recorder, copies: copies, witness: witness,
 		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[[]stored]{}, weighed: map[uint64]uint64{},
+		readBack: map[site]bool{},
 	}
 	accountMethod.Serve(r.Endpoint, r.serveAccount)
 	copiesMethod.Serve(r.Endpoint, r.serveCopies)

@@ -28,6 +28,8 @@ type walk struct {
 	segments []*chain.Segment
 	// showing has the answers of [walk.shows].
 	showing map[string]bool
+	// unsound has the IDs of the segments with several archived copies, of which none reads back.
+	unsound []uint64
 }
 
 // walkLog walks one log's chain.
@@ -363,6 +365,9 @@ func (w *walk) locate(s *chain.Segment, length loglet.Offset) assembly {
 	if !ok {
 		return assembly{stored: new(stored)}
 	}
+	if a.stored != nil {
+		a.stored = w.soundest(s.ID, found, a.stored, length)
+	}
 	was := s.Placement
 	if a.tail(1) >= length || length == endless || s.Unplaced() || !w.awaited(s.Placement) || a.resembles(s.Placement) {
 		s.Placement, s.Whole = w.e.place(a, length, w.head.Layout.Replicas, w.NewID, s.Placement, original)
@@ -570,7 +575,7 @@ func (w *walk) leftovers() (all []loglet.Placement) {
 			all = append(all, rest)
 		}
 		for _, p := range found.stored {
-			if s == nil || s.Placement.ID != p.ID {
+			if s == nil || s.Placement.ID != p.ID && !slices.Contains(w.unsound, s.ID) {
 				all = append(all, p.Placement)
 			}
 		}
