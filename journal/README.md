@@ -398,6 +398,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [One flipped bit in one manifest makes a restore trim a log](bugs/flipped-manifest.md) | Found by a tester, a loss | Fixed |
 | [A policy that is set while a restored log is read-only goes back, and retention trims](bugs/policy-reverts-in-restore.md) | Found by a tester, a loss | Fixed |
 | [A retry of `take-archives` takes them from a cluster that has taken them back](bugs/archives-taken-twice.md) | Found in a review, leading to a loss | Fixed |
+| [`take-archives` misses an archive that segments are yet to move to](bugs/take-archives-misses-destination.md) | Found by a tester, a hang | Fixed |
 | [A node that stops after the dry run of `accept-loss` adds to the loss](bugs/loss-grows-inside-range.md) | Found in a review and by a tester, a loss | Fixed |
 | [`accept-loss` gives up a part of an archive that can still be read](bugs/loss-gives-up-readable-holes.md) | Found by a tester and in a review, a loss | Fixed |
 | [One damaged object in an archive stops every restored log that shares it](bugs/bad-object-stops-restore.md) | Found by a tester, an outage | Fixed |

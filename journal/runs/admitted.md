@@ -84,6 +84,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | A lead | With an own etcd, a node that had missed a restore made another exit as unrelated, until that was started after the rest | Not a bug: the order matters only if the two name no common ancestor, and a third node names one of each. Until that has spoken they are just like [two clusters](../bugs/emptied-nodes-pass-for-intact.md). The refusal adds nothing to the ancestors, and the next start succeeds: `TestANodeThatIsRefusedAsUnrelatedJoinsOnceAnotherHasShownTheRelation`. Why that node knew so few was not traced |
 | A lead | Of a segment that is whole in two archives, a backup from before its move keeps the old one | [A bug](../bugs/restore-keeps-damaged-archive.md) if that one is damaged. Otherwise the chain names an intact copy, and the move goes on if a manifest or a later segment tells of it |
 | A lead | One empty archive among two `--archive` holds up the logs of the other | Not a bug: a directory [looks empty until it is mounted](../bugs/restore-from-unmounted-archive.md), and may have later segments of those very logs. `status` says to mount it or leave it out. `TestARestoreFromTwoArchivesAloneWaitsForBoth` |
+| A lead | `take-archives` missed an archive that the log was not using at that moment | [A bug](../bugs/take-archives-misses-destination.md) if segments had already been sent there, and otherwise as in 2.3. Which of the two was seen is not known |
 
 ## The old seeds
 
@@ -108,7 +109,6 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Restores, only read.** If every machine is lost, and the backup is older than the last restore, the lost cluster's database snapshots are refused.
 - **Restores, seen once each, with no loss.** With certificates, a restore whose initial members include a retired node never begins.
 - **Only read.** A snapshot of files may fail if it is written again at the position of one of the newest two. A restore may stop as in [this bug](../bugs/namesake-stops-restore.md) if every disk that recorded a deletion was replaced while one node was down.
-- **Seen once.** After a restore, `take-archives` missed an archive that the log was not using at that moment. Giving it again helps.
 - **Seen in [the last checks](promises-at-the-end.md).** Twice, `status` was healthy a second after a blackout, before any client of one log had been answered. Two seeds of 20,000 fail checks that seem to be wrong.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
@@ -194,5 +195,26 @@ func TestAMoveThatIsCalledOffWhileItCopiesLeavesTheSegmentWhereItWas(t *testing.
 			r.Sleep(100 * time.Millisecond)
 		}
 		require.Nil(t, r.sealed()[0].Moving)
+	})
+}
+
+// After a restore the old cluster owns the archive that a log's segments have been sent to, and no move has begun.
+func TestAnArchiveThatSegmentsAreYetToMoveToIsTakenOverToo(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
+		r.create(chain.Layout{}, "n1", "n2", "n3")
+		r.grow(1, 1, "n1", "n2", "n3")
+		to := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}
+		require.NoError(t, archive.New(r.Loop, "old").Claim(r.Task, chain.Archived{Log: r.chain().ID}.At(0, to.Location), ""))
+		require.NoError(t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) {
+			return c.SetMigration(chain.MigrationTarget{Destination: to, Below: c.Open().Number}), nil
+		}))
+		require.Nil(t, r.sealed()[0].Moving)
+
+		claims, err := r.home().Repairer.ClaimArchives(r.Task, "")
+		require.NoError(t, err)
+		require.Equal(t, []repair.Claim{{Log: "log", Location: to.Location, Owner: "old"}}, claims)
+		_, err = r.home().Repairer.ClaimArchives(r.Task, "old")
+		require.NoError(t, err)
+		r.await("the segment is archived", func() bool { return to.Holds(r.sealed()[0].Placement) })
 	})
 }

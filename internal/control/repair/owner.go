@@ -99,7 +99,8 @@ func (k *Repairer) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 	for _, c := range store.Chains() {
 		add(c.Policy.Archive, c.ID)
 	}
-	for _, s := range k.Segments(t) {
+	for c, s := range k.Segments(t) {
+		add(k.migrationTarget(c, s), c.ID) // A log that is recovering begins no move.
 		for _, p := range s.Placements() {
 			add(chain.DestinationOf(p), chain.ArchivedOf(p).Log)
 		}
