@@ -245,6 +245,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A client recipe's lock comes back after its unlock, and nobody holds it](bugs/recipe-lock-nobody-holds.md) | Found by a tester of the clients, a hang | **Partly fixed** |
 | [A policy that limits cursors trims a database's log past its newest snapshot](bugs/trim-passes-snapshot.md) | DB8, a loss | Fixed |
 | [A rehearsal's snapshot stops the live database, or silently replaces it](bugs/rehearsal-snapshots.md) | DB2, a loss, a wrong answer and a crash | Fixed |
+| [A database passes over its snapshots if a restore's backup is older than the restore before](bugs/lost-clusters-snapshots.md) | Found in a review, a loss | **Open** |
 | [Healthy replicas take acknowledged writes back, long after a loss that they had passed](bugs/writes-beyond-gap-taken-back.md) | DB4, a loss | Fixed |
 | [Replicas exit when a restore voids their access token, with writes that only they held](bugs/replica-exits-without-token.md) | DB3, a loss | Fixed |
 | [Replicas that stopped an entry apart keep none of what the log has lost](bugs/replicas-one-entry-apart.md) | DB9, a loss | Fixed |

@@ -86,6 +86,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | A lead | One empty archive among two `--archive` holds up the logs of the other | Not a bug: a directory [looks empty until it is mounted](../bugs/restore-from-unmounted-archive.md), and may have later segments of those very logs. `status` says to mount it or leave it out. `TestARestoreFromTwoArchivesAloneWaitsForBoth` |
 | A lead | `take-archives` missed an archive that the log was not using at that moment | [A bug](../bugs/take-archives-misses-destination.md) if segments had already been sent there, and otherwise as in 2.3. Which of the two was seen is not known |
 | A lead | Checkpoints, which `--retain-bytes` does not count | [An open bug](../bugs/checkpoints-pass-retention.md) |
+| A lead | If every machine is lost, and the backup is older than the last restore, the lost cluster's database snapshots are refused | [An open bug](../bugs/lost-clusters-snapshots.md) |
 
 ## The old seeds
 
@@ -105,7 +106,6 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
-- **Restores, only read.** If every machine is lost, and the backup is older than the last restore, the lost cluster's database snapshots are refused.
 - **Restores, seen once each, with no loss.** With certificates, a restore whose initial members include a retired node never begins.
 - **Only read.** A snapshot of files may fail if it is written again at the position of one of the newest two. A restore may stop as in [this bug](../bugs/namesake-stops-restore.md) if every disk that recorded a deletion was replaced while one node was down.
 - **Seen in [the last checks](promises-at-the-end.md).** Twice, `status` was healthy a second after a blackout, before any client of one log had been answered. Two seeds of 20,000 fail checks that seem to be wrong.

@@ -20,6 +20,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 	"github.com/switchyard-log/switchyard/replica"
@@ -142,4 +143,53 @@ func crossAGapAfterARehearsal(t *testing.T, rehearsal string, leftRunning bool) 
 	})
 	resp := must(open(c, 0).kv.Range(bounded(t), &pb.RangeRequest{Key: []byte("role")}))(t)
 	require.Equal(t, "nobody", string(resp.Kvs[0].Value))
+}
+
+// The snapshots are those of a cluster that neither the backup nor any machine knows of, just as a rehearsal's are.
+func TestADatabaseStartsAfterEveryMachineOfARestoredClusterIsLost(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "lost-clusters-snapshots") {
+		return
+	}
+	c, file, store := start(t, localcluster.Config{Nodes: 3}), filepath.Join(t.TempDir(), "backup"), blob.Directory(t.TempDir())
+	c.createLog(t, "config", nil)
+	open := func() (*configdb.DB, error) {
+		return configdb.Start(bounded(t), configdb.Config{Replica: replica.Config{
+			Log: dial(t, c.Endpoints()).Log("config"), Snapshots: store, Trim: true, SingleReplica: true, SnapshotBytes: 1,
+			RecoveryDelay: 2 * time.Second, ReportInterval: 200 * time.Millisecond, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		}})
+	}
+	c.command(t).ok("metadata", "backup", file)
+	c.restore(t, c.Nodes(), file)
+	await(t, "the log has gone on", func() bool { _, err := c.client.Log("config").Tail(bounded(t)); return err == nil })
+	c.command(t).ok("log", "confirm", "config")
+	kv := func(db *configdb.DB) pb.KVClient {
+		server, listener := db.NewServer(), must(tcp.Listen("127.0.0.1:0"))(t)
+		go server.Serve(listener)
+		conn := must(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+		t.Cleanup(func() {
+			conn.Close()
+			server.Stop()
+			db.Close()
+		})
+		return pb.NewKVClient(conn)
+	}
+	first := must(open())(t)
+	writes := kv(first)
+	await(t, "the database has two snapshots", func() bool {
+		must(writes.Put(bounded(t), &pb.PutRequest{Key: []byte("role"), Value: []byte("admin")}))(t)
+		return len(must(store.List(bounded(t), "snapshot-"))(t)) > 1
+	})
+	first.Close()
+
+	c.Kill()
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Wipe())
+	}
+	c.restore(t, c.Nodes(), file)
+	c.awaitProblem(t, "log confirm config")
+	c.command(t).ok("log", "confirm", "config")
+	c.command(t).acceptLoss("config")
+	resp := must(kv(must(open())(t)).Range(bounded(t), &pb.RangeRequest{Key: []byte("role")}))(t)
+	require.Len(t, resp.Kvs, 1, "the key that the snapshots have")
 }
