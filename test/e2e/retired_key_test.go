@@ -184,3 +184,31 @@ func TestARetiredMachinesKeyStaysShutWhenEveryDiskThatKnewIsLost(t *testing.T) {
 	await(t, "it takes the key of a node that serves", func() bool { return opens(n1) })
 	require.False(t, opens(c.Node("n4")), "n1 takes the retired key")
 }
+
+func TestARestoreThatNamesARetiredInitialMemberSaysSoAndBeginsWithoutIt(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{Nodes: 4})
+	c.createLog(t, "orders", nil)
+	n1, n4, left := c.Node("n1"), c.Node("n4"), c.Nodes()[:3]
+	_, complaint, code := c.command(t).run([]string{"node", "retire", "n4", "--wait", "--as-node", n1.Certs})
+	require.Zero(t, code, complaint)
+	await(t, "n1 remembers the retirement", func() bool {
+		return bytes.Contains(must(os.ReadFile(filepath.Join(n1.Dir, "node.json")))(t), []byte(`"retired"`))
+	})
+	c.Kill()
+	wrong := []*localcluster.Process{n4, n1, c.Node("n2")}
+	c.prepareRestore(t, wrong)
+	before := len(must(os.ReadFile(n1.Log))(t))
+	for _, p := range wrong {
+		require.NoError(t, p.Start())
+	}
+	await(t, "n1 says why it waits", func() bool {
+		return bytes.Contains(must(os.ReadFile(n1.Log))(t)[before:], []byte(`: node n4 has been retired`))
+	})
+
+	c.restore(t, left)
+	await(t, "the log is back", func() bool {
+		out, _, _ := c.command(t).run([]string{"tail", "orders", "--as-node", n1.Certs})
+		return out == "0\n"
+	})
+}
