@@ -6,3 +6,5 @@ Found by a tester of the fixes, a false refusal. **Open.** Nothing is lost.
 - **Cause.** Manifests keep the last 1,024 deletions. The old log then looks like one that [a store which had gone back](emptied-nodes-pass-for-intact.md) had never known. So that fix caused this. It stays, since its bug gave up intact entries.
 - **What was considered.** No code was tried. To believe a manifest whose list of deletions is full would bring that bug back in any cluster that has deleted so many logs.
 - **Tests.** `TestALogWhoseDeletionIsForgottenIsNoSecondHistory`, in `internal/recovery`, is marked as expected to fail.
+- **The same kind.** It stops likewise if every disk that recorded the deletion was replaced while that node was down. The manifests are then just those that a store which had gone back would leave.
+  `TestALogWhoseDeletionWasOnlyOnReplacedDisksIsNoSecondHistory`, in `internal/recovery`, is marked too.

@@ -89,6 +89,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | A lead | If every machine is lost, and the backup is older than the last restore, the lost cluster's database snapshots are refused | [An open bug](../bugs/lost-clusters-snapshots.md) |
 | A lead | With certificates, a restore whose initial members include a retired node never begins | Not a bug: [a retired machine's key opens nothing](../bugs/retired-key.md), and a restore takes all its initial members. The others' logs say why they wait, and a restore without it loses nothing: `TestARestoreThatNamesARetiredInitialMemberSaysSoAndBeginsWithoutIt` |
 | A lead | A snapshot of files fails if it is written again at the position of one of the newest two | Not a bug: an ordinary snapshot has the position of its own claim, which no other has. One at a gap is begun only while the store has none at that position. So the failure takes another replica's landing there meanwhile, which is what its message says. It replaces nothing, and the next round finds the other's, which has the same state |
+| A lead | A restore stops if every disk that recorded a deletion was replaced while one node was down | [An open bug](../bugs/namesake-stops-restore.md) |
 
 ## The old seeds
 
@@ -108,7 +109,6 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
-- **Only read.** A restore may stop as in [this bug](../bugs/namesake-stops-restore.md) if every disk that recorded a deletion was replaced while one node was down.
 - **Seen in [the last checks](promises-at-the-end.md).** Twice, `status` was healthy a second after a blackout, before any client of one log had been answered. Two seeds of 20,000 fail checks that seem to be wrong.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
