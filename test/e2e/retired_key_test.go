@@ -192,9 +192,11 @@ func TestARestoreThatNamesARetiredInitialMemberSaysSoAndBeginsWithoutIt(t *testi
 	n1, n4, left := c.Node("n1"), c.Node("n4"), c.Nodes()[:3]
 	_, complaint, code := c.command(t).run([]string{"node", "retire", "n4", "--wait", "--as-node", n1.Certs})
 	require.Zero(t, code, complaint)
-	await(t, "n1 remembers the retirement", func() bool {
-		return bytes.Contains(must(os.ReadFile(filepath.Join(n1.Dir, "node.json")))(t), []byte(`"retired"`))
-	})
+	for _, p := range left { // One that had not heard would found the cluster with n4.
+		await(t, p.Name+" remembers the retirement", func() bool {
+			return bytes.Contains(must(os.ReadFile(filepath.Join(p.Dir, "node.json")))(t), []byte(`"retired"`))
+		})
+	}
 	c.Kill()
 	wrong := []*localcluster.Process{n4, n1, c.Node("n2")}
 	c.prepareRestore(t, wrong)
