@@ -63,6 +63,9 @@ func (s *Store) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) (held
 	const attempts = 2
 	for _, site := range chain.Sites(p) {
 		blobs, x, err := s.openIndex(t, site)
+		if err != nil && s.hasParts(t, site) {
+			return nil, fmt.Errorf("%s has parts that may be intact, but %s cannot be read: %w", site.Location, indexName(site), err)
+		}
 		for at, failures := from, 0; err == nil && len(x) > 0 && at < x[len(x)-1].To; {
 			var batches [][]byte
 			if batches, err = readBlocks(t, blobs, site, x, loglet.Range{From: at, To: math.MaxInt64, Limit: maxRead}); err == nil {
@@ -81,6 +84,22 @@ func (s *Store) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) (held
 		}
 	}
 	return held, nil
+}
+
+// hasParts reports whether a location answers, and lists any of a segment's parts.
+func (s *Store) hasParts(t *loop.Task, site loglet.Placement) bool {
+	blobs, err := s.open(t, site)
+	if err != nil {
+		return false
+	}
+	parts, _ := listParts(t, blobs, site)
+	return len(parts) > 0
+}
+
+// listParts lists a segment's parts in order, each followed by the copies that takeovers have kept of it.
+func listParts(t *loop.Task, blobs blob.Store, site loglet.Placement) ([]blob.Object, error) {
+	objects, err := list(t, blobs, prefix(site))
+	return slices.DeleteFunc(objects, func(o blob.Object) bool { return originalName(o.Name) == indexName(site) }), err
 }
 
 // damaged reports whether a block's read has failed for a reason that will last, and not because the store is busy or out of reach.

@@ -135,3 +135,17 @@ func TestAPartThatTheStoreOnlyRefusesToSendIsNotTakenForLost(t *testing.T) {
 	require.NoError(t, err, "a part that has been cut short is lost")
 	require.Empty(t, spans)
 }
+
+func TestPartsAreNotTakenForLostBecauseTheirIndexCannotBeHad(t *testing.T) {
+	var refuse atomic.Bool
+	location := interceptedBucket(t, func(r *http.Request) bool { return !refuse.Load() || !strings.HasSuffix(r.URL.Path, ".index") })
+	n, p := startNode(t), chain.Archived{Log: 7}.At(1, location)
+	require.NoError(t, n.Loop.Do(t.Context(), func(task *loop.Task) error {
+		return n.Store.Fill(task, p, 1, func(*loop.Task, loglet.Offset, loglet.Offset) ([][]byte, error) {
+			return [][]byte{[]byte("batch")}, nil
+		})
+	}))
+	refuse.Store(true)
+	_, err := loop.Run(t.Context(), n.Loop, func(task *loop.Task) ([]loglet.Span, error) { return loglet.Held(task, n.Store, p, 0) })
+	require.ErrorContains(t, err, "may be intact")
+}
