@@ -23,8 +23,12 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 		return err
 	}
 	store.Expect(recorded.Parts[vouch.SegmentsPart])
+	var restore uint64
+	if self.Backup != "" {
+		restore = self.Ticket
+	}
 	r.witness, err = vouch.Start(t, r.engine.Endpoint, vouch.Config{
-		Disk: self.Disk, Incarnation: r.engine.Incarnation, Found: found, Save: save, Timer: r.timeCount,
+		Disk: self.Disk, Incarnation: r.engine.Incarnation, Restore: restore, Found: found, Save: save, Timer: r.timeCount,
 		Writes: func() uint64 { return store.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes() },
 		Witnesses: func() vouch.Witnesses {
 			if r.members.MayPair() {
@@ -46,6 +50,12 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 	if err != nil {
 		return err
 	}
+	r.loop.Go(func(t *loop.Task) {
+		for r.witness.Rival() == "" {
+			r.witness.Changed.Wait(t)
+		}
+		r.config.Logger.Error(r.rivalry())
+	})
 	r.witness.Track(vouch.SegmentsPart, store.Extents)
 	store.BeforeRemove(func(t *loop.Task) { _ = r.witness.Flush(t) }) // A full disk is freed only by deleting.
 	r.witness.Track(memoryFile, r.dataDir.extents)
@@ -57,6 +67,9 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 		return fmt.Sprintf("%s is still changing the nodes that keep its count: wait for that, and bring back any node that is down", r.config.Name)
 	})
 	r.engine.AddProblems(engine.Cause, func() []string {
+		if r.witness.Rival() != "" {
+			return []string{r.rivalry()}
+		}
 		if err := r.witness.Err(); err != nil {
 			return []string{fmt.Sprintf("an older copy of the data directory of %s would go unnoticed (%v): check its disk", r.config.Name, err)}
 		}
@@ -72,6 +85,10 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 	return nil
 }
 
+func (r *incarnation) rivalry() string {
+	return fmt.Sprintf("%s answers for nothing, because %s", r.config.Name, r.witness.Verdict(vouch.Group{}).Why)
+}
+
 func (r *incarnation) vouched(incarnation, copyID uint64) bool {
 	return r.witness != nil && r.witness.Vouched(incarnation, copyID)
 }
@@ -80,12 +97,19 @@ func (r *incarnation) unrefuted(incarnation uint64, nodes []string, majority int
 	return r.witness != nil && r.witness.Unrefuted(incarnation, nodes, majority)
 }
 
-// Compared and Intact implement [recovery.Witness]. The engine starts before the witness does.
+// Compared, Intact and Rival implement [recovery.Witness]. The engine starts before the witness does.
 func (r *incarnation) Compared(nodes []string) bool {
 	return r.witness != nil && r.witness.Compared(nodes)
 }
 
 func (r *incarnation) Intact(nodes []string) bool { return r.witness != nil && r.witness.Intact(nodes) }
+
+func (r *incarnation) Rival() string {
+	if r.witness == nil {
+		return ""
+	}
+	return r.witness.Rival()
+}
 
 func (r *incarnation) writing() {
 	if r.witness != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -225,6 +226,38 @@ func (e *evidence) namesakes() string {
 	return ""
 }
 
+// rivalMethod answers with [Witness.Rival].
+var rivalMethod = rpc.Method[rpc.Nothing, string]{Name: "rebuild.rival"}
+
+func (r *Rebuilder) serveRival(*loop.Task, string, *rpc.Nothing) (*string, error) {
+	if r.witness == nil {
+		return new(""), nil
+	}
+	return new(r.witness.Rival()), nil
+}
+
+// rivals describes two disks that refute each other. That shows two histories even if no log has been written since they parted.
+// A node that has one fails its comparison, so no other need be asked.
+func (r *Rebuilder) rivals(t *loop.Task, e *evidence) string {
+	answering := slices.Sorted(maps.Keys(e.answered))
+	for _, name := range answering {
+		rival, err := r.serveRival(t, "", nil)
+		if name != r.Name {
+			if e.answered[name].comparedWithAll(answering) || !r.peers.Get(name).Up {
+				continue
+			}
+			rival, err = rivalMethod.Call(t, r.Endpoint, name, &rpc.Nothing{}, compareTimeout)
+		}
+		if err == nil && *rival != "" {
+			return fmt.Sprintf("the cluster has two histories: the disks of %s and %s have each heard more from the other than that holds. %s", name, *rival, chooseAHistory)
+		}
+	}
+	return ""
+}
+
+const chooseAHistory = "Stop every node, move away any data directory that has the history which you do not want, " +
+	"and run 'switchyard metadata restore' again, with a backup of the other or with none"
+
 // refuseFork fails if some log has two histories. No log is rebuilt then, since one that was idle has two as well and does not show it. Each
 // that has a chain is told why, for good: that chain may be of either history, and so may the nodes that the store has been told to wait for.
 func (r *Rebuilder) refuseFork(t *loop.Task, e *evidence) error {
@@ -241,13 +274,12 @@ func (r *Rebuilder) refuseFork(t *loop.Task, e *evidence) error {
 				found = rehearsed(seen[id])
 			}
 			if found != "" {
-				why = fmt.Sprintf("log %q has two histories: %s. Stop every node, move away any data directory that has the history which you do not want, "+
-					"and run 'switchyard metadata restore' again, with a backup of the other or with none", l.name, found)
+				why = fmt.Sprintf("log %q has two histories: %s. %s", l.name, found, chooseAHistory)
 			}
 		}
 	}
 	if why == "" {
-		why = e.namesakes()
+		why = cmp.Or(e.namesakes(), r.rivals(t, e))
 	}
 	if why == "" {
 		return nil

@@ -106,6 +106,8 @@ type Witness interface {
 	Compared(nodes []string) bool
 	// Intact reports whether the disk is known to hold all that it acknowledged together with any of some nodes, even one that is gone.
 	Intact(nodes []string) bool
+	// Rival names a node whose disk and this one refute each other, if there is one.
+	Rival() string
 }
 
 // Start starts a node's rebuilder, on the store that holds the node's copies.
@@ -118,6 +120,7 @@ func Start(recorder *Recorder, copies *disk.Store, witness Witness) *Rebuilder {
 	accountMethod.Serve(r.Endpoint, r.serveAccount)
 	copiesMethod.Serve(r.Endpoint, r.serveCopies)
 	compareMethod.Serve(r.Endpoint, r.serveCompare)
+	rivalMethod.Serve(r.Endpoint, r.serveRival)
 	epochMethod.Serve(r.Endpoint, r.serveEpoch)
 	r.peers.OnChange(r.wake)
 	r.logs.Store.OnNodes(r.wake)

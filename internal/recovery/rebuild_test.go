@@ -122,6 +122,8 @@ type scenario struct {
 
 func (s *scenario) Compared([]string) bool { return !s.unheard }
 
+func (s *scenario) Rival() string { return "" }
+
 func (s *scenario) Intact([]string) bool { return !s.unheard }
 
 // A segment is one that has been made up.

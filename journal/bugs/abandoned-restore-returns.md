@@ -16,10 +16,9 @@ Found by a tester of the tools, a loss. **Partly fixed.** No fix is possible for
   If nothing was written at all, or the rehearsal accepted a loss, the disks are those of a real restore and of machines that had missed it. There that history must win
   (`TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`), so only the operator's word could tell the two apart, and there is no flag for it.
   A rehearsal's backup is judged by the clocks alone, since its chain does not say where the restore went on. Comparing its segments with the nodes' has not been tried.
-- **Also left.** A machine of a rehearsal on copies has a live disk's identity, and has heard more from the others' copies. So it may refute the live disks before the restore stops.
-  Those keep their entries, but then count as lost, and the next restore may need `accept-loss`. That is just the evidence by which an older disk is caught, so it cannot be ignored. Holding it back until the histories have been compared has not been tried.
+- **The same mistake** [made the live disks count as lost](rehearsal-refutes-live-disks.md). That fix also stops a restore that has both a live disk and a rehearsal's copy of one, though nothing has been written since.
 - **A bug of the fix.** A backup that was taken while a restore had only rebuilt the logs [passes for a rehearsal's](backup-during-restore.md).
 - **Tests.** `TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`, `TestAMachineOfALostRestoreThatHadAcceptedTwoLossesBringsNoneOfItsHistoryBack` and `TestARehearsalsBackupDoesNotTrimTheLiveLog`, in `test/sim`.
   `TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory` and `TestALogThatIsWrittenAfterARestoreWhichItHasMissedIsAnotherHistory`, in `internal/recovery`, with `TestALogThatHasCommittedBeyondWhereARestoreWentOnIsAnotherHistory`.
-  `TestARehearsalsBackupDoesNotTrimALiveLogThatHasBeenIdleSince` and `TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost`, in `test/sim`, are marked as expected to fail.
+  `TestARehearsalsBackupDoesNotTrimALiveLogThatHasBeenIdleSince`, in `test/sim`, is marked as expected to fail.
 - **Cost.** A field in a recovering chain. After an accepted loss, a clock that was far out can stop a restore needlessly, until it is repeated without the machine that had been away.

@@ -163,3 +163,48 @@ func TestAnotherClustersBackupIsRefused(t *testing.T) {
 	c.restart(t, c.Nodes()...)
 	c.requireAgreement(t, "orders", []string{"first"})
 }
+
+// The rehearsal's n3 was not wiped. It has heard counts from the copies of the other two disks, which the live ones lack.
+func TestARehearsalsMachineLeavesTheLiveDisksAsTheyAre(t *testing.T) {
+	t.Parallel()
+	c := start(t, tolerantCluster(3))
+	log := c.createLog(t, "orders", on(), "first")
+	c.awaitManifests(t, `"orders"`)
+	c.Kill()
+	var rollBacks []func() error
+	var commands [][]string
+	for _, p := range c.Nodes() {
+		rollBacks, commands = append(rollBacks, must(p.Snapshot())(t)), append(commands, slices.Clone(p.Command))
+	}
+	c.restore(t, c.Nodes())
+	c.requireAgreement(t, "orders", []string{"first"})
+	outliveTheWindow()
+	c.Kill()
+	rehearsed := filepath.Join(t.TempDir(), "n3")
+	require.NoError(t, os.CopyFS(rehearsed, os.DirFS(c.Node("n3").Dir)))
+	for i, p := range c.Nodes() {
+		require.NoError(t, rollBacks[i]())
+		p.Command = commands[i]
+	}
+	c.restart(t, c.Nodes()...)
+	requireAppend(t, log, "second", 1)
+	outliveTheWindow()
+
+	c.Kill()
+	require.NoError(t, c.Node("n3").Wipe())
+	require.NoError(t, os.Rename(rehearsed, c.Node("n3").Dir))
+	c.prepareRestore(t, c.Nodes())
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Start())
+	}
+	for _, p := range c.Nodes() {
+		await(t, p.Name+" has found the two histories", func() bool {
+			return strings.Contains(string(must(os.ReadFile(p.Log))(t)), "are of two histories")
+		})
+	}
+
+	c.Kill()
+	require.NoError(t, c.Node("n3").Wipe())
+	c.restore(t, c.Nodes())
+	c.requireAgreement(t, "orders", []string{"first", "second"})
+}

@@ -172,7 +172,7 @@ func (m *machine) start() {
 
 func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	witness, err := vouch.Start(t, n.engine.Endpoint, vouch.Config{
-		Disk: m.disk, Incarnation: n.engine.Incarnation, Found: m.counter, Timer: n.engine.TimeFsync,
+		Disk: m.disk, Incarnation: n.engine.Incarnation, Restore: uint64(n.store.began), Found: m.counter, Timer: n.engine.TimeFsync,
 		Writes:      func() uint64 { return store.Writes() + uint64(m.etcd.applied) },
 		Witnesses:   n.engine.Witnesses,
 		Informed:    n.engine.Store.Loaded,
@@ -250,6 +250,13 @@ func (n *node) Intact(nodes []string) bool { return n.witness != nil && n.witnes
 
 func (n *node) Compared(nodes []string) bool {
 	return !n.w.plan.Vouching || n.witness != nil && n.witness.Compared(nodes)
+}
+
+func (n *node) Rival() string {
+	if n.witness == nil {
+		return ""
+	}
+	return n.witness.Rival()
 }
 
 func (n *node) writing() {

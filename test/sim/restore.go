@@ -188,7 +188,7 @@ func (w *world) replaceStore(restored *store) {
 	}
 	w.audit.loseStore()
 	w.audit.older = nil
-	w.store = restored
+	w.store, restored.began = restored, w.now
 	w.audit.watchStore()
 	for _, m := range w.machines {
 		if m.leaving && !m.absent { // The new store does not know.

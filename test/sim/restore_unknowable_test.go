@@ -55,9 +55,6 @@ func TestARestoreGoesOnBeyondALostClusterThatHadAcceptedTwoLosses(t *testing.T) 
 // The rehearsal's n3 is not wiped, and stands in for the live one. It has heard counts from the copies of the other two disks.
 // The two clusters are runs of the same seeds, so they have the same disks until the rehearsal begins.
 func TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost(t *testing.T) {
-	if knownbug.Open(t, "abandoned-restore-returns") {
-		return
-	}
 	rehearsed := map[uint64]dataDir{} // by the disk's identity
 	tell(t, setting{}, func(s *scenario) {
 		s.write(s.n1)

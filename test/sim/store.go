@@ -22,6 +22,8 @@ const (
 type store struct {
 	metastoretest.Store
 	w *world
+	// began is when it took the place of a lost one, if it did.
+	began time.Duration
 	// full counts the faults under which it answers reads, and refuses writes.
 	full int
 	// waiting are the watches that wait for the next transaction.

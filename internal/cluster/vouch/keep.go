@@ -46,6 +46,10 @@ func (w *Witness) tell(nodes []string, urgent bool) {
 }
 
 func (w *Witness) keep(from string, request *keepRequest, reply func(*receipt, error)) {
+	if w.state.Rival() != "" {
+		reply(nil, errors.New("the disk is of one of two histories"))
+		return
+	}
 	w.state.absorb(from, map[string]reports{from: {request.Counter}})
 	if len(w.owed) == maxOwed {
 		reply(nil, errors.New("the disk's counter has stalled"))

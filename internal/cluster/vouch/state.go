@@ -28,6 +28,11 @@ type Record struct {
 	Sealed map[uint64][]uint64 `cbor:",omitempty"`
 	// Parts says how far each part of the data directory had been synced.
 	Parts map[string]Extents `cbor:",omitempty"`
+	// Restore is the ID of the disk's last restore, and Unmet names the nodes that have not answered it since. Before is
+	// what Own was if the disk has got a new identity meanwhile. See rivals.go.
+	Restore uint64    `cbor:",omitempty"`
+	Unmet   []string  `cbor:",omitempty"`
+	Before  []Counter `cbor:",omitempty"`
 }
 
 // A Message is what one node tells another, in a question or in its answer.
@@ -36,6 +41,8 @@ type Message struct {
 	Counters map[string]reports
 	// Wants, in a question, names the nodes that the sender cannot hear for itself.
 	Wants []string `cbor:",omitempty"`
+	// Histories are the sender's [Record.Own] and [Record.Before], if either node has not met the other since its restore.
+	Histories []history `cbor:",omitempty"`
 
 	// Disk, in an answer, is the identity of the sender's disk, or zero if that has been refuted.
 	Disk uint64 `cbor:",omitempty"`
@@ -48,6 +55,7 @@ type Message struct {
 type peer struct {
 	// tried is set once a question has ended, and answered once one has been answered.
 	tried, answered bool
+	rival           bool   // set if it has answered as one, which does not count
 	heard           int    // the tick of its last answer
 	disk            uint64 // [Message.Disk] of that answer
 }
@@ -70,9 +78,12 @@ type State struct {
 	recorded uint64
 
 	quorum
+	acquaintance
 
 	refutedBy string
-	byHand    bool
+	// lasting is set unless only rivals have refuted the disk.
+	lasting bool
+	byHand  bool
 	// news is set when there is something that should not wait a tick to be saved.
 	news bool
 }
@@ -84,15 +95,18 @@ func NewState(name string, disk, incarnation uint64, found Record) *State {
 		name: name, heard: map[string]reports{}, peers: map[string]*peer{},
 		quorum: quorum{kept: map[string]keptCount{}, unproven: map[uint64]Witnesses{}, sealed: map[uint64][]uint64{}},
 	}
+	l.acquaintance = acquaintance{found.Restore, found.Unmet, found.Before}
 	counter := Counter{Disk: disk, Incarnation: incarnation}
 	if own := history(found.Own); len(own) > 0 && own.current().Disk == disk {
 		l.own, l.compared, counter.Boot = own.since(found.Compared), found.Compared, own.current().Boot+1
 		l.inherit(found, l.own)
+	} else if len(l.unmet) > 0 && len(l.before) == 0 {
+		l.before = own
 	}
 	l.own = append(l.own, counter)
 	maps.Copy(l.heard, found.Heard)
 	if slices.ContainsFunc(l.heard[name], l.own.lacks) {
-		l.refutedBy = name
+		l.refutedBy, l.lasting = name, true
 	}
 	return l
 }
@@ -115,7 +129,7 @@ func (l *State) Tick(ticks int) { l.now += ticks }
 
 // Record returns what to write next, with the count one further.
 func (l *State) Record() Record {
-	r := Record{Own: slices.Clone(l.own), Compared: l.compared, Heard: maps.Clone(l.heard)}
+	r := Record{Own: slices.Clone(l.own), Compared: l.compared, Heard: maps.Clone(l.heard), Restore: l.restore, Unmet: l.unmet, Before: l.before}
 	r.Own[len(r.Own)-1].Count++
 	l.recorded = history(r.Own).current().Count
 	l.record(&r)
@@ -143,8 +157,11 @@ func (l *State) identity() uint64 {
 // Ask returns the question for a node.
 func (l *State) Ask(to string) *Message {
 	question := &Message{Counters: l.counters(l.name, to)}
+	if !l.met(to) {
+		question.Histories = l.histories()
+	}
 	for _, name := range l.nodes {
-		if name != to && !l.inTouch(name) {
+		if name != to && !l.inTouch(name) && l.met(name) {
 			question.Wants = append(question.Wants, name)
 		}
 	}
@@ -153,8 +170,15 @@ func (l *State) Ask(to string) *Message {
 
 // Answer takes a node's question, and returns the answer.
 func (l *State) Answer(from string, question *Message) *Message {
-	l.absorb(from, question.Counters)
-	answer := &Message{Disk: l.identity(), Counters: l.counters(append([]string{l.name, from}, question.Wants...)...)}
+	// A question without histories does not show whether an unmet node is a rival. Its answer to this node's question will.
+	if !l.findRival(from, question) && (l.met(from) || len(question.Histories) > 0) {
+		l.absorb(from, question.Counters)
+	}
+	wants := slices.DeleteFunc(slices.Clone(question.Wants), func(name string) bool { return !l.met(name) })
+	answer := &Message{Disk: l.identity(), Counters: l.counters(append([]string{l.name, from}, wants...)...)}
+	if !l.met(from) || len(question.Histories) > 0 {
+		answer.Histories = l.histories()
+	}
 	for _, m := range question.Counters[l.name] {
 		if l.own.holds(m) && m.Incarnation != l.own.current().Incarnation {
 			answer.Holds = append(answer.Holds, m)
@@ -165,7 +189,15 @@ func (l *State) Answer(from string, question *Message) *Message {
 
 // Hear takes the answer to a question that this incarnation asked within the last few ticks.
 func (l *State) Hear(from string, answer *Message) {
+	if l.findRival(from, answer) {
+		l.peers[from].rival = true
+		l.Unanswered(from)
+		return
+	}
 	l.absorb(from, answer.Counters)
+	if !l.met(from) {
+		l.unmet = without(l.unmet, from)
+	}
 	l.heard[from] = l.heard[from].without(func(m Counter) bool { return slices.Contains(answer.Holds, m) })
 	p := l.peers[from]
 	p.tried, p.answered, p.heard, p.disk = true, true, l.now, answer.Disk
@@ -201,8 +233,8 @@ func (l *State) absorb(from string, counters map[string]reports) {
 			if name == l.name && l.own.holds(m) {
 				continue
 			}
-			if name == l.name && l.refutedBy == "" && l.own.lacks(m) {
-				l.refutedBy = from
+			if name == l.name && !l.lasting && l.own.lacks(m) {
+				l.refutedBy, l.lasting = from, true
 			}
 			l.heard[name] = l.heard[name].with(m)
 		}

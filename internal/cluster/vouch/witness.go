@@ -29,6 +29,8 @@ var (
 // Config says which disk a witness is on, and how to reach it.
 type Config struct {
 	Disk, Incarnation uint64
+	// Restore changes whenever the data directory is restored, and is zero if it never was.
+	Restore uint64
 	// Found is the last that Save was given in an earlier incarnation, if anything.
 	Found []byte
 	// Save replaces that durably and atomically. It is called away from the loop, one call at a time.
@@ -47,7 +49,7 @@ type Config struct {
 	SealExposed func() []uint64
 	// Stranded is called if too few of those that it named before are left. The node must then begin a new incarnation.
 	Stranded func()
-	// Refuted is called once, on the loop, if the disk is refuted. The node must then
+	// Refuted is called once, on the loop, if the disk is refuted by a node that is no rival. The node must then
 	// give it a new identity and begin a new incarnation.
 	Refuted func(why string)
 }
@@ -108,6 +110,7 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 		Endpoint: e, config: config, state: NewState(e.Name, config.Disk, config.Incarnation, found), asking: map[string]bool{},
 		found: found.Parts, parts: map[string]func() Extents{},
 	}
+	w.state.Restored(config.Restore)
 	for w.save(); w.saving; {
 		w.saved.Wait(t)
 	}
@@ -144,6 +147,9 @@ func (w *Witness) Vouched(incarnation, copyID uint64) bool {
 func (w *Witness) Unrefuted(incarnation uint64, members []string, majority int) bool {
 	return w.state.Unrefuted(incarnation, Group{members, majority})
 }
+
+// Rival is [State.Rival].
+func (w *Witness) Rival() string { return w.state.Rival() }
 
 // ByHand is [State.ByHand].
 func (w *Witness) ByHand() bool { return w.state.ByHand() }
@@ -271,7 +277,7 @@ func (w *Witness) ask(name string) {
 
 func (w *Witness) answer(from string, question *Message, reply func(*Message, error)) {
 	reply(w.state.Answer(from, question), nil)
-	if p := w.state.peers[from]; p != nil && !p.answered && !w.asking[from] {
+	if p := w.state.peers[from]; p != nil && !p.answered && !p.rival && !w.asking[from] {
 		w.ask(from)
 	}
 	w.settle()
@@ -283,7 +289,7 @@ func (w *Witness) settle() {
 		w.save()
 	}
 	w.releaseAcknowledgements()
-	if w.state.refutedBy != "" && !w.refuted {
+	if w.state.lasting && !w.refuted {
 		w.refuted = true
 		w.config.Refuted(w.Verdict(Group{}).Why)
 	}

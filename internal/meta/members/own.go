@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -23,6 +24,9 @@ func (h *Host) sit(t *loop.Task) {
 		switch {
 		case h.member != nil:
 			h.tend(t)
+		case h.Witness.Rival() != "" && (h.State.Founding || h.State.Own != 0 || own.Peer != ""):
+			h.held = h.Witness.Verdict(vouch.Group{}).Why // It keeps its membership and its data, for the history that is chosen.
+			t.Sleep(t.UntilBeat(reviewEvery))
 		case h.failure == nil && (h.State.Founding || h.owns(own)):
 			h.resume(t)
 		case own.Peer != "" || h.State.Own != 0:
@@ -58,7 +62,7 @@ func (h *Host) owns(s etcd.Membership) bool {
 // the others can do without it, it gives up its membership and starts afresh.
 func (h *Host) resume(t *loop.Task) {
 	began, said := t.Now(), false
-	for h.State.Founding || h.owns(h.membership(h.State.Memberships)) {
+	for h.Witness.Rival() == "" && (h.State.Founding || h.owns(h.membership(h.State.Memberships))) {
 		verdict := h.verdict()
 		if verdict.Vouched {
 			verdict = h.verdictOnAFifth(t)
@@ -180,6 +184,8 @@ func (h *Host) tend(t *loop.Task) {
 	default:
 		if err := h.checkRoom(); err != nil {
 			h.stop(t, err)
+		} else if h.Witness.Rival() != "" { // Any other refutation ends the incarnation.
+			h.stop(t, errors.New("its disk is of one of two histories"))
 		} else if !h.memberNodes(h.State.Memberships) {
 			if memberships, err := h.read(t); err == nil && !h.memberNodes(memberships) {
 				h.stop(t, errors.New("its membership has been removed"))

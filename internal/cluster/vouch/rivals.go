@@ -1,0 +1,75 @@
+package vouch
+
+import (
+	"maps"
+	"slices"
+)
+
+// A restore is rehearsed on copies of the disks, and one of those machines is later given to a real restore. It has heard counts from the
+// other copies that the live disks lack, and the live nodes have heard counts that it lacks. One disk that has gone back cannot cause that,
+// since it has heard only what the others hold. So two disks that refute each other are rivals: they are of two histories, and only an
+// operator knows which is wanted.
+//
+// A rival is refuted like any other disk, but only for its incarnation. Neither keeps anything that the other says, so once one has been
+// taken away, the other is as if the two had never met. A refutation by any node that is no rival lasts.
+//
+// No count may get round that through a third node. So after a restore a node passes on and takes no hearsay about another until it has met it.
+
+// An acquaintance is the part of a [State] that finds its rivals.
+type acquaintance struct {
+	// These are as in [Record].
+	restore uint64
+	unmet   []string
+	before  history
+}
+
+// Restored gives the ID of the disk's last restore, or zero. It is called before the first [State.Record].
+func (l *State) Restored(id uint64) {
+	if id != l.restore {
+		l.acquaintance = acquaintance{restore: id, unmet: without(slices.Sorted(maps.Keys(l.heard)), l.name)}
+	}
+}
+
+// Rival names a node whose disk and this one refute each other, unless this one's refutation lasts.
+func (l *State) Rival() string {
+	if l.lasting {
+		return ""
+	}
+	return l.refutedBy
+}
+
+func (l *State) met(name string) bool { return !slices.Contains(l.unmet, name) }
+
+// histories is for [Message.Histories].
+func (l *State) histories() []history {
+	if len(l.before) == 0 {
+		return []history{l.own}
+	}
+	return []history{l.own, l.before}
+}
+
+// findRival reports whether the sender of a message is one. A third node may have given either disk a new identity by now,
+// so the one that it brought to the restore counts too. Once both have new ones, nothing is left to dispute.
+func (l *State) findRival(from string, m *Message) bool {
+	if len(m.Histories) == 0 || slices.ContainsFunc(m.Histories, history.malformed) {
+		return false
+	}
+	refuted := func(heard reports, histories ...history) bool {
+		return slices.ContainsFunc(histories, func(h history) bool { return slices.ContainsFunc(heard, h.lacks) })
+	}
+	ofOwn, ofTheirs := m.Counters[l.name], l.heard[from]
+	own := refuted(ofOwn, l.own)
+	rival := own && refuted(ofTheirs, m.Histories...) || refuted(ofOwn, l.histories()...) && refuted(ofTheirs, m.Histories[0])
+	if rival && own && l.refutedBy == "" {
+		l.refutedBy = from
+	}
+	return rival
+}
+
+func (h history) malformed() bool {
+	return len(h) == 0 || h.current().Boot < h[0].Boot || h.current().Boot-h[0].Boot != uint64(len(h)-1)
+}
+
+func without(names []string, name string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name })
+}

@@ -1,0 +1,88 @@
+package vouch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (w *world) restore(names ...string) {
+	id := w.newID()
+	for _, name := range names {
+		m := w.nodes[name]
+		m.state = NewState(name, m.disk.id, w.newID(), m.disk.record)
+		m.state.Restored(id)
+		m.state.SetNodes(w.names)
+		m.save()
+	}
+}
+
+// rehearse returns a disk of a restore on copies of all the disks. The live ones go on afterwards.
+func (w *world) rehearse(name string) image {
+	copies := map[string]image{}
+	for name, m := range w.nodes {
+		copies[name] = m.disk
+	}
+	w.restore(w.names...)
+	w.run(3)
+	rehearsed := w.nodes[name].disk
+	for name, disk := range copies {
+		w.restartFrom(name, disk)
+	}
+	w.run(3)
+	return rehearsed
+}
+
+func TestRivalsAreRefutedOnlyWhileTheyAreTogether(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	rehearsed := w.rehearse("c")
+	live := w.nodes["c"].disk
+	w.nodes["c"].disk = rehearsed
+	w.restore(w.names...)
+	w.run(long)
+	for _, name := range w.names {
+		w.nodes[name].state.VouchByHand()
+		require.True(t, w.verdict(name).Refuted, name)
+		require.NotEmpty(t, w.nodes[name].state.Rival(), name)
+	}
+
+	w.nodes["c"].disk = live
+	w.restore(w.names...)
+	w.run(long)
+	for _, name := range w.names {
+		require.Equal(t, vouched, w.verdict(name), name)
+	}
+}
+
+// The others have met the live c since their restore, so only the rehearsal's c knows to show its history.
+func TestARivalThatComesLateRefutesNobodyForGood(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	rehearsed := w.rehearse("c")
+	w.restore(w.names...)
+	w.run(3)
+	w.nodes["c"].disk = rehearsed
+	w.restore("c")
+	w.run(long)
+	require.Equal(t, "c", w.nodes["a"].state.Rival())
+
+	w.kill("c")
+	w.start("a", "b")
+	w.run(long)
+	require.True(t, w.nodes["a"].state.Compared([]string{"b"}))
+}
+
+func TestOlderDisksAreRefutedForGoodInARestore(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	a := w.nodes["a"].disk
+	w.run(3)
+	b := w.nodes["b"].disk
+	w.restore(w.names...)
+	w.run(3)
+	w.nodes["a"].disk, w.nodes["b"].disk = a, b
+	w.restore(w.names...)
+	w.run(long)
+	for _, name := range []string{"a", "b"} {
+		require.True(t, w.nodes[name].state.lasting, name)
+	}
+	require.False(t, w.verdict("c").Refuted)
+}
