@@ -264,6 +264,8 @@ func (r *Rebuilder) refuseFork(t *loop.Task, e *evidence) error {
 	store, why := r.logs.Store, ""
 	e.addChains(store)
 	seen := e.sightings(t)
+	// A rehearsal that has changed one log may show only in another, which it had merely rebuilt.
+	suspect := slices.ContainsFunc(slices.Collect(maps.Values(e.logs)), (*logEvidence).mayBeRehearsed)
 	for _, id := range slices.Sorted(maps.Keys(seen)) {
 		if l := e.logs[id]; l.known != nil && l.known.Recovery.Forked != "" {
 			why = l.known.Recovery.Forked
@@ -271,6 +273,9 @@ func (r *Rebuilder) refuseFork(t *loop.Task, e *evidence) error {
 		} else if why == "" && l.wanted(store) {
 			found := cmp.Or(fork(seen[id]), outlived(seen[id]))
 			if found == "" && l.known != nil && !l.known.Recovery.Inventoried {
+				if backup := &seen[id][len(seen[id])-1]; suspect {
+					backup.restores = slices.Concat(backup.restores, l.known.Recovery.Tentative)
+				}
 				found = rehearsed(seen[id])
 			}
 			if found != "" {
@@ -297,9 +302,10 @@ func (r *Rebuilder) refuseFork(t *loop.Task, e *evidence) error {
 	return errors.New(why)
 }
 
-// mayBeAnotherHistory reports whether a recovering chain has missed a record's last restore, or has gone on beyond a gap that the record has not
+// mayBeAnotherHistory reports whether a recovering chain has missed a record's last restore, may be a rehearsal's, or has gone on beyond a gap that the record has not
 // crossed. What that chain has given up must not get into the record, whose history may be the one that is kept.
 func mayBeAnotherHistory(c *chain.Chain, record LogRecord) bool {
 	n, reached := len(record.Restores), record.Open.End.Position
-	return n > 0 && !slices.Contains(c.Restores, record.Restores[n-1]) || c.Resumed() > reached || chain.EraOf(c.LostTo) > chain.EraOf(reached)
+	unattested := slices.ContainsFunc(c.Recovery.Unattested, func(id uint64) bool { return !slices.Contains(record.Restores, id) })
+	return unattested || n > 0 && !slices.Contains(c.Restores, record.Restores[n-1]) || c.Resumed() > reached || chain.EraOf(c.LostTo) > chain.EraOf(reached)
 }

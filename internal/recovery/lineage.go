@@ -16,8 +16,13 @@ import (
 // restores lists those that the log has come through, by the word of anything but an archive.
 func (l *logEvidence) restores() (ids []uint64) {
 	if l.known != nil {
-		ids = append(ids, l.known.Restores...)
+		ids = l.known.Restores
 	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(ids, l.attested()))))
+}
+
+// attested lists those of them that the nodes have a trace of.
+func (l *logEvidence) attested() (ids []uint64) {
 	for _, record := range l.records {
 		ids = append(ids, record.Restores...)
 	}
@@ -26,7 +31,7 @@ func (l *logEvidence) restores() (ids []uint64) {
 			ids = append(ids, s.description.Restore)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(ids)))
+	return ids
 }
 
 // disown leaves out the archived segments, and the archived copies with fillers, that followed some other restore. If no node remembers
@@ -35,7 +40,7 @@ func (l *logEvidence) disown() {
 	if len(l.records) == 0 {
 		return
 	}
-	own := l.restores()
+	own := slices.Concat(l.restores(), l.revived())
 	foreign := func(d *chain.Description) bool { return d.Restore != 0 && !slices.Contains(own, d.Restore) }
 	l.described = slices.DeleteFunc(l.described, func(s *traces) bool {
 		s.stored = slices.DeleteFunc(s.stored, func(p stored) bool { return p.Protocol == api.ArchiveProtocol && foreign(p.description) })

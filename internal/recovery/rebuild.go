@@ -10,6 +10,7 @@
 //	compare.go                whether an inventory may be that of an older copy of a disk
 //	evidence.go               all the answers, sorted by log and by segment
 //	lineage.go                which archived segments are a rehearsal's, or may be
+//	attest.go                 whether a backup may be a rehearsal's
 //	fork.go                   whether a log has two histories, of which only an operator can choose
 //	assemble.go               the best placement for a segment, from the copies that were found
 //	rivals.go                 which of a segment's copies in two archives is kept

@@ -116,6 +116,8 @@ type scenario struct {
 	engine   *engine.Engine
 	// urls are the archives that the operator names.
 	urls []string
+	// backedUp are the logs of the backup.
+	backedUp []metastore.BackedUpLog
 	// unheard is set while the node's witnesses have not answered.
 	unheard bool
 }
@@ -169,7 +171,7 @@ func (s segment) next(entries int) chain.Description {
 func (s *scenario) restore() {
 	kv := &metastoretest.Client{Store: new(metastoretest.Store)}
 	backup := metastore.NoBackup()
-	backup.Archives = s.urls
+	backup.Archives, backup.Logs = s.urls, s.backedUp
 	require.NoError(s.t, metastore.Restore(s.Task, kv, "none", backup))
 	copies, err := disk.Open(s.Loop, memfs.New(), memfs.SmallOptions())
 	require.NoError(s.t, err)

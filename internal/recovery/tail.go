@@ -366,6 +366,8 @@ func (w *walk) judge() {
 	unwritten := last.Restored != nil && w.neverWritten(last)
 	switch {
 	case w.recovery.Confirmed || last.Restored == nil:
+	case w.mayBeRehearsed():
+		w.recovery.Disabled = chain.Unattested
 	case w.deleted():
 		w.recovery.Disabled = "its deletion had been asked for"
 	case !w.ours || w.known != nil && w.known.Recovery.Disabled == onlyArchived:

@@ -79,6 +79,9 @@ func (w *walk) recordInherited() {
 
 // rebuild stores the best chain that the evidence allows, if that is better than the one in the store.
 func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
+	if l.mayBeRehearsed() && !l.known.Recovery.Inventoried {
+		return r.leaveAsBackedUp(t, l.known)
+	}
 	w, choosing := r.walkLog(t, e, l, true), false
 	if w.reopening {
 		// A log that is recovering for another reason stays unresolved too, since the missing machine may return meanwhile.
@@ -202,7 +205,9 @@ func (w *walk) makeHead(last *chain.Segment) {
 	if w.known != nil {
 		*h = w.known.Head
 		w.recovery = chain.Recovery{Confirmed: h.Recovery.Confirmed, Last: h.Recovery.Last, Beyond: h.Recovery.Beyond, Chosen: h.Recovery.Chosen}
+		w.recovery.Tentative, w.recovery.Unattested = h.Recovery.Tentative, w.unattested()
 	}
+	w.recovery.Untouched = w.known == nil || !h.Recovery.Inventoried || h.Recovery.Untouched
 	current := w.inKnown(last.Number, last.ID) != nil
 	if d != nil && !current {
 		h.Layout, h.Policy, h.Migration = d.Layout, d.Policy, d.Migration
@@ -221,7 +226,7 @@ func (w *walk) makeHead(last *chain.Segment) {
 		h.Trim, h.LostTo = max(h.Trim, record.Trim), max(h.LostTo, record.LostTo)
 	}
 	restore := w.logs.Store.Restoration().ID
-	h.Restores = append(slices.DeleteFunc(w.restores(), func(id uint64) bool { return id == restore }), restore)
+	h.Restores = append(slices.DeleteFunc(w.withRevived(w.restores()), func(id uint64) bool { return id == restore }), restore)
 	h.ID, h.TrimTarget, h.TrimAsked, h.Overrule = w.id, h.Trim, 0, 0
 	if w.known == nil || !w.known.Recovery.Inventoried {
 		h.Swap, h.TrimPaused = nil, true

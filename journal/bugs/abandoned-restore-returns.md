@@ -12,13 +12,16 @@ Found by a tester of the tools, a loss. **Partly fixed.** No fix is possible for
   A recovering chain of another history also put its losses into the manifests, and no longer does.
 - **Without a clock.** A restore goes on at or beyond all that had been committed. So it also stops if a node which has not come through it has recorded a commit point beyond that.
   This shows the machines of a rehearsal on copies of the disks after a single live entry, once a manifest has that, which takes up to 10 s. The live segment must be one that this version opened.
-- **What is left.** No live log was written a minute or more after the rehearsal, and its machines or its backup are given to a real restore. Its trims and its accepted losses then count, and its entries may be shown.
-  If nothing was written at all, or the rehearsal accepted a loss, the disks are those of a real restore and of machines that had missed it. There that history must win
+- **A backup, with no clock.** A rehearsal's backup still trimmed a live log that had been idle since. Comparing its segments with the nodes' cannot show that: they are the same, or trimmed away.
+  But it names a restore that no live node has recorded. So a log that the nodes remember is now [disabled](../../internal/recovery/attest.go), and left as the backup has it, until some node has a trace of that restore, or `log confirm` says that it was real.
+- **What is left.** A rehearsal's machine whose disk is no copy of a live one is given to a real restore, and no live log was written a minute or more after it. Its trims and its accepted losses then count, and its entries may be shown.
+  The disks are those of a real restore and of machines that had missed it. There that history must win
   (`TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`), so only the operator's word could tell the two apart, and there is no flag for it.
-  A rehearsal's backup is judged by the clocks alone, since its chain does not say where the restore went on. Comparing its segments with the nodes' has not been tried.
+  If it has met copies of the live disks it also refutes those, as it would older copies, and nothing refutes it in turn. A rehearsal by 0.1.0 names no restore, so its backup is not noticed.
 - **The same mistake** [made the live disks count as lost](rehearsal-refutes-live-disks.md). That fix also stops a restore that has both a live disk and a rehearsal's copy of one, though nothing has been written since.
-- **A bug of the fix.** A backup that was taken while a restore had only rebuilt the logs [passes for a rehearsal's](backup-during-restore.md).
+- **A bug of the fix.** A backup that was taken while a restore had only rebuilt the logs [passed for a rehearsal's](backup-during-restore.md).
 - **Tests.** `TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack`, `TestAMachineOfALostRestoreThatHadAcceptedTwoLossesBringsNoneOfItsHistoryBack` and `TestARehearsalsBackupDoesNotTrimTheLiveLog`, in `test/sim`.
   `TestOnlyWhatIsWrittenBelowAGapAfterwardsIsAnotherHistory` and `TestALogThatIsWrittenAfterARestoreWhichItHasMissedIsAnotherHistory`, in `internal/recovery`, with `TestALogThatHasCommittedBeyondWhereARestoreWentOnIsAnotherHistory`.
-  `TestARehearsalsBackupDoesNotTrimALiveLogThatHasBeenIdleSince`, in `test/sim`, is marked as expected to fail.
-- **Cost.** A field in a recovering chain. After an accepted loss, a clock that was far out can stop a restore needlessly, until it is repeated without the machine that had been away.
+  `TestARehearsalsBackupDoesNotTrimALiveLogThatHasBeenIdleSince` and `TestNothingOfARehearsalsBackupReachesTheNextRestore`, in `test/sim`, and `TestABackupOfARestoreThatNoNodeRemembersWaitsForANodeOrAnOperator`.
+  `TestAMachineThatWasNewInARehearsalDoesNotMakeTheLiveDisksCountAsLost`, in `test/sim`, is marked as expected to fail.
+- **Cost.** Fields in a recovering chain. If every disk is from before the backup's last restore, each log needs one more `log confirm`. After an accepted loss, a clock that was far out can stop a restore needlessly, until it is repeated without the machine that had been away.

@@ -109,7 +109,7 @@ After the last fixes, four at a time. The only later change to the product [undi
 
 ## The simulator and `verify`
 
-At `158d815`, seeds 1 to 2,000 passed. Of 20,000 from 40000000000 on, a fifth with `-restores 1`, three failed. None broke safety. The first is still open, and the others pass with their fixes.
+At `158d815`, seeds 1 to 2,000 passed. Of 20,000 from 40000000000 on, a fifth with `-restores 1`, three failed. None broke safety. The first was fixed later, and the others pass with their fixes.
 
 | Seed | What failed |
 |---|---|

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/engine"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -128,9 +127,6 @@ func TestARehearsalsBackupDoesNotTrimTheLiveLog(t *testing.T) {
 
 // The first restore had rebuilt the log without the machines that knew most, when a backup was taken and it was begun again.
 func TestABackupOfARestoreThatNeverWentOnIsNoRehearsals(t *testing.T) {
-	if knownbug.Open(t, "backup-during-restore") {
-		return
-	}
 	tell(t, setting{}, func(s *scenario) {
 		s.write(s.n1)
 		s.swapTo("quorum")
@@ -145,5 +141,55 @@ func TestABackupOfARestoreThatNeverWentOnIsNoRehearsals(t *testing.T) {
 
 		s.restore(backup)
 		s.awaitGoingOn()
+	})
+}
+
+// The rehearsal had gone on with this log and trimmed it, and had only rebuilt the other. The live cluster has since written only the other.
+func TestARehearsalThatHadOnlyRebuiltOneLogDoesNotTrimAnother(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		other := &scenario{client: s.newClient("other"), task: s.task}
+		s.succeed(other.create(s.task, s.n1, chain.SwapRequest{ID: 2, Layout: chain.Layout{Replicas: 3}}))
+		first := s.write(s.n1).position()
+		s.swapTo("quorum")
+		s.write(s.n1)
+		other.write(s.n1)
+		backup := s.backUpMetadata(s.task)
+		rehearsed, rebuilt := backup.Logs[0].Chain, backup.Logs[1].Chain
+		rehearsed.Restores, rehearsed.Trim = []uint64{7}, first+1
+		rebuilt.Restores, rebuilt.Recovery = []uint64{7}, &chain.Recovery{By: "n1", Inventoried: true, Undecided: "n2 has not answered"}
+		s.wait(2 * time.Minute)
+		other.write(s.n1)
+		s.wait(15 * time.Second)
+
+		other.record.Restored(s.now, forever)
+		s.restore(backup)
+		s.expectTwoHistories("the backup")
+		s.restoreWithout()
+		s.expect(s.chain().Trim == 0, "the log is trimmed to %d", s.chain().Trim)
+		other.finish(s.task, s.machines, nil)
+	})
+}
+
+// The rehearsal trimmed the log and gave up a part of it, and nothing has been written since. None of that may outlast the mistake.
+func TestNothingOfARehearsalsBackupReachesTheNextRestore(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		first := s.write(s.n1).position()
+		s.swapTo("quorum")
+		s.write(s.n1)
+		backup := s.backUpMetadata(s.task)
+		rehearsed := backup.Logs[0].Chain
+		rehearsed.Restores, rehearsed.Trim, rehearsed.LostTo = []uint64{7}, first+1, first+1
+
+		s.restore(backup)
+		s.wait(rebuildLimit)
+		s.expect(strings.Contains(fmt.Sprint(s.chain().Readable()), chain.Unattested), "the log is not disabled: %v", s.chain().Refusal())
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
+			if _, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Open().Number, new(s.tail)); err == nil {
+				return errors.New("a loss is accepted")
+			}
+			return nil
+		})
+		s.restoreWithout()
+		s.expect(s.chain().Trim == 0 && s.chain().LostTo == 0, "the log is trimmed to %d, and has lost up to %d", s.chain().Trim, s.chain().LostTo)
 	})
 }

@@ -10,9 +10,6 @@ import (
 
 // This is [TestARehearsalsBackupDoesNotTrimTheLiveLog], but nothing is written after the rehearsal.
 func TestARehearsalsBackupDoesNotTrimALiveLogThatHasBeenIdleSince(t *testing.T) {
-	if knownbug.Open(t, "abandoned-restore-returns") {
-		return
-	}
 	tell(t, setting{}, func(s *scenario) {
 		first := s.write(s.n1).position()
 		s.swapTo("quorum")
@@ -25,6 +22,7 @@ func TestARehearsalsBackupDoesNotTrimALiveLogThatHasBeenIdleSince(t *testing.T) 
 		s.restore(backup)
 		s.wait(rebuildLimit)
 		s.expect(s.chain().Readable() != nil || s.chain().Trim == 0, "the log is trimmed to %d", s.chain().Trim)
+		s.restoreWithout()
 	})
 }
 
@@ -78,6 +76,39 @@ func TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost(t *testing.T) {
 		s.bringBack(s.machines)
 		s.wait(rebuildLimit)
 		s.expect(s.n1.disk == n1 && s.n2.disk == n2, "the live disks count as lost")
+		s.record.GaveUp(0)
+		s.over = true
+	})
+}
+
+// The rehearsal's n4 was new, so no live node has heard of its disk. It has heard counts from the copies of all three.
+func TestAMachineThatWasNewInARehearsalDoesNotMakeTheLiveDisksCountAsLost(t *testing.T) {
+	if knownbug.Open(t, "abandoned-restore-returns") {
+		return
+	}
+	rehearsed := map[uint64]dataDir{} // by the identity of n1's disk
+	tell(t, setting{}, func(s *scenario) {
+		s.restoreWithout()
+		added := s.addMachine()
+		added.start()
+		s.wait(15 * time.Second)
+		added.kill()
+		rehearsed[s.n1.disk] = added.dataDir
+		s.record.GaveUp(0)
+		s.over = true
+	})
+	tell(t, setting{}, func(s *scenario) {
+		s.wait(2 * time.Minute)
+		s.write(s.n1)
+		s.wait(15 * time.Second)
+
+		s.record.Restored(s.now, forever)
+		s.replaceStore(s.fillStore(s.task, nil))
+		n1 := s.n1.disk
+		s.addMachine().dataDir = rehearsed[n1]
+		s.bringBack(s.machines)
+		s.wait(rebuildLimit)
+		s.expect(s.n1.disk == n1, "the live disks count as lost")
 		s.record.GaveUp(0)
 		s.over = true
 	})

@@ -23,9 +23,17 @@ func (c *Chain) Cut(s *Segment, end batch.Boundary) *Change {
 		s.Remnant = nil
 	})})
 	if change != nil {
-		change.Head.LostTo = max(c.LostTo, s.End.Position)
+		change.Head.lose(s.End.Position)
 	}
 	return change
+}
+
+// lose records that something has been given up, below a position.
+func (h *Head) lose(to batch.Position) {
+	if h.LostTo = max(h.LostTo, to); h.Recovery != nil {
+		h.Recovery = new(*h.Recovery)
+		h.Recovery.Untouched = false
+	}
 }
 
 // A Salvager is the process that copies what is left of a segment.
@@ -50,7 +58,7 @@ func (c *Chain) Salvage(s *Segment, start batch.Position, whole bool, holes Hole
 		s.Start, s.Salvages, s.Remnant, s.Unproven = start, s.Salvages+1, nil, nil
 	})})
 	if change != nil {
-		change.Head.LostTo = max(c.LostTo, holes.To)
+		change.Head.lose(holes.To)
 	}
 	return change
 }

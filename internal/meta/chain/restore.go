@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -32,6 +33,12 @@ type Recovery struct {
 	Confirmed bool   `json:"confirmed,omitempty"`
 	// Withheld is set if the chain lacks archived segments that may be a rehearsal's. The log is disabled then, and a rebuild adds them once it is confirmed.
 	Withheld bool `json:"withheld,omitempty"`
+	// Unattested are the restores that a backup says the log has come through, and of which no node has shown a trace. See attest.go in package recovery.
+	Unattested []uint64 `json:"unattested,omitempty"`
+	// Tentative are those that had only rebuilt it when a backup was taken. They are not among [Head.Restores].
+	Tentative []uint64 `json:"tentative,omitempty"`
+	// Untouched is set by a rebuild, until some loss is accepted in its restore.
+	Untouched bool `json:"untouched,omitempty"`
 	// Forked is set if this log or another has been found to have two histories, and says what to do. Only another restore clears it.
 	Forked string `json:"forked,omitempty"`
 	// Undecided says why the tail cannot be decided, if it cannot. Unanswered names the nodes and
@@ -52,6 +59,9 @@ type Recovery struct {
 	// Beyond is above every position that the log can have given out.
 	Beyond batch.Position `json:"beyond,omitempty"`
 }
+
+// Unattested is the [Recovery.Disabled] of a log whose chain may be a rehearsal's.
+const Unattested = "the backup has come through a restore that no node remembers"
 
 // A Choice names the segment that has some number in a log, of several whose begins may have been written.
 type Choice struct {
@@ -97,9 +107,14 @@ func (c *Chain) Restored(commitPoint batch.Boundary, last bool) *Chain {
 	restored.Recovery = &Recovery{Beyond: c.Resumes()}
 	if c.Recovery != nil {
 		restored.Recovery.Beyond, restored.Recovery.Misfit = max(c.Resumes(), c.Recovery.Beyond), c.Recovery.Misfit
+		restored.Recovery.Tentative = c.Recovery.Tentative
+		if n := len(c.Restores); n > 0 && c.Recovering() && c.Recovery.By != "" && (c.Recovery.Untouched || c.LostTo == 0) {
+			restored.Restores, restored.Recovery.Tentative = c.Restores[:n-1], slices.Concat(c.Recovery.Tentative, c.Restores[n-1:])
+		}
 	} else if last {
 		restored.Recovery.Last = open.ID
 	}
+	restored.Recovery.Unattested = restored.Restores
 	return &restored
 }
 
@@ -158,6 +173,9 @@ func (c *Chain) Refusal() error {
 	switch h, open := c.Recovery, c.Open(); {
 	case h.Forked != "":
 		text = "is not rebuilt, because " + h.Forked
+	case h.Disabled == Unattested:
+		text = fmt.Sprintf("is disabled, because %s: restore and start any node that is missing. If it is a rehearsal's backup, restore again with another or with none. "+
+			"Only if that restore was real, and all its disks are gone or older copies, run 'switchyard log confirm %s'", h.Disabled, c.Name)
 	case !h.Inventoried, h.Withheld && h.Disabled == "":
 		text = "is being rebuilt from its copies"
 	case h.Withheld:
