@@ -102,6 +102,11 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 		err := stream(t, log, &from, reading, deliver)
 		if err == errRebuilt {
 			continue
+		} else if errors.Is(err, virtuallog.ErrOutOfReach) {
+			if err := g.checkReach(t, log, from); err != nil {
+				return err
+			}
+			continue
 		}
 		// A reader at the trim point may have its place at the end of a segment that is dropped.
 		if trimmed := log.Chain.Trimmed(from); !errors.Is(err, trimmed) {
@@ -110,6 +115,19 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 			return trimmed // A read ahead may have failed at an earlier trim point, which the reader had reached.
 		}
 	}
+}
+
+// checkReach fails if a follower is out of reach of the true tail too. Otherwise this node is behind, and is given a moment.
+func (g *Gateway) checkReach(t *loop.Task, log *virtuallog.Log, from batch.Position) error {
+	tail, err := g.Tail(t, log)
+	if err != nil {
+		return err
+	} else if log.Chain.OutOfReach(from, tail.CommitPoint.Position) {
+		return PastTail(log, from, tail.CommitPoint.Position)
+	}
+	log.Poll()
+	t.Sleep(retryPause(log))
+	return nil
 }
 
 // pace waits until the node's link has room for a chunk.

@@ -34,11 +34,17 @@ func (l *Log) short(s *chain.Segment, from batch.Position, r Reading) bool {
 	return from >= r.To || uint64(r.To-from) <= maxLookups/2*l.shape(s).entries
 }
 
+// ErrOutOfReach means that a reader is [chain.Chain.OutOfReach] of the commit point that this node knows.
+var ErrOutOfReach = errors.New("the position is far beyond the commit point")
+
 // Seek finds a position, waiting until the log reaches it, and returns a read position from which to
 // [Log.Read] on. It may first deliver some entries from that position on, and stops if deliver
 // returns false. The batch at the read position holds the first entry that was not delivered.
 func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(batch.Piece) bool) (ReadPosition, error) {
 	for p > l.commitPoint.Position {
+		if l.Chain.OutOfReach(p, l.commitPoint.Position) {
+			return ReadPosition{}, ErrOutOfReach
+		}
 		if err := l.awaitMore(t); err != nil {
 			return ReadPosition{}, err
 		}

@@ -95,6 +95,14 @@ func ByTheClock(now time.Time) batch.Position {
 	return Beyond(0, now.Sub(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)))
 }
 
+// OutOfReach reports whether a log that has gone on beyond a gap cannot come to a position within a minute of its tail.
+//
+// A cluster that accepted two losses was days ahead of the clock. If it is lost and an older backup is restored, the log goes on below
+// that cluster's readers. They must be told, or they would wait while all its entries went by.
+func (c *Chain) OutOfReach(p, tail batch.Position) bool {
+	return c.Recovery == nil && EraOf(c.LostTo) > 0 && p > Beyond(max(tail, c.LostTo), time.Minute)
+}
+
 // Restored returns the chain as a restore leaves it, given a commit point of its open
 // segment. With last, the operator has given their word that the segment had no successor.
 func (c *Chain) Restored(commitPoint batch.Boundary, last bool) *Chain {
