@@ -386,7 +386,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A restore merges two clusters if one of them cannot name its ancestors](bugs/unknown-ancestor-merges-clusters.md) | Found in a review, a loss | Fixed |
 | [A rehearsal's machine makes the live disks count as lost](bugs/rehearsal-refutes-live-disks.md) | Found by a tester, leading to a loss | Fixed |
 | [A backup from the middle of a restore passes for a rehearsal's](bugs/backup-during-restore.md) | Found by a tester and the simulator, a false refusal | Fixed |
-| [A restore takes a log whose deletion is forgotten for a second history](bugs/namesake-stops-restore.md) | Found by a tester, a false refusal | **Open** |
+| [A restore takes a log whose deletion is forgotten for a second history](bugs/namesake-stops-restore.md) | Found by a tester, a false refusal | **Partly fixed** |
 | [A restore from an archive that is not yet mounted ends with no logs](bugs/restore-from-unmounted-archive.md) | Found by a tester, a wrong answer | Fixed |
 | [After a restore from an archive alone, the next takes the log's own segments for a rehearsal's](bugs/restore-disowns-own-archive.md) | Found in a review, a loss | Fixed |
 | [A restore prefers a rehearsal's archived copy of a segment to the live one](bugs/restore-prefers-rehearsals-copy.md) | Found by a tester, a loss | Fixed |

@@ -246,6 +246,9 @@ func (e *evidence) addManifest(manifest Manifest) {
 	for _, record := range manifest.Logs {
 		l := e.log(record.ID)
 		l.name, l.records, l.ours = record.Name, append(l.records, record), true
+		for _, id := range record.Forerunners { // The manifest may have forgotten their deletions, or never have had them.
+			e.log(id).deletedAt = new(uint64(always))
+		}
 	}
 	for _, c := range manifest.Choices {
 		l := e.log(c.Log)

@@ -82,3 +82,20 @@ func TestALogWhoseDeletionIsForgottenIsNoSecondHistory(t *testing.T) {
 	}
 	assert.Empty(t, e.namesakes())
 }
+
+// As above, but no manifest has any deletion, and the new log names its forerunners.
+func TestALogNamesTheOneThatItHasReplaced(t *testing.T) {
+	for forerunner, forked := range map[uint64]bool{1: false, 9: true} {
+		now := []LogRecord{{ID: 2, Name: "log", Forerunners: []uint64{forerunner}}}
+		e := &evidence{diskLost: []string{"a"}, logs: map[uint64]*logEvidence{}, answered: map[string]*inventory{
+			"a": {disk: 3, manifest: Manifest{Logs: now}},
+			"b": {disk: 5, manifest: Manifest{Logs: []LogRecord{{ID: 1, Name: "log"}}, Nodes: []NodeRecord{{Name: "a", Disk: 1}, {Name: "c", Disk: 7}}}},
+			"c": {disk: 7, manifest: Manifest{Logs: now, Nodes: []NodeRecord{{Name: "a", Disk: 3}}}},
+		}}
+		for _, found := range e.answered {
+			e.addManifest(found.manifest)
+		}
+		assert.Equal(t, forked, e.namesakes() != "")
+		assert.Equal(t, forked, e.replaced("a"))
+	}
+}

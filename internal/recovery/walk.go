@@ -224,6 +224,9 @@ func (w *walk) makeHead(last *chain.Segment) {
 	}
 	for _, record := range w.records {
 		h.Trim, h.LostTo = max(h.Trim, record.Trim), max(h.LostTo, record.LostTo)
+		if len(h.Forerunners) == 0 {
+			h.Forerunners = record.Forerunners
+		}
 	}
 	restore := w.logs.Store.Restoration().ID
 	h.Restores = append(slices.DeleteFunc(w.withRevived(w.restores()), func(id uint64) bool { return id == restore }), restore)

@@ -31,6 +31,8 @@ type Head struct {
 	// Deletions are the IDs of the last few requests that deleted a log with its
 	// name, so that their retries do not delete this one even if they have no revision, as those of release 0.1.0.
 	Deletions []uint64 `json:"deletions,omitempty"`
+	// Forerunners are the IDs of the last few logs with its name that were deleted. They tell a restore that this one has taken the name rightly.
+	Forerunners []uint64 `json:"forerunners,omitempty"`
 	// First is the number of the first segment. Those before it were trimmed away.
 	First  uint64 `json:"first"`
 	Layout Layout `json:"layout"`

@@ -81,7 +81,7 @@ func (c *Chain) KnowsAllSuperseded() bool { return len(c.Superseded) < remembere
 
 // Tombstone is the head that a request to delete the log leaves in its place.
 func (c *Chain) Tombstone(request uint64) Head {
-	return Head{Deletions: remember(request, c.Deletions)}
+	return Head{Deletions: remember(request, c.Deletions), Forerunners: remember(c.ID, c.Forerunners)}
 }
 
 // KnowsRequest reports whether a swap request is waiting, was fulfilled, or gave way.

@@ -57,6 +57,9 @@ func (s *Store) Update(t *loop.Task, name string, id uint64, edit func(*chain.Ch
 	})
 }
 
+// A tombstone is what a deleted log leaves to the next with its name. See [chain.Head].
+type tombstone struct{ deletions, forerunners []uint64 }
+
 // Create makes a log, unless the name is taken, and returns whichever log has the
 // name. That may be none: a change that won unheard, and whose log has since been
 // deleted, must not be made again.
@@ -67,7 +70,7 @@ func (s *Store) Create(t *loop.Task, name string, change *chain.Change) (*chain.
 			return nil, nil
 		}
 		successor := *change
-		successor.Head.Deletions = s.deletions[name]
+		successor.Head.Deletions, successor.Head.Forerunners = s.tombstones[name].deletions, s.tombstones[name].forerunners
 		return s.encodeChange(name, new(chain.Chain), &successor)
 	})
 }
@@ -241,7 +244,7 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 
 	if change.Head.ID == 0 {
 		s.show(name, nil)
-		s.deletions[name] = change.Head.Deletions
+		s.tombstones[name] = tombstone{change.Head.Deletions, change.Head.Forerunners}
 	} else {
 		next, err := s.stored(name).Apply(name, int64(pairs[i].Revision), &change)
 		if err != nil {

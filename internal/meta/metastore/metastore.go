@@ -75,10 +75,10 @@ type Store struct {
 	endpoint *rpc.Endpoint
 	logger   *slog.Logger
 
-	chains    map[string]*chain.Chain
-	versions  map[string]Revision // of chains, and of tombstones
-	deletions map[string][]uint64 // of tombstones
-	staged    map[string][]Pair   // segments that no head names yet
+	chains     map[string]*chain.Chain
+	versions   map[string]Revision // of chains, and of tombstones
+	tombstones map[string]tombstone
+	staged     map[string][]Pair // segments that no head names yet
 	// doubtStaged is set when a head has not fitted with what was staged for it. The next [Store.Sync] reads everything.
 	doubtStaged bool
 	// unrecorded has the logs whose entry in chains is one handover ahead of the store.
@@ -118,7 +118,7 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	s := &Store{
 		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments,
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
-		Cursors: new(Cursors), AccessTokens: new(AccessTokens), deletions: map[string][]uint64{}, staged: map[string][]Pair{},
+		Cursors: new(Cursors), AccessTokens: new(AccessTokens), tombstones: map[string]tombstone{}, staged: map[string][]Pair{},
 		unrecorded: map[string]unrecorded{}, floorQueues: map[uint64]*floorQueue{}, attempts: map[*loop.Task]*Attempt{}, heardSums: map[string]uint64{},
 	}
 	hintMethod.Handle(e, s.takeHint)
