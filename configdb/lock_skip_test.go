@@ -64,3 +64,17 @@ func TestASkipOfOtherKeysUndoesNoUnlock(t *testing.T) {
 	skip(1)
 	require.Zero(t, must(c.Get(testContext(t), "door", clientv3.WithPrefix()))(t).Count)
 }
+
+func TestASkipOfOtherKeysUndoesNoComparisonInsideATake(t *testing.T) {
+	t.Parallel()
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	skip := shiftLater(t, log, c, shifts["down"])
+	lease, revision := must(c.Grant(ctx, 3600))(t).ID, must(c.Put(ctx, "key", "first"))(t).Header.Revision
+	door := fmt.Sprintf("door/%x", lease)
+	swap := clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key"), "=", revision)}, []clientv3.Op{clientv3.OpPut("key", "second")}, nil)
+	must(c.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(door), "=", 0)).
+		Then(clientv3.OpPut(door, "", clientv3.WithLease(lease)), swap).Else(clientv3.OpGet(door)).Commit())(t)
+	skip()
+	require.Contains(t, contents(t, c), "key=second, version 2")
+}

@@ -61,9 +61,11 @@ func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.Txn
 	if err := db.beginTakes(ctx); err != nil {
 		return nil, err
 	}
+	var cs conditions // No recipe has any. They need a stamp, which a take lacks, or a skip could undo their writes.
+	cs.gather(req)
 	for {
 		op, numbers := opTxn, []uint64(nil)
-		if db.store.HasTakes() {
+		if cs.count() == 0 && db.store.HasTakes() {
 			at, absent := db.store.Verdicts(req.Compare)
 			op, numbers = opTake, []uint64{at.Position, 1}
 			if absent[0].Holds {

@@ -12,6 +12,7 @@ Found by a tester of the clients, a hang. **Partly fixed.**
   and one that has not, and would hold one back, takes a tail check first. Neither needs a new command, so logs replay as they did.
 - **What is open.** A call that is proposed before the log's first take, so while a replica of 0.1.0 may run, can still land late and make the key, as in etcd. That replica must come to the same state, and
   none of its commands can see that an absent key has been there, so no fix is possible short of refusing locks during an upgrade. The commands of builds before the second fix count as they did.
+  Nor is a transaction a take if it also names a revision, which none of etcd's recipes does. It needs [a stamp](skip-rejudges-locks.md), and a command that is both has not been tried.
 - **Tried.** At first any put or delete of the key counted. That was read from the history, so a compaction or [a skip](skip-rejudges-locks.md) changed the verdict.
 - **Tests.** `TestARecipesLockThatLandsAfterTheUnlockLeavesTheLockFree`, `TestARecipesCampaignThatLandsAfterTheServicesResignLeavesNoLeader` and `TestARecipesCampaignThatLandsAfterAResignDuringAnUpgradeLeavesNoLeader`, in `configdb`.
   `TestARecipesCampaignThatWasSentBesideTheLastReleaseLeavesNoLeader` is marked.

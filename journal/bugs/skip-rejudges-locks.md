@@ -16,6 +16,7 @@ Found by testers of the fixes and of the clients, a loss. **Partly fixed.** It s
   Over 254 keys of a range failed its comparison, and all of them were deleted. Or it named a revision that did not exist yet. Those two succeeded, and the replay undid them.
 - **Second fix.** Those three kinds, and no others, go as a new command, an [attempt](../../configdb/attempt.go). It is void if a replay could not tell its outcome, which only positions and the keys that it compares decide, and its proposer then makes another.
   If a skip takes the very write that made an attempt void, that attempt runs and the later ones do not. A compaction to a future revision is refused before it is proposed, so a replay knows how far history had been compacted.
+- **Attack.** A transaction that takes a lock as the recipes do went without a stamp, even if one nested in it compared a revision. Such a one is now stamped, and so [is no take](recipe-lock-nobody-holds.md).
 - **What is open.** A correction that 0.1.0 makes is replayed as 0.1.0 would, without stamps. A command of 0.1.0, or of any build before this fix, has no stamp, and the log does not say what its verdict was. For entries that are lost nothing can, so no fix is possible.
   The three kinds are covered only once every replica knows attempts. And a transaction still depends on its own entries: those of the keys that it compares, and a compaction that passed its read. If one of those is left out, it is judged without.
 - **Tests.** All of `configdb/stamp_test.go`, `attempt_test.go` and `lock_skip_test.go`, the three `TestASkip…` of `in_flight_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. `TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed` is marked, and so is `TestASkipThatTheLastReleaseMakesUndoesNoComparisonOfOtherKeys`.
