@@ -24,13 +24,7 @@ const lockPatience = 15 * time.Second
 // One service holds several locks under one lease, and another waits for each. The first goes away.
 func TestEveryWaiterGetsItsLockWhenTheHolderGoes(t *testing.T) {
 	t.Parallel()
-	t.Run("etcd", func(t *testing.T) { handOverLocks(t, connect(t, startEtcd(t))) })
-	t.Run("configdb", func(t *testing.T) {
-		handOverLocks(t, connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{})))
-	})
-}
-
-func handOverLocks(t *testing.T, c *clientv3.Client) {
+	c := connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{}))
 	const locks, rounds = 16, 10
 	ctx, service := t.Context(), v3lockpb.NewLockClient(c.ActiveConnection())
 	holder := must(c.Grant(ctx, 600))(t).ID
@@ -65,15 +59,10 @@ func handOverLocks(t *testing.T, c *clientv3.Client) {
 }
 
 // Pairs of clients take turns at a lock each. Nothing fails, and nobody gives up.
+// Neither this test nor the last is run on etcd, whose own Lock service can deadlock in the same way on a busy machine.
 func TestContendedLocksKeepBeingGranted(t *testing.T) {
 	t.Parallel()
-	t.Run("etcd", func(t *testing.T) { contendForLocks(t, connect(t, startEtcd(t))) })
-	t.Run("configdb", func(t *testing.T) {
-		contendForLocks(t, connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{})))
-	})
-}
-
-func contendForLocks(t *testing.T, c *clientv3.Client) {
+	c := connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{}))
 	const locks, turns = 16, 200
 	ctx, service := t.Context(), v3lockpb.NewLockClient(c.ActiveConnection())
 	var clients sync.WaitGroup
