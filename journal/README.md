@@ -373,6 +373,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [After a restore, `accept-loss` gives up what an archive or a running `etcd` member has](bugs/loss-before-places-are-listed.md) | Found by a tester, a loss | Fixed |
 | [A restore with every disk brings an older policy back](bugs/restore-takes-stale-policy.md) | Found in a review and by a tester, a wrong answer | Fixed |
 | [A machine of a restore that was lost brings its history back in the place of the log's](bugs/abandoned-restore-returns.md) | Found by a tester, a loss | **Partly fixed** |
+| [After a restore, `accept-loss` keeps an entry that may never have been in the log](bugs/remnant-believes-dropped-successor.md) | Found by the simulator, a wrong answer | Fixed |
 | [After `accept-loss` of an open segment, readers still wait at its hole](bugs/repair-overtakes-fillers.md) | Found by the simulator, a hang | Fixed |
 | [With an own etcd, a second restore goes on from the keys that it was to replace](bugs/second-restore-takes-old-keys.md) | Found by a tester, a loss | Fixed |
 | [`--retain-bytes` keeps a fraction of what it says](bugs/retention-keeps-too-little.md) | Found by a tester, a loss | Fixed |

@@ -168,9 +168,12 @@ func (w *walk) endInRemnant(last *chain.Segment) bool {
 			latest = s
 		}
 	}
-	if latest == nil {
-		return false
-	}
+	return latest != nil && w.endInStandIn(latest, last)
+}
+
+// endInStandIn begins the chain with an open stand-in for a segment without a description, if it has a remnant, and entries that are
+// known to have committed. It has the sequencer and the fence of the last segment that was found.
+func (w *walk) endInStandIn(latest, last *chain.Segment) bool {
 	end := w.committed(latest)
 	gap, before, whole := w.standIn(chain.Link{Number: latest.Number, ID: latest.ID, End: end})
 	if w.findRemnant(gap); gap.Remnant == nil || end.Offset == 0 || end.Position <= gap.Start {
@@ -201,8 +204,11 @@ func (w *walk) setAsideUnproven() {
 		return
 	}
 	before := w.linked(*link)
-	if before == nil || before.End != nil && w.inKnown(last.Number, last.ID) != nil {
-		return // Nothing of it is shown, or a chain has had both.
+	if before == nil {
+		w.setAsideForRemnant(last, *link)
+		return
+	} else if before.End != nil && w.inKnown(last.Number, last.ID) != nil {
+		return // A chain has had both.
 	}
 	end := w.committed(before)
 	if last.Start > link.End.Position && end.Offset >= link.End.Offset {
@@ -211,7 +217,24 @@ func (w *walk) setAsideUnproven() {
 	before.End, before.Restored, before.Sealed, before.AcceptedEnd, before.Contested = nil, &end, time.Time{}, nil, false
 	w.locate(before, endless)
 	w.segments[0] = before
-	// The begin may have committed after all, so the log must go on beyond the positions that followed it.
+	w.goOnBeyond(last)
+}
+
+// setAsideForRemnant is the same for a predecessor that has lost its description. Nothing of that is shown yet, but an accepted loss
+// keeps a remnant up to its stand-in's end. If none of its entries is known to have committed it is no remnant, and they all go to a file.
+func (w *walk) setAsideForRemnant(last *chain.Segment, link chain.Link) {
+	before := &chain.Segment{Number: link.Number, ID: link.ID}
+	switch {
+	case w.committed(before).Offset >= link.End.Offset:
+	case w.endInStandIn(before, last):
+		w.goOnBeyond(last)
+	default:
+		w.doubted = link.ID
+	}
+}
+
+// goOnBeyond allows for a segment that was set aside. Its begin may have committed after all, so the log must go on beyond the positions that followed it.
+func (w *walk) goOnBeyond(last *chain.Segment) {
 	w.recovery.Beyond = max(w.recovery.Beyond, chain.Beyond(last.Start, w.Since(cmp.Or(last.Origin.Time, w.Now()))))
 }
 

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -55,12 +56,19 @@ func (w *walk) recordUnproven() {
 	}
 }
 
-// traced lists the log's segments that have a description, and those without one that some node last saw open.
+// traced lists the log's segments that have a description, and those without one that some node last saw open, or that have a stand-in.
 func (w *walk) traced() (all []*chain.Segment) {
+	undescribed := func(number, id uint64, at batch.Position) {
+		if id != 0 && w.e.segment(id).description == nil && !slices.ContainsFunc(all, func(s *chain.Segment) bool { return s.ID == id }) {
+			all = append(all, &chain.Segment{Number: number, ID: id, Start: at})
+		}
+	}
 	for _, record := range w.records {
-		open := record.Open
-		if open.ID != 0 && w.e.segment(open.ID).description == nil && !slices.ContainsFunc(all, func(s *chain.Segment) bool { return s.ID == open.ID }) {
-			all = append(all, &chain.Segment{Number: open.Number, ID: open.ID, Start: open.End.Position})
+		undescribed(record.Open.Number, record.Open.ID, record.Open.End.Position)
+	}
+	for _, s := range w.segments {
+		if s.Unplaced() && !s.Empty() {
+			undescribed(s.Number, s.ID, s.Start)
 		}
 	}
 	for _, found := range w.described {

@@ -26,6 +26,8 @@ type walk struct {
 	reopening bool
 	// segments are those so far, last first.
 	segments []*chain.Segment
+	// doubted is the ID of a segment whose remnant must not be kept: see [walk.setAsideForRemnant].
+	doubted uint64
 	// showing has the answers of [walk.shows].
 	showing map[string]bool
 	// unsound has the IDs of the segments with several archived copies, of which none reads back.
@@ -449,7 +451,9 @@ func (w *walk) awaited(p loglet.Placement) bool {
 func (w *walk) bridge(link chain.Link) {
 	gap, before, whole := w.standIn(link)
 	if gap.Start < link.End.Position { // Or else the stretch had no entries.
-		w.findRemnant(gap)
+		if link.ID != w.doubted {
+			w.findRemnant(gap)
+		}
 		w.prepend(gap)
 		w.recovery.Missing = &gap.Start
 	}

@@ -165,8 +165,11 @@ func (s *scenario) damage(m *machine, victims ...batch.Batch) {
 		data := make([]byte, f.Size)
 		_, _ = file.ReadAt(data, 0)
 		for _, victim := range victims {
-			if at := bytes.Index(data, victim[:batch.HeaderSize]); at >= 0 {
-				m.fs.FlipBit(f.Name, 8*int64(at+batch.HeaderSize))
+			at := 0
+			for _, before := range bytes.SplitAfter(data, victim[:batch.HeaderSize]) { // A batch that was sent twice is stored twice.
+				if at += len(before); at < len(data) {
+					m.fs.FlipBit(f.Name, 8*int64(at))
+				}
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -363,4 +364,45 @@ func TestNothingIsGivenUpUnsavedThatTheOperatorWasToldWouldBeSaved(t *testing.T)
 		s.readKept(s.task, unproven)
 		s.over = true
 	})
+}
+
+// Another seal may have ended the segment sooner, and given the last batch's position to another entry, on the machines that are gone.
+func TestARemnantDoesNotEndWhereADroppedSuccessorSays(t *testing.T) {
+	for name, proven := range map[string]int{"no entry of it is proven": 0, "some are": 2} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{nodes: 5}, func(s *scenario) {
+				s.swapTo("quorum", "n1", "n2", "n3")
+				for range proven {
+					s.write(s.n1)
+				}
+				first, unproven := slices.Clone(s.open().batches[0]), s.tail
+				// One batch is on n2 alone, and the standby's seal finds it. So is the standby's begin.
+				s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to != "n2" })
+				s.drop(messages("quorum.seal", "", "n3"))
+				s.stallDisk(s.n1)
+				ghost := s.send(s.n1)
+				successor := s.audit.dossiers[s.chain().Successor.Placement.ID]
+				s.n1.cutPower()
+				s.n1.start()
+				s.soon(5*time.Second, "n2 has the begin", func() bool { return len(s.n2.durable(successor.placement.On("n2").Members[0].Copy)) > 0 })
+				s.expect(successor.committed == 0 && successor.segment.Start == unproven+1, "the begin is at %d", successor.segment.Start)
+				ghost.task.Cancel()
+
+				s.damage(s.n2, first)
+				s.restore(nil, s.n1, s.n3)
+				s.n1.powered, s.n3.powered = true, true
+				s.heal()
+				s.wait(15 * time.Second)
+				s.expect(s.chain().Segment(1).Unplaced(), "the segment's description was found")
+				s.client.acceptLoss(s.task)
+				s.awaitGoingOn()
+				s.n1, s.tail = s.n2, unproven+1 // The reads go to n2.
+				s.readsAllBut(0, unproven) // Only the lost description proved position 0.
+				saved := bytes.Join(slices.Collect(maps.Values(s.unproven)), nil)
+				s.expect(bytes.Contains(saved, fmt.Appendf(nil, `{"segment":1,"position":%d,`, unproven)), "position %d is not among those saved: %s", unproven, saved)
+				s.readKept(s.task, 0)
+				s.over = true
+			})
+		})
+	}
 }
