@@ -504,10 +504,15 @@ func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
 					kept = min(kept, lost.From)
 				}
 				if err == nil && lost.Any() { // As the command does.
-					if c.audit.givenUpFrom[s.ID] == nil {
+					first := c.audit.givenUpFrom[s.ID] == nil
+					if first {
 						c.audit.givenUpFrom[s.ID] = &lost.From
 					}
 					_, err = e.AcceptLoss(t, ref, s.Number, &lost.From)
+					c.tracef(Outline, "operator", "gives up segment %d from position %d: error %v", s.Number, lost.From, err)
+					if first && api.AsError(err).GetCode() == api.Error_INVALID {
+						delete(c.audit.givenUpFrom, s.ID) // It has said that nothing was given up.
+					}
 				}
 				if err != nil && strings.Contains(err.Error(), "first bring back what follows it") {
 					later = err
