@@ -70,6 +70,22 @@ func calmly(r *Record) Time { return r.Faults[0].End + 2*second }
 
 func stall(r *Record, c *Call) { c.Start, c.End = calmly(r), calmly(r)+11*second }
 
+// silence holds back a log's answers for 12 s, in which status is healthy.
+func silence(r *Record, log uint8) (from, to Time) {
+	from, to = calmly(r), calmly(r)+12*second
+	for i := range r.Appends {
+		if a := &r.Appends[i]; a.Log == log && a.End > from && a.End < to {
+			a.End = to
+		}
+	}
+	for i := range r.Statuses {
+		if s := &r.Statuses[i]; s.End > from && s.End < to {
+			s.Healthy = true
+		}
+	}
+	return from, to
+}
+
 var lies = []struct {
 	promise, what string
 	tell          func(r *Record)
@@ -142,6 +158,16 @@ var lies = []struct {
 		pick(r.Statuses, func(s *Status) bool {
 			return s.ok() && s.Start > r.Faults[0].Start+4*second && s.End < r.Faults[0].End-second
 		}).Healthy = true
+	}},
+	{"G18", "status is healthy while a log answers nobody", func(r *Record) { silence(r, sideLog) }},
+	{"G18", "status is healthy while a log answers only repeats", func(r *Record) {
+		from, to := silence(r, sideLog)
+		for t := from; t < to; t += second {
+			a := pick(r.Appends, func(a *Append) bool { return a.ok() && a.Log == sideLog && a.Kind == Retrier && a.End < from })
+			repeat := *a
+			repeat.Start, repeat.End = t, t+time.Millisecond
+			r.Appends = append(r.Appends, repeat)
+		}
 	}},
 	{"G19", "the cluster stays unhealthy", func(r *Record) { pick(r.Waits, func(w *Wait) bool { return w.Promise == "G19" }).Failure = "no" }},
 	{"G20", "a request waits unread", func(r *Record) {

@@ -294,6 +294,16 @@ func (c *checker) stopping(n int, from, to Time) bool {
 		slices.ContainsFunc(c.Statuses, func(s Status) bool { return int(s.Node) == n && s.ok() && s.Start >= from && s.End <= to })
 }
 
+// committedWithin reports whether a log certainly committed something in a period: an entry got its time in it, and was acknowledged in it.
+// After a blackout the first such answers go to retries and to batches that have waited, while an answer to a repeat proves nothing.
+func (c *checker) committedWithin(log int, from, to Time) bool {
+	entries := c.Logs[log].Entries
+	return slices.ContainsFunc(c.Appends, func(a Append) bool {
+		return int(a.Log) == log && a.ok() && a.Answers > 0 && a.End >= from && a.End < to &&
+			a.Position < uint64(len(entries)) && entries[a.Position].ID == a.ID && entries[a.Position].Time >= c.Began.Add(from).UnixMicro()
+	})
+}
+
 func (c *checker) checkStatus() {
 	c.checkLocalClaims()
 	// The worst latency in each bucket of the pipelined writers that have every endpoint, and how many answers they had.
@@ -358,7 +368,8 @@ func (c *checker) checkStatus() {
 			served := c.logs[log].served
 			if first := slices.Index(served, true); first >= 0 && s.Start > Time(first)*bucket+5*second &&
 				!slices.ContainsFunc(answers[log][(s.Start-5*second)/bucket:s.End/bucket+1], func(n int) bool { return n > 0 }) &&
-				!slices.Contains(served[(s.Start-5*second)/bucket:s.End/bucket+1], true) && !c.holds("G18", !s.Healthy) {
+				!slices.Contains(served[(s.Start-5*second)/bucket:s.End/bucket+1], true) &&
+				!c.holds("G18", !s.Healthy || c.committedWithin(log, s.Start-5*second, (s.End/bucket+1)*bucket)) {
 				c.broke("G18", nil, "at %.2f s status at %s was healthy, and %s had answered nobody for 5 s", s.End.Seconds(), name(n), c.Logs[log].Name)
 			}
 		}
