@@ -14,6 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -397,7 +398,7 @@ func TestARemnantDoesNotEndWhereADroppedSuccessorSays(t *testing.T) {
 				s.client.acceptLoss(s.task)
 				s.awaitGoingOn()
 				s.n1, s.tail = s.n2, unproven+1 // The reads go to n2.
-				s.readsAllBut(0, unproven) // Only the lost description proved position 0.
+				s.readsAllBut(0, unproven)      // Only the lost description proved position 0.
 				saved := bytes.Join(slices.Collect(maps.Values(s.unproven)), nil)
 				s.expect(bytes.Contains(saved, fmt.Appendf(nil, `{"segment":1,"position":%d,`, unproven)), "position %d is not among those saved: %s", unproven, saved)
 				s.readKept(s.task, 0)
@@ -405,4 +406,29 @@ func TestARemnantDoesNotEndWhereADroppedSuccessorSays(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheHolesOfAnOpenSegmentAreFilledThoughItIsRevisedMeanwhile(t *testing.T) {
+	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
+		s.swapToOnly(s.n2)
+		victim := s.writeBatch()
+		s.write(s.n1)
+		last := s.write(s.n1).position()
+		s.damageAndRestore(s.n2, victim)
+		command := s.task.Go(func(t *loop.Task) { s.succeed(s.tryToGiveUp(t, 1, 1)) })
+		s.soon(time.Minute, "the segment is sealed", s.hasOpened(2))
+		s.wait(50 * time.Millisecond) // The command has taken the sealed segment, and tries for longer than this to read the lost batch.
+		_, err := askLog(s.task, s.client, s.n3, forever, func(t *loop.Task, _ *node, log *virtuallog.Log) (any, error) {
+			return nil, log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+				return c.Revise([]*chain.Segment{c.Segment(1).Revised(func(*chain.Segment) {})}), nil
+			})
+		})
+		s.succeed(err)
+		s.expect(command.Running() && s.chain().Segment(1).Salvager == nil, "the revision came too late")
+		s.soon(time.Minute, "the command has ended", func() bool { return !command.Running() })
+		s.expect(s.chain().Segment(1).Holes.Batches == 1, "the command has succeeded, and the hole is not filled")
+		s.readsAllBut(1, last)
+		s.readKept(s.task, 1)
+		s.over = true
+	})
 }
