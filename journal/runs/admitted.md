@@ -109,6 +109,5 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
-- **Seen in [the last checks](promises-at-the-end.md).** Twice, `status` was healthy a second after a blackout, before any client of one log had been answered. Two seeds of 20,000 fail checks that seem to be wrong.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).

@@ -30,7 +30,7 @@ The runs had 8 cores of a busy machine, and up to three light clusters shared th
 | f82e7837 | `full-etcd` | 717 | 94 | 88 | 1 | 75 | 114,807 | 42 | Held |
 | f82e7837 | `full-disks` | 718 | 66 | 104 | 1 | 73 | 456,209 | 41 | Held |
 | f82e7837 | `no-space` | 719 | 59 | 98 | 5 | 98 | 64,753 | 42 | Held |
-| f82e7837 | `blackout` | 720 | 92 | 107 | 3 | 56 | 2,698,649 | 40 | **Broke** G18 (1 times). 1.2 s after all nodes had started again, `status` was healthy and no client of one log had been answered yet. Not traced. Other clusters shared the cores |
+| f82e7837 | `blackout` | 720 | 92 | 107 | 3 | 56 | 2,698,649 | 40 | **Broke** G18 (1 times). 1.2 s after all nodes had started again, `status` was healthy and no client of one log had been answered yet. [Traced since](promises-at-the-end.md#status-after-a-blackout). Other clusters shared the cores |
 | f82e7837 | `busy-blackout` | 721 | 98 | 109 | 3 | 22 | 1,366,890 | 39 | **Broke** B14 (71842 times, for up to 15.6 s); G14 (255 times, for up to 15.6 s). After all nodes were killed. Other clusters shared the cores, and [two sound metadata members stopped as they started](../bugs/member-panics-at-restart.md) |
 | f82e7837 | `catch-up` | 722 | 242 | 83 | 1 | 72 | 732,506 | 43 | Held |
 | f82e7837 | `overload` | 723 | 271 | 115 | 1 | 35 | 56,537 | 41 | **Broke** G20 (7924 times, for up to 87.0 s). Known: [request-waits-unread](../bugs/request-waits-unread.md) |

@@ -2,7 +2,7 @@
 
 Testers who wrote none of the system ran [the recorder](../../test/recorder/README.md) on fresh seeds before, between and after the last batches of fixes. [The third check](promises-a-third-time.md) has its own page.
 
-**No run lost, duplicated or reordered an acknowledged entry, or gave a stale tail.** Two known issues break promises of service: [overload](../bugs/request-waits-unread.md) and [disks with no byte free](../bugs/no-space-stops-reads.md). One break of `status` after a blackout is not traced.
+**No run lost, duplicated or reordered an acknowledged entry, or gave a stale tail.** Two known issues break promises of service: [overload](../bugs/request-waits-unread.md) and [disks with no byte free](../bugs/no-space-stops-reads.md). A break of `status` after a blackout was [the check's mistake](#status-after-a-blackout).
 Attacks by hand and reviews found some thirty new bugs, among them losses, mostly in restores, in retention by size and in the database's replay behind a gap. Some were caused by fixes. The last testers still found some, so more are likely.
 
 ## The recorder
@@ -93,7 +93,7 @@ After the last fixes, four at a time. The only later change to the product [undi
 | 239496de | `pending-swap` | 1009 | 144 | 119 | 5 | 37 | 1,318,540 | 42 | Held |
 | 239496de | `disks` | 1008 | 152 | 135 | 9 | 176 | 521,060 | 44 | Held |
 | 239496de | `restores` | 1011 | 129 | 119 | 3 | 204 | 289,399 | 41 | Held |
-| 239496de | `blackout` | 1012 | 92 | 108 | 3 | 62 | 2,664,417 | 40 | **Broke** G18 (twice). 1 s after all nodes had started again, `status` was healthy and no client of one log had been answered yet. Its handover had ended, so they may only have been reconnecting. **Not traced**, like seed 720 before |
+| 239496de | `blackout` | 1012 | 92 | 108 | 3 | 62 | 2,664,417 | 40 | **Broke** G18 (twice). 1 s after all nodes had started again, `status` was healthy and no client of one log had been answered yet. Its handover had ended, so they may only have been reconnecting. [Traced since](#status-after-a-blackout), like seed 720 before |
 | 239496de | `stale-disks` | 1014 | 90 | 104 | 3 | 133 | 295,689 | 43 | Held |
 | 239496de | `busy-blackout` | 1013 | 90 | 109 | 3 | 31 | 1,223,834 | 41 | Held |
 | 239496de | `full-disks` | 1015 | 89 | 104 | 1 | 65 | 456,316 | 41 | Held |
@@ -107,6 +107,16 @@ After the last fixes, four at a time. The only later change to the product [undi
 | 239496de | `full-etcd` | 1021 | 75 | 87 | 1 | 73 | 124,489 | 42 | Held |
 | 239496de | `self-test` | 1024 | 79 | 49 | 1 | 100 | 100,548 | 41 | Held. self-test: 52 of 52 falsifications were caught |
 
+### `status` after a blackout
+
+The first records of `blackout` 720 and 1012 were not kept. Both seeds broke G18 in the same way again, on four busy cores, and those records show that the log was serving.
+In 1012 it took a new entry at 15.43 s and acknowledged it at 15.72, and `status` was first healthy at 16.63. In 720 it took one at 16.48 and answered tail checks from 16.51. `status` was healthy at 17.12, and the answer to that append came at 17.36, within the check's last half second.
+The check counted only prompt answers to first attempts, and those of some writers. After a blackout the first answers go to retries.
+
+It now also counts an answer in the same period if the entry got its time in that period, which an answer to a repeat did not. Both records hold, and the self-test has two new falsifications for it.
+It can still break falsely on a machine so busy that no client is answered by the time that `status` is.
+`TestStatusIsNotHealthyAfterABlackoutUntilTheLogCanBeServed`, in the simulator, holds the handover up and asks every node every 5 ms. It passes with no change to the system.
+
 ## The simulator and `verify`
 
 At `158d815`, seeds 1 to 2,000 passed. Of 20,000 from 40000000000 on, a fifth with `-restores 1`, three failed. None broke safety. The first was fixed later, and the others pass with their fixes.
@@ -119,18 +129,19 @@ At `158d815`, seeds 1 to 2,000 passed. Of 20,000 from 40000000000 on, a fifth wi
 
 Ten runs of `verify` there, of a minute each with seeds 4001 to 4010, found no violation. Three had three nodes, and two TLS. Most drew no fault that tests whether one client stops another.
 
-At `239496d`, ten more (4011 to 4020) found none either. Of 20,000 seeds from 41000000000 on, again a fifth with `-restores 1`, two failed. Both seem to be the auditor's mistakes, by reading their traces. The auditor was not changed, so they still fail.
+At `239496d`, ten more (4011 to 4020) found none either. Of 20,000 seeds from 41000000000 on, again a fifth with `-restores 1`, two failed. Both were first read as the auditor's mistakes, and one was. Both pass now.
 
-| Seed | What it said | What the trace shows |
+| Seed | What it said | Cause |
 |---|---|---|
-| 41000002277 | A segment was cut at 395, and the operator gave it up from 415 | It was a stand-in for three missing segments. The operator's previous command had given up 395 to 415 |
-| 41000005482 | A rebuild shows five batches of a segment, and only four were in the log | A seal had found the fifth and repaired it onto a majority, and the successor's begin, which reached a disk, recorded that. Nothing else had those positions |
+| 41000002277 | A segment was cut at 395, and the operator gave it up from 415 | The auditor's. The command with 415 was refused, and the operator then named 395. It now forgets a command that was refused. With that refusal taken out of the system, the seed fails the same check |
+| 41000005482 | A rebuild shows five batches of a segment, and only four were in the log | [The system's](../bugs/remnant-believes-dropped-successor.md). The auditor's check is unchanged |
 
 ## Other checks
 
 - `make kubernetes-tests etcd-tests` passed at `58c2dc8`. Neither the database nor package `replica` has changed since. `make demo` passed from a fresh clone at `72e1958`.
 - **`make planted` has not run in full**, which would take about a day on 8 cores. [Each of its bugs was caught](../planted-bugs.md) in a shorter run at `5228412`.
 - A reader who had written none of it read the changes from `4357a2b` to `5228412`, leaving out the tests and the generated code, and found [one loss](../bugs/older-disks-drop-archive.md). Testers read and attacked the later ones, but did not force the exact triggers of several.
+- The tests of `5ded27b`, and the Python tests of `4c4d64d` and `2eec03c`, were later seen to fail with their fixes undone.
 - Two readers checked each changed test. What they rejected was undone.
 
 ## What nothing reached

@@ -94,10 +94,12 @@ The next runs were made beside other work, at a load of 100 to 160, and these fa
 **Not explained.** `TestReadsThatAreNeverTaken…` failed once with the plain binary too, and the node logged nothing. It is silent if it closes a connection that has sent no byte in 5 s, so the test's own process may be what stalled.
 Three other causes were tried, and none made it fail: twenty pauses of the node for 600 ms, a handler that stalls for 900 ms before its first response, and so might be evicted, and the kernel's limit on the memory of sockets, of which the test uses a fortieth.
 It has not failed since the stages ran in turn.
+Forty pauses of 900 ms, of the node or of the test's process, did not make it fail either, in two runs each. Pauses of 5.2 s did, in three runs of three, whichever was paused: a handshake passed its 5 s, and the test got `EOF`.
+But each time the node logged that, so the silent failure is still not reproduced. By reading, it is silent too if its own pause falls before it reads the first byte, so the silence does not show which process stalled. Either way it refused one connection, which may be made again.
 
 `TestATailCheckIsNotKeptAtANode…` failed once, when its node said that it was not in touch. A pause of two other nodes for 400 ms brings that answer about, and all their links go through a proxy in the test's process, which a busy machine may stall.
 The node has then lost three of five, and is right. But nothing shows that this is what happened, so a second reader rejected `--least-silence` for it. It was made to print the node's answer, and failed once more.
-The node had lost all four others at once, three of them over links that were not cut. Stopping the test's process for 400 ms gives that same answer, five times of five, though no stall was measured in the failed run itself.
+The node had lost all four others at once, three of them over links that were not cut. After the test's process was stopped for 400 ms, the node said that it was not in touch five times of five, and gave the identical answer in four. No stall was measured in the failed run itself.
 So the test now measures stalls of its own process, and asks again only if there was one and the node has lost a majority. Its nodes keep the default timeouts.
 
 `TestChaos`, in `replica`, for a time vouched for any replica that waited at a gap. Its second reader found that less strict, since a wrong wait passed. It now vouches only for the furthest, and only if a restart has cost that the commands which the next lacks.
