@@ -212,6 +212,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A bad block is never repaired, and status stays healthy](bugs/bad-block-not-repaired.md) | STOR5, leading to a loss | Fixed |
 | [Giving up one damaged batch destroys the intact rest of its segment](bugs/loss-drops-intact-entries.md) | LIM8, a loss | Fixed |
 | [`accept-loss` on the `etcd` protocol gives up entries that a running member has](bugs/etcd-accept-loss.md) | CORE1, a loss | Fixed |
+| [One flipped bit in an archive makes `accept-loss` destroy intact entries](bugs/archive-bit-costs-segment.md) | Found by a tester, a loss | Fixed |
 | [A directory that is not shared becomes an archive, and `accept-loss` gives up what other nodes can read](bugs/unshared-archive.md) | STOR11, a loss | Fixed |
 | [One boot of most nodes without their `segments` volume ends the metadata store for good](bugs/late-volume.md) | STOR8, a loss | Fixed |
 | [After a restore that left a machine out, nothing is scrubbed](bugs/no-scrub-after-restore.md) | STOR10, leading to a loss | Fixed |

@@ -146,6 +146,15 @@ func (k *Repairer) verify(t *loop.Task, w *logState, s *chain.Segment, p loglet.
 		}
 		at += loglet.Offset(len(batches))
 	}
+	// A read gets by without an archive's index, but a restore does not.
+	if archive, ok := k.logs.Protocols[p.Protocol].(interface {
+		chain.Archive
+		loglet.Lister
+	}); ok {
+		if _, err := archive.Inspect(t, p); err != nil {
+			return fmt.Errorf("%w: %v", loglet.ErrCorrupt, err)
+		}
+	}
 	if err := k.proveShared(t, p); err != nil {
 		return err
 	}

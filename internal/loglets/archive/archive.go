@@ -57,6 +57,10 @@ type Store struct {
 	// failed is the location at which a read last failed. Its mirror is asked first,
 	// so that a location which is down does not cost every read a timeout.
 	failed string
+
+	searches    []search // oldest first
+	searching   bool
+	searchEnded loop.Signal
 }
 
 type indexKey struct {
@@ -110,13 +114,23 @@ func (s *Store) open(t *loop.Task, p loglet.Placement) (blob.Store, error) {
 
 // Read implements [loglet.Store].
 func (s *Store) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
-	return atAnySite(t, s, p, func(blobs blob.Store, site loglet.Placement, x index) ([][]byte, error) {
+	var damaged []loglet.Placement
+	batches, err := atAnySite(t, s, p, func(blobs blob.Store, site loglet.Placement, x index) ([][]byte, error) {
 		return readBlocks(t, blobs, site, x, r)
-	})
+	}, func(site loglet.Placement) { damaged = append(damaged, site) })
+	for i := 0; err != nil && r.From < r.To && i < len(damaged); i++ {
+		salvaged, failure := s.salvage(t, damaged[i], r)
+		if len(salvaged) > 0 {
+			return salvaged, nil
+		} else if failure != nil {
+			err = fmt.Errorf("%v; and the search for the batch failed: %w", err, failure) // Nothing says any longer that it is lost.
+		}
+	}
+	return batches, err
 }
 
-// atAnySite tries a read at each of a placement's locations, with the index that is there.
-func atAnySite[T any](t *loop.Task, s *Store, p loglet.Placement, read func(blob.Store, loglet.Placement, index) (T, error)) (value T, err error) {
+// atAnySite tries a read at each of a placement's locations, with the index that is there. It reports each location that may be damaged.
+func atAnySite[T any](t *loop.Task, s *Store, p loglet.Placement, read func(blob.Store, loglet.Placement, index) (T, error), suspect func(loglet.Placement)) (value T, err error) {
 	sites := chain.Sites(p)
 	if p.Location == s.failed {
 		slices.Reverse(sites)
@@ -130,11 +144,15 @@ func atAnySite[T any](t *loop.Task, s *Store, p loglet.Placement, read func(blob
 		if err == nil {
 			return value, nil
 		}
+		if blobs != nil && lasting(err) || x != nil && !errors.Is(err, context.DeadlineExceeded) { // Each store has its own error for a short part.
+			suspect(site)
+		}
 		s.failed, errs = site.Location, append(errs, err)
 	}
 	return value, errors.Join(errs...)
 }
 
+// openIndex returns the location even if its index cannot be read.
 func (s *Store) openIndex(t *loop.Task, site loglet.Placement) (blob.Store, index, error) {
 	blobs, err := s.open(t, site)
 	if err != nil {
@@ -144,7 +162,7 @@ func (s *Store) openIndex(t *loop.Task, site loglet.Placement) (blob.Store, inde
 	x := s.indexes[key]
 	if x == nil {
 		if x, err = fetchIndex(t, blobs, site); err != nil {
-			return nil, nil, err
+			return blobs, nil, err
 		}
 		s.cache(key, x)
 	}
@@ -173,12 +191,16 @@ func readBlocks(t *loop.Task, blobs blob.Store, p loglet.Placement, x index, r l
 	if err != nil {
 		return nil, err
 	}
-	batches = batches[r.From-blocks[0].From:]
+	return within(batches[r.From-blocks[0].From:], r), nil
+}
+
+// within shortens some batches, which begin where a range does, to its end and its limit.
+func within(batches [][]byte, r loglet.Range) [][]byte {
 	n := 0
 	for ; n < len(batches) && loglet.Offset(n) < r.To-r.From && (n == 0 || r.Limit > 0); n++ {
 		r.Limit -= len(batches[n])
 	}
-	return batches[:n], nil
+	return batches[:n]
 }
 
 func (s *Store) cache(key indexKey, x index) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"slices"
 
@@ -58,32 +57,54 @@ func check(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.
 	return err
 }
 
-// Held serves [loglet.Held]. It reads each location's blocks, and passes over those that are missing or damaged.
+// Held serves [loglet.Held]. It reads each location's blocks, and searches the parts that have a damaged one, or no index.
 func (s *Store) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) (held []loglet.Span, _ error) {
-	const attempts = 2
 	for _, site := range chain.Sites(p) {
-		blobs, x, err := s.openIndex(t, site)
-		if err != nil && s.hasParts(t, site) {
-			return nil, fmt.Errorf("%s has parts that may be intact, but %s cannot be read: %w", site.Location, indexName(site), err)
+		spans, err := s.heldAt(t, site, from)
+		if err != nil {
+			return nil, err
 		}
-		for at, failures := from, 0; err == nil && len(x) > 0 && at < x[len(x)-1].To; {
-			var batches [][]byte
-			if batches, err = readBlocks(t, blobs, site, x, loglet.Range{From: at, To: math.MaxInt64, Limit: maxRead}); err == nil {
-				held = append(held, loglet.Span{From: at, To: at + loglet.Offset(len(batches))})
-				at, failures = held[len(held)-1].To, 0
-				continue
-			}
-			block := x.covering(at, at+1, 0)[0]
-			if failures++; failures < attempts && !errors.Is(err, context.DeadlineExceeded) {
-				err = nil
-			} else if damaged(t, blobs, site, block, err) {
-				at, failures, err = block.To, 0, nil
-			} else if _, gone := fetchIndex(t, blobs, site); gone == nil { // Or else the whole location fails, and may for good.
-				return nil, fmt.Errorf("%s answers, but does not send %s (remove that if it is lost): %w", site.Location, partName(site, int(block.Part)), err)
-			}
-		}
+		held = append(held, spans...)
 	}
 	return held, nil
+}
+
+func (s *Store) heldAt(t *loop.Task, site loglet.Placement, from loglet.Offset) (held []loglet.Span, _ error) {
+	const attempts = 2
+	blobs, x, err := s.openIndex(t, site)
+	if blobs != nil && lasting(err) {
+		return s.salvageable(t, blobs, site, nil, from)
+	} else if err != nil && s.hasParts(t, site) {
+		return nil, fmt.Errorf("%s has parts that may be intact, but %s cannot be read (remove that if it is lost): %w", site.Location, indexName(site), err)
+	}
+	for at, failures := from, 0; len(x) > 0 && at < x[len(x)-1].To; {
+		batches, err := readBlocks(t, blobs, site, x, loglet.Range{From: at, To: math.MaxInt64, Limit: maxRead})
+		if err == nil {
+			held = append(held, loglet.Span{From: at, To: at + loglet.Offset(len(batches))})
+			at, failures = held[len(held)-1].To, 0
+			continue
+		}
+		blocks := x.covering(at, math.MaxInt64, math.MaxInt) // the rest of its part
+		if failures++; failures < attempts && !errors.Is(err, context.DeadlineExceeded) {
+			continue
+		}
+		if !damaged(t, blobs, site, blocks, err) {
+			if _, gone := fetchIndex(t, blobs, site); gone != nil && !lasting(gone) {
+				break // The whole location fails, and may for good.
+			}
+			return nil, unsent(site, partName(site, int(blocks[0].Part)), err)
+		}
+		spans, err := s.salvageable(t, blobs, site, x, at)
+		if err != nil {
+			return nil, err
+		}
+		held, at, failures = append(held, spans...), blocks[len(blocks)-1].To, 0
+	}
+	return held, nil
+}
+
+func unsent(site loglet.Placement, name string, err error) error {
+	return fmt.Errorf("%s answers, but does not send %s (remove that if it is lost): %w", site.Location, name, err)
 }
 
 // hasParts reports whether a location answers, and lists any of a segment's parts.
@@ -96,19 +117,14 @@ func (s *Store) hasParts(t *loop.Task, site loglet.Placement) bool {
 	return len(parts) > 0
 }
 
-// listParts lists a segment's parts in order, each followed by the copies that takeovers have kept of it.
-func listParts(t *loop.Task, blobs blob.Store, site loglet.Placement) ([]blob.Object, error) {
-	objects, err := list(t, blobs, prefix(site))
-	return slices.DeleteFunc(objects, func(o blob.Object) bool { return originalName(o.Name) == indexName(site) }), err
-}
-
-// damaged reports whether a block's read has failed for a reason that will last, and not because the store is busy or out of reach.
-func damaged(t *loop.Task, blobs blob.Store, site loglet.Placement, block entry, err error) bool {
-	if failure, ok := errors.AsType[*fs.PathError](err); ok && failure.Op == "read" || errors.Is(err, blob.ErrNotFound) || errors.Is(err, chain.ErrDamagedObject) {
+// damaged reports whether a read of the last blocks of a part has failed for a reason that will last, and not because the store is busy or out of reach.
+func damaged(t *loop.Task, blobs blob.Store, site loglet.Placement, blocks []entry, err error) bool {
+	if lasting(err) {
 		return true
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		return false
 	}
+	block := blocks[len(blocks)-1]
 	copies, err := list(t, blobs, partName(site, int(block.Part)))
 	return err == nil && !slices.ContainsFunc(copies, func(o blob.Object) bool { return o.Size >= int64(block.Position)+int64(block.Size) })
 }

@@ -107,7 +107,7 @@ func (s *Store) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.E
 			}
 			return e, err
 		})
-	})
+	}, func(loglet.Placement) {})
 }
 
 var errChecksum = errors.New("a part of a block fails its checksum")

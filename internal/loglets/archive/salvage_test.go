@@ -1,0 +1,99 @@
+package archive_test
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+	"github.com/switchyard-log/switchyard/loop/looptest"
+)
+
+// The twin of the search is this: a batch is intact if its bytes are still in its part. Some entries hold a batch of another segment.
+func TestDamageCostsOnlyTheBatchesThatItTouches(t *testing.T) {
+	for seed := range uint64(60) {
+		looptest.Run(t, func(task *loop.Task) {
+			dice, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+			largest := []int{20, 3000, 40_000}[seed%3]
+			if seed < 2 {
+				largest = 300_000 // for two parts
+			}
+			batches := segmentOf(dice, 80, largest)
+			p := chain.Archived{Log: 7}.At(1, "file://"+dir)
+			require.NoError(t, archive.New(task.Loop, "live").Fill(task, p, loglet.Offset(len(batches)),
+				func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
+
+			objects, err := filepath.Glob(filepath.Join(dir, "00", "*"))
+			require.NoError(t, err)
+			var parts []byte
+			for _, name := range objects {
+				data, err := os.ReadFile(name)
+				require.NoError(t, err)
+				if filepath.Ext(name) != ".index" {
+					data = spoil(dice, data, batches)
+					parts = append(parts, data...)
+				} else if dice.IntN(2) == 0 {
+					data[dice.IntN(len(data))] ^= 1
+				}
+				require.NoError(t, os.WriteFile(name, data, 0o600))
+			}
+
+			store := archive.New(task.Loop, "live")
+			held, err := loglet.Held(task, store, p, 0)
+			require.NoError(t, err)
+			for i, b := range batches {
+				at, found := loglet.Offset(i), bytes.Index(parts, b)
+				intact := found >= 0
+				parts = parts[max(found, 0):]
+				require.Equal(t, intact, slices.ContainsFunc(held, func(s loglet.Span) bool { return s.From <= at && at < s.To }), "seed %d, batch %d", seed, i)
+				got, err := store.Read(task, p, loglet.Range{From: at, To: math.MaxInt64, Limit: 2 * len(b)})
+				require.Equal(t, intact, err == nil, "seed %d, batch %d: %v", seed, i, err)
+				require.True(t, slices.EqualFunc(batches[i:i+len(got)], got, bytes.Equal), "seed %d, batch %d", seed, i)
+			}
+		})
+	}
+}
+
+func segmentOf(dice *rand.Rand, length, largest int) (batches [][]byte) {
+	segment, other, now := dice.Uint64(), dice.Uint64(), time.Unix(1e9, 0)
+	for at := (batch.Boundary{}); len(batches) < length; {
+		body := make([]byte, dice.IntN(largest))
+		for i := range body {
+			body[i] = byte(dice.Uint32())
+		}
+		if dice.IntN(4) == 0 {
+			body = append(body, batch.Checkpoint(other, at, now, nil, []byte("nested"), true)...)
+		}
+		b := batch.Checkpoint(segment, at, now, nil, body, false)
+		batches, at = append(batches, b), b.End()
+	}
+	return batches
+}
+
+// spoil flips a bit of one batch's length or header, and one anywhere. It may also blank a stretch, or cut the part short.
+func spoil(dice *rand.Rand, part []byte, batches [][]byte) []byte {
+	if at := bytes.Index(part, batches[dice.IntN(len(batches))]); at >= 0 {
+		part[at-4+dice.IntN([]int{4, 68}[dice.IntN(2)])] ^= 1 << dice.IntN(8)
+	}
+	at := dice.IntN(len(part))
+	switch dice.IntN(4) {
+	case 0:
+		return part[:at]
+	case 1:
+		clear(part[at:min(len(part), at+4096)])
+	default:
+		part[at] ^= 1
+	}
+	return part
+}
