@@ -52,7 +52,10 @@ func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 	for _, node := range p.Nodes() {
 		parts = append(parts, p.On(node))
 	}
-	if len(parts) == 0 {
+	mending := k.mendsArchive(s, p)
+	if mending {
+		parts = chain.Sites(p)
+	} else if len(parts) == 0 {
 		parts = append(parts, p)
 	}
 	source, wrote := k.source(w, s), false
@@ -62,10 +65,22 @@ func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 	err = loop.Each(t, parts, func(t *loop.Task, _ int, part loglet.Placement) error {
 		var unread error
 		err := store.Fill(t, part, s.End.Offset, func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
+			// What seems to be missing may only not be mounted here. A repair does not wait for an upgrade, which would wait for it.
+			if mending {
+				if from == 0 {
+					delete(k.probed, part.Location) // The mount may have gone since the last proof.
+				}
+				if err := k.proveShared(t, part); err != nil && !errors.Is(err, errOlderNode) {
+					return nil, err
+				}
+			}
 			batches, err := source(t, from, to)
 			unread, wrote = cmp.Or(unread, err), true
 			return batches, err
 		})
+		if mending && err == nil {
+			err = k.allRead(t, s, part)
+		}
 		for _, m := range part.AllMembers() {
 			if err == nil {
 				delete(k.strikes, m.Copy)

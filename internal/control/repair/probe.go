@@ -63,6 +63,25 @@ func (k *Repairer) proveShared(t *loop.Task, site loglet.Placement) error {
 	return err
 }
 
+// mendsArchive reports whether p is in an archive, and is where a segment is already.
+func (k *Repairer) mendsArchive(s *chain.Segment, p loglet.Placement) bool {
+	_, ok := k.logs.Protocols[p.Protocol].(chain.Archive)
+	return ok && p.ID == s.Placement.ID
+}
+
+// allRead fails unless every other node that is up reads a segment's last batch at one location.
+// It writes nothing, so it serves for an archive that is full or read-only, and whose objects an operator has put back.
+func (k *Repairer) allRead(t *loop.Task, s *chain.Segment, site loglet.Placement) error {
+	there := *s
+	there.Placement, there.Moving = site, nil
+	return loop.Each(t, k.others(), func(t *loop.Task, _ int, name string) error {
+		if _, err := verifyMethod.Call(t, k.Endpoint, name, &there, verifyTimeout); err != nil {
+			return fmt.Errorf("%s does not see what %s has in %s: %w", name, k.Name, site.Location, err)
+		}
+		return nil
+	})
+}
+
 func (k *Repairer) awaitsUpgrade() bool {
 	for _, w := range k.allLogStates() {
 		for _, number := range slices.Sorted(maps.Keys(w.retryStates)) {

@@ -79,6 +79,8 @@ type node struct {
 	clockError time.Duration
 	// lacksMirrors is set if it reads only the first location of an archive.
 	lacksMirrors bool
+	// mountPoints are what it finds in the place of the archives that it has not mounted.
+	mountPoints map[string]string
 }
 
 // Mounts are the archives as one node sees them.
@@ -95,7 +97,7 @@ func (m mounts) visible(p loglet.Placement) loglet.Placement {
 }
 
 func (m mounts) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
-	return m.Store.Read(t, m.visible(p), r)
+	return m.Store.Read(t, m.mounted(m.visible(p)), r)
 }
 
 func (m mounts) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) ([]loglet.Span, error) {
