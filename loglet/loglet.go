@@ -33,6 +33,10 @@ const BulkRead = 1 << 20
 // ErrSealed means that the segment takes no more appends.
 var ErrSealed = errors.New("the segment is sealed")
 
+// ErrUndecidable may be part of the error of a [Loglet.Seal]. Every copy has answered, and
+// too many have lost data to tell where the segment ends. Status then names 'log accept-loss'.
+var ErrUndecidable = errors.New("every copy has answered")
+
 // ErrCorrupt means that a placement is damaged or gone, so that no [Store.Fill] can
 // make it whole. One that a segment was moving to is then given up for a new one.
 var ErrCorrupt = errors.New("the placement is corrupt")

@@ -20,6 +20,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -201,20 +202,24 @@ func (c *Controller) Problems() []string {
 			stuck = c.logs.Store.WriteFailure()
 		}
 		if stuck != nil && s.assess() != nil {
-			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v; bring back the nodes that are down, or %s",
+			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v; %s",
 				s.log.Name(), c.Since(s.neededSince).Round(time.Second), c.Name, stuck, remedy(s.log.Chain, stuck)))
 		}
 	}
 	return problems
 }
 
-// remedy says what ends a handover's failure if no node comes back. No swap helps
-// a replay that cannot read a sealed segment, since every sequencer needs the same batches.
+// remedy says what ends a handover's failure. No swap helps a replay that cannot read a sealed segment,
+// since every sequencer needs the same batches, nor an open segment whose end its replicas cannot tell.
 func remedy(c *chain.Chain, failure error) string {
+	const bringBack = "bring back the nodes that are down, or "
+	if errors.Is(failure, loglet.ErrUndecidable) && !errors.Is(failure, handover.ErrUnended) {
+		return fmt.Sprintf("unless those disks can be put back as they were, see 'switchyard log accept-loss %s --from %d'", c.Name, c.Open().Start)
+	}
 	if unread, ok := errors.AsType[*virtuallog.ReplayError](failure); ok {
 		if s := c.Segment(unread.Segment); s != nil && s.End != nil {
-			return fmt.Sprintf("if they are gone for good see 'switchyard log accept-loss %s --from %d --to %d'", c.Name, s.Start, s.End.Position)
+			return fmt.Sprintf(bringBack+"if they are gone for good see 'switchyard log accept-loss %s --from %d --to %d'", c.Name, s.Start, s.End.Position)
 		}
 	}
-	return "swap the log to other nodes or another protocol"
+	return bringBack + "swap the log to other nodes or another protocol"
 }

@@ -115,5 +115,8 @@ func (reports tally) explain(members []loglet.Member) error {
 				"%s has restarted and nobody can vouch for its disk (if you can: switchyard node vouch %[1]s)", node))
 		}
 	}
+	if !wordHelps && !slices.Contains(reports, nil) {
+		return fmt.Errorf("the tail cannot be decided: %s, and %w", strings.Join(reasons, ", "), loglet.ErrUndecidable)
+	}
 	return fmt.Errorf("the tail cannot be decided: %s", strings.Join(reasons, ", "))
 }
