@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -96,4 +97,18 @@ func spoil(dice *rand.Rand, part []byte, batches [][]byte) []byte {
 		part[at] ^= 1
 	}
 	return part
+}
+
+func TestARestoreIsToldOfASegmentWhoseIndexIsDamaged(t *testing.T) {
+	if knownbug.Open(t, "restore-needs-index") {
+		return
+	}
+	looptest.Run(t, func(task *loop.Task) {
+		dir, batches := t.TempDir(), segmentOf(rand.New(rand.NewPCG(0, 0)), 10, 100)
+		store, p := archive.New(task.Loop, "live"), chain.Archived{Log: 7}.At(1, "file://"+dir)
+		require.NoError(t, store.Fill(task, p, 10, func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "00", "0000000000000001.index"), []byte("damaged index"), 0o600))
+		extent, _ := store.Inspect(task, p)
+		require.EqualValues(t, 10, extent.Tail)
+	})
 }
