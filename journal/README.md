@@ -176,6 +176,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | What a user saw | Which | State |
 |---|---|---|
 | [One node on an older copy of its directory loses acknowledged entries, and forks Raft](bugs/older-disk-decides.md) | LIM1, a loss | Fixed |
+| [A machine that was replaced starts again, and ends or refutes its replacement](bugs/replaced-machine-returns.md) | Found by a tester, an outage | **Partly fixed** |
 | [After 64 restarts of a replica, four of five nodes wait for an operator](bugs/restarts-forget-witnesses.md) | Found later, a hang | Fixed |
 | [One of two voters is gone, and `status` names no way out](bugs/status-names-no-restore.md) | Found later, a broken promise | Fixed |
 | [A replica whose disk loses its last moments cuts acknowledged entries off the log](bugs/disk-loses-last-writes.md) | LIM2, a loss | Fixed |

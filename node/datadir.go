@@ -54,7 +54,7 @@ type dataDir struct {
 	memory  atomic.Pointer[memory]
 
 	counterFile *vouch.File
-	lastCounter []byte
+	lastCounter atomic.Pointer[[]byte]
 
 	// waiting is set while the segments' volume is missing, and nothing has been done about that. See volume.go.
 	waiting atomic.Bool
@@ -82,6 +82,8 @@ type memory struct {
 	Retired []string `json:"retired,omitempty"`
 	// Zone is the one that the node last had. It outlives a restore, so that settings which have lost it are noticed.
 	Zone string `json:"zone,omitempty"`
+	// Address is the one at which the directory last registered.
+	Address string `json:"address,omitempty"`
 	charter
 	Members members.State `json:"members,omitzero"`
 	// Served is the cluster that the directory was of before its last restore, and that one's ancestors. A restore
@@ -137,9 +139,11 @@ func openDataDir(dir, node, initialMembers string) (_ *dataDir, err error) {
 	if err := f.load(node, initialMembers); err != nil {
 		return nil, err
 	}
-	if f.counterFile, f.lastCounter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
+	var counter []byte
+	if f.counterFile, counter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
 		return nil, err
 	}
+	f.lastCounter.Store(&counter)
 	if f.volumeMissing() {
 		f.waiting.Store(true)
 		return f, nil
@@ -157,7 +161,7 @@ func (f *dataDir) takeSegments() error {
 	if err != nil {
 		return err
 	}
-	recorded, err := vouch.Parse(f.lastCounter)
+	recorded, err := vouch.Parse(*f.lastCounter.Load())
 	if err != nil {
 		return err
 	}
@@ -338,8 +342,8 @@ func (f *dataDir) saveMembers(disk uint64, state members.State) error {
 
 // counter returns what an incarnation's witness starts from, and how it saves. Runs do not overlap.
 func (f *dataDir) counter() (found []byte, save func([]byte) error) {
-	return f.lastCounter, func(contents []byte) error {
-		f.lastCounter = contents
+	return *f.lastCounter.Load(), func(contents []byte) error {
+		f.lastCounter.Store(&contents)
 		return f.counterFile.Save(contents)
 	}
 }

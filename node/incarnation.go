@@ -65,6 +65,7 @@ type incarnation struct {
 
 	etcdCluster *etcdcluster.Part
 	book        addressBook
+	nameCheck   nameCheck
 	slowdown    etcd.Slowdown
 	lastCount   time.Duration // see [incarnation.timeCount]
 
@@ -187,10 +188,14 @@ func (r *incarnation) startEngine() error {
 		return err
 	}
 
+	counter, _ := r.dataDir.counter()
+	if r.nameCheck.found, err = vouch.Parse(counter); err != nil {
+		return err
+	}
 	transport := mesh.New(mesh.Config{
 		Preconnect: true,
 		Cluster:    self.Cluster, Name: c.Name, Address: shift(c.Advertise, meshPort), Logger: c.Logger,
-		Listener: r.identity.ForNodes(listener), Dial: r.identity.DialNode,
+		Listener: r.identity.ForNodes(listener), Dial: r.dialPeer,
 		Receive: func(from string, f rpc.Frame) { r.loop.Post(func() { r.engine.Receive(from, f) }) },
 		Greeted: func(node, address string) { r.loop.Post(func() { r.sighted(node, shift(address, -meshPort)) }) },
 		Broken:  func(node string) { r.loop.Post(func() { r.engine.Broken(node) }) },

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -15,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -48,12 +50,17 @@ type nodeInfo struct {
 	// Waiting is set while the node lacks its segments' volume, and Lacking until the copies of any that it has lost have been made again.
 	Waiting bool `json:"waiting,omitempty"`
 	Lacking bool `json:"lacking,omitempty"`
+	// Heard has the counters that it keeps as a witness, by node.
+	Heard map[string][]vouch.Counter `json:"heard,omitempty"`
 }
 
 func (r *incarnation) serveNodeInfo(w http.ResponseWriter, _ *http.Request) {
 	self := r.dataDir.get()
 	w.Header().Set("Content-Type", "application/json")
-	c := nodeInfo{self.Node, self.Ticket, r.dataDir.process, r.config.Advertise, self.Retired, self.charter, self.Members.Size, self.Members.Memberships, nil, false, false}
+	c := nodeInfo{self.Node, self.Ticket, r.dataDir.process, r.config.Advertise, self.Retired, self.charter, self.Members.Size, self.Members.Memberships, nil, false, false, nil}
+	if recorded, err := vouch.Parse(*r.dataDir.lastCounter.Load()); err == nil {
+		c.Heard = recorded.Counters()
+	}
 	c.Waiting, c.Lacking = r.dataDir.waiting.Load(), r.dataDir.wholeAs.Load() != self.Disk
 	if moved := r.book.shared.Load(); moved != nil {
 		c.Moved = *moved
@@ -102,6 +109,7 @@ func (r *incarnation) meet() error {
 		if len(c.Metadata) > 0 {
 			m.Metadata = c.Metadata
 		}
+		m.Address = cmp.Or(m.Address, m.Nodes[c.Name]) // 0.1.0 did not keep it.
 	})
 	if err == nil {
 		err = r.dialMetadata()
@@ -117,13 +125,7 @@ func (r *incarnation) meet() error {
 	if r.identity != nil {
 		r.identity.SetRetired(r.withRetired(r.dataDir.get().Retired, r.askWhoHasRetired()))
 	}
-	if address := r.dataDir.get().Nodes[c.Name]; address != "" && address != c.Advertise {
-		// The old address may lead to this very process.
-		if other, err := r.fetchNodeInfo(r.ctx, address); err == nil && other.Node == c.Name && other.Process != r.dataDir.process {
-			return fmt.Errorf("node %s is already running, at %s: give this one another name", c.Name, address)
-		}
-	}
-	return nil
+	return r.refuseNamesake(r.ctx, r.dataDir.get().Nodes[c.Name])
 }
 
 // findCluster waits until some node has a cluster, or all the initial members have none.

@@ -91,6 +91,3 @@ func (r *incarnation) search(t *loop.Task) {
 		r.lookAround(t)
 	}
 }
-
-// register records the node in the metadata store, and waits until it has every chain.
-func (r *incarnation) register() error { return r.loop.Do(r.ctx, r.engine.Join) }

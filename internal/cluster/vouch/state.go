@@ -35,6 +35,22 @@ type Record struct {
 	Before  []Counter `cbor:",omitempty"`
 }
 
+// Counters returns what has been heard, by node.
+func (r Record) Counters() map[string][]Counter {
+	counters := make(map[string][]Counter, len(r.Heard))
+	for name, heard := range r.Heard {
+		counters[name] = heard
+	}
+	return counters
+}
+
+// Lacks reports whether the counters would refute a disk on which an incarnation has found this record.
+func (r Record) Lacks(disk, incarnation uint64, counters []Counter) bool {
+	own := history(r.Own)
+	return len(own) > 0 && own.current().Disk == disk &&
+		slices.ContainsFunc(counters, func(m Counter) bool { return m.Incarnation != incarnation && own.lacks(m) })
+}
+
 // A Message is what one node tells another, in a question or in its answer.
 type Message struct {
 	// Counters are about the sender and the receiver. An answer adds those that were wanted.

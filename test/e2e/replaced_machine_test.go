@@ -1,0 +1,135 @@
+package e2e
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+)
+
+// replaceMachine moves n3 to another address, with a copy of its directory or an empty one. It returns the old machine, which is off.
+func replaceMachine(t *testing.T, copied bool) (c *cluster, old *localcluster.Process) {
+	c = start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "1h"}})
+	c.createLog(t, "orders", nil, "first")
+	c.awaitAllHealthy(t)
+	p := c.Node("n3")
+	p.Kill()
+	old = &localcluster.Process{Name: p.Name, Dir: p.Dir + "-old", Log: p.Log + ".old", Command: slices.Clone(p.Command)}
+	old.Command[slices.Index(old.Command, "--dir")+1] = old.Dir
+	require.NoError(t, os.CopyFS(old.Dir, os.DirFS(p.Dir)))
+	t.Cleanup(old.Kill)
+	if !copied {
+		require.NoError(t, p.Wipe())
+	}
+	p.MoveTo(localtest.Ports(t))
+	findThrough(p, c.Node("n1").Endpoint)
+	c.restart(t, p)
+	c.client = dial(t, c.Endpoints())
+	requireAppend(t, c.client.Log("orders"), "second", 1)
+	c.awaitAllHealthy(t)
+	for _, name := range []string{"n1", "n2"} {
+		await(t, name+" has saved the new address", func() bool { return fileHas(c.Node(name).Dir+"/node.json", `"n3": "`+p.Endpoint) })
+	}
+	return c, old
+}
+
+func fileHas(name, text string) bool {
+	contents, _ := os.ReadFile(name)
+	return strings.Contains(string(contents), text)
+}
+
+// requireRefused waits for the old machine to end. It fails at once if that has registered instead.
+func requireRefused(t *testing.T, old *localcluster.Process, why string) {
+	t.Helper()
+	await(t, "the old machine has ended", func() bool { return !old.Running() || fileHas(old.Log, "endpoint=") })
+	require.False(t, old.Running(), "the old machine has taken the name")
+	require.True(t, fileHas(old.Log, why), "it did not say %q", why)
+}
+
+// requireIntact has n3 show that it still counts, by serving with n1 alone.
+func (c *cluster) requireIntact(t *testing.T) {
+	t.Helper()
+	c.awaitAllHealthy(t)
+	require.False(t, fileHas(c.Node("n3").Log, "is an older copy"), "an intact disk was refuted")
+	c.Node("n2").Kill()
+	requireAppend(t, c.client.Log("orders"), "third", 2)
+}
+
+func TestAMachineThatWasReplacedDoesNotEndItsReplacement(t *testing.T) {
+	t.Parallel()
+	for name, copied := range map[string]bool{"on an empty directory": false, "on a copy": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, old := replaceMachine(t, copied)
+			require.NoError(t, old.Start())
+			requireRefused(t, old, "node n3 is already running")
+			c.requireIntact(t)
+		})
+	}
+}
+
+func TestTheDirectoryThatAMoveLeftBehindDoesNotRefuteItsCopy(t *testing.T) {
+	t.Parallel()
+	t.Run("which is paused", func(t *testing.T) {
+		t.Parallel()
+		c, old := replaceMachine(t, true)
+		require.NoError(t, c.Node("n3").Signal(syscall.SIGSTOP))
+		require.NoError(t, old.Start())
+		requireRefused(t, old, "node n3 has moved to")
+		require.NoError(t, c.Node("n3").Signal(syscall.SIGCONT))
+		c.requireIntact(t)
+	})
+	t.Run("if it is the first to start after a power cut", func(t *testing.T) {
+		t.Parallel()
+		c, old := replaceMachine(t, true)
+		c.Kill()
+		require.NoError(t, old.Start())
+		require.NoError(t, c.Node("n1").Start())
+		requireRefused(t, old, "node n3 has moved to")
+		c.restart(t, c.Node("n2"), c.Node("n3"))
+		c.requireIntact(t)
+	})
+}
+
+func TestAnOlderDirectoryThatIsGivenANewAddressCatchesUp(t *testing.T) {
+	t.Parallel()
+	c, old := replaceMachine(t, true)
+	p := c.Node("n3")
+	p.Kill()
+	require.NoError(t, os.RemoveAll(p.Dir))
+	require.NoError(t, os.Rename(old.Dir, p.Dir))
+	p.MoveTo(localtest.Ports(t))
+	c.restart(t, p)
+	c.client = dial(t, c.Endpoints())
+	c.awaitAllHealthy(t)
+	c.requireAgreement(t, "orders", []string{"first", "second"})
+}
+
+func TestAMachineThatWasReplacedDoesNotTakeTheNameWhileItsReplacementIsDown(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "replaced-machine-returns") {
+		return
+	}
+	c, old := replaceMachine(t, false)
+	c.Node("n3").Kill()
+	require.NoError(t, old.Start())
+	requireRefused(t, old, "node n3")
+}
+
+func TestAReplacementGetsItsNameBackOnceTheOldMachineIsStopped(t *testing.T) {
+	t.Parallel()
+	c, old := replaceMachine(t, false)
+	c.Node("n3").Kill()
+	require.NoError(t, old.Start())
+	await(t, "the old machine has registered, or ended", func() bool { return !old.Running() || fileHas(old.Log, "endpoint=") })
+	old.Kill()
+	c.restart(t, c.Node("n3"))
+	c.requireIntact(t)
+}
