@@ -198,7 +198,7 @@ func findIslets(ctx context.Context, data []byte) ([]islet, error) {
 	for at := 0; at+4 < len(data); {
 		header, ok := batch.Header(data[at+4:])
 		if !ok || certain && header.Segment() != segment {
-			at++
+			at += max(1, disguised(data[at:], ok, at == 0, segment, found[segment]))
 			continue
 		} else if err := ctx.Err(); err != nil {
 			return nil, err
@@ -232,8 +232,6 @@ func measure(data []byte, header batch.Batch) (length int, intact bool) {
 	if isBatch(stated) {
 		return stated, true
 	}
-	// A batch is followed by another or by a directory, and each of those has the segment's ID at a fixed place.
-	const idInDirectory, idInBatch = 8, 12
 	id := le.AppendUint64(nil, header.Segment())
 	for from, tries := len(header), 0; tries < maxEnds; tries++ {
 		i := bytes.Index(rest[from:min(len(rest), max(from, 2*loglet.MaxBatch))], id)
@@ -247,11 +245,37 @@ func measure(data []byte, header batch.Batch) (length int, intact bool) {
 		}
 		from += i + 1
 	}
-	if stated >= len(header) && stated+idInBatch <= len(rest) &&
+	return statedLength(data, header.Segment()), false
+}
+
+// A batch is followed by another or by a directory, and each of those has the segment's ID at a fixed place. A batch's offset comes next.
+const idInDirectory, idInBatch, offsetInBatch, headerBytes = 8, 12, 20, 64
+
+// statedLength returns the length that data begins with, if something of the segment follows that many bytes, and otherwise zero.
+func statedLength(data []byte, segment uint64) int {
+	stated, rest, id := int(le.Uint32(data)), data[4:], le.AppendUint64(nil, segment)
+	if stated >= headerBytes && stated+idInBatch <= len(rest) &&
 		(bytes.HasPrefix(rest[stated+idInDirectory:], id) || bytes.HasPrefix(rest[stated+idInBatch:], id)) {
-		return stated, false
+		return stated
 	}
-	return 0, false
+	return 0
+}
+
+// disguised returns how much to pass over if data begins with the batch that is due, damaged so that its header does not parse or names another segment.
+func disguised(data []byte, parses, first bool, segment uint64, before []islet) int {
+	if len(data) < 4+headerBytes {
+		return 0
+	}
+	id, offset := le.Uint64(data[idInBatch:]), loglet.Offset(le.Uint64(data[offsetInBatch:]))
+	if first {
+		segment = id
+	} else if len(before) == 0 || offset != before[len(before)-1].To || !parses && id != segment {
+		return 0
+	}
+	if length := statedLength(data, segment); length > 0 {
+		return 4 + length
+	}
+	return 0
 }
 
 // extend adds a batch, with its length before it, to the last islet or as a new one. One whose length was mended must be the first of its islet.

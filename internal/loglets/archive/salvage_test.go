@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -111,4 +112,58 @@ func TestARestoreIsToldOfASegmentWhoseIndexIsDamaged(t *testing.T) {
 		extent, _ := store.Inspect(task, p)
 		require.EqualValues(t, 10, extent.Tail)
 	})
+}
+
+// requireNoForgery archives ten batches, of which the fifth holds a copy of the fourth's and its own header with other contents. It then reads each.
+func requireNoForgery(t *testing.T, spoil func(part []byte, fifth int) []byte, wantIntact int) {
+	looptest.Run(t, func(task *loop.Task) {
+		const segment = 0x0123456789abcdef
+		var batches [][]byte
+		for at, last := (batch.Boundary{}), (batch.Boundary{}); len(batches) < 10; {
+			body := []byte("true")
+			if len(batches) == 4 {
+				for _, place := range []batch.Boundary{last, at} {
+					forged := batch.Checkpoint(segment, place, time.Unix(1e9, 0), nil, []byte("forged"), false)
+					body = append(binary.LittleEndian.AppendUint32(body, uint32(len(forged))), forged...)
+				}
+				body = append(body, make([]byte, 100)...)
+			}
+			b := batch.Checkpoint(segment, at, time.Unix(1e9, 0), nil, body, false)
+			batches, last, at = append(batches, b), at, b.End()
+		}
+		dir := t.TempDir()
+		p, name := chain.Archived{Log: 7}.At(1, "file://"+dir), filepath.Join(dir, "00", "0000000000000001.000000")
+		require.NoError(t, archive.New(task.Loop, "live").Fill(task, p, 10, func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
+		part, err := os.ReadFile(name)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(name, spoil(part, bytes.Index(part, batches[4])), 0o600))
+
+		store, intact := archive.New(task.Loop, "live"), 0
+		for i, b := range batches {
+			if got, err := store.Read(task, p, loglet.Range{From: loglet.Offset(i), To: loglet.Offset(i + 1)}); err == nil {
+				require.Equal(t, b, got[0], "batch %d", i)
+				intact++
+			}
+		}
+		require.GreaterOrEqual(t, intact, wantIntact)
+	})
+}
+
+func TestABatchWithinAnEntryIsNotServedAfterAFlippedBitInItsHeader(t *testing.T) {
+	for bit := range 8 * 68 {
+		requireNoForgery(t, func(part []byte, fifth int) []byte {
+			part[fifth-4+bit/8] ^= 1 << (bit % 8)
+			return part
+		}, 9)
+	}
+}
+
+func TestABatchWithinAnEntryIsNotServedOnceItsHeaderIsGone(t *testing.T) {
+	if knownbug.Open(t, "batch-within-an-entry") {
+		return
+	}
+	requireNoForgery(t, func(part []byte, fifth int) []byte {
+		clear(part[fifth-4 : fifth+64])
+		return part
+	}, 9)
 }
