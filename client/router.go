@@ -198,12 +198,12 @@ func (r *router) suspect(c *conn, why error, among []string) {
 }
 
 // failed notes that a call has failed, and reports whether its connection was still the active one.
+// That begins no outage: an idle writer's stream fails too, and no answer would end it.
 func (r *router) failed(c *conn, why error) (active bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	active = c == r.active
 	if active {
-		r.outage.begin(time.Now())
 		r.move(why)
 	}
 	return active

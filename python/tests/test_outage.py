@@ -43,3 +43,21 @@ def test_a_failure_that_an_idle_client_never_acted_on_lengthens_no_attempt_much(
     monkeypatch.setattr(_timeouts, "now", lambda: 100 + idle)
     _, timeout = outage.attempt(_timeouts.CONNECT_TIMEOUT, 0)
     assert timeout <= _timeouts.LONG_OUTAGE
+
+
+@pytest.mark.parametrize("idle", [0.5, 2.5, 4.5, 7.5])
+def test_a_client_that_was_idle_since_a_failure_gets_past_two_frozen_nodes(idle: float) -> None:
+    async def scenario(cluster: virtual.Cluster) -> None:
+        log = cluster.dial()
+        await log.append(b"")
+        await asyncio.sleep(0.2)
+        cluster.nodes[1].kill()
+        await asyncio.sleep(0.001)
+        cluster.nodes[0].kill()
+        await asyncio.sleep(idle)
+        cluster.nodes[2].freeze()
+        cluster.nodes[3].freeze()
+        async with asyncio.timeout(3):
+            await log.append(b"")
+
+    virtual.run(5, scenario)

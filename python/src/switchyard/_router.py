@@ -122,10 +122,12 @@ class Router:
             self._suspect(SILENT, ())
 
     def failed(self, connection: Connection, why: errors.Error) -> bool:
-        """Notes that a call has failed, and returns whether its connection was still the active one."""
+        """Notes that a call has failed, and returns whether its connection was still the active one.
+
+        That begins no outage: an idle writer's stream fails too, and no answer would end it.
+        """
         if connection is not self.active:
             return False
-        self._outage.begin(now())
         self._move(str(why))
         return True
 
