@@ -9,4 +9,5 @@ Found by the recorder, a hang. **Fixed.**
   Idle time under 5 s still counted, so one attempt had 4.5 s and the next had 9 s. A failed call now begins no outage. Only a call that needs a connection does, or one that suspects its node.
   In three runs of the same case the longest wait was 2.6 s.
 - **Tests.** `TestAFailureThatAnIdleClientNeverActedOnLengthensNoAttemptMuch` and `TestAClientThatWasIdleSinceAFailureGetsPastTwoFrozenNodes`, in `client`, and their twins in `python/tests/test_outage.py`.
-- **Cost.** If the spare fails a call too, the first attempt that follows may be shorter than it was. Attempts grow from there as before.
+- **Cost.** If the spare fails a call too, the first attempt that follows may be shorter than it was. Attempts grow from there as before,
+  so [a client that has really been without a node for long](frozen-node-after-long-outage.md) still gives each frozen one up to 10 s.

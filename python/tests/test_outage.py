@@ -1,6 +1,7 @@
 """What a client does once a long outage is over."""
 
 import asyncio
+import functools
 from typing import Any
 
 import pytest
@@ -61,3 +62,17 @@ def test_a_client_that_was_idle_since_a_failure_gets_past_two_frozen_nodes(idle:
             await log.append(b"")
 
     virtual.run(5, scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/frozen-node-after-long-outage.md")
+def test_a_client_gets_past_two_frozen_nodes_soon_after_a_long_cut() -> None:
+    async def scenario(cut: int, cluster: virtual.Cluster) -> None:
+        cluster.nodes[3].freeze()
+        cluster.nodes[4].freeze()
+        cluster.reachable.clear()
+        asyncio.get_running_loop().call_later(cut, cluster.reachable.set)
+        async with asyncio.timeout(cut + 10):
+            await cluster.dial().tail()
+
+    for cut in range(15, 35):
+        virtual.run(5, functools.partial(scenario, cut))
