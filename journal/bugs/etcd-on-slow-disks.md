@@ -12,5 +12,7 @@ Found later, an outage. **Partly fixed.**
   A request now gets twelve syncs for each second of its timeout. Seed 713 then held, in one run, with a longest wait of 8.1 s.
 - **What is left.** At 800 ms the test failed in 4 of 6 runs before the second fix, and in 1 of 4 after it, with no handover. A read of a whole log is several linearizable reads in a row, and each waits for the members' syncs.
   Left to try: make only the first of them linearizable.
+  Nor are appends at 250 ms cured. With seed 1112, on 8 cores that two other clusters shared, a log spent 10 s on `etcd` and answered about 500 of the 2,000 appends offered each second.
+  A backlog grew, and light clients waited up to 11.7 s. That was seen once: with the cores to itself the same seed held, with a longest wait of 9.2 s. The marked test shows only the reads.
 - **Tests.** `TestALogOnEtcdIsReadWithinSecondsWhileEveryDiskIsSlow`, in `test/e2e`, is marked. `TestAReadOutwaitsEverySyncThatCanHoldItUp`, in `internal/meta/etcd`.
 - **Cost.** See the other pages. While most syncs take over 83 ms, compactions take four times as long, and a store without a majority is reported later.
