@@ -222,6 +222,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A restore does not find an archived segment whose index is damaged or missing](bugs/restore-needs-index.md) | Found in a review, a loss | Open |
 | [One boot of most nodes without their `segments` volume ends the metadata store for good](bugs/late-volume.md) | STOR8, a loss | Fixed |
 | [After a restore that left a machine out, nothing is scrubbed](bugs/no-scrub-after-restore.md) | STOR10, leading to a loss | Fixed |
+| [After a restore without one machine, no new disk or retirement is recorded](bugs/partial-restore-records-nothing.md) | Found by a tester, a loss | Fixed |
 | [A restore that loses a machine while it copies the last batches leaves the log stuck](bugs/false-commit-point.md) | CORE3, a wrong answer and a hang | Fixed |
 | [A batch that was in the log failed with an error that matched `ErrStopped`](bugs/landed-batch-reported-stopped.md) | CLT5, a wrong answer | Fixed |
 | [An HTTP request that was never served was answered `200 OK`](bugs/http-ok-for-unserved.md) | CLT6, a wrong answer | Fixed |

@@ -255,7 +255,10 @@ func (r *Rebuilder) round(t *loop.Task) error {
 	} else if slices.ContainsFunc(store.Chains(), func(c *chain.Chain) bool { return c.Recovery != nil }) {
 		stage = metastore.Complete
 	}
-	return store.AdvanceRestoration(t, stage)
+	if err := store.AdvanceRestoration(t, stage); err != nil || stage != metastore.Partial || store.Holding() {
+		return err
+	}
+	return store.SettleRestoration(t, e.missing())
 }
 
 // ask puts a question to a source, unless it has answered or is being asked.

@@ -98,6 +98,7 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 	logs.Store.AccessTokens.Learn(b.manifest.Revoked)
 	logs.Store.SaveRevocations = func(t *loop.Task) error { b.Flush(t); return b.err }
 	logs.Store.OnNodes(b.ask)
+	logs.Store.OnRestoration(b.ask)
 	logs.Store.OnChain(func(name string) {
 		if urgent(b.recorded[name], logs.Store.Chain(name)) {
 			b.ask()
@@ -331,11 +332,11 @@ func (b *Recorder) save(t *loop.Task) {
 	})
 }
 
-// recordNodes only adds to the manifest during a restore, which may have to be repeated: a node that an
+// recordNodes only adds a node that a restore has not accounted for, since that may have to be repeated: a node that an
 // operator retires meanwhile may have the only copies of a log that has not yet been found.
 func (b *Recorder) recordNodes(t *loop.Task) {
 	store := b.logs.Store
-	if b.manifest.Disk != b.disk && !store.Restoring() && !b.lacksCopies(t) {
+	if b.manifest.Disk != b.disk && store.AccountedFor(b.Name) && !b.lacksCopies(t) {
 		b.manifest.Disk = b.disk
 	}
 	if b.file.OnDisk != nil {
@@ -348,15 +349,16 @@ func (b *Recorder) recordNodes(t *loop.Task) {
 			nodes = slices.Insert(nodes, i, NodeRecord{Name: n.Name, Since: store.Restoration().ID, Joining: true})
 		}
 		nodes[i].Address, nodes[i].Joining = n.Address, nodes[i].Joining && n.Joining
-		if !b.file.OwnStore && !store.Restoring() {
+		if accounted := store.AccountedFor(n.Name); accounted && !b.file.OwnStore {
 			nodes[i].Disk = 0
-		} else if !store.Restoring() {
+		} else if accounted {
 			nodes[i].Disk = n.Disk
 		}
 	}
 	b.manifest.Complete = b.manifest.Complete || store.Inventoried() == nil
-	if !store.Restoring() {
-		retired := slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.manifest.Retired, store.Retired()))))
+	if !store.Restoring() || store.Restoration().Settled {
+		retired := slices.DeleteFunc(slices.Clone(store.Retired()), func(name string) bool { return !store.AccountedFor(name) })
+		retired = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.manifest.Retired, retired))))
 		b.manifest.Retired = slices.DeleteFunc(retired, func(name string) bool {
 			n, known := store.Node(name)
 			return known && n.State != metastore.Retired // The name is in use again since a restore.

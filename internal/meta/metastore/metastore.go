@@ -85,13 +85,14 @@ type Store struct {
 	unrecorded map[string]unrecorded
 	nodes      map[string]Node
 	// seen is a revision up to which the mirror has everything.
-	seen      Revision
-	loaded    bool
-	onLoaded  loop.Signal
-	advanced  loop.Signal // some version has
-	onChain   []func(name string)
-	onNodes   []func()
-	onGarbage []func(Bin)
+	seen          Revision
+	loaded        bool
+	onLoaded      loop.Signal
+	advanced      loop.Signal // some version has
+	onChain       []func(name string)
+	onNodes       []func()
+	onRestoration []func()
+	onGarbage     []func(Bin)
 
 	segments int // of all the chains
 

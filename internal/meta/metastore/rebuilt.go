@@ -22,6 +22,10 @@ type Restoration struct {
 	// Archives are URLs at which an operator has said to look for segments.
 	Archives []string `json:"archives,omitempty"`
 	Stage    Stage    `json:"stage"`
+	// Settled is set once no log has been recovering at the stage [Partial]. Unheard
+	// then names the nodes of the old cluster that have yet to answer from an intact disk.
+	Settled bool     `json:"settled,omitempty"`
+	Unheard []string `json:"unheard,omitempty"`
 
 	revision Revision
 }
@@ -82,6 +86,32 @@ func (s *Store) AdvanceRestoration(t *loop.Task, stage Stage) error {
 		return nil
 	}
 	next.Stage = stage
+	return s.putRestoration(t, next)
+}
+
+// SettleRestoration makes one attempt to record that no log is recovering, and that all but some nodes have been heard.
+func (s *Store) SettleRestoration(t *loop.Task, unheard []string) error {
+	next := s.restoration
+	if next.Settled {
+		unheard = slices.DeleteFunc(slices.Clone(next.Unheard), func(name string) bool { return !slices.Contains(unheard, name) })
+		if len(unheard) == len(next.Unheard) {
+			return nil
+		}
+	}
+	next.Settled, next.Unheard = true, unheard
+	return s.putRestoration(t, next)
+}
+
+// AccountedFor reports whether the chains name all that is needed of what a node has held. A log may
+// still turn up with a machine that a restore has left out, but it had nothing on a disk that has answered.
+func (s *Store) AccountedFor(node string) bool {
+	return !s.Restoring() || s.restoration.Settled && !slices.Contains(s.restoration.Unheard, node) && !s.Holding()
+}
+
+// OnRestoration has a function called whenever [Store.Restoration] has changed.
+func (s *Store) OnRestoration(f func()) { s.onRestoration = append(s.onRestoration, f) }
+
+func (s *Store) putRestoration(t *loop.Task, next Restoration) error {
 	txn := Txn{If: []Pair{{Key: restorationKey, Revision: next.revision}}, Then: []Pair{{Key: restorationKey, Value: encode(next)}}}
 	if _, err := s.kv.Commit(t, txn); err != nil {
 		return unreachable(err)
@@ -96,6 +126,9 @@ func (s *Store) absorbRestoration(pair Pair) error {
 	}
 	s.restoration = r
 	s.advanced.Broadcast()
+	for _, f := range s.onRestoration {
+		f()
+	}
 	return nil
 }
 
