@@ -219,7 +219,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A directory that is not shared becomes an archive, and `accept-loss` gives up what other nodes can read](bugs/unshared-archive.md) | STOR11, a loss | Fixed |
 | [A node that lacks an archive's mount repairs it into its own mount point](bugs/archive-mended-privately.md) | Found by a tester, leading to a loss | Fixed |
 | [`status` never names `accept-loss` for an open segment that is damaged on every replica](bugs/damaged-open-segment-advice.md) | Found by a tester, an outage | Fixed |
-| [A restore does not find an archived segment whose index is damaged or missing](bugs/restore-needs-index.md) | Found in a review, a loss | Open |
+| [A restore does not find an archived segment whose index is damaged or missing](bugs/restore-needs-index.md) | Found in a review, a loss | **Partly fixed** |
 | [One boot of most nodes without their `segments` volume ends the metadata store for good](bugs/late-volume.md) | STOR8, a loss | Fixed |
 | [After a restore that left a machine out, nothing is scrubbed](bugs/no-scrub-after-restore.md) | STOR10, leading to a loss | Fixed |
 | [After a restore without one machine, no new disk or retirement is recorded](bugs/partial-restore-records-nothing.md) | Found by a tester, a loss | Fixed |

@@ -1,11 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -47,14 +50,36 @@ func (s *Store) List(t *loop.Task, location string) ([]loglet.Placement, error) 
 }
 
 // Inspect implements [loglet.Lister]. Only a fill writes an archive, so all of it is committed.
+// A damaged index is an error. But it shows that the fill had ended, so the extent is then that of the parts.
 func (s *Store) Inspect(t *loop.Task, p loglet.Placement) (loglet.Extent, error) {
 	blobs, err := s.open(t, p)
 	if err != nil {
 		return loglet.Extent{}, err
 	}
 	x, err := fetchIndex(t, blobs, p)
-	if err != nil || len(x) == 0 {
+	if errors.Is(err, chain.ErrDamagedObject) {
+		tail, failure := s.searchedTail(t, blobs, p)
+		return loglet.Extent{Tail: tail, Commit: tail}, cmp.Or(failure, err)
+	} else if err != nil || len(x) == 0 {
 		return loglet.Extent{}, err
 	}
 	return loglet.Extent{Tail: x[len(x)-1].To, Commit: x[len(x)-1].To}, nil
+}
+
+// searchedTail returns the offset after the last intact batch in a segment's parts.
+func (s *Store) searchedTail(t *loop.Task, blobs blob.Store, site loglet.Placement) (tail loglet.Offset, _ error) {
+	parts, err := listParts(t, blobs, site)
+	if err != nil {
+		return 0, err
+	}
+	for _, part := range parts {
+		islets, err := s.search(t, blobs, site, part)
+		if err != nil {
+			return 0, err
+		}
+		for _, i := range islets {
+			tail = max(tail, i.To)
+		}
+	}
+	return tail, nil
 }

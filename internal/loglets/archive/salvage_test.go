@@ -101,6 +101,18 @@ func spoil(dice *rand.Rand, part []byte, batches [][]byte) []byte {
 }
 
 func TestARestoreIsToldOfASegmentWhoseIndexIsDamaged(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		dir, batches := t.TempDir(), segmentOf(rand.New(rand.NewPCG(0, 0)), 10, 100)
+		store, p := archive.New(task.Loop, "live"), chain.Archived{Log: 7}.At(1, "file://"+dir)
+		require.NoError(t, store.Fill(task, p, 10, func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "00", "0000000000000001.index"), []byte("damaged index"), 0o600))
+		extent, err := store.Inspect(task, p)
+		require.ErrorIs(t, err, chain.ErrDamagedObject)
+		require.EqualValues(t, 10, extent.Tail)
+	})
+}
+
+func TestARestoreIsToldOfASegmentWhoseIndexIsMissing(t *testing.T) {
 	if knownbug.Open(t, "restore-needs-index") {
 		return
 	}
@@ -108,9 +120,9 @@ func TestARestoreIsToldOfASegmentWhoseIndexIsDamaged(t *testing.T) {
 		dir, batches := t.TempDir(), segmentOf(rand.New(rand.NewPCG(0, 0)), 10, 100)
 		store, p := archive.New(task.Loop, "live"), chain.Archived{Log: 7}.At(1, "file://"+dir)
 		require.NoError(t, store.Fill(task, p, 10, func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
-		require.NoError(t, os.WriteFile(filepath.Join(dir, "00", "0000000000000001.index"), []byte("damaged index"), 0o600))
-		extent, _ := store.Inspect(task, p)
-		require.EqualValues(t, 10, extent.Tail)
+		require.NoError(t, os.Remove(filepath.Join(dir, "00", "0000000000000001.index")))
+		listed, _ := store.List(task, p.Location)
+		require.Len(t, listed, 1)
 	})
 }
 
