@@ -56,7 +56,7 @@ func checkTxn(req *pb.TxnRequest) error {
 	if _, ok := writesOfTxn(req); !ok {
 		return rpctypes.ErrGRPCDuplicateKey
 	}
-	if scansOf(req) > maxScans {
+	if scansOf(req) > maxScans || stampScansOf(req) > maxScans {
 		return errTooManyScans
 	}
 	return nil
@@ -76,6 +76,19 @@ func scansOf(req *pb.TxnRequest) (scans int) {
 		scans = max(scans, branch)
 	}
 	for _, c := range req.Compare {
+		if len(c.RangeEnd) > 0 {
+			scans++
+		}
+	}
+	return scans
+}
+
+// stampScansOf is how many ranges a transaction's [stamp] has verdicts on. Those are in all its branches, taken or not.
+// Its proposer goes through them, and so does every replica for an attempt, or in a replay behind a correction.
+func stampScansOf(req *pb.TxnRequest) (scans int) {
+	var cs conditions
+	cs.gather(req)
+	for _, c := range cs.compares {
 		if len(c.RangeEnd) > 0 {
 			scans++
 		}
