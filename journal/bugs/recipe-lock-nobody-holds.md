@@ -15,5 +15,5 @@ Found by a tester of the clients, a hang. **Partly fixed.**
   Nor is a transaction a take if it also names a revision, which none of etcd's recipes does. It needs [a stamp](skip-rejudges-locks.md), and a command that is both has not been tried.
 - **Tried.** At first any put or delete of the key counted. That was read from the history, so a compaction or [a skip](skip-rejudges-locks.md) changed the verdict.
 - **Tests.** `TestARecipesLockThatLandsAfterTheUnlockLeavesTheLockFree`, `TestARecipesCampaignThatLandsAfterTheServicesResignLeavesNoLeader` and `TestARecipesCampaignThatLandsAfterAResignDuringAnUpgradeLeavesNoLeader`, in `configdb`.
-  `TestARecipesCampaignThatWasSentBesideTheLastReleaseLeavesNoLeader` is marked.
+  `TestARecipesCampaignThatWasSentBesideTheLastReleaseLeavesNoLeader` is marked, and so is `TestALateLockThatAlsoNamesARevisionLeavesTheLockFree`.
 - **Cost.** A recipe's lock takes a round trip to its caller more, the log's first takes two entries, and each during an upgrade from 0.1.0 takes a tail check. The command is sent only [once every replica is upgraded](../../docs/replica.md#upgrades), which `TestNoNewCommandIsSentWhileAReplicaWouldStopOnIt` checks. Behind a proxy, which answers the ping, a request that the proxy itself delays is not covered.

@@ -19,6 +19,6 @@ Found by testers of the fixes and of the clients, a loss. **Partly fixed.** It s
 - **Attack.** A transaction that takes a lock as the recipes do went without a stamp, even if one nested in it compared a revision. Such a one is now stamped, and so [is no take](recipe-lock-nobody-holds.md).
 - **What is open.** A correction that 0.1.0 makes is replayed as 0.1.0 would, without stamps. A command of 0.1.0, or of any build before this fix, has no stamp, and the log does not say what its verdict was. For entries that are lost nothing can, so no fix is possible.
   The three kinds are covered only once every replica knows attempts. And a transaction still depends on its own entries: those of the keys that it compares, and a compaction that passed its read. If one of those is left out, it is judged without.
-- **Tests.** All of `configdb/stamp_test.go`, `attempt_test.go` and `lock_skip_test.go`, the three `TestASkip…` of `in_flight_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. `TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed` is marked, and so is `TestASkipThatTheLastReleaseMakesUndoesNoComparisonOfOtherKeys`.
+- **Tests.** All of `configdb/stamp_test.go`, `attempt_test.go` and `lock_skip_test.go`, the three `TestASkip…` of `in_flight_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. `TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed` is marked, and so are `TestASkipThatTheLastReleaseMakesUndoesNoComparisonOfOtherKeys` and, for the three kinds, `TestASkipTurnsNoTransactionThatWasOnItsWayDuringAnUpgrade`.
 - **Cost.** Such a transaction has about 21 bytes more, and its proposer makes its comparisons once more. If it names a revision that the replica has not reached, it takes a tail check. The takes of the last 262,144 entries are kept, in at most 4 MiB, in snapshots too.
   An attempt has 8 bytes more again, counts as a take, and may need several round trips if others write its keys: at most one for each revision up to the one that it names. A compaction has a stamp too.
