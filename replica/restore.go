@@ -63,7 +63,7 @@ func (r *Replica[R]) guardSnapshots(ctx context.Context) error {
 		r.saved.Store(positions[0])
 	}
 	// It is usually in place. To set it all the same would have every start wait for the nodes' disks.
-	wanted := min(r.Status().Position, oldestKept(positions))
+	wanted := min(r.Status().Position, held.oldestKept(positions))
 	cursors, _ := r.config.Log.Cursors(ctx, r.config.Cursor)
 	if at, exists := cursors[r.config.Cursor]; exists && at == wanted {
 		return nil

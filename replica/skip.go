@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 )
 
@@ -43,6 +44,11 @@ func Skip(ctx context.Context, log *client.Log, from, to uint64) (position uint6
 		case to > bounds.Tail:
 			return 0, fmt.Errorf("position %d is not written yet: the tail is %d", to-1, bounds.Tail)
 		}
+		if bounds.TrimPoint > 0 { // Otherwise a replica can replay the whole log.
+			if err := checkSnapshotBefore(ctx, log, from); err != nil {
+				return 0, err
+			}
+		}
 		position, err := log.Only(bounds.LogId).Append(ctx, encodeMessage(kindCorrection, correction{Omit: []span{{from, to}}, MadeAt: bounds.Tail, Dated: true}))
 		if err != nil {
 			return 0, err
@@ -55,4 +61,15 @@ func Skip(ctx context.Context, log *client.Log, from, to uint64) (position uint6
 			return position, nil
 		}
 	}
+}
+
+// checkSnapshotBefore goes by the stores' cursors, each of which stands at its oldest snapshot. Another reader's may hold the trim point further back.
+func checkSnapshotBefore(ctx context.Context, log *client.Log, position uint64) error {
+	cursors, err := log.Cursors(ctx, api.SnapshotsCursor)
+	for name, oldest := range cursors {
+		if api.GuardsSnapshots(name) && oldest > position {
+			return fmt.Errorf("there is no snapshot from before position %d for the replicas to go back to: the oldest is at %d, says the cursor %q", position, oldest, name)
+		}
+	}
+	return err
 }

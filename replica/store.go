@@ -32,7 +32,10 @@ func (r *Replica[R]) release(ctx context.Context) error {
 		return err
 	}
 	positions := held.own
-	oldest := oldestKept(positions)
+	oldest := held.oldestKept(positions)
+	if held.lacksFallback() {
+		return r.setCursor(ctx, oldest)
+	}
 	// The trim is asked for at once, since the cursor may take seconds to move. If this replica stops
 	// meanwhile, the next one to start moves the cursor, and the log carries the trim out.
 	if r.config.Trim && len(positions) >= kept {
@@ -88,9 +91,17 @@ func insist(ctx context.Context, change func() error) error {
 	}
 }
 
-func oldestKept(positions []uint64) uint64 {
+// lacksFallback reports whether a correction lies between the two newest snapshots. The older may have applied
+// what that leaves out, so all the others stay, with their log, until there are two after it.
+func (h holdings) lacksFallback() bool {
+	return len(h.own) >= kept && h.own[kept-1] < h.afterCorrection
+}
+
+func (h holdings) oldestKept(positions []uint64) uint64 {
 	if len(positions) == 0 {
 		return 0
+	} else if h.lacksFallback() {
+		return positions[len(positions)-1]
 	}
 	return positions[min(len(positions), kept)-1]
 }
@@ -108,6 +119,8 @@ type holdings struct {
 	failure    error
 	// stranger is the name of a snapshot of another log, if there is one.
 	stranger string
+	// afterCorrection is the position after the last correction that any of own has passed.
+	afterCorrection uint64
 }
 
 // usable returns the snapshots that may be this database's, as far as their headers show.
@@ -144,7 +157,7 @@ func (r *Replica[R]) takeStock(ctx context.Context) (held holdings, _ error) {
 			held.stranger = name
 		}
 		if h.Cluster == lineage.own {
-			held.own = append(held.own, position)
+			held.own, held.afterCorrection = append(held.own, position), max(held.afterCorrection, h.Point.AfterCorrection)
 			continue
 		}
 		held.foreign, others[h.Cluster] = append(held.foreign, position), true

@@ -1,0 +1,87 @@
+package replica_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+// The skipped entry lies between the two snapshots, so nobody can go on from the second.
+func TestASkipLeavesASnapshotToFallBackOn(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"damage", "another skip", "another snapshot"} {
+		t.Run(then, func(t *testing.T) {
+			t.Parallel()
+			db := newSkipDatabase(t)
+			m := db.start(new(tally))
+			m.add(3)
+			oldest := m.snapshot()
+			first := db.append(command("first"))
+			m.snapshot()
+			second := db.append(command("second"))
+			correction := db.skip(first, first+1)
+			require.Equal(t, 4, m.count())
+			db.await("the snapshot that follows a correction", func() bool { return len(db.snapshotsAfter(correction)) > 0 })
+			time.Sleep(time.Second) // Its writer lets go of what it takes for needless.
+
+			switch then {
+			case "damage":
+				m.Close()
+				for _, name := range db.snapshotsAfter(correction) {
+					require.NoError(t, db.config.Snapshots.Delete(db.ctx, name))
+					require.NoError(t, db.config.Snapshots.Put(db.ctx, name, strings.NewReader("rot")))
+				}
+				require.Equal(t, 4, db.start(new(tally)).count())
+			case "another skip":
+				m.Close()
+				m = db.start(new(tally))
+				cursors, err := db.config.Log.Cursors(db.ctx, api.SnapshotsCursor)
+				require.NoError(t, err)
+				require.Equal(t, oldest, cursors[api.SnapshotsCursor])
+				db.skip(second, second+1)
+				require.Equal(t, 3, m.count())
+			default:
+				m.snapshot()
+				db.awaitTrim(correction)
+				require.Len(t, db.snapshotsAfter(0), 2)
+			}
+		})
+	}
+}
+
+func TestASkipFromBeforeEverySnapshotIsRefusedIfTheLogIsNotWhole(t *testing.T) {
+	t.Parallel()
+	db := newSkipDatabase(t)
+	m := db.start(new(tally))
+	m.add(3)
+	position := db.append(command("first"))
+	require.NoError(t, db.config.Log.SetCursor(db.ctx, "reader", position))
+	m.snapshot()
+	m.snapshot()
+	db.awaitTrim(position)
+	_, err := replica.Skip(db.ctx, db.config.Log, position, position+1)
+	require.ErrorContains(t, err, "no snapshot")
+	require.Equal(t, 4, m.count())
+}
+
+func newSkipDatabase(t *testing.T) *database {
+	return newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true, SingleReplica: true})
+}
+
+func (db *database) snapshotsAfter(position uint64) (names []string) {
+	objects, _ := db.config.Snapshots.List(db.ctx, "snapshot-")
+	for _, object := range objects {
+		if object.Name > fmt.Sprintf("snapshot-%020d", position) {
+			names = append(names, object.Name)
+		}
+	}
+	return names
+}
