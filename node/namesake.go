@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -23,14 +24,15 @@ type nameCheck struct {
 	passed, vacant sync.Map
 }
 
-// refuseNamesake fails if another process answers at the address under this node's name.
+// refuseNamesake fails if another process of the cluster answers at the address under this node's name.
 func (r *incarnation) refuseNamesake(ctx context.Context, address string) error {
 	c := &r.config
 	if address == "" || address == c.Advertise {
 		return nil
 	}
 	// The old address may lead to this very process.
-	if other, err := r.fetchNodeInfo(ctx, address); err == nil && other.Node == c.Name && other.Process != r.dataDir.process {
+	other, err := r.fetchNodeInfo(ctx, address)
+	if err == nil && other.Node == c.Name && other.Cluster == r.dataDir.get().Cluster && other.Process != r.dataDir.process {
 		return fmt.Errorf("node %s is already running, at %s: stop the one that has been replaced, or give this one another name", c.Name, address)
 	}
 	return nil
@@ -67,29 +69,47 @@ func (r *incarnation) checkName(peer string) error {
 		}
 		// An operator who has given this directory a new address means it to be used, even if it is older.
 		if self.Address == c.Advertise && r.nameCheck.found.Lacks(self.Disk, r.engine.Incarnation, info.Heard[c.Name]) {
-			return fmt.Errorf("node %s has moved to %s, and the data directory %s is an older copy of the one there: leave this machine off, "+
-				"or if that one is gone for good, start this one at another address, or on an empty directory", c.Name, there, c.Dir)
+			return r.leftBehind(there)
 		}
 	}
 	r.nameCheck.passed.Store(peer, true)
 	return nil
 }
 
-// register records the node in the metadata store, and waits until it has every chain. It fails if a namesake runs where the store has the node.
+func (r *incarnation) leftBehind(there string) error {
+	return fmt.Errorf("node %s has moved to %s, with a copy of the data directory %s: leave this machine off, "+
+		"or if that one is gone for good, start this one at another address", r.config.Name, there, r.config.Dir)
+}
+
+// moving stands for [memory.Address] while the directory registers at a new one, since the store may have either.
+const moving = "moving"
+
+// register records the node in the metadata store, and waits until it has every chain. It fails if the name has moved on.
+// An operator's own store answers without any peer, so the peers may not have been asked.
 func (r *incarnation) register() error {
-	recorded, err := loop.Run(r.ctx, r.loop, func(t *loop.Task) (string, error) {
+	c, self := &r.config, r.dataDir.get()
+	n, err := loop.Run(r.ctx, r.loop, func(t *loop.Task) (metastore.Node, error) {
 		r.engine.Store.AwaitLoaded(t)
-		n, _ := r.engine.Store.Node(r.config.Name)
-		return n.Address, nil
+		n, _ := r.engine.Store.Node(c.Name)
+		return n, nil
 	})
-	if err == nil {
-		err = r.refuseNamesake(r.ctx, recorded)
-	}
-	if err == nil {
-		err = r.loop.Do(r.ctx, r.engine.Join)
-	}
 	if err != nil {
 		return err
 	}
-	return r.dataDir.update(func(m *memory) { m.Address = r.config.Advertise })
+	if n.Address != "" && n.Address != c.Advertise {
+		if err := r.refuseNamesake(r.ctx, n.Address); err != nil {
+			return err
+		}
+		// A record that has only come from a backup may be older than the directory.
+		if n.Swept != 0 && n.Disk == self.Disk && self.Address == c.Advertise {
+			return r.leftBehind(n.Address)
+		}
+		if err := r.dataDir.update(func(m *memory) { m.Address = moving }); err != nil {
+			return err
+		}
+	}
+	if err := r.loop.Do(r.ctx, r.engine.Join); err != nil {
+		return err
+	}
+	return r.dataDir.update(func(m *memory) { m.Address = c.Advertise })
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -9,14 +10,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
 
 // replaceMachine moves n3 to another address, with a copy of its directory or an empty one. It returns the old machine, which is off.
-func replaceMachine(t *testing.T, copied bool) (c *cluster, old *localcluster.Process) {
-	c = start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "1h"}})
+func replaceMachine(t *testing.T, copied bool, ownEtcd ...string) (c *cluster, old *localcluster.Process) {
+	c = start(t, localcluster.Config{Nodes: 3, Metadata: ownEtcd, NodeArgs: []string{"--repair-after", "1h"}})
 	c.createLog(t, "orders", nil, "first")
 	c.awaitAllHealthy(t)
 	p := c.Node("n3")
@@ -29,7 +32,9 @@ func replaceMachine(t *testing.T, copied bool) (c *cluster, old *localcluster.Pr
 		require.NoError(t, p.Wipe())
 	}
 	p.MoveTo(localtest.Ports(t))
-	findThrough(p, c.Node("n1").Endpoint)
+	if len(ownEtcd) == 0 {
+		findThrough(p, c.Node("n1").Endpoint)
+	}
 	c.restart(t, p)
 	c.client = dial(t, c.Endpoints())
 	requireAppend(t, c.client.Log("orders"), "second", 1)
@@ -96,6 +101,36 @@ func TestTheDirectoryThatAMoveLeftBehindDoesNotRefuteItsCopy(t *testing.T) {
 		c.restart(t, c.Node("n2"), c.Node("n3"))
 		c.requireIntact(t)
 	})
+	t.Run("if an own etcd answers before any peer", func(t *testing.T) {
+		t.Parallel()
+		c, old := replaceMachine(t, true, etcdtest.Start(t, etcd.Metadata).Endpoints()...)
+		c.Kill()
+		require.NoError(t, old.Start())
+		requireRefused(t, old, "node n3 has moved to")
+		c.restart(t, c.Nodes()...)
+		c.requireIntact(t)
+	})
+}
+
+func TestARestoreAtNewAddressesIgnoresAnotherClustersNamesake(t *testing.T) {
+	t.Parallel()
+	c := start(t, tolerantCluster(3))
+	c.createLog(t, "orders", nil, "first")
+	c.awaitAllHealthy(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.command(t).ok("metadata", "backup", backup)
+	c.Kill()
+	n1, dir := c.Node("n1"), t.TempDir()
+	other := &localcluster.Process{Name: "n1", Log: filepath.Join(dir, "log"), Command: []string{
+		n1.Command[0], "node", "--name", "n1", "--dir", filepath.Join(dir, "data"), "--listen", n1.Endpoint, "--initial-members", "n1=" + n1.Endpoint,
+	}}
+	require.NoError(t, other.Start())
+	t.Cleanup(other.Kill)
+	await(t, "the other cluster is ready", func() bool { return fileHas(other.Log, "endpoint=") })
+
+	n1.MoveTo(localtest.Ports(t))
+	c.restore(t, c.Nodes(), backup)
+	requireAppend(t, at(t, n1).Log("orders"), "second", 1)
 }
 
 func TestAnOlderDirectoryThatIsGivenANewAddressCatchesUp(t *testing.T) {
