@@ -216,6 +216,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [`accept-loss` on the `etcd` protocol gives up entries that a running member has](bugs/etcd-accept-loss.md) | CORE1, a loss | Fixed |
 | [One flipped bit in an archive makes `accept-loss` destroy intact entries](bugs/archive-bit-costs-segment.md) | Found by a tester, a loss | Fixed |
 | [A damaged archive serves a batch that a writer has made up inside an entry](bugs/batch-within-an-entry.md) | Found by a tester, a wrong answer | **Partly fixed** |
+| [Another segment's bytes in an archived part stop `accept-loss`](bugs/foreign-part-stops-accept-loss.md) | Found by a tester, a hang or a loss | **Partly fixed** |
 | [A directory that is not shared becomes an archive, and `accept-loss` gives up what other nodes can read](bugs/unshared-archive.md) | STOR11, a loss | Fixed |
 | [A node that lacks an archive's mount repairs it into its own mount point](bugs/archive-mended-privately.md) | Found by a tester, leading to a loss | Fixed |
 | [`status` never names `accept-loss` for an open segment that is damaged on every replica](bugs/damaged-open-segment-advice.md) | Found by a tester, an outage | Fixed |

@@ -22,3 +22,4 @@ Found by testers of the fixes and of the clients, a loss. **Partly fixed.** It s
 - **Tests.** All of `configdb/stamp_test.go`, `attempt_test.go` and `lock_skip_test.go`, the three `TestASkip…` of `in_flight_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. `TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed` is marked, and so are `TestASkipThatTheLastReleaseMakesUndoesNoComparisonOfOtherKeys` and, for the three kinds, `TestASkipTurnsNoTransactionThatWasOnItsWayDuringAnUpgrade`.
 - **Cost.** Such a transaction has about 21 bytes more, and its proposer makes its comparisons once more. If it names a revision that the replica has not reached, it takes a tail check. The takes of the last 262,144 entries are kept, in at most 4 MiB, in snapshots too.
   An attempt has 8 bytes more again, counts as a take, and may need several round trips if others write its keys: at most one for each revision up to the one that it names. A compaction has a stamp too.
+  A tester found that one of 1.2 MB, which compares a busy key with a revision just ahead, is tried until that has passed, and logged each time.

@@ -73,7 +73,7 @@ func (s *Store) searchedTail(t *loop.Task, blobs blob.Store, site loglet.Placeme
 		return 0, err
 	}
 	for _, part := range parts {
-		islets, err := s.search(t, blobs, site, part)
+		islets, err := s.search(t, blobs, site, nil, part)
 		if err != nil {
 			return 0, err
 		}

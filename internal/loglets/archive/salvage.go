@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +74,7 @@ func (s *Store) salvage(t *loop.Task, site loglet.Placement, r loglet.Range) ([]
 	}
 	parts, err := partsFor(t, blobs, site, x, r.From)
 	for _, part := range parts {
-		islets, failure := s.search(t, blobs, site, part)
+		islets, failure := s.search(t, blobs, site, x, part)
 		if errors.Is(failure, context.DeadlineExceeded) {
 			return nil, failure
 		}
@@ -112,7 +113,7 @@ func (s *Store) salvageable(t *loop.Task, blobs blob.Store, site loglet.Placemen
 	}
 	for _, part := range parts {
 		s.forget(site, part)
-		islets, err := s.search(t, blobs, site, part)
+		islets, err := s.search(t, blobs, site, x, part)
 		if err != nil {
 			return nil, unsent(site, part.Name, err)
 		}
@@ -124,7 +125,7 @@ func (s *Store) salvageable(t *loop.Task, blobs blob.Store, site loglet.Placemen
 }
 
 // search returns the islets of a part. A node makes one search at a time, since each takes the whole part into memory.
-func (s *Store) search(t *loop.Task, blobs blob.Store, site loglet.Placement, part blob.Object) ([]islet, error) {
+func (s *Store) search(t *loop.Task, blobs blob.Store, site loglet.Placement, x index, part blob.Object) ([]islet, error) {
 	for ; ; s.searchEnded.Wait(t) {
 		for _, done := range s.searches {
 			if done.location == site.Location && done.part == part && t.Since(done.at) < searchLasts {
@@ -145,12 +146,27 @@ func (s *Store) search(t *loop.Task, blobs blob.Store, site loglet.Placement, pa
 		if err := readAround(ctx, blobs, part.Name, 0, data); err != nil {
 			return nil, err
 		}
-		return findIslets(ctx, data)
+		return findIslets(ctx, data, x.segmentOf(site, part, data))
 	})
 	if err == nil {
 		s.searches = append(s.searches[max(0, len(s.searches)+1-cachedSearches):], search{site.Location, part, t.Now(), islets})
 	}
 	return islets, err
+}
+
+// segmentOf returns the segment's ID from any block of a part that is intact, or zero.
+func (x index) segmentOf(site loglet.Placement, part blob.Object, data []byte) uint64 {
+	for _, e := range x {
+		if partName(site, int(e.Part)) != originalName(part.Name) || int(e.Position)+int(e.Size) > len(data) {
+			continue
+		}
+		if block := data[e.Position:][:e.Size]; crc32.Checksum(block, castagnoli) == e.Sum {
+			if header, ok := batch.Header(block[4:]); ok {
+				return header.Segment()
+			}
+		}
+	}
+	return 0
 }
 
 func (s *Store) forget(site loglet.Placement, part blob.Object) {
@@ -188,13 +204,9 @@ func lasting(err error) bool {
 // findIslets looks for a batch at each byte of a part that is not within one. It mends the lengths in data as it goes.
 //
 // An entry may itself hold batches. So a damaged batch is passed over whole if its end can be told, and
-// only the batches of one segment count: that of the part's first batch or, if that is damaged, of its last.
-func findIslets(ctx context.Context, data []byte) ([]islet, error) {
-	var (
-		found   = map[uint64][]islet{}
-		segment uint64
-		certain bool
-	)
+// only the batches of one segment count. If that is not given, it is that of the part's first batch or, if that is damaged, of its last.
+func findIslets(ctx context.Context, data []byte, segment uint64) ([]islet, error) {
+	found, certain := map[uint64][]islet{}, segment != 0
 	for at := 0; at+4 < len(data); {
 		header, ok := batch.Header(data[at+4:])
 		if !ok || certain && header.Segment() != segment {
@@ -268,7 +280,7 @@ func disguised(data []byte, parses, first bool, segment uint64, before []islet) 
 	}
 	id, offset := le.Uint64(data[idInBatch:]), loglet.Offset(le.Uint64(data[offsetInBatch:]))
 	if first {
-		segment = id
+		segment = cmp.Or(segment, id)
 	} else if len(before) == 0 || offset != before[len(before)-1].To || !parses && id != segment {
 		return 0
 	}

@@ -3,6 +3,7 @@ package archive_test
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -178,4 +179,40 @@ func TestABatchWithinAnEntryIsNotServedOnceItsHeaderIsGone(t *testing.T) {
 		clear(part[fifth-4 : fifth+64])
 		return part
 	}, 9)
+}
+
+// heldBesideForeignBytes overwrites the start of a segment's only part with so much of another segment's, and returns what is said to be left.
+func heldBesideForeignBytes(t *testing.T, foreign int) (held []loglet.Span) {
+	looptest.Run(t, func(task *loop.Task) {
+		dir := t.TempDir()
+		var parts [2][]byte
+		for i := range parts {
+			batches := segmentOf(rand.New(rand.NewPCG(uint64(i), 0)), 400, 3000)
+			require.NoError(t, archive.New(task.Loop, "live").Fill(task, chain.Archived{Log: 7}.At(uint64(i+1), "file://"+dir), 400,
+				func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
+			var err error
+			parts[i], err = os.ReadFile(filepath.Join(dir, "00", fmt.Sprintf("%016x.000000", i+1)))
+			require.NoError(t, err)
+		}
+		copy(parts[0], parts[1][:min(foreign, len(parts[1]))])
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "00", "0000000000000001.000000"), parts[0], 0o600))
+		var err error
+		held, err = loglet.Held(task, archive.New(task.Loop, "live"), chain.Archived{Log: 7}.At(1, "file://"+dir), 0)
+		require.NoError(t, err)
+	})
+	return held
+}
+
+func TestAnotherSegmentsBytesAtTheStartOfAPartCostOnlyWhatTheyCover(t *testing.T) {
+	held := heldBesideForeignBytes(t, 8<<10)
+	require.Len(t, held, 1)
+	require.InDelta(t, 10, int(held[0].From), 9)
+	require.EqualValues(t, 400, held[0].To)
+}
+
+func TestAnotherSegmentsPartHoldsNothing(t *testing.T) {
+	if knownbug.Open(t, "foreign-part-stops-accept-loss") {
+		return
+	}
+	require.Empty(t, heldBesideForeignBytes(t, math.MaxInt))
 }
