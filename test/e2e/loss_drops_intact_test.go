@@ -59,6 +59,16 @@ func TestAcceptingTheLossOfOneBatchKeepsTheIntactEntriesBehindIt(t *testing.T) {
 // The first batch has the segment's description, and there is no backup that has the segment.
 func TestADamagedFirstBlockInTheArchiveCostsOnlyItselfAfterARestore(t *testing.T) {
 	t.Parallel()
+	damageFirstBlockAndRestore(t, true)
+}
+
+// The description is still read, so the restore misses nothing. A read meets the damage, as it would without a restore.
+func TestADamagedEntryInTheArchivesFirstBlockCostsOnlyItselfAfterARestore(t *testing.T) {
+	t.Parallel()
+	damageFirstBlockAndRestore(t, false)
+}
+
+func damageFirstBlockAndRestore(t *testing.T, description bool) {
 	c := start(t, tolerantCluster(3))
 	c.awaitAllHealthy(t)
 	dir, cmd := t.TempDir(), c.command(t)
@@ -88,10 +98,18 @@ func TestADamagedFirstBlockInTheArchiveCostsOnlyItselfAfterARestore(t *testing.T
 	object := holders(dir)[0]
 	data := must(os.ReadFile(object))(t)
 	data[1<<16] ^= 1
+	if description {
+		data[80] ^= 1 // behind a length and a header
+	}
 	require.NoError(t, os.WriteFile(object, data, 0o600))
 
 	c.restore(t, c.Nodes())
-	c.awaitProblem(t, "is damaged (file://"+dir)
+	if description {
+		c.awaitProblem(t, "is damaged (file://"+dir)
+	} else {
+		cmd.start("read", "orders", "--from", "1")
+		c.awaitProblem(t, "file://"+dir+": batches 0 to 2 fail their checksum")
+	}
 	cmd.acceptLoss("orders")
 	requireAppend(t, log, "restored", 5)
 	require.Equal(t, "before", strings.TrimSpace(cmd.ok("read", "orders", "--to", "1")))
