@@ -10,6 +10,7 @@ Found by a tester, a loss. **Fixed.**
   `accept-loss` refuses while a location lists parts but does not send them or their index.
 - **Tests.** `TestDamageCostsOnlyTheBatchesThatItTouches` and `TestPartsAreNotTakenForLostBecauseTheirIndexCannotBeHad`, in `internal/loglets/archive`.
   `TestAnAcceptedLossTakesOnlyTheDamagedEntriesOfAnArchive` and `TestAnArchiveWhoseBatchesAreAllIntactMendsItself`, in `internal/control/repair`.
+  So is `TestNoCopyIsGivenUpForAnArchiveWhoseIndexDoesNotReadBack`: a move checks the index itself, now that a read needs none.
   `TestADamagedFirstBlockInTheArchiveCostsOnlyItselfAfterARestore` damaged an entry in order to lose the description in the same block, which is now read. So it damages the description too, and a second test has the old damage.
 - **Attack.** A tester had the search serve [a made-up batch](batch-within-an-entry.md), and follow [another segment's](foreign-part-stops-accept-loss.md). Random damage to 24 logs cost no intact entry.
 - **Cost.** A restore no longer notices damage that merely shares a block with a description: a read or the scrub does. The first such read at a node fetches the whole part, about 8 MiB, and without an index every part before it. What it finds is kept for ten minutes. No format changes.

@@ -81,6 +81,8 @@ type node struct {
 	lacksMirrors bool
 	// mountPoints are what it finds in the place of the archives that it has not mounted.
 	mountPoints map[string]string
+	// afterArchiving runs whenever the node has filled an archive.
+	afterArchiving func()
 }
 
 // Mounts are the archives as one node sees them.

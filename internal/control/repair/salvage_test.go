@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -79,6 +80,37 @@ func TestAnArchiveWhoseBatchesAreAllIntactMendsItself(t *testing.T) {
 				r.requireReadable()
 				r.await("the damage is found and repaired", func() bool { return r.sealed()[0].Version > version && r.sealed()[0].Whole })
 				require.True(t, maps.Equal(intact, objectsIn(t, dir)), "the objects are not as they were")
+			})
+		})
+	}
+}
+
+// Every batch of such a copy can be read, but a restore needs the index.
+func TestNoCopyIsGivenUpForAnArchiveWhoseIndexDoesNotReadBack(t *testing.T) {
+	for _, name := range []string{"a damaged index", "a missing index"} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+				dir, written := t.TempDir(), 0
+				to := chain.Destination{Protocol: "archive", Location: "file://" + dir}
+				r.create(chain.Layout{})
+				r.append(100)
+				for _, n := range r.nodes {
+					n.afterArchiving = func() {
+						written++
+						harms[name].do(t, dir)
+					}
+				}
+				_, err := r.home().MoveSegments(r.Task, "log", to, nil, "")
+				require.NoError(t, err)
+				r.Sleep(10 * time.Second)
+				require.NotZero(t, written)
+				require.False(t, to.Holds(r.sealed()[0].Placement), "the segment has moved")
+
+				for _, n := range r.nodes {
+					n.afterArchiving = nil
+				}
+				r.await("the segment has moved", func() bool { return to.Holds(r.sealed()[0].Placement) })
+				r.requireReadable()
 			})
 		})
 	}

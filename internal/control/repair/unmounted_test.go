@@ -23,7 +23,11 @@ func (m mounts) mounted(p loglet.Placement) loglet.Placement {
 }
 
 func (m mounts) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
-	return m.Store.Fill(t, m.mounted(p), length, source)
+	err := m.Store.Fill(t, m.mounted(p), length, source)
+	if err == nil && m.node.afterArchiving != nil {
+		m.node.afterArchiving()
+	}
+	return err
 }
 
 func (m mounts) Probe(t *loop.Task, site loglet.Placement, check func(uint64) error) error {
