@@ -349,7 +349,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [After a loss, a replica whose store is not mounted gives up what its snapshots hold](bugs/unmounted-store-gives-up.md) | Found in a review, a loss | Fixed |
 | [A batch is said to be `OUT_OF_SEQUENCE`, though an earlier attempt can still land](bugs/out-of-sequence-not-final.md) | Found in a review, a wrong answer | Fixed |
 | [After a loss, a replica gives up what another of the same name holds](bugs/replicas-share-a-name.md) | Found in a review, a loss | Fixed |
-| [After a forced skip the older snapshot is useless, and a skip can stop every replica](bugs/skip-spoils-fallback.md) | Found by a tester of the clients, an outage | Fixed |
+| [After a forced skip the older snapshot is useless, and a skip can stop every replica](bugs/skip-spoils-fallback.md) | Found by a tester of the clients, an outage | **Partly fixed** |
 | [A skip or a loss of other keys undoes compare-and-swaps and unlocks](bugs/skip-rejudges-locks.md) | Found later, a loss | **Partly fixed** |
 | [A snapshot that lands late, without its files, takes the place of a whole one](bugs/overtaken-snapshot-lacks-files.md) | Found in a review, leading to a loss | Fixed |
 | [A read of the last entries before a position fails at an earlier gap](bugs/last-meets-earlier-gap.md) | Found by a tester, a broken promise | Fixed |
@@ -417,6 +417,6 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [`accept-loss` gives up a part of an archive that can still be read](bugs/loss-gives-up-readable-holes.md) | Found by a tester and in a review, a loss | Fixed |
 | [One damaged object in an archive stops every restored log that shares it](bugs/bad-object-stops-restore.md) | Found by a tester, an outage | Fixed |
 | [An archive that a log no longer uses stops its restore](bugs/unused-archive-stops-restore.md) | Found by a tester, an outage | Fixed |
-| [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | Open |
+| [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |
 | [A full deduplication table does not fit a frame between nodes](bugs/checkpoint-exceeds-frame.md) | Found later, a hang | Fixed |
 | [After a disk fails during a scrub, the node's next member never gets its vote](bugs/scrub-outlives-member.md) | Found later, a hang | Fixed |

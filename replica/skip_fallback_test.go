@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -70,6 +72,46 @@ func TestASkipFromBeforeEverySnapshotIsRefusedIfTheLogIsNotWhole(t *testing.T) {
 	_, err := replica.Skip(db.ctx, db.config.Log, position, position+1)
 	require.ErrorContains(t, err, "no snapshot")
 	require.Equal(t, 4, m.count())
+}
+
+// The log is not whole, and no usable snapshot is from before the entry. So no replica could carry the skip out.
+func TestASkipStopsNoReplicaForWantOfASnapshot(t *testing.T) {
+	t.Parallel()
+	for _, flaw := range []string{"a cursor of another name", "a damaged snapshot"} {
+		t.Run(flaw, func(t *testing.T) {
+			t.Parallel()
+			if knownbug.Open(t, "skip-spoils-fallback") {
+				return
+			}
+			db := newSkipDatabase(t)
+			damaged := flaw == "a damaged snapshot"
+			if !damaged {
+				db.config.Cursor = "mine"
+			}
+			m := db.start(new(tally))
+			m.add(3)
+			if damaged {
+				m.snapshot()
+			}
+			position := db.append(command("first"))
+			require.NoError(t, db.config.Log.SetCursor(db.ctx, "reader", position))
+			m.snapshot()
+			if !damaged {
+				m.snapshot()
+			}
+			m.Close()
+			_, err := db.config.Log.Trim(db.ctx, 1)
+			require.NoError(t, err)
+			if damaged {
+				oldest := slices.Min(db.snapshotsAfter(0))
+				require.NoError(t, db.config.Snapshots.Delete(db.ctx, oldest))
+				require.NoError(t, db.config.Snapshots.Put(db.ctx, oldest, strings.NewReader("rot")))
+			}
+
+			_, err = replica.Skip(db.ctx, db.config.Log, position, position+1)
+			require.ErrorContains(t, err, "snapshot", "the skip was not refused")
+		})
+	}
 }
 
 func newSkipDatabase(t *testing.T) *database {
