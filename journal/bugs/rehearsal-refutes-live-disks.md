@@ -9,5 +9,6 @@ Found by a tester of [another fix](abandoned-restore-returns.md), leading to a l
 - **Why not the logs' histories.** They cannot be compared before the store is up, which needs vouched members. And a new machine would have passed the counts on meanwhile.
 - **What it cannot tell.** A rehearsal's machine whose disk is no copy of a live one has heard the same as a machine of a real restore which those disks have missed, and nothing refutes it. Nor does anything refute one whose original never ran again. Both still make the live disks count as older copies, as do the machines of an earlier version.
   A new machine that has met a rehearsal's keeps that one's counts, so it refutes the original.
+- **Attack.** A tester put each of three disks back in turn, and the last was taken for a rival: the others still showed the older disks that they had brought to the restore. A node now forgets that disk once it has met all the others.
 - **Tests.** `TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost` and `TestTheLiveDisksGoOnOnceARehearsalsMachineHasBeenTakenAway`, in `test/sim`. `TestARehearsalsMachineLeavesTheLiveDisksAsTheyAre`, in `test/e2e`. `rivals_test.go`, in `internal/cluster/vouch`.
 - **Cost.** Optional fields in the counter's file and in a witness's messages. A rival that joins late stops the whole cluster until it is taken away and the nodes start again.

@@ -86,3 +86,18 @@ func TestOlderDisksAreRefutedForGoodInARestore(t *testing.T) {
 	}
 	require.False(t, w.verdict("c").Refuted)
 }
+
+// b was an older copy in the restore, and has long had a new identity. What its old disk lacked says nothing about a's.
+func TestADiskThatGoesBackToARestoreIsNoRivalOfOneThatWasOlderThen(t *testing.T) {
+	w := newWorld("a", "b")
+	older := w.nodes["b"].disk
+	w.run(3)
+	w.nodes["b"].disk = older
+	w.restore(w.names...)
+	restored := w.nodes["a"].disk
+	w.restartFrom("b", image{w.newID(), w.nodes["b"].disk.record})
+	w.run(3)
+	w.restartFrom("a", restored)
+	w.run(long)
+	require.True(t, w.nodes["a"].state.lasting)
+}

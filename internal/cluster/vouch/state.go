@@ -212,7 +212,9 @@ func (l *State) Hear(from string, answer *Message) {
 	}
 	l.absorb(from, answer.Counters)
 	if !l.met(from) {
-		l.unmet = without(l.unmet, from)
+		if l.unmet = without(l.unmet, from); len(l.unmet) == 0 {
+			l.before = nil // No node was its rival.
+		}
 	}
 	l.heard[from] = l.heard[from].without(func(m Counter) bool { return slices.Contains(answer.Holds, m) })
 	p := l.peers[from]
