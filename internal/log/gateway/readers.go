@@ -93,7 +93,7 @@ func (g *Gateway) reviewReaders() {
 func (g *Gateway) Problems() []string {
 	var problems []string
 	say := func(log *virtuallog.Log, p batch.Position, why any) {
-		problems = append(problems, fmt.Sprintf("%s cannot read log %q at position %d (%v): bring back the nodes that hold it", g.endpoint.Name, log.Name(), p, why))
+		problems = append(problems, fmt.Sprintf("%s cannot read log %q at position %d (%v): bring back the nodes that hold it, or mend its archive", g.endpoint.Name, log.Name(), p, why))
 	}
 	for r := range g.Readers() {
 		if r.waiting > stuckSeconds {
