@@ -156,6 +156,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The promises, checked again](runs/promises-again.md) | Every scenario on fresh seeds, and a second harness |
 | [The promises, checked a third time](runs/promises-a-third-time.md) | Every scenario again, what the testers found and did not reach, and who read what |
 | [The promises, after the last fixes](runs/promises-at-the-end.md) | Every scenario, 20,000 seeds and `verify` on the last builds, and what was not run |
+| [The promises, once more](runs/promises-once-more.md) | Every scenario at `27a4895`, and the attacks that followed |
 | [The promises, after the fixes](runs/promises.md) | Every run of the two recorders, what broke, and what nobody checked |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |
 | [Visible on all](runs/visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
