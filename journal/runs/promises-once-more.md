@@ -3,7 +3,7 @@
 Testers who wrote none of the system attacked `27a4895`, and others then attacked the fixes. [The check before](promises-at-the-end.md) has its own page.
 
 **No recorded run lost, duplicated or reordered an acknowledged entry, or gave a stale tail.** Six of the 23 scenarios broke a promise of service or of `status`.
-Attacks by hand found a dozen new bugs, among them losses in restores and archives. Attacks on the fixes found eight more, most of them caused by a fix. So more are likely.
+Attacks by hand found eleven new bugs, among them losses in restores and archives. Attacks on the fixes found eight more, most of them caused by a fix. So more are likely.
 **This page has no run of the recorder after those fixes.**
 
 ## The recorder
@@ -52,4 +52,5 @@ Two ran at a time on 8 cores, mostly beside other clusters. None was void.
 
 - Fixes that a tester only read, or whose trigger none forced: `ff70a6d`, `d6bc172`, `f940974`, `d5f6af5`, `2391b01`, `c646852`, `3dbeb3e` and `417283f`.
 - `make planted` has still not run in full, and no benchmark has been run since `5228412`.
-- Two readers checked each change to an existing test, and accepted all.
+
+Each change to an existing test was read by someone who had not made it, and accepted.
