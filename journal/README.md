@@ -417,7 +417,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A node that stops after the dry run of `accept-loss` adds to the loss](bugs/loss-grows-inside-range.md) | Found in a review and by a tester, a loss | Fixed |
 | [`accept-loss` gives up a part of an archive that can still be read](bugs/loss-gives-up-readable-holes.md) | Found by a tester and in a review, a loss | Fixed |
 | [One damaged object in an archive stops every restored log that shares it](bugs/bad-object-stops-restore.md) | Found by a tester, an outage | Fixed |
-| [An archive that a log no longer uses stops its restore](bugs/unused-archive-stops-restore.md) | Found by a tester, an outage | Fixed |
+| [An archive that a log no longer uses stops its restore](bugs/unused-archive-stops-restore.md) | Found by a tester, an outage | **Open** |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |
 | [A full deduplication table does not fit a frame between nodes](bugs/checkpoint-exceeds-frame.md) | Found later, a hang | Fixed |
 | [After a disk fails during a scrub, the node's next member never gets its vote](bugs/scrub-outlives-member.md) | Found later, a hang | Fixed |

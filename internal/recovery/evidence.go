@@ -312,10 +312,7 @@ func (l *logEvidence) findArchives(t *loop.Task) (places []chain.Destination) {
 		places = l.records[len(l.records)-1].Archives
 	}
 	if newest != nil && (len(l.records) == 0 || l.records[len(l.records)-1].Open.Number < newest.Segment.Number) {
-		places = withArchive(places, newest.Policy.Archive)
-		if len(l.records) == 0 || l.records[len(l.records)-1].Migration != newest.Migration { // Or else the record has it, if it is of use.
-			places = withArchive(places, newest.Migration.Destination)
-		}
+		places = withArchive(withArchive(places, newest.Policy.Archive), newest.Migration.Destination)
 	}
 	if l.known != nil && (len(l.records) == 0 || l.records[len(l.records)-1].Open.Number < l.known.Open().Number) {
 		for _, place := range archivesOf(t, l.known) {

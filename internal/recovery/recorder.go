@@ -140,7 +140,7 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 // urgent reports whether a chain has changed in a way that no copy would show.
 func urgent(was, now *chain.Chain) bool {
 	return was == nil || now == nil || was.ID != now.ID || was.LostTo != now.LostTo || was.Resumes() != now.Resumes() || was.Policy != now.Policy ||
-		was.Migration != now.Migration || was.Layout != now.Layout || (was.Recovery == nil) != (now.Recovery == nil)
+		was.Migration.Destination != now.Migration.Destination || was.Layout != now.Layout || (was.Recovery == nil) != (now.Recovery == nil)
 }
 
 func (b *Recorder) ask() {
@@ -477,13 +477,9 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 
 // archivesOf lists the places with an address of their own that a chain uses, or is about to.
 func archivesOf(t *loop.Task, c *chain.Chain) []chain.Destination {
-	archives := withArchive(nil, c.Policy.Archive)
+	archives := withArchive(withArchive(nil, c.Policy.Archive), c.Migration.Destination)
 	for s := range c.Segments.All() {
 		t.Breathe(int(s.Number-c.First) + 1)
-		// The target stays in the chain when all that it covered has been trimmed. A stand-in may hide earlier segments.
-		if s.Number < c.Migration.Below && !s.Empty() || s.Unplaced() {
-			archives = withArchive(archives, c.Migration.Destination)
-		}
 		for _, p := range s.Placements() {
 			archives = withArchive(archives, chain.DestinationOf(p))
 		}

@@ -15,8 +15,8 @@ import (
 	"github.com/switchyard-log/switchyard/loop/looptest"
 )
 
-// The log has been trimmed up to its segment 3. Its segment 5 has opened since the manifest was saved.
-func TestARestoreAsksTheTargetOfAMoveOnlyIfItMayHaveASegment(t *testing.T) {
+// The log has been trimmed up to its segment 3. The manifest may be older than another order for the same archive.
+func TestARestoreAsksTheTargetOfAMoveThoughItCoversNoSegment(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		target := func(below uint64) chain.MigrationTarget {
 			return chain.MigrationTarget{Destination: chain.Destination{Protocol: api.ArchiveProtocol, Location: "file:///old"}, Below: below}
@@ -34,7 +34,7 @@ func TestARestoreAsksTheTargetOfAMoveOnlyIfItMayHaveASegment(t *testing.T) {
 			recorded, described uint64
 			asked               bool
 		}{
-			"all that it covered has been trimmed": {3, 3, false},
+			"all that it covered has been trimmed": {3, 3, true},
 			"a segment is on its way":              {4, 4, true},
 			"it has been ordered again":            {3, 4, true},
 		} {
@@ -44,6 +44,5 @@ func TestARestoreAsksTheTargetOfAMoveOnlyIfItMayHaveASegment(t *testing.T) {
 			}
 			assert.Equal(t, c.asked, len(l.findArchives(task)) > 0, name)
 		}
-		assert.True(t, urgent(chainWith(3), chainWith(4)), "a new order is saved at once")
 	})
 }

@@ -1,9 +1,10 @@
 # An archive that a log no longer uses stops its restore
 
-Found by a tester, an outage that led to a loss. **Fixed.**
+Found by a tester, an outage that led to a loss. **Open.** A fix lost data, and was undone.
 
 - **How it showed.** A log was archived once, and later trimmed past that. The archive was switched off. A restore with every disk waited for it, and `accept-loss` took acknowledged entries out of the log.
-- **Cause.** A chain keeps the target of its last move, and manifests listed that among the log's archives for ever.
-- **Fix.** They list it only while the chain has a segment that the move covers. So a new order for the same archive is saved at once, and a description's target counts only if the newest manifest has another.
-- **Tests.** `TestARestoreAsksTheTargetOfAMoveOnlyIfItMayHaveASegment`, in `internal/recovery`.
-- **Cost.** None. A restore still asks the target if no node remembers the log, or if segments are missing.
+- **Cause.** A chain keeps the target of its last move, and manifests list that among the log's archives for ever.
+- **Tried.** To list it only while the chain had a segment that the move covers.
+- **Attack.** A tester archived there again after a backup, or after copying the disks. A restore from those no longer looked in the archive: it kept 2 of 30 entries, and gave their positions again without a word.
+- **Left to try.** Always ask such a target, but do not wait for it. That gives up the same entries if it is away just then, so it must also know that the disks are current.
+- **Tests.** `TestARestoreWithEveryDiskDoesNotWaitForAnArchiveThatIsNoLongerUsed`, in `test/e2e`, is marked as expected to fail. `TestARestoreAsksTheTargetOfAMoveThoughItCoversNoSegment`, in `internal/recovery`, guards against the attack.

@@ -3,7 +3,7 @@
 Testers who wrote none of the system attacked `27a4895`, and others then attacked the fixes. [The check before](promises-at-the-end.md) has its own page.
 
 **No recorded run lost, duplicated or reordered an acknowledged entry, or gave a stale tail.** Six of the 23 scenarios broke a promise of service or of `status`.
-Attacks by hand found eleven new bugs, among them losses in restores and archives. Attacks on the fixes found eight more, most of them caused by a fix. So more are likely.
+Attacks by hand found eleven new bugs, among them losses in restores and archives. Attacks on the fixes found eleven more, most of them caused by a fix, and [one fix was undone](../bugs/unused-archive-stops-restore.md). So more are likely.
 **This page has no run of the recorder after those fixes.**
 
 ## The recorder
