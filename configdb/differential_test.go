@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/url"
 	"slices"
@@ -100,7 +101,7 @@ func watchAll(t *testing.T, conn *grpc.ClientConn, req *pb.WatchCreateRequest, g
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	must(pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("catch up")}))(t)
-	stream := must(pb.NewWatchClient(conn).Watch(ctx))(t)
+	stream := must(pb.NewWatchClient(conn).Watch(ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32)))(t) // As etcd's own client does.
 	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: req}}))
 	all := must(stream.Recv())(t)
 	go func() { // etcd ignores the question until the watch has caught up.
