@@ -1,18 +1,14 @@
 package cli
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"sigs.k8s.io/yaml"
 )
 
 // takeSettings lets each of cmd's flags come from the environment or from the
@@ -41,7 +37,7 @@ func setFromEnvironment(flags *pflag.FlagSet) error {
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := environmentName(flag.Name)
 		if value := os.Getenv(name); value != "" && !flag.Changed {
-			if err := flags.Set(flag.Name, value); err != nil {
+			if err := setText(flags, flag, value); err != nil {
 				errs = append(errs, fmt.Errorf("%s: %w", name, err))
 			}
 		}
@@ -49,49 +45,15 @@ func setFromEnvironment(flags *pflag.FlagSet) error {
 	return errors.Join(errs...)
 }
 
-func setFromFile(flags *pflag.FlagSet, path string) error {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if text, err = yaml.YAMLToJSONStrict(text); err != nil {
-		return err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber() // or a large integer would reach its flag as 1e+09
-	var settings map[string]any
-	if err := decoder.Decode(&settings); err != nil {
-		return errors.New("want lines of the form 'some-flag: value'")
-	}
-	for name, value := range settings {
-		flag := flags.Lookup(name)
-		if flag == nil {
-			return fmt.Errorf("there is no flag --%s", name)
-		}
-		if !flag.Changed && value != nil {
-			if err := flags.Set(name, flagValue(value)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
+var leadingZero = regexp.MustCompile(`^[+-]?0\d`)
 
-// flagValue spells a YAML value as the command line would: a list as a,b and a
-// map as a=1,b=2.
-func flagValue(value any) string {
-	var parts []string
-	switch value := value.(type) {
-	case []any:
-		for _, item := range value {
-			parts = append(parts, flagValue(item))
-		}
-	case map[string]any:
-		for _, key := range slices.Sorted(maps.Keys(value)) {
-			parts = append(parts, key+"="+flagValue(value[key]))
-		}
-	default:
-		return fmt.Sprint(value)
+// setText gives a flag a value that has not been through a shell. It refuses text that the flag would take for something else.
+func setText(flags *pflag.FlagSet, flag *pflag.Flag, text string) error {
+	switch {
+	case strings.HasPrefix(text, "~"):
+		return errors.New("only a shell expands ~: give the whole path")
+	case strings.Contains(flag.Value.Type(), "int") && leadingZero.MatchString(text):
+		return fmt.Errorf("%s would be read as octal: leave out the leading zero", text)
 	}
-	return strings.Join(parts, ",")
+	return flags.Set(flag.Name, text)
 }
