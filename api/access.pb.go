@@ -444,7 +444,7 @@ func (x *RevokeAccessTokenResponse) GetUnconfirmed() []string {
 type ConfirmAccessTokensRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	// Every token that is disabled and has not been revoked.
+	// Is refused with INVALID. A restore may have lost every record of a revocation, so each token must be named.
 	All           bool `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -539,6 +539,86 @@ func (x *ConfirmAccessTokensResponse) GetEnabled() uint64 {
 	return 0
 }
 
+type AdmitNodesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmitNodesRequest) Reset() {
+	*x = AdmitNodesRequest{}
+	mi := &file_switchyard_v1_access_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmitNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmitNodesRequest) ProtoMessage() {}
+
+func (x *AdmitNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_access_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmitNodesRequest.ProtoReflect.Descriptor instead.
+func (*AdmitNodesRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AdmitNodesRequest) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type AdmitNodesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmitNodesResponse) Reset() {
+	*x = AdmitNodesResponse{}
+	mi := &file_switchyard_v1_access_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmitNodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmitNodesResponse) ProtoMessage() {}
+
+func (x *AdmitNodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_access_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmitNodesResponse.ProtoReflect.Descriptor instead.
+func (*AdmitNodesResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{10}
+}
+
 type MirrorAccessTokensRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -550,7 +630,7 @@ type MirrorAccessTokensRequest struct {
 
 func (x *MirrorAccessTokensRequest) Reset() {
 	*x = MirrorAccessTokensRequest{}
-	mi := &file_switchyard_v1_access_proto_msgTypes[9]
+	mi := &file_switchyard_v1_access_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +642,7 @@ func (x *MirrorAccessTokensRequest) String() string {
 func (*MirrorAccessTokensRequest) ProtoMessage() {}
 
 func (x *MirrorAccessTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_access_proto_msgTypes[9]
+	mi := &file_switchyard_v1_access_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +655,7 @@ func (x *MirrorAccessTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorAccessTokensRequest.ProtoReflect.Descriptor instead.
 func (*MirrorAccessTokensRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{9}
+	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MirrorAccessTokensRequest) GetLog() string {
@@ -611,7 +691,7 @@ type MirrorAccessTokensResponse struct {
 
 func (x *MirrorAccessTokensResponse) Reset() {
 	*x = MirrorAccessTokensResponse{}
-	mi := &file_switchyard_v1_access_proto_msgTypes[10]
+	mi := &file_switchyard_v1_access_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +703,7 @@ func (x *MirrorAccessTokensResponse) String() string {
 func (*MirrorAccessTokensResponse) ProtoMessage() {}
 
 func (x *MirrorAccessTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_access_proto_msgTypes[10]
+	mi := &file_switchyard_v1_access_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +716,7 @@ func (x *MirrorAccessTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorAccessTokensResponse.ProtoReflect.Descriptor instead.
 func (*MirrorAccessTokensResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{10}
+	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MirrorAccessTokensResponse) GetAccessTokens() []*AccessToken {
@@ -717,7 +797,10 @@ const file_switchyard_v1_access_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\"7\n" +
 	"\x1bConfirmAccessTokensResponse\x12\x18\n" +
-	"\aenabled\x18\x01 \x01(\x04R\aenabled\"C\n" +
+	"\aenabled\x18\x01 \x01(\x04R\aenabled\")\n" +
+	"\x11AdmitNodesRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x14\n" +
+	"\x12AdmitNodesResponse\"C\n" +
 	"\x19MirrorAccessTokensRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\"\xed\x01\n" +
@@ -727,12 +810,14 @@ const file_switchyard_v1_access_proto_rawDesc = "" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x16\n" +
 	"\x06purged\x18\x05 \x01(\x03R\x06purged\x12,\n" +
-	"\x03now\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x03now2\x96\x04\n" +
+	"\x03now\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x03now2\xe9\x04\n" +
 	"\x06Access\x12f\n" +
 	"\x11CreateAccessToken\x12'.switchyard.v1.CreateAccessTokenRequest\x1a(.switchyard.v1.CreateAccessTokenResponse\x12c\n" +
 	"\x10ListAccessTokens\x12&.switchyard.v1.ListAccessTokensRequest\x1a'.switchyard.v1.ListAccessTokensResponse\x12f\n" +
 	"\x11RevokeAccessToken\x12'.switchyard.v1.RevokeAccessTokenRequest\x1a(.switchyard.v1.RevokeAccessTokenResponse\x12l\n" +
-	"\x13ConfirmAccessTokens\x12).switchyard.v1.ConfirmAccessTokensRequest\x1a*.switchyard.v1.ConfirmAccessTokensResponse\x12i\n" +
+	"\x13ConfirmAccessTokens\x12).switchyard.v1.ConfirmAccessTokensRequest\x1a*.switchyard.v1.ConfirmAccessTokensResponse\x12Q\n" +
+	"\n" +
+	"AdmitNodes\x12 .switchyard.v1.AdmitNodesRequest\x1a!.switchyard.v1.AdmitNodesResponse\x12i\n" +
 	"\x12MirrorAccessTokens\x12(.switchyard.v1.MirrorAccessTokensRequest\x1a).switchyard.v1.MirrorAccessTokensResponseBU\n" +
 	"\x1aio.github.switchyardlog.v1B\vAccessProtoP\x01Z(github.com/switchyard-log/switchyard/apib\x06proto3"
 
@@ -748,7 +833,7 @@ func file_switchyard_v1_access_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_access_proto_rawDescData
 }
 
-var file_switchyard_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_switchyard_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_switchyard_v1_access_proto_goTypes = []any{
 	(*AccessToken)(nil),                 // 0: switchyard.v1.AccessToken
 	(*CreateAccessTokenRequest)(nil),    // 1: switchyard.v1.CreateAccessTokenRequest
@@ -759,31 +844,35 @@ var file_switchyard_v1_access_proto_goTypes = []any{
 	(*RevokeAccessTokenResponse)(nil),   // 6: switchyard.v1.RevokeAccessTokenResponse
 	(*ConfirmAccessTokensRequest)(nil),  // 7: switchyard.v1.ConfirmAccessTokensRequest
 	(*ConfirmAccessTokensResponse)(nil), // 8: switchyard.v1.ConfirmAccessTokensResponse
-	(*MirrorAccessTokensRequest)(nil),   // 9: switchyard.v1.MirrorAccessTokensRequest
-	(*MirrorAccessTokensResponse)(nil),  // 10: switchyard.v1.MirrorAccessTokensResponse
-	(*timestamppb.Timestamp)(nil),       // 11: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 12: google.protobuf.Duration
+	(*AdmitNodesRequest)(nil),           // 9: switchyard.v1.AdmitNodesRequest
+	(*AdmitNodesResponse)(nil),          // 10: switchyard.v1.AdmitNodesResponse
+	(*MirrorAccessTokensRequest)(nil),   // 11: switchyard.v1.MirrorAccessTokensRequest
+	(*MirrorAccessTokensResponse)(nil),  // 12: switchyard.v1.MirrorAccessTokensResponse
+	(*timestamppb.Timestamp)(nil),       // 13: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 14: google.protobuf.Duration
 }
 var file_switchyard_v1_access_proto_depIdxs = []int32{
-	11, // 0: switchyard.v1.AccessToken.created:type_name -> google.protobuf.Timestamp
-	11, // 1: switchyard.v1.AccessToken.expires:type_name -> google.protobuf.Timestamp
-	12, // 2: switchyard.v1.CreateAccessTokenRequest.ttl:type_name -> google.protobuf.Duration
+	13, // 0: switchyard.v1.AccessToken.created:type_name -> google.protobuf.Timestamp
+	13, // 1: switchyard.v1.AccessToken.expires:type_name -> google.protobuf.Timestamp
+	14, // 2: switchyard.v1.CreateAccessTokenRequest.ttl:type_name -> google.protobuf.Duration
 	0,  // 3: switchyard.v1.CreateAccessTokenResponse.access_token:type_name -> switchyard.v1.AccessToken
 	0,  // 4: switchyard.v1.ListAccessTokensResponse.access_tokens:type_name -> switchyard.v1.AccessToken
 	0,  // 5: switchyard.v1.MirrorAccessTokensResponse.access_tokens:type_name -> switchyard.v1.AccessToken
-	11, // 6: switchyard.v1.MirrorAccessTokensResponse.now:type_name -> google.protobuf.Timestamp
+	13, // 6: switchyard.v1.MirrorAccessTokensResponse.now:type_name -> google.protobuf.Timestamp
 	1,  // 7: switchyard.v1.Access.CreateAccessToken:input_type -> switchyard.v1.CreateAccessTokenRequest
 	3,  // 8: switchyard.v1.Access.ListAccessTokens:input_type -> switchyard.v1.ListAccessTokensRequest
 	5,  // 9: switchyard.v1.Access.RevokeAccessToken:input_type -> switchyard.v1.RevokeAccessTokenRequest
 	7,  // 10: switchyard.v1.Access.ConfirmAccessTokens:input_type -> switchyard.v1.ConfirmAccessTokensRequest
-	9,  // 11: switchyard.v1.Access.MirrorAccessTokens:input_type -> switchyard.v1.MirrorAccessTokensRequest
-	2,  // 12: switchyard.v1.Access.CreateAccessToken:output_type -> switchyard.v1.CreateAccessTokenResponse
-	4,  // 13: switchyard.v1.Access.ListAccessTokens:output_type -> switchyard.v1.ListAccessTokensResponse
-	6,  // 14: switchyard.v1.Access.RevokeAccessToken:output_type -> switchyard.v1.RevokeAccessTokenResponse
-	8,  // 15: switchyard.v1.Access.ConfirmAccessTokens:output_type -> switchyard.v1.ConfirmAccessTokensResponse
-	10, // 16: switchyard.v1.Access.MirrorAccessTokens:output_type -> switchyard.v1.MirrorAccessTokensResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
+	9,  // 11: switchyard.v1.Access.AdmitNodes:input_type -> switchyard.v1.AdmitNodesRequest
+	11, // 12: switchyard.v1.Access.MirrorAccessTokens:input_type -> switchyard.v1.MirrorAccessTokensRequest
+	2,  // 13: switchyard.v1.Access.CreateAccessToken:output_type -> switchyard.v1.CreateAccessTokenResponse
+	4,  // 14: switchyard.v1.Access.ListAccessTokens:output_type -> switchyard.v1.ListAccessTokensResponse
+	6,  // 15: switchyard.v1.Access.RevokeAccessToken:output_type -> switchyard.v1.RevokeAccessTokenResponse
+	8,  // 16: switchyard.v1.Access.ConfirmAccessTokens:output_type -> switchyard.v1.ConfirmAccessTokensResponse
+	10, // 17: switchyard.v1.Access.AdmitNodes:output_type -> switchyard.v1.AdmitNodesResponse
+	12, // 18: switchyard.v1.Access.MirrorAccessTokens:output_type -> switchyard.v1.MirrorAccessTokensResponse
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -800,7 +889,7 @@ func file_switchyard_v1_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_access_proto_rawDesc), len(file_switchyard_v1_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Access_ListAccessTokens_FullMethodName    = "/switchyard.v1.Access/ListAccessTokens"
 	Access_RevokeAccessToken_FullMethodName   = "/switchyard.v1.Access/RevokeAccessToken"
 	Access_ConfirmAccessTokens_FullMethodName = "/switchyard.v1.Access/ConfirmAccessTokens"
+	Access_AdmitNodes_FullMethodName          = "/switchyard.v1.Access/AdmitNodes"
 	Access_MirrorAccessTokens_FullMethodName  = "/switchyard.v1.Access/MirrorAccessTokens"
 )
 
@@ -40,6 +41,8 @@ type AccessClient interface {
 	RevokeAccessToken(ctx context.Context, in *RevokeAccessTokenRequest, opts ...grpc.CallOption) (*RevokeAccessTokenResponse, error)
 	// ConfirmAccessTokens enables tokens that a restore of the metadata has disabled.
 	ConfirmAccessTokens(ctx context.Context, in *ConfirmAccessTokensRequest, opts ...grpc.CallOption) (*ConfirmAccessTokensResponse, error)
+	// AdmitNodes lets nodes into a restored cluster, which takes no other certificates than theirs and its initial members'.
+	AdmitNodes(ctx context.Context, in *AdmitNodesRequest, opts ...grpc.CallOption) (*AdmitNodesResponse, error)
 	// MirrorAccessTokens lets a service that is built on a log check its own
 	// callers. It needs admin on that log.
 	MirrorAccessTokens(ctx context.Context, in *MirrorAccessTokensRequest, opts ...grpc.CallOption) (*MirrorAccessTokensResponse, error)
@@ -93,6 +96,16 @@ func (c *accessClient) ConfirmAccessTokens(ctx context.Context, in *ConfirmAcces
 	return out, nil
 }
 
+func (c *accessClient) AdmitNodes(ctx context.Context, in *AdmitNodesRequest, opts ...grpc.CallOption) (*AdmitNodesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdmitNodesResponse)
+	err := c.cc.Invoke(ctx, Access_AdmitNodes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *accessClient) MirrorAccessTokens(ctx context.Context, in *MirrorAccessTokensRequest, opts ...grpc.CallOption) (*MirrorAccessTokensResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MirrorAccessTokensResponse)
@@ -117,6 +130,8 @@ type AccessServer interface {
 	RevokeAccessToken(context.Context, *RevokeAccessTokenRequest) (*RevokeAccessTokenResponse, error)
 	// ConfirmAccessTokens enables tokens that a restore of the metadata has disabled.
 	ConfirmAccessTokens(context.Context, *ConfirmAccessTokensRequest) (*ConfirmAccessTokensResponse, error)
+	// AdmitNodes lets nodes into a restored cluster, which takes no other certificates than theirs and its initial members'.
+	AdmitNodes(context.Context, *AdmitNodesRequest) (*AdmitNodesResponse, error)
 	// MirrorAccessTokens lets a service that is built on a log check its own
 	// callers. It needs admin on that log.
 	MirrorAccessTokens(context.Context, *MirrorAccessTokensRequest) (*MirrorAccessTokensResponse, error)
@@ -141,6 +156,9 @@ func (UnimplementedAccessServer) RevokeAccessToken(context.Context, *RevokeAcces
 }
 func (UnimplementedAccessServer) ConfirmAccessTokens(context.Context, *ConfirmAccessTokensRequest) (*ConfirmAccessTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmAccessTokens not implemented")
+}
+func (UnimplementedAccessServer) AdmitNodes(context.Context, *AdmitNodesRequest) (*AdmitNodesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdmitNodes not implemented")
 }
 func (UnimplementedAccessServer) MirrorAccessTokens(context.Context, *MirrorAccessTokensRequest) (*MirrorAccessTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MirrorAccessTokens not implemented")
@@ -238,6 +256,24 @@ func _Access_ConfirmAccessTokens_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Access_AdmitNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdmitNodesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AccessServer).AdmitNodes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Access_AdmitNodes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AccessServer).AdmitNodes(ctx, req.(*AdmitNodesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Access_MirrorAccessTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(MirrorAccessTokensRequest)
 	if err := dec(in); err != nil {
@@ -278,6 +314,10 @@ var Access_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmAccessTokens",
 			Handler:    _Access_ConfirmAccessTokens_Handler,
+		},
+		{
+			MethodName: "AdmitNodes",
+			Handler:    _Access_AdmitNodes_Handler,
 		},
 		{
 			MethodName: "MirrorAccessTokens",

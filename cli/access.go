@@ -171,26 +171,25 @@ have saved that, and names the others. One that is cut off refuses the token wit
 
 func newAccessConfirmCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "confirm {ID... | --all}",
+		Use:   "confirm ID...",
 		Short: "Enable access tokens that a restore has disabled",
-		Long: `Enable access tokens that a restore of the metadata has disabled. Those that were revoked
-after the backup stay revoked. Only the nodes know of those, so start or retire any that is
-down. If most nodes' disks are gone or older copies, first revoke those tokens again. If 0.1.0
-took the backup, --all is refused, since it kept no such record: give the IDs. Until one of
-your own is enabled, use --as-node.`,
+		Long: `Enable access tokens that a restore of the metadata has disabled. Name each one that you
+still want: if the nodes' disks are gone or are older copies, nothing else knows which were
+revoked after the backup. A token stays revoked if any node remembers that, so start or
+retire any node that is down. Until one of your own tokens is enabled, use --as-node.`,
 		Example: `  switchyard access list --as-node certs/a
-  switchyard access confirm --all --as-node certs/a`,
+  switchyard access confirm 3f9a1c07b2de 81c0e4d95a17 --as-node certs/a
+  xargs switchyard access confirm --as-node certs/a < ids-in-use.txt`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	all := cmd.Flags().Bool("all", false, "enable every token that has not been revoked")
 	flags := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, ids []string) error {
-		if *all == (len(ids) > 0) {
-			return errors.New("give the IDs of some access tokens, or else --all")
+		if len(ids) == 0 {
+			return errors.New("give the IDs of the access tokens to enable: 'switchyard access list' shows them")
 		}
 		var response *api.ConfirmAccessTokensResponse
 		err := flags.callAccess(cmd, func(ctx context.Context, c api.AccessClient) (err error) {
-			response, err = c.ConfirmAccessTokens(ctx, &api.ConfirmAccessTokensRequest{Ids: ids, All: *all})
+			response, err = c.ConfirmAccessTokens(ctx, &api.ConfirmAccessTokensRequest{Ids: ids})
 			return err
 		})
 		if err != nil {

@@ -103,6 +103,6 @@ by another node. Every initial member must be up for the first start.`,
 	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
 	takeSettings(cmd)
-	cmd.AddCommand(newNodeListCommand(), newRetireCommand(), newVouchCommand())
+	cmd.AddCommand(newNodeListCommand(), newRetireCommand(), newVouchCommand(), newAdmitCommand())
 	return cmd
 }

@@ -288,7 +288,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A `db-read` token's watches take an empty replica to 2 GB](bugs/watches-fill-replica.md) | SEC12, a crash | Fixed |
 | [A web page can use a database that has no certificates](bugs/web-page-uses-database.md) | SEC13, access | Fixed |
 | [A node that is cut off from the metadata store accepts a revoked access token](bugs/revoked-token-at-cut-off-node.md) | A4.1, access | **Partly fixed** |
-| [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | **Partly fixed** |
+| [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | Fixed |
 | [A log on `etcd` fills the disks to the last byte, and no trim revives the cluster](bugs/etcd-fills-disks.md) | CORE2 and STOR2, a hang | Fixed |
 | [One node with a slow uplink can stop a log on `etcd` for as long as that lasts](bugs/slow-uplink-stops-log.md) | Found later, an outage | Fixed |
 | [A node with a slow downlink keeps the others from taking over a log](bugs/slow-node-hogs-takeover.md) | Found by a tester, an outage | Fixed |
@@ -358,10 +358,11 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [While replicas restart in turn, trims come late or not at all](bugs/restarts-put-snapshots-off.md) | Found later, a broken promise | Fixed |
 | [After a restore without one machine, logs go on seconds later than promised](bugs/restore-oversleeps.md) | Found later, a broken promise | Fixed |
 | [A client certificate's expiry does not end a database's stream](bugs/expired-certificate-keeps-stream.md) | A4.6, access | Fixed |
-| [A restore brings back an access token that was revoked after the backup](bugs/restore-revives-token.md) | A4.2, access | **Partly fixed** |
+| [A restore brings back an access token that was revoked after the backup](bugs/restore-revives-token.md) | A4.2, access | Fixed |
 | [One principal's appends fill the disks, and every log's appends are refused](bugs/appender-fills-disks.md) | A4.3, access | **Open** |
 | [One principal's connections lock out the others and `/livez`](bugs/principal-takes-every-connection.md) | Found by attacking SEC8, a hang | Fixed |
 | [A stranger takes a database replica to 4 GiB by large frames or a padded ClientHello](bugs/strangers-large-frames.md) | Found by attacking SEC1 and SEC7, a crash | Fixed |
+| [A config file's setting means something other than what was typed](bugs/settings-misread.md) | Found in a review, a wrong answer | Fixed |
 | [A modest client loses its connection along with the greedy ones](bugs/modest-client-evicted.md) | Found later, a broken promise | Fixed |
 | [While every disk is slow, a log on `etcd` answers no read for over 10 s](bugs/etcd-on-slow-disks.md) | Found later, an outage | **Partly fixed** |
 | [While every disk is slow, the metadata store answers nothing, and no handover ends](bugs/store-on-slow-disks.md) | Found by the suite, a hang | Fixed |

@@ -105,6 +105,8 @@ type charter struct {
 	Ancestors []string `json:"ancestors,omitempty"`
 	// Tickets are those of the directories that founded it.
 	Tickets map[string]uint64 `json:"tickets,omitempty"`
+	// Admitted names the only nodes whose certificates it takes, if it was restored. See admit.go.
+	Admitted []string `json:"admitted,omitempty"`
 	// Nodes has the address of each node, by name.
 	Nodes    map[string]string `json:"nodes,omitempty"`
 	Metadata []string          `json:"metadata,omitempty"`

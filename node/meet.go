@@ -123,7 +123,11 @@ func (r *incarnation) meet() error {
 		return err
 	}
 	if r.identity != nil {
-		r.identity.SetRetired(r.withRetired(r.dataDir.get().Retired, r.askWhoHasRetired()))
+		retired, admitted := r.askWhoBelongs()
+		r.identity.SetRetired(r.withRetired(r.dataDir.get().Retired, retired))
+		if err := r.restrictToAdmitted(admitted); err != nil {
+			return err
+		}
 	}
 	return r.refuseNamesake(r.ctx, r.dataDir.get().Nodes[c.Name])
 }
@@ -209,6 +213,9 @@ func found(initialMembers map[string]string, tickets map[string]uint64, backup s
 	for _, name := range slices.Sorted(maps.Keys(initialMembers)) {
 		fmt.Fprintln(sum, name, initialMembers[name], tickets[name])
 		c.Memberships = append(c.Memberships, etcd.Membership{Name: name, Peer: peerOf(initialMembers[name])})
+	}
+	if backup != "" {
+		c.Admitted = slices.Sorted(maps.Keys(initialMembers))
 	}
 	c.Cluster = fmt.Sprintf("%x", sum.Sum(nil)[:8])
 	return c

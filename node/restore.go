@@ -126,7 +126,7 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 		if backup.Cluster != "" {
 			ancestors = slices.Concat(ancestors, backup.Ancestors, []string{backup.Cluster})
 		}
-		m.charter = charter{Backup: backupID(backup), Ancestors: slices.Compact(slices.Sorted(slices.Values(ancestors)))}
+		m.charter = charter{Backup: backupID(backup), Admitted: []string{name}, Ancestors: slices.Compact(slices.Sorted(slices.Values(ancestors)))}
 	})
 }
 

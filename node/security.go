@@ -74,14 +74,14 @@ const retirementGrace = 5 * time.Second
 
 // withRetired joins two lists of retired nodes, without this one.
 func (r *incarnation) withRetired(some, more []string) []string {
-	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(some, more))))
-	return slices.DeleteFunc(all, func(name string) bool { return name == r.config.Name })
+	return slices.DeleteFunc(union(some, more), func(name string) bool { return name == r.config.Name })
 }
 
-// askWhoHasRetired is for a node that may have been away, before it opens its ports. It waits for two answers.
+// askWhoBelongs is for a node that may have been away, before it opens its ports. It waits for two answers.
 // One of those may be the retired one, so their word is not saved, and holds only until the store answers.
-func (r *incarnation) askWhoHasRetired() (retired []string) {
+func (r *incarnation) askWhoBelongs() (retired, admitted []string) {
 	self := r.dataDir.get()
+	r.identity.SetAdmitted(r.admittedWith(nil)) // Only a node that has been admitted may name others.
 	ctx, cancel := context.WithCancel(r.ctx)
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -96,10 +96,10 @@ func (r *incarnation) askWhoHasRetired() (retired []string) {
 	}
 	for asked, heard := 0, 0; asked < len(others) && heard < 2; asked++ {
 		if answer := <-answers; answer.Cluster == self.Cluster {
-			retired, heard = append(retired, answer.Retired...), heard+1
+			retired, admitted, heard = append(retired, answer.Retired...), append(admitted, answer.Admitted...), heard+1
 		}
 	}
-	return retired
+	return retired, admitted
 }
 
 // refuseRetired withdraws the certificates of the other nodes that retire.

@@ -80,7 +80,7 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 	}
 	if disabled := len(e.Store.DisabledAccessTokens(t)); disabled > 0 {
 		s.found.say(Fault, "%d access tokens come from a backup, and are disabled: start or retire any node that is down; "+
-			"if most nodes have new or older disks, revoke those that were revoked after it; then run 'switchyard access confirm'", disabled)
+			"see 'switchyard access list', give the IDs of those that you still want to 'switchyard access confirm', and revoke the others", disabled)
 	}
 	down := e.describeNodes(s, nodes, heard)
 	for i, h := range heard {

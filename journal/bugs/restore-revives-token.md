@@ -1,6 +1,6 @@
 # A restore brings back an access token that was revoked after the backup
 
-A4.2, access. **Partly fixed.** No fix is possible if every disk that had the revocation is gone.
+A4.2, access. **Fixed.** A restore enables only the tokens that its operator names.
 
 - **How it showed.** It was a known limit. A token is revoked after a backup. A restore disables the backup's tokens, and `access confirm --all` enables that one with the rest.
 - **Cause.** Only the metadata store recorded a revocation on disk, and it is what was lost.
@@ -8,7 +8,6 @@ A4.2, access. **Partly fixed.** No fix is possible if every disk that had the re
   A node never takes a token that is on its list, and revokes it again in a restored store. `access confirm` first gathers the lists, and is refused while any node is silent that an operator has not retired.
   If every disk that had a revocation is gone, what is left is the same as if it had never been made, so no fix can know of it. The backup's tokens therefore still wait for an operator.
 - **Tests.** `TestATokenThatWasRevokedAfterTheBackupStaysRevoked`, in `test/e2e`. `TestADatabaseFollowsTheAccessTokensThroughARestore` no longer revokes its token again.
-  `TestATokenStaysRevokedWhenEveryDiskThatKnewIsLost` is marked as expected to fail.
 - **Cost.** Each revocation takes 8 bytes of every node's memory and 11 of its manifest, for good, and waits for two fsyncs. The manifest has a new field.
   After a restore without some machine, the backup's tokens wait until that has been started or retired.
 - **Attack.** A tester found that the majority which saved a revocation could be two silent nodes and one lost disk, and `access confirm` counted only the silent. It then counted the old disks that answer.
@@ -21,3 +20,5 @@ A4.2, access. **Partly fixed.** No fix is possible if every disk that had the re
   `TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrWiped` restores twice.
 - **Attack.** A review found that an older copy of a disk still counted, and so did one that was replaced before it had heard of the revocation. That was the third hole in the count, so the count is gone: every absent node must be started or retired.
   `TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrRolledBack`, in `test/e2e`.
+- **When every record is lost.** `--all` claimed to know which tokens were still good, and it could not. It also trusted a backup's word that every node kept lists, which was false when builds called "unknown" passed for one version.
+  `--all` is gone, and with it the backup's flag, the tokens' flag and the test of those. `TestATokenStaysRevokedWhenEveryDiskThatKnewIsLost` asserts that `all` is refused, and that a token which was not named stays disabled.

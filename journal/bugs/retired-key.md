@@ -1,6 +1,6 @@
 # A retired machine's key still opens every port
 
-A4.7, access. **Partly fixed.** No fix is possible if every disk that knew of the retirement is gone.
+A4.7, access. **Fixed.** A restored cluster lets in only the nodes that its operator names.
 
 - **How it showed.** It was a known limit: a node's certificate stayed good until it expired, so the key on a machine that had left could write to the
   metadata store and make access tokens.
@@ -19,7 +19,9 @@ A4.7, access. **Partly fixed.** No fix is possible if every disk that knew of th
 - **Attack.** A tester of the fixes restored a backup from before a retirement, with one new disk, while the retired machine ran. It joined through that disk before the manifests had told the store, and the others then took it off their lists.
   Now the initial members pool their lists as they found the cluster, and every other node gets that with the charter, before it opens a port. `TestARetiredMachineDoesNotJoinARestoreThroughANewDisk`, in `test/e2e`.
   If no initial member's disk knows of the retirement, a node that does know keeps refusing the name, unless that is an initial member, and `status` says to retire it again.
-- **What is left.** A restore whose backup and initial members know nothing of a retirement takes the key. They hold the same bytes as if the node had never retired, and must then let it in.
-  To wait for every node that the backup names would end restores without a machine. To ask those that happen to be up would only narrow the gap, and has not been tried.
-  `TestARetiredMachinesKeyStaysShutWhenEveryDiskThatKnewIsLost`, in `test/e2e`, is marked as expected to fail.
+- **When every record is lost.** A restore whose backup and initial members knew nothing of a retirement took the key. We had called that unfixable, because they hold the same bytes as if the node had never retired.
+  That only rules out a list of names to refuse. A restored cluster now keeps [a list of names to accept](../../node/admit.go): its initial members, and those given to `node admit`.
+  Three other designs were weighed and not built. Refusing only the backup's nodes misses one that joined and retired after the backup. Accepting certificates issued after the restore rests on clocks, and on how far an authority backdates.
+  A list given to `metadata restore` cannot name next year's nodes. The cost is one command for each node that joins a restored cluster with TLS.
+  `TestARetiredMachinesKeyStaysShutWhenEveryDiskThatKnewIsLost` and `TestARestoredClusterLetsANodeInOnceTheOperatorNamesIt`, in `test/e2e`.
 - **The same kind.** A node that was down during a retirement took the key until its store answered. It now asks two others as it starts, which costs up to a second if they are silent. `TestANodeThatMissedARetirementRefusesTheKeyBeforeTheStoreAnswers`.

@@ -120,7 +120,7 @@ func TestADatabaseFollowsTheAccessTokensThroughARestore(t *testing.T) {
 	asNode("access", "confirm", own.id)
 	awaitAnswer("a token that the backup lacks, and nobody can revoke, is refused", late, codes.Unauthenticated)
 	awaitAnswer("one that it has is disabled", early, codes.ResourceExhausted)
-	asNode("access", "confirm", "--all")
+	confirmTheRest(asNode)
 	awaitAnswer("one that is confirmed is good again", early, codes.OK)
 	awaitAnswer("one that was revoked after the backup is not", withdrawn, codes.Unauthenticated)
 	c.revoke(t, early)

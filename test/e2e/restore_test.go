@@ -30,6 +30,17 @@ func (c *cluster) restore(t *testing.T, nodes []*localcluster.Process, args ...s
 	c.restart(t, nodes...)
 }
 
+// startReady starts some nodes, and waits for those alone.
+func (c *cluster) startReady(t *testing.T, nodes []*localcluster.Process) {
+	t.Helper()
+	for _, p := range nodes {
+		require.NoError(t, p.Start())
+	}
+	for _, p := range nodes {
+		require.NoError(t, p.WaitReady(bounded(t)))
+	}
+}
+
 func (c *cluster) prepareRestore(t *testing.T, nodes []*localcluster.Process, args ...string) {
 	t.Helper()
 	var initialMembers []string

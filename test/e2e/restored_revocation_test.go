@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,9 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
-	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 )
 
@@ -33,7 +30,8 @@ func TestATokenThatWasRevokedAfterTheBackupStaysRevoked(t *testing.T) {
 		_, body := c.fetch(t, c.Node("n1"), kept, tail, "")
 		return strings.Contains(body, "is disabled")
 	})
-	run.ok("access", "confirm", "--all", "--as-node", n1.Certs)
+	run.ok("access", "confirm", kept.id, "--as-node", n1.Certs)
+	require.ErrorContains(t, c.confirm(t, &api.ConfirmAccessTokensRequest{Ids: []string{revoked.id}}), "has been revoked")
 	await(t, "the other token is good again", func() bool {
 		code, _ := c.fetch(t, c.Node("n1"), kept, tail, "")
 		return code == http.StatusOK
@@ -59,7 +57,7 @@ func TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrWiped(t *test
 	for range 2 { // A second restore does not make n1's new disk an old one.
 		c.restore(t, []*localcluster.Process{n1, c.Node("n4"), c.Node("n5")}, backup)
 		await(t, "it is refused for want of n2 and n3", func() bool {
-			err := c.confirm(t, &api.ConfirmAccessTokensRequest{All: true})
+			err := c.confirm(t, &api.ConfirmAccessTokensRequest{Ids: []string{revoked.id}})
 			require.Error(t, err)
 			return strings.Contains(err.Error(), "[n2 n3] do not answer")
 		})
@@ -83,7 +81,7 @@ func TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrRolledBack(t 
 	require.NoError(t, putBack())
 	c.restore(t, []*localcluster.Process{n1, c.Node("n4"), c.Node("n5")}, backup)
 	await(t, "it is refused for want of n2 and n3", func() bool {
-		err := c.confirm(t, &api.ConfirmAccessTokensRequest{All: true})
+		err := c.confirm(t, &api.ConfirmAccessTokensRequest{Ids: []string{revoked.id}})
 		require.Error(t, err)
 		return strings.Contains(err.Error(), "[n2 n3] do not answer")
 	})
@@ -92,13 +90,10 @@ func TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrRolledBack(t 
 // What is left is the same as if the token had never been revoked.
 func TestATokenStaysRevokedWhenEveryDiskThatKnewIsLost(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "restore-revives-token") {
-		return
-	}
 	c := startSecure(t, small)
 	c.createLog(t, "orders", nil)
 	run, n1, backup := c.command(t), c.Node("n1"), filepath.Join(t.TempDir(), "backup")
-	revoked := c.issue(t, "guest", "read:orders")
+	kept, revoked := c.issue(t, "shop", "read:orders"), c.issue(t, "guest", "read:orders")
 	run.ok("metadata", "backup", backup, "--as-node", n1.Certs)
 	c.revoke(t, revoked)
 
@@ -107,13 +102,15 @@ func TestATokenStaysRevokedWhenEveryDiskThatKnewIsLost(t *testing.T) {
 		require.NoError(t, os.RemoveAll(p.Dir))
 	}
 	c.restore(t, c.Nodes(), backup)
-	run.ok("access", "confirm", "--all", "--as-node", n1.Certs)
-	var code int
-	await(t, "n1 takes the token or refuses it for good", func() bool {
-		code, _ = c.fetch(t, n1, revoked, "GET /v1/logs", "")
-		return code == http.StatusOK || code == http.StatusUnauthorized
+	require.ErrorContains(t, c.confirm(t, &api.ConfirmAccessTokensRequest{All: true}), "by their IDs")
+	run.ok("access", "confirm", kept.id, "--as-node", n1.Certs)
+	await(t, "n1 takes the token that was named", func() bool {
+		code, _ := c.fetch(t, n1, kept, "GET /v1/logs", "")
+		return code == http.StatusOK
 	})
-	require.Equal(t, http.StatusUnauthorized, code)
+	code, body := c.fetch(t, n1, revoked, "GET /v1/logs", "")
+	require.NotEqual(t, http.StatusOK, code)
+	require.Contains(t, body, "is disabled")
 }
 
 func (c *secureCluster) confirm(t *testing.T, request *api.ConfirmAccessTokensRequest) error {
@@ -123,24 +120,13 @@ func (c *secureCluster) confirm(t *testing.T, request *api.ConfirmAccessTokensRe
 	return err
 }
 
-// No node can know which of them 0.1.0 went on to revoke.
-func TestTheTokensOfABackupThatIsOlderThanTheListsAreConfirmedOnlyByID(t *testing.T) {
-	t.Parallel()
-	c := startSecure(t, small)
-	run, n1, path := c.command(t), c.Node("n1"), filepath.Join(t.TempDir(), "backup")
-	kept := c.issue(t, "shop", "read:orders")
-	run.ok("metadata", "backup", path, "--as-node", n1.Certs)
-	backup := must(metastore.ReadBackup(bytes.NewReader(must(os.ReadFile(path))(t))))(t)
-	backup.ListsRevocations = false
-	var old bytes.Buffer
-	require.NoError(t, backup.Write(&old))
-	require.NoError(t, os.WriteFile(path, old.Bytes(), 0o600))
-
-	c.restore(t, c.Nodes(), path)
-	await(t, "it is refused for the backup's age", func() bool {
-		err := c.confirm(t, &api.ConfirmAccessTokensRequest{All: true})
-		require.Error(t, err)
-		return strings.Contains(err.Error(), "by their IDs")
-	})
-	run.ok("access", "confirm", kept.id, "--as-node", n1.Certs)
+// confirmTheRest names every access token that is still disabled.
+func confirmTheRest(operator func(args ...string) string) {
+	args := []string{"access", "confirm"}
+	for line := range strings.Lines(operator("access", "list")) {
+		if strings.HasSuffix(line, " disabled\n") {
+			args = append(args, strings.Fields(line)[0])
+		}
+	}
+	operator(args...)
 }

@@ -87,8 +87,9 @@ func restoreUnderADatabase(t *testing.T, backup string) {
 		operator("node", "retire", "n4")
 		operator("node", "retire", "n5")
 	}
-	operator("access", "confirm", "--all")
-	if backup != "a backup with the token" {
+	if backup == "a backup with the token" {
+		confirmTheRest(operator)
+	} else {
 		newToken() // as soon as there is a cluster to make it in
 	}
 	await(t, "status advises to accept the loss", func() bool {

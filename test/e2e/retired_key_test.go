@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +17,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 )
@@ -160,9 +160,6 @@ func TestANodeThatMissedARetirementRefusesTheKeyBeforeTheStoreAnswers(t *testing
 
 func TestARetiredMachinesKeyStaysShutWhenEveryDiskThatKnewIsLost(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "retired-key") {
-		return
-	}
 	c := startSecure(t, localcluster.Config{Nodes: 4})
 	c.createLog(t, "orders", nil)
 	run, n1, left, backup := c.command(t), c.Node("n1"), c.Nodes()[:3], filepath.Join(t.TempDir(), "backup")
@@ -183,6 +180,30 @@ func TestARetiredMachinesKeyStaysShutWhenEveryDiskThatKnewIsLost(t *testing.T) {
 	}
 	await(t, "it takes the key of a node that serves", func() bool { return opens(n1) })
 	require.False(t, opens(c.Node("n4")), "n1 takes the retired key")
+}
+
+func TestARestoredClusterLetsANodeInOnceTheOperatorNamesIt(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{Nodes: 4})
+	c.createLog(t, "orders", nil)
+	run, n1, n4 := c.command(t), c.Node("n1"), c.Node("n4")
+	run.ok("node", "admit", "n9", "--as-node", n1.Certs) // Before a restore, that shuts nobody out.
+	run.ok("status", "--wait", "--as-node", n4.Certs)
+
+	c.Kill()
+	c.prepareRestore(t, c.Nodes())
+	require.NoError(t, n4.Start())
+	c.startReady(t, c.Nodes()[:3])
+	await(t, "status says whom to admit", func() bool {
+		status, _, _ := run.run([]string{"status", "--as-node", n1.Certs})
+		return strings.Contains(status, "'switchyard node admit n4'")
+	})
+	run.ok("node", "admit", "n4", "--as-node", n1.Certs)
+	require.NoError(t, n4.WaitReady(bounded(t)))
+
+	c.Kill()
+	c.restart(t, c.Nodes()...)
+	require.Equal(t, "0\n", run.ok("tail", "orders", "--as-node", n4.Certs))
 }
 
 func TestARestoreThatNamesARetiredInitialMemberSaysSoAndBeginsWithoutIt(t *testing.T) {

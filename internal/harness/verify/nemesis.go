@@ -94,7 +94,7 @@ func (n *nemesis) takeTurns(ctx context.Context) {
 // endRound sees through what a round's faults have begun, and reports whether it finished.
 func (n *nemesis) endRound(rng *rand.Rand) bool {
 	n.reviveCrashed()
-	return n.finishRestore() && n.dismissGuest(fork(rng)) && n.mend()
+	return n.admitNodes() && n.finishRestore() && n.dismissGuest(fork(rng)) && n.mend()
 }
 
 func (n *nemesis) draw(rng *rand.Rand) faultKind {

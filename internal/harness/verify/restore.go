@@ -114,6 +114,40 @@ func (n *nemesis) checkTails(ctx context.Context) error {
 	return nil
 }
 
+// admitNodes lets the nodes into a cluster that has been restored, along with the guests of this round and of the next.
+func (n *nemesis) admitNodes() bool {
+	if !n.Secure || n.workload.restores.Load() == 0 {
+		return true
+	}
+	args := []string{"node", "admit", fmt.Sprint("guest", n.guests+1)}
+	for _, p := range n.cluster.Nodes() {
+		args = append(args, p.Name)
+	}
+	if n.guest != nil && n.lost != 0 {
+		args = append(args, n.guest.Name)
+	}
+	return n.workload.mustFinish(checker.ServiceResumes, "the restored cluster admitted no nodes", func(context.Context) error { return n.operate(args...) })
+}
+
+// confirmAccessTokens enables the tokens that the restore has disabled.
+func (n *nemesis) confirmAccessTokens() error {
+	first := n.cluster.Nodes()[0]
+	listed, err := exec.Command(n.Binary, "access", "list", "--endpoints", first.Endpoint, "--as-node", first.Certs).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%w: %s", err, listed)
+	}
+	var ids []string
+	for line := range strings.Lines(string(listed)) {
+		if strings.HasSuffix(line, " disabled\n") {
+			ids = append(ids, strings.Fields(line)[0])
+		}
+	}
+	if len(ids) == 0 { // The restore had no backup.
+		return nil
+	}
+	return n.operate(append([]string{"access", "confirm"}, ids...)...)
+}
+
 // finishRestore does the operator's part of a restore, if this round had one, and reports whether the cluster is whole again.
 func (n *nemesis) finishRestore() bool {
 	if n.lost == 0 {
@@ -132,7 +166,7 @@ func (n *nemesis) finishRestore() bool {
 			return err
 		}
 		if n.Secure {
-			if err := n.operate("access", "confirm", "--all"); err != nil {
+			if err := n.confirmAccessTokens(); err != nil {
 				return err
 			}
 		}

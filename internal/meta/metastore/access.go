@@ -66,7 +66,7 @@ func (s *Store) ConfirmAccessTokens(t *loop.Task, chosen func(*AccessToken) bool
 		for some := range slices.Chunk(left, maxWrites) {
 			var txn Txn
 			for _, token := range some {
-				token.Disabled, token.Unlisted = false, false
+				token.Disabled = false
 				txn.If = append(txn.If, Pair{Key: tokenPrefix + token.Digest, Revision: token.Revision}) // A revocation must not be undone.
 				txn.Then = append(txn.Then, Pair{Key: tokenPrefix + token.Digest, Value: encode(token)})
 			}

@@ -21,8 +21,6 @@ type AccessToken struct {
 	Revoked   time.Time `json:"revoked,omitzero"`
 	// Disabled is set on a token from a backup until an operator confirms it, since it may have been revoked after the backup.
 	Disabled bool `json:"disabled,omitempty"`
-	// Unlisted is set with that if the nodes would not know of such a revocation. See [Backup.ListsRevocations].
-	Unlisted bool `json:"unlisted,omitempty"`
 
 	Revision Revision `json:"-"`
 	size     int

@@ -29,8 +29,6 @@ type Backup struct {
 	Logs         []BackedUpLog `json:"logs"`
 	// Ancestors are the clusters that Cluster was restored from, directly or not. An empty ID stands for any that are not known.
 	Ancestors []string `json:"ancestors,omitempty"`
-	// ListsRevocations is set if every node kept [Revocations] by then, which 0.1.0 did not.
-	ListsRevocations bool `json:"lists_revocations,omitempty"`
 	// Archives are added by whoever restores it. See [Restoration].
 	Archives []string `json:"archives,omitempty"`
 }
@@ -53,7 +51,7 @@ type BackedUpLog struct {
 
 // Backup returns the mirror as it is, with no commit points, and without what [Store.AddCursorsAndAccessTokens] adds.
 func (s *Store) Backup() *Backup {
-	b := &Backup{Format: format, Taken: s.endpoint.Now(), ListsRevocations: s.OneVersion()}
+	b := &Backup{Format: format, Taken: s.endpoint.Now()}
 	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
 		b.Nodes = append(b.Nodes, s.nodes[name])
 	}

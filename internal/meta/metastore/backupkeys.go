@@ -40,7 +40,7 @@ func (s *Store) AddCursorsAndAccessTokens(t *loop.Task, b *Backup, storeLost boo
 // left out: no cursor is set below a chain's trim point, and the next trim raises them again.
 func (b *Backup) cursorAndTokenPairs() (pairs []Pair) {
 	for _, token := range b.AccessTokens {
-		token.Disabled, token.Unlisted = true, token.Unlisted || !b.ListsRevocations
+		token.Disabled = true
 		pairs = append(pairs, Pair{Key: tokenPrefix + token.Digest, Value: encode(token)})
 	}
 	if len(pairs) > 0 {

@@ -10,6 +10,7 @@
 //	marks/logs/NAME/KIND       rewritten by each change of that kind, and likewise for nodes: see attempts.go
 //	live/restore               how far the logs have been rebuilt since
 //	live/nodes/NAME            a node
+//	live/admitted/NAME         a node that a restored cluster lets in
 //	live/etcd                  the founding of the etcd protocol's cluster
 //	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log
 //	live/logs/NAME/ID/NUMBER   a segment of the log with that ID
@@ -83,6 +84,7 @@ type Store struct {
 	doubtStaged bool
 	// unrecorded has the logs whose entry in chains is one handover ahead of the store.
 	unrecorded map[string]unrecorded
+	admitted   []string
 	nodes      map[string]Node
 	// seen is a revision up to which the mirror has everything.
 	seen          Revision
@@ -257,6 +259,8 @@ func (s *Store) absorb(pairs []Pair) error {
 			byLog[name] = append(byLog[name], pair)
 		} else if strings.HasPrefix(pair.Key, nodePrefix) && pair.Value != nil {
 			errs = append(errs, s.absorbNode(pair))
+		} else if name, ok := strings.CutPrefix(pair.Key, admittedPrefix); ok && pair.Value != nil {
+			s.absorbAdmitted(name)
 		} else if pair.Key == etcdClusterKey && pair.Value != nil {
 			errs = append(errs, s.absorbEtcdCluster(pair))
 		} else if pair.Key == restorationKey && pair.Value != nil {

@@ -2,7 +2,6 @@ package grpcapi
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -18,8 +17,8 @@ const mirrorWait = 500 * time.Millisecond
 
 var errUnguarded = api.Errorf(api.Error_INVALID, "this cluster has no access control: its nodes were started without --certs")
 
-var errUnlisted = api.Errorf(api.Error_INVALID, "the backup was taken before the end of an upgrade, and 0.1.0 kept no record of the access tokens that it revoked: "+
-	"see 'switchyard access list', revoke those again, and confirm the others by their IDs")
+var errUnnamed = api.Errorf(api.Error_INVALID, "a restore may have lost every record of a revocation, so it enables only the access tokens that you name: "+
+	"see 'switchyard access list', and confirm those that you still want by their IDs")
 
 // maxTokenBytes is how much of the metadata store the access tokens may take. That is about 400,000 of them.
 const maxTokenBytes = 128 << 20
@@ -134,17 +133,17 @@ func (s *Server) RevokeAccessToken(ctx context.Context, req *api.RevokeAccessTok
 
 // ConfirmAccessTokens implements [api.AccessServer].
 func (s *Server) ConfirmAccessTokens(ctx context.Context, req *api.ConfirmAccessTokensRequest) (*api.ConfirmAccessTokensResponse, error) {
+	if req.All {
+		return nil, errUnnamed
+	}
 	store, named := s.Engine.Store, map[string]bool{}
 	for _, id := range req.Ids {
 		named[id] = true
 	}
-	chosen := func(token *metastore.AccessToken) bool { return req.All || named[token.Digest[:auth.IDLength]] }
+	chosen := func(token *metastore.AccessToken) bool { return named[token.Digest[:auth.IDLength]] }
 	err := s.Loop.Do(ctx, func(t *loop.Task) error {
 		if err := store.GatherRevocations(t); err != nil {
 			return err
-		}
-		if req.All && slices.ContainsFunc(store.DisabledAccessTokens(t), func(token metastore.AccessToken) bool { return token.Unlisted }) {
-			return errUnlisted
 		}
 		err := store.ConfirmAccessTokens(t, chosen)
 		_, _ = store.Spread(t) // A node that does not answer enables them when it next hears from the store.
@@ -154,7 +153,7 @@ func (s *Server) ConfirmAccessTokens(ctx context.Context, req *api.ConfirmAccess
 		return nil, public(err)
 	}
 	enabled := len(store.AccessTokens.Where(func(token *metastore.AccessToken) bool { return chosen(token) && token.Revoked.IsZero() }))
-	if !req.All && enabled < len(named) {
+	if enabled < len(named) {
 		return nil, api.Errorf(api.Error_INVALID, "%d of those IDs belong to no access token, or to one that has been revoked", len(named)-enabled)
 	}
 	return &api.ConfirmAccessTokensResponse{Enabled: uint64(enabled)}, nil

@@ -36,6 +36,8 @@ type Config struct {
 	Cluster string
 	// Ancestors are as in a [metastore.Backup].
 	Ancestors func() []string
+	// AdmitsByName reports whether the cluster was restored, and so takes only the nodes that have been admitted.
+	AdmitsByName func() bool
 	// Connections are the clients'.
 	Connections *overload.Connections
 	// Gate is the one that calls have passed.

@@ -11,6 +11,8 @@ import (
 // A retired node's name is never used again, but its certificate is good until it expires, wherever the machine has gone.
 type retirements struct {
 	names atomic.Pointer[[]string] // nil if there are none
+	// admitted, unless it is nil, names the only nodes that pass. A restored cluster may not know who has retired.
+	admitted atomic.Pointer[[]string]
 
 	mu       sync.Mutex
 	standing map[string]standing
@@ -39,6 +41,15 @@ func (id *Identity) SetRetired(names []string) {
 	}
 }
 
+// SetAdmitted names the only nodes whose certificates pass. With no names, all do.
+func (id *Identity) SetAdmitted(names []string) {
+	if len(names) == 0 {
+		id.retirements.admitted.Store(nil)
+	} else {
+		id.retirements.admitted.Store(&names)
+	}
+}
+
 // Standing returns a context that ends when a node is retired, or fails if it has been.
 func (id *Identity) Standing(node string) (context.Context, error) {
 	r := &id.retirements
@@ -64,12 +75,15 @@ func (r *retirements) check(node string) error {
 			return fmt.Errorf("node %s has been retired, and its certificate with it", node)
 		}
 	}
+	if admitted := r.admitted.Load(); admitted != nil && node != "" && !slices.Contains(*admitted, node) {
+		return fmt.Errorf("node %s has not been admitted to this restored cluster: if it belongs there, run 'switchyard node admit %[1]s'", node)
+	}
 	return nil
 }
 
-// checkStanding closes a connection to a node that has been retired.
+// checkStanding closes a connection to a node that has been retired, or was never admitted.
 func (c *conn) checkStanding() error {
-	if c.id.retirements.names.Load() == nil {
+	if c.id.retirements.names.Load() == nil && c.id.retirements.admitted.Load() == nil {
 		return nil
 	}
 	c.identify.Do(func() {

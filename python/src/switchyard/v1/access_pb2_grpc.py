@@ -56,6 +56,11 @@ class AccessStub:
                 request_serializer=switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensResponse.FromString,
                 _registered_method=True)
+        self.AdmitNodes = channel.unary_unary(
+                '/switchyard.v1.Access/AdmitNodes',
+                request_serializer=switchyard_dot_v1_dot_access__pb2.AdmitNodesRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_access__pb2.AdmitNodesResponse.FromString,
+                _registered_method=True)
         self.MirrorAccessTokens = channel.unary_unary(
                 '/switchyard.v1.Access/MirrorAccessTokens',
                 request_serializer=switchyard_dot_v1_dot_access__pb2.MirrorAccessTokensRequest.SerializeToString,
@@ -95,6 +100,13 @@ class AccessServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def AdmitNodes(self, request, context):
+        """AdmitNodes lets nodes into a restored cluster, which takes no other certificates than theirs and its initial members'.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def MirrorAccessTokens(self, request, context):
         """MirrorAccessTokens lets a service that is built on a log check its own
         callers. It needs admin on that log.
@@ -125,6 +137,11 @@ def add_AccessServicer_to_server(servicer, server):
                     servicer.ConfirmAccessTokens,
                     request_deserializer=switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensResponse.SerializeToString,
+            ),
+            'AdmitNodes': grpc.unary_unary_rpc_method_handler(
+                    servicer.AdmitNodes,
+                    request_deserializer=switchyard_dot_v1_dot_access__pb2.AdmitNodesRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_access__pb2.AdmitNodesResponse.SerializeToString,
             ),
             'MirrorAccessTokens': grpc.unary_unary_rpc_method_handler(
                     servicer.MirrorAccessTokens,
@@ -242,6 +259,33 @@ class Access:
             '/switchyard.v1.Access/ConfirmAccessTokens',
             switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensRequest.SerializeToString,
             switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def AdmitNodes(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Access/AdmitNodes',
+            switchyard_dot_v1_dot_access__pb2.AdmitNodesRequest.SerializeToString,
+            switchyard_dot_v1_dot_access__pb2.AdmitNodesResponse.FromString,
             options,
             channel_credentials,
             insecure,

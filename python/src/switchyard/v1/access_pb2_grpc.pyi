@@ -42,6 +42,8 @@ class AccessStub:
     """RevokeAccessToken refuses the token from now on, and ends the streams that use it."""
     ConfirmAccessTokens: _grpc.UnaryUnaryMultiCallable[_access_pb2.ConfirmAccessTokensRequest, _access_pb2.ConfirmAccessTokensResponse]
     """ConfirmAccessTokens enables tokens that a restore of the metadata has disabled."""
+    AdmitNodes: _grpc.UnaryUnaryMultiCallable[_access_pb2.AdmitNodesRequest, _access_pb2.AdmitNodesResponse]
+    """AdmitNodes lets nodes into a restored cluster, which takes no other certificates than theirs and its initial members'."""
     MirrorAccessTokens: _grpc.UnaryUnaryMultiCallable[_access_pb2.MirrorAccessTokensRequest, _access_pb2.MirrorAccessTokensResponse]
     """MirrorAccessTokens lets a service that is built on a log check its own
     callers. It needs admin on that log.
@@ -61,6 +63,8 @@ class AccessAsyncStub(AccessStub):
     """RevokeAccessToken refuses the token from now on, and ends the streams that use it."""
     ConfirmAccessTokens: _aio.UnaryUnaryMultiCallable[_access_pb2.ConfirmAccessTokensRequest, _access_pb2.ConfirmAccessTokensResponse]  # type: ignore[assignment]
     """ConfirmAccessTokens enables tokens that a restore of the metadata has disabled."""
+    AdmitNodes: _aio.UnaryUnaryMultiCallable[_access_pb2.AdmitNodesRequest, _access_pb2.AdmitNodesResponse]  # type: ignore[assignment]
+    """AdmitNodes lets nodes into a restored cluster, which takes no other certificates than theirs and its initial members'."""
     MirrorAccessTokens: _aio.UnaryUnaryMultiCallable[_access_pb2.MirrorAccessTokensRequest, _access_pb2.MirrorAccessTokensResponse]  # type: ignore[assignment]
     """MirrorAccessTokens lets a service that is built on a log check its own
     callers. It needs admin on that log.
@@ -101,6 +105,14 @@ class AccessServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_access_pb2.ConfirmAccessTokensResponse, _abc.Awaitable[_access_pb2.ConfirmAccessTokensResponse]]:
         """ConfirmAccessTokens enables tokens that a restore of the metadata has disabled."""
+
+    @_abc_1.abstractmethod
+    def AdmitNodes(
+        self,
+        request: _access_pb2.AdmitNodesRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_access_pb2.AdmitNodesResponse, _abc.Awaitable[_access_pb2.AdmitNodesResponse]]:
+        """AdmitNodes lets nodes into a restored cluster, which takes no other certificates than theirs and its initial members'."""
 
     @_abc_1.abstractmethod
     def MirrorAccessTokens(
