@@ -8,6 +8,9 @@
 //
 // For S3 a program must import package blob/s3. Credentials, and whatever the query leaves out,
 // come from where the AWS SDK looks for them. They are never part of the URL, which may be stored and shown.
+//
+// A call to either kind of store may take any time while its bytes keep moving, and fails with [ErrStalled]
+// once they stop. So callers need set no deadline, which would fail a large object on a slow link.
 package blob
 
 import (
@@ -18,10 +21,26 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/blob/internal/stall"
 )
 
 // ErrNotFound means that no object has the name.
 var ErrNotFound = fs.ErrNotExist
+
+// ErrStalled means that a call, or a read of what Get returned, has made no progress for a while: see [WithPatience].
+// The store may be down or out of reach. Nothing follows about the object, and a Put or Delete may still take effect.
+var ErrStalled = stall.ErrStalled
+
+// DefaultPatience is how long a call may go without progress, unless [WithPatience] says otherwise.
+const DefaultPatience = stall.DefaultPatience
+
+// WithPatience sets how long the calls that are given this context may go without progress. Time that
+// the caller takes, inside the reader that it gave to Put or between its reads of an object, is not counted.
+func WithPatience(ctx context.Context, patience time.Duration) context.Context {
+	return stall.WithPatience(ctx, patience)
+}
 
 // An Object is one item of a listing.
 type Object struct {
@@ -47,6 +66,18 @@ type Store interface {
 
 	// Delete removes an object, if it exists.
 	Delete(ctx context.Context, name string) error
+}
+
+// AbandonedAfter is how long an unfinished Put must lie untouched before its writer is taken to have
+// crashed. Removing it too early only fails that Put.
+const AbandonedAfter = time.Hour
+
+// A Sweeper is a [Store] that must be told to remove what crashed writers have left. A bucket is one, since
+// other programs may be uploading to it too. It can have leftovers only of a Put of 8 MiB or more, whose
+// reader was not a [bytes.Reader]. A [Directory] sweeps itself at every Put.
+type Sweeper interface {
+	// Sweep removes the unfinished Puts whose names begin with prefix, and that have been idle for so long.
+	Sweep(ctx context.Context, prefix string, idle time.Duration) error
 }
 
 var openBucket func(context.Context, *url.URL) (Store, error)

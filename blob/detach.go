@@ -6,10 +6,12 @@ import (
 	"io"
 	"os"
 	"sync"
+
+	"github.com/switchyard-log/switchyard/blob/internal/stall"
 )
 
 // A hard NFS mount whose server is gone holds every system call for ever, and nothing interrupts one. So each call to a
-// directory runs in a goroutine, which its caller leaves behind when the context ends. Each of those keeps a thread.
+// directory runs in a goroutine, which its caller leaves behind when the call stalls or the context ends. Each of those keeps a thread.
 
 // maxCalls bounds the calls that are under way in one directory, including those that were left behind.
 const maxCalls = 64
@@ -17,17 +19,20 @@ const maxCalls = 64
 // calls has a semaphore for each [Directory].
 var calls sync.Map
 
-// detach returns the result of call, unless the context ends first. A result that comes too late goes to discard, if that is set.
-func detach[T any](ctx context.Context, f Directory, call func() (T, error), discard func(T)) (none T, _ error) {
+// detach returns the result of call, unless that stalls or the context ends first. A result that comes too late goes to discard, if that is set.
+func detach[T any](ctx context.Context, f Directory, call func(context.Context, *stall.Watch) (T, error), discard func(T)) (none T, _ error) {
 	slots, _ := calls.LoadOrStore(f, make(chan struct{}, maxCalls))
 	busy := slots.(chan struct{})
 	if ctx.Err() != nil {
 		return none, ctx.Err()
 	}
+	ctx, watch := stall.Start(ctx)
+	defer watch.Stop()
 	select {
 	case busy <- struct{}{}:
+		watch.Progress()
 	case <-ctx.Done():
-		return none, fmt.Errorf("%s does not answer: %w", f, ctx.Err())
+		return none, fmt.Errorf("%s does not answer: %w", f, context.Cause(ctx))
 	}
 	var (
 		value T
@@ -36,7 +41,7 @@ func detach[T any](ctx context.Context, f Directory, call func() (T, error), dis
 	go func() {
 		defer func() { <-busy }()
 		var err error
-		value, err = call()
+		value, err = call(ctx, watch)
 		select {
 		case done <- err:
 		case <-ctx.Done():
@@ -49,7 +54,7 @@ func detach[T any](ctx context.Context, f Directory, call func() (T, error), dis
 	case err := <-done:
 		return value, err
 	case <-ctx.Done():
-		return none, fmt.Errorf("%s does not answer: %w", f, ctx.Err())
+		return none, fmt.Errorf("%s does not answer: %w", f, context.Cause(ctx))
 	}
 }
 
@@ -57,7 +62,7 @@ func detach[T any](ctx context.Context, f Directory, call func() (T, error), dis
 func (f Directory) Put(ctx context.Context, name string, r io.Reader) error {
 	lent := &lentReader{r: r}
 	defer lent.takeBack()
-	_, err := detach(ctx, f, func() (any, error) { return nil, f.put(ctx, name, lent) }, nil)
+	_, err := detach(ctx, f, func(ctx context.Context, watch *stall.Watch) (any, error) { return nil, f.put(ctx, watch, name, lent) }, nil)
 	return err
 }
 
@@ -84,7 +89,7 @@ func (l *lentReader) takeBack() {
 
 // Get implements [Store].
 func (f Directory) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	file, err := detach(ctx, f, func() (*os.File, error) { return f.open(name) }, func(file *os.File) { file.Close() })
+	file, err := detach(ctx, f, func(context.Context, *stall.Watch) (*os.File, error) { return f.open(name) }, func(file *os.File) { file.Close() })
 	if err != nil {
 		return nil, err
 	}
@@ -100,11 +105,11 @@ type detachedFile struct {
 }
 
 func (d *detachedFile) Read(p []byte) (int, error) {
-	if size := min(len(p), pieceBytes); len(d.buf) < size {
+	if size := min(len(p), readBytes); len(d.buf) < size {
 		d.buf = make([]byte, size)
 	}
 	buf := d.buf[:min(len(p), len(d.buf))]
-	n, err := detach(d.ctx, d.dir, func() (int, error) { return d.file.Read(buf) }, nil)
+	n, err := detach(d.ctx, d.dir, func(context.Context, *stall.Watch) (int, error) { return d.file.Read(buf) }, nil)
 	return copy(p, buf[:n]), err
 }
 
@@ -116,16 +121,18 @@ func (d *detachedFile) Close() error {
 
 // GetRange implements [Store].
 func (f Directory) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	return detach(ctx, f, func() ([]byte, error) { return f.getRange(name, offset, length) }, nil)
+	return detach(ctx, f, func(_ context.Context, watch *stall.Watch) ([]byte, error) {
+		return f.getRange(watch, name, offset, length)
+	}, nil)
 }
 
 // List implements [Store].
 func (f Directory) List(ctx context.Context, prefix string) ([]Object, error) {
-	return detach(ctx, f, func() ([]Object, error) { return f.list(prefix) }, nil)
+	return detach(ctx, f, func(_ context.Context, watch *stall.Watch) ([]Object, error) { return f.list(watch, prefix) }, nil)
 }
 
 // Delete implements [Store].
 func (f Directory) Delete(ctx context.Context, name string) error {
-	_, err := detach(ctx, f, func() (any, error) { return nil, f.delete(name) }, nil)
+	_, err := detach(ctx, f, func(context.Context, *stall.Watch) (any, error) { return nil, f.delete(name) }, nil)
 	return err
 }

@@ -11,27 +11,28 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/switchyard-log/switchyard/blob/internal/stall"
 )
 
 const (
 	// unfinished is the subfolder where a Put writes before it renames.
 	unfinished = ".unfinished"
-	// abandonedAfter is how long an unfinished file may lie untouched. Removing
-	// one too early only fails its Put.
-	abandonedAfter = time.Hour
 	// pieceBytes bounds the dirty pages of a Put. An fsync of a log that shares the disk
 	// waits behind about that much.
 	pieceBytes = 1 << 20
+	// readBytes bounds one read of a file, during which no progress can be seen.
+	readBytes = 128 << 10
 )
 
-// A Directory is a [Store] at that path. Its calls end with their contexts, even if the file system hangs.
+// A Directory is a [Store] at that path. Its calls end when they stall or their contexts end, even if the file system hangs.
 type Directory string
 
 func (f Directory) path(name string) string {
 	return filepath.Join(string(f), filepath.FromSlash(name))
 }
 
-func (f Directory) put(ctx context.Context, name string, r io.Reader) error {
+func (f Directory) put(ctx context.Context, watch *stall.Watch, name string, r io.Reader) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}
@@ -44,9 +45,10 @@ func (f Directory) put(ctx context.Context, name string, r io.Reader) error {
 		return err
 	}
 	if info, err := file.Stat(); err == nil {
-		f.sweep(info.ModTime())
+		f.sweep(watch, info.ModTime())
 	}
-	err = errors.Join(fill(ctx, file, r), file.Close(), ctx.Err()) // A Put that was given up must not land long afterwards.
+	err = errors.Join(fill(ctx, file, sourceReader{r, watch}), file.Close(), ctx.Err()) // A Put that was given up must not land long afterwards.
+	watch.Progress()
 	if err == nil {
 		err = os.Rename(file.Name(), target)
 	}
@@ -55,6 +57,30 @@ func (f Directory) put(ctx context.Context, name string, r io.Reader) error {
 		return err
 	}
 	return syncDir(filepath.Dir(target))
+}
+
+// A sourceReader reads what a Put is to write. Each read shows that the last has been written,
+// and the time that a read takes is the caller's.
+type sourceReader struct {
+	io.Reader
+	watch *stall.Watch
+}
+
+func (r sourceReader) Read(p []byte) (int, error) {
+	r.watch.Pause()
+	defer r.watch.Progress()
+	return r.Reader.Read(p)
+}
+
+// A fileReader reads a stored file in steps, each of which is progress.
+type fileReader struct {
+	io.Reader
+	watch *stall.Watch
+}
+
+func (r fileReader) Read(p []byte) (int, error) {
+	r.watch.Progress()
+	return r.Reader.Read(p[:min(len(p), readBytes)])
 }
 
 func fill(ctx context.Context, file *os.File, r io.Reader) error {
@@ -75,10 +101,11 @@ func fill(ctx context.Context, file *os.File, r io.Reader) error {
 
 // sweep removes what crashed writers left behind. It goes by the file system's clock,
 // because a machine whose own is ahead would fail the Puts of all the others.
-func (f Directory) sweep(now time.Time) {
+func (f Directory) sweep(watch *stall.Watch, now time.Time) {
 	entries, _ := os.ReadDir(f.path(unfinished))
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && now.Sub(info.ModTime()) > abandonedAfter {
+		watch.Progress()
+		if info, err := entry.Info(); err == nil && now.Sub(info.ModTime()) > AbandonedAfter {
 			os.Remove(f.path(path.Join(unfinished, entry.Name())))
 		}
 	}
@@ -91,7 +118,7 @@ func (f Directory) open(name string) (*os.File, error) {
 	return os.Open(f.path(name))
 }
 
-func (f Directory) getRange(name string, offset, length int64) ([]byte, error) {
+func (f Directory) getRange(watch *stall.Watch, name string, offset, length int64) ([]byte, error) {
 	if err := CheckRange(name, offset, length); err != nil {
 		return nil, err
 	}
@@ -100,12 +127,16 @@ func (f Directory) getRange(name string, offset, length int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return ReadRange(io.NewSectionReader(file, offset, length), name, offset, length)
+	return ReadRange(fileReader{io.NewSectionReader(file, offset, length), watch}, name, offset, length)
 }
 
-func (f Directory) list(prefix string) ([]Object, error) {
+func (f Directory) list(watch *stall.Watch, prefix string) ([]Object, error) {
 	var objects []Object
 	err := fs.WalkDir(os.DirFS(string(f)), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
+		watch.Progress()
+		if err == nil && entry.IsDir() && name != path.Dir(prefix) && !mayHold(name, prefix) {
+			return fs.SkipDir
+		}
 		if err == nil && !entry.IsDir() && strings.HasPrefix(name, prefix) && CheckName(name) == nil {
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {
@@ -119,6 +150,12 @@ func (f Directory) list(prefix string) ([]Object, error) {
 	})
 	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
 	return objects, err
+}
+
+// mayHold reports whether a listing must enter a subdirectory. One that cannot hold a match
+// may be a stranger's, such as a volume's lost+found, and may be closed to this process.
+func mayHold(dir, prefix string) bool {
+	return strings.HasPrefix(dir, prefix) && CheckName(dir) == nil
 }
 
 func (f Directory) delete(name string) error {
@@ -147,7 +184,11 @@ func makeDir(dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDir(parent)
+	failure := syncDir(parent)
+	if err != nil && errors.Is(failure, fs.ErrPermission) { // Somebody else made dir, inside a directory of theirs.
+		return nil
+	}
+	return failure
 }
 
 func syncDir(dir string) error {

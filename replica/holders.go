@@ -137,8 +137,6 @@ func (r *Replica[R]) writeRoll(ctx context.Context, names []string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
-	defer cancel()
 	list, _ := json.Marshal(names)
 	return r.config.Snapshots.Put(ctx, rollName, bytes.NewReader(list))
 }
@@ -149,10 +147,8 @@ func (c *crossing[R]) readRoll() error {
 	if c.config.Snapshots == nil || c.config.SingleReplica || len(c.Checks) >= openChecks {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, storePatience)
-	defer cancel()
 	var list []byte
-	body, err := c.config.Snapshots.Get(ctx, rollName)
+	body, err := c.config.Snapshots.Get(c.ctx, rollName)
 	if err == nil {
 		defer body.Close()
 		list, err = io.ReadAll(body)

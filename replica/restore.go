@@ -38,16 +38,14 @@ func (r *Replica[R]) resume(ctx context.Context, trimPoint uint64) error {
 		return r.guardSnapshots(ctx)
 	}
 	// A replica with its own state needs nothing from the store, and its last life has left a cursor.
-	brief, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	if err := r.guardSnapshots(brief); err != nil {
+	if err := r.guardSnapshots(blob.WithPatience(ctx, restartPatience)); err != nil {
 		r.config.Logger.Warn("cannot look at the snapshots; starting from the replica's own state", "error", err)
 	}
 	return nil
 }
 
-// storeTimeout is how long a store that is down delays the restart of a durable replica.
-const storeTimeout = 5 * time.Second
+// restartPatience is how long a call that has stalled delays the restart of a durable replica.
+const restartPatience = 5 * time.Second
 
 // guardSnapshots sets the cursor behind the store's snapshots and this replica.
 func (r *Replica[R]) guardSnapshots(ctx context.Context) error {

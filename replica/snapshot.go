@@ -186,13 +186,7 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 		}
 		to.CloseWithError(err)
 	}()
-	putting, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	stall := time.AfterFunc(storePatience, func() { giveUp(fmt.Errorf("the store has taken nothing for %v", storePatience)) })
-	defer stall.Stop()
-	if err = r.config.Snapshots.Put(putting, fmt.Sprintf(snapshotName, c.Point.Position), watchedReader{from, stall}); err != nil {
-		err = cmp.Or(context.Cause(putting), err)
-	}
+	err = r.config.Snapshots.Put(ctx, fmt.Sprintf(snapshotName, c.Point.Position), from)
 	from.Close()
 	<-written
 	if err == nil { // Another may have landed after the last byte. One that lands from now on sees this one, and spares its pieces.
@@ -210,18 +204,6 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 	r.tell(kindSaved, saved{Position: c.Point.Position, Size: size, versions: c.versions})
 	r.config.Logger.Info("wrote a snapshot", "position", c.Point.Position, "bytes", size, "took", time.Since(began))
 	return nil
-}
-
-// A watchedReader runs a timer between its reads.
-type watchedReader struct {
-	io.Reader
-	stall *time.Timer
-}
-
-func (w watchedReader) Read(p []byte) (int, error) {
-	w.stall.Stop()
-	defer w.stall.Reset(storePatience)
-	return w.Reader.Read(p)
 }
 
 func (c capture) writeTo(w io.Writer, files []file) error {

@@ -130,12 +130,7 @@ func (h holdings) usable() []uint64 {
 
 func (h holdings) newest() uint64 { return slices.Max(append(h.usable(), 0)) }
 
-// storePatience is how long a store may take over a listing and a few headers, or stand still in a write, before it counts as down.
-const storePatience = 2 * time.Minute
-
 func (r *Replica[R]) takeStock(ctx context.Context) (held holdings, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
-	defer cancel()
 	positions, err := r.snapshots(ctx)
 	lineage, others := r.lineage.Load(), map[uint64]bool{}
 	for _, position := range positions {

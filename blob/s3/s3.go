@@ -14,8 +14,8 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
@@ -26,14 +26,15 @@ func init() { blob.RegisterS3(openBucket) }
 
 type bucket struct {
 	client   *s3.Client
-	uploader *transfermanager.Client
+	checksum types.ChecksumAlgorithm // of an upload's parts, or empty
 	name     string
 	prefix   string // empty, or ends in a slash
 }
 
 func openBucket(ctx context.Context, u *url.URL) (blob.Store, error) {
 	query := u.Query()
-	cfg, err := config.LoadDefaultConfig(ctx)
+	// This client fetches credentials. Those are small, and every call waits while they are fetched.
+	cfg, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(awshttp.NewBuildableClient().WithTimeout(blob.DefaultPatience)))
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +43,7 @@ func openBucket(ctx context.Context, u *url.URL) (blob.Store, error) {
 		if endpoint := query.Get("endpoint"); endpoint != "" {
 			o.BaseEndpoint = &endpoint
 		}
+		o.HTTPClient = newWatchedClient(o.HTTPClient.(*awshttp.BuildableClient))
 		o.DisableLogOutputChecksumValidationSkipped = true
 		if o.BaseEndpoint != nil {
 			// Other vendors seldom have a host name for each bucket, or trailing checksums.
@@ -50,9 +52,9 @@ func openBucket(ctx context.Context, u *url.URL) (blob.Store, error) {
 		}
 	})
 	b := &bucket{client: client, name: u.Host}
-	b.uploader = transfermanager.New(client, func(o *transfermanager.Options) {
-		o.RequestChecksumCalculation = client.Options().RequestChecksumCalculation
-	})
+	if client.Options().RequestChecksumCalculation != aws.RequestChecksumCalculationWhenRequired {
+		b.checksum = types.ChecksumAlgorithmCrc32
+	}
 	if prefix := strings.Trim(u.Path, "/"); prefix != "" {
 		b.prefix = prefix + "/"
 	}
@@ -60,14 +62,6 @@ func openBucket(ctx context.Context, u *url.URL) (blob.Store, error) {
 }
 
 func (b *bucket) key(name string) *string { return aws.String(b.prefix + name) }
-
-func (b *bucket) Put(ctx context.Context, name string, r io.Reader) error {
-	if err := blob.CheckName(name); err != nil {
-		return err
-	}
-	_, err := b.uploader.UploadObject(ctx, &transfermanager.UploadObjectInput{Bucket: &b.name, Key: b.key(name), Body: r})
-	return err
-}
 
 func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
 	if err := blob.CheckName(name); err != nil {
