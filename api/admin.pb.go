@@ -1697,7 +1697,7 @@ type MoveSegmentsRequest struct {
 	Mirror string `protobuf:"bytes,5,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// Only segments that lie wholly before this position move. By default, the tail.
 	Before *uint64 `protobuf:"varint,4,opt,name=before,proto3,oneof" json:"before,omitempty"`
-	// Migrating a log that has one replica needs this, and so does archiving that drops a mirror. See Error.UNCONFIRMED.
+	// Migrating a log that has one replica needs this, and so does archiving that drops a mirror, or goes to a directory without one. See Error.UNCONFIRMED.
 	Confirmed     bool     `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2253,7 +2253,7 @@ type SetPolicyRequest struct {
 	Policy *Policy                `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	// See Log.Identify.
 	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	// A policy whose limits the log is already beyond needs this, and so does one that drops its archive's mirror. See Error.UNCONFIRMED.
+	// A policy whose limits the log is already beyond needs this, and so does one that drops its archive's mirror, or archives to a directory without one. See Error.UNCONFIRMED.
 	Confirmed     bool     `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2556,6 +2556,95 @@ func (*TakeArchivesResponse) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
+type PurgeArchivesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It gives the caller's word that no other cluster needs the segments. See Error.UNCONFIRMED.
+	Confirmed     bool     `protobuf:"varint,1,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeArchivesRequest) Reset() {
+	*x = PurgeArchivesRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeArchivesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeArchivesRequest) ProtoMessage() {}
+
+func (x *PurgeArchivesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeArchivesRequest.ProtoReflect.Descriptor instead.
+func (*PurgeArchivesRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *PurgeArchivesRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+func (x *PurgeArchivesRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+type PurgeArchivesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeArchivesResponse) Reset() {
+	*x = PurgeArchivesResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeArchivesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeArchivesResponse) ProtoMessage() {}
+
+func (x *PurgeArchivesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeArchivesResponse.ProtoReflect.Descriptor instead.
+func (*PurgeArchivesResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{37}
+}
+
 type AcceptLossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -2575,7 +2664,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2676,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2689,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -2665,7 +2754,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2766,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2779,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -2953,7 +3042,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x16\n" +
-	"\x14TakeArchivesResponse\"\xe9\x01\n" +
+	"\x14TakeArchivesResponse\"f\n" +
+	"\x14PurgeArchivesRequest\x12\x1c\n" +
+	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x17\n" +
+	"\x15PurgeArchivesResponse\"\xe9\x01\n" +
 	"\x11AcceptLossRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12%\n" +
@@ -2969,7 +3062,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\abatches\x18\x03 \x01(\x04R\abatches\x12#\n" +
 	"\rsaved_entries\x18\x04 \x01(\x04R\fsavedEntries\x12\x19\n" +
 	"\bsaved_to\x18\x05 \x01(\tR\asavedTo\x12!\n" +
-	"\fkept_entries\x18\x06 \x01(\x04R\vkeptEntries2\x8f\n" +
+	"\fkept_entries\x18\x06 \x01(\x04R\vkeptEntries2\xeb\n" +
 	"\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
@@ -2990,7 +3083,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"AcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponse\x12Q\n" +
 	"\n" +
 	"ConfirmLog\x12 .switchyard.v1.ConfirmLogRequest\x1a!.switchyard.v1.ConfirmLogResponse\x12W\n" +
-	"\fTakeArchives\x12\".switchyard.v1.TakeArchivesRequest\x1a#.switchyard.v1.TakeArchivesResponseBT\n" +
+	"\fTakeArchives\x12\".switchyard.v1.TakeArchivesRequest\x1a#.switchyard.v1.TakeArchivesResponse\x12Z\n" +
+	"\rPurgeArchives\x12#.switchyard.v1.PurgeArchivesRequest\x1a$.switchyard.v1.PurgeArchivesResponseBT\n" +
 	"\x1aio.github.switchyardlog.v1B\n" +
 	"AdminProtoP\x01Z(github.com/switchyard-log/switchyard/apib\x06proto3"
 
@@ -3006,7 +3100,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -3044,84 +3138,89 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*ConfirmLogResponse)(nil),     // 33: switchyard.v1.ConfirmLogResponse
 	(*TakeArchivesRequest)(nil),    // 34: switchyard.v1.TakeArchivesRequest
 	(*TakeArchivesResponse)(nil),   // 35: switchyard.v1.TakeArchivesResponse
-	(*AcceptLossRequest)(nil),      // 36: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 37: switchyard.v1.AcceptLossResponse
-	nil,                            // 38: switchyard.v1.GetChainResponse.CursorsEntry
-	(*Attempt)(nil),                // 39: switchyard.v1.Attempt
-	(*durationpb.Duration)(nil),    // 40: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 41: google.protobuf.Timestamp
+	(*PurgeArchivesRequest)(nil),   // 36: switchyard.v1.PurgeArchivesRequest
+	(*PurgeArchivesResponse)(nil),  // 37: switchyard.v1.PurgeArchivesResponse
+	(*AcceptLossRequest)(nil),      // 38: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 39: switchyard.v1.AcceptLossResponse
+	nil,                            // 40: switchyard.v1.GetChainResponse.CursorsEntry
+	(*Attempt)(nil),                // 41: switchyard.v1.Attempt
+	(*durationpb.Duration)(nil),    // 42: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 43: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
-	39, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	39, // 2: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	41, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	41, // 2: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
 	7,  // 3: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
 	8,  // 4: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	40, // 5: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	40, // 6: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	42, // 5: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	42, // 6: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
 	0,  // 7: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
-	39, // 8: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
+	41, // 8: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
 	13, // 9: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	13, // 10: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	38, // 11: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	40, // 11: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
 	29, // 12: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
 	13, // 13: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
 	0,  // 14: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
-	41, // 15: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	40, // 16: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	43, // 15: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	42, // 16: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
 	16, // 17: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 18: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	40, // 19: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	39, // 20: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	39, // 21: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
+	42, // 19: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	41, // 20: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	41, // 21: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
 	25, // 22: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
 	25, // 23: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
-	40, // 24: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	40, // 25: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	40, // 26: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	40, // 27: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	42, // 24: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	42, // 25: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	42, // 26: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	42, // 27: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
 	29, // 28: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	39, // 29: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
-	39, // 30: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	39, // 31: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	39, // 32: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
-	1,  // 33: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 34: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 35: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 36: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 37: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	14, // 38: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	17, // 39: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	19, // 40: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	21, // 41: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	23, // 42: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	26, // 43: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	28, // 44: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	30, // 45: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	36, // 46: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	32, // 47: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	34, // 48: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	2,  // 49: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 50: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 51: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 52: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 53: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 54: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 55: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	20, // 56: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	22, // 57: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	24, // 58: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	27, // 59: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	27, // 60: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	31, // 61: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	37, // 62: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	33, // 63: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	35, // 64: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	49, // [49:65] is the sub-list for method output_type
-	33, // [33:49] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	41, // 29: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
+	41, // 30: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	41, // 31: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	41, // 32: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	41, // 33: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	1,  // 34: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 35: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 36: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 37: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 38: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	14, // 39: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	17, // 40: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	19, // 41: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	21, // 42: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	23, // 43: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	26, // 44: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	28, // 45: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	30, // 46: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	38, // 47: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	32, // 48: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	34, // 49: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	36, // 50: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
+	2,  // 51: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 52: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 53: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 54: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 55: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 56: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 57: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	20, // 58: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	22, // 59: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	24, // 60: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	27, // 61: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	27, // 62: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	31, // 63: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	39, // 64: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	33, // 65: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	35, // 66: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	37, // 67: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
+	51, // [51:68] is the sub-list for method output_type
+	34, // [34:51] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }
@@ -3141,14 +3240,14 @@ func file_switchyard_v1_admin_proto_init() {
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
 	}
-	file_switchyard_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,7 @@ const (
 	Admin_AcceptLoss_FullMethodName     = "/switchyard.v1.Admin/AcceptLoss"
 	Admin_ConfirmLog_FullMethodName     = "/switchyard.v1.Admin/ConfirmLog"
 	Admin_TakeArchives_FullMethodName   = "/switchyard.v1.Admin/TakeArchives"
+	Admin_PurgeArchives_FullMethodName  = "/switchyard.v1.Admin/PurgeArchives"
 )
 
 // AdminClient is the client API for Admin service.
@@ -85,6 +86,9 @@ type AdminClient interface {
 	// TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
 	// restored cluster only reads them, and afterwards the cluster that owned them does.
 	TakeArchives(ctx context.Context, in *TakeArchivesRequest, opts ...grpc.CallOption) (*TakeArchivesResponse, error)
+	// PurgeArchives deletes at once the archived segments that have been trimmed, deleted or moved. Otherwise
+	// they stay for the nodes' --archive-delete-after, so that a cluster on copies of this one's disks can object.
+	PurgeArchives(ctx context.Context, in *PurgeArchivesRequest, opts ...grpc.CallOption) (*PurgeArchivesResponse, error)
 }
 
 type adminClient struct {
@@ -264,6 +268,16 @@ func (c *adminClient) TakeArchives(ctx context.Context, in *TakeArchivesRequest,
 	return out, nil
 }
 
+func (c *adminClient) PurgeArchives(ctx context.Context, in *PurgeArchivesRequest, opts ...grpc.CallOption) (*PurgeArchivesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PurgeArchivesResponse)
+	err := c.cc.Invoke(ctx, Admin_PurgeArchives_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -312,6 +326,9 @@ type AdminServer interface {
 	// TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
 	// restored cluster only reads them, and afterwards the cluster that owned them does.
 	TakeArchives(context.Context, *TakeArchivesRequest) (*TakeArchivesResponse, error)
+	// PurgeArchives deletes at once the archived segments that have been trimmed, deleted or moved. Otherwise
+	// they stay for the nodes' --archive-delete-after, so that a cluster on copies of this one's disks can object.
+	PurgeArchives(context.Context, *PurgeArchivesRequest) (*PurgeArchivesResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -369,6 +386,9 @@ func (UnimplementedAdminServer) ConfirmLog(context.Context, *ConfirmLogRequest) 
 }
 func (UnimplementedAdminServer) TakeArchives(context.Context, *TakeArchivesRequest) (*TakeArchivesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TakeArchives not implemented")
+}
+func (UnimplementedAdminServer) PurgeArchives(context.Context, *PurgeArchivesRequest) (*PurgeArchivesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PurgeArchives not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -672,6 +692,24 @@ func _Admin_TakeArchives_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_PurgeArchives_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PurgeArchivesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).PurgeArchives(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_PurgeArchives_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).PurgeArchives(ctx, req.(*PurgeArchivesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -738,6 +776,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TakeArchives",
 			Handler:    _Admin_TakeArchives_Handler,
+		},
+		{
+			MethodName: "PurgeArchives",
+			Handler:    _Admin_PurgeArchives_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -16,7 +16,7 @@ import (
 )
 
 func newMetadataCommand() *cobra.Command {
-	return newGroup("metadata", "Back up and restore the metadata store", newBackupCommand(), newRestoreCommand(), newTakeArchivesCommand())
+	return newGroup("metadata", "Back up and restore the metadata store", newBackupCommand(), newRestoreCommand(), newTakeArchivesCommand(), newPurgeArchivesCommand())
 }
 
 func newBackupCommand() *cobra.Command {
@@ -134,7 +134,10 @@ cluster that it was restored from owns them. That makes a rehearsal harmless. Ru
 once the old cluster is gone for good, and never in a rehearsal. Without --yes it only
 says who owns what.
 
-If it was run by mistake, stop that cluster and run it in the live one.`,
+If it was run by mistake, stop that cluster and run it in the live one.
+
+It also ends a dispute between two clusters that run on copies of the same disks. Stop
+the cluster that is the copy, and run this in the other.`,
 		Example: `  switchyard metadata take-archives --yes`,
 		Args:    cobra.NoArgs,
 	}

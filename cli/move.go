@@ -42,7 +42,7 @@ disks that held them. Readers do not notice. To archive by age, see 'log policy'
 Every node must be able to reach the URL: a directory has to be shared, and nodes take
 credentials for S3 from where the AWS SDK looks for them.
 
-Without --mirror the archive holds the only copy. With it, a read
+Without --mirror the archive holds the only copy, which for a directory needs --yes. With it, a read
 takes either copy, and damage to one is repaired from the other. Segments that are
 archived already are copied again, so this also adds a mirror to them, or replaces one.
 
@@ -56,7 +56,7 @@ archiving, and fails if a later one keeps it from finishing.`,
 	to := cmd.Flags().String("to", "", "the s3:// or file:// `URL` of the archive")
 	mirror := cmd.Flags().String("mirror", "", "a second `URL`, for another copy")
 	before := cmd.Flags().Uint64("before", 0, "the first `position` that must stay (default the tail)")
-	confirm := addConfirmation(cmd, "without --mirror, accept that segments which have a mirror lose it")
+	confirm := addConfirmation(cmd, "without --mirror, accept that a directory holds the only copy, or that segments which have a mirror lose it")
 	runMove(cmd, func(ctx context.Context, log *client.Log) (_ string, err error) {
 		if !cmd.Flags().Changed("before") {
 			if *before, err = log.Tail(ctx); err != nil {

@@ -89,6 +89,7 @@ by another node. Every initial member must be up for the first start.`,
 	flags.DurationVar(&config.RepairAfter, "repair-after", repair.Defaults.RepairAfter, "how long a node may be away before its segments are copied again, and its etcd members are replaced")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", repair.Defaults.ScrubEvery, "how often to read and check all that this node holds")
 	flags.DurationVar(&config.ScrubArchiveEvery, "scrub-archive-every", 0, "how often to read and check each archived segment (default --scrub-every)")
+	flags.DurationVar(&config.ArchiveDeleteAfter, "archive-delete-after", repair.Defaults.ArchiveDeleteAfter, "how long a trimmed or deleted segment stays in an archive, so that a cluster which still needs it can object")
 	// This lets a test give a node a wrong clock without root, and gains a cluster nothing. It is off because it falsifies entries'
 	// times. Only fault tests set it. See journal/clocks.md.
 	flags.DurationVar(&config.ClockError, "clock-error", 0, "for fault tests: add this to the node's wall clock")

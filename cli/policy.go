@@ -73,6 +73,9 @@ has held back meanwhile.`,
 		p.ArchiveTo = *archive
 		if *archive == "" {
 			p.ArchiveMirror = ""
+			if !cmd.Flags().Changed("archive-after") {
+				p.ArchiveAfter = durationpb.New(0)
+			}
 		}
 	})
 	// A mirror is what a damaged archive is repaired from; nothing was measured. It is off because it needs a second bucket, as
@@ -80,7 +83,7 @@ has held back meanwhile.`,
 	mirror := cmd.Flags().String("archive-mirror", "", "a second `URL`, for another copy of what is archived from now on; empty for none")
 	given("archive-mirror", func(p *api.Policy) { p.ArchiveMirror = *mirror })
 
-	confirm := addConfirmation(cmd, "accept the trimming of entries that are already beyond the new limits, or an archive that loses its mirror")
+	confirm := addConfirmation(cmd, "accept the trimming of entries that are already beyond the new limits, an archive that loses its mirror, or a directory that holds the only copy")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
@@ -91,6 +94,9 @@ has held back meanwhile.`,
 			}
 			policy := proto.CloneOf(chain.Policy)
 			editAll(policy)
+			if policy.ArchiveTo == "" && policy.ArchiveAfter.AsDuration() != 0 {
+				return fmt.Errorf("log %q has no archive, so --archive-after needs --archive-to", args[0])
+			}
 			if !proto.Equal(policy, chain.Policy) {
 				if policy, err = log.EditPolicy(ctx, editAll, confirm.options()...); err != nil {
 					return explainUnconfirmed(err)

@@ -171,3 +171,12 @@ func (c *Client) TakeArchives(ctx context.Context, from string, options ...Chang
 	}
 	return err
 }
+
+// PurgeArchives deletes at once the archived segments that have been trimmed, deleted or moved. It must be [Confirmed] if there
+// are any, since they otherwise stay for a day, in case a cluster on copies of this one's disks still needs them.
+func (c *Client) PurgeArchives(ctx context.Context, options ...ChangeOption) error {
+	_, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.PurgeArchivesResponse, error) {
+		return api.NewAdminClient(to).PurgeArchives(ctx, &api.PurgeArchivesRequest{Attempt: a, Confirmed: confirmed(options)})
+	})
+	return err
+}

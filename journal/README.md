@@ -216,6 +216,8 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Giving up one damaged batch destroys the intact rest of its segment](bugs/loss-drops-intact-entries.md) | LIM8, a loss | Fixed |
 | [`accept-loss` on the `etcd` protocol gives up entries that a running member has](bugs/etcd-accept-loss.md) | CORE1, a loss | Fixed |
 | [One flipped bit in an archive makes `accept-loss` destroy intact entries](bugs/archive-bit-costs-segment.md) | Found by a tester, a loss | Fixed |
+| [A cluster started from copied disks deletes the live archive](bugs/clone-deletes-archive.md) | Found in a review, a loss | Fixed |
+| [`archive` goes from three copies to one file without asking](bugs/one-copy-unasked.md) | Found in a review, a risk of loss | Fixed |
 | [A damaged archive serves a batch that a writer has made up inside an entry](bugs/batch-within-an-entry.md) | Found by a tester, a wrong answer | **Partly fixed** |
 | [Another segment's bytes in an archived part stop `accept-loss`](bugs/foreign-part-stops-accept-loss.md) | Found by a tester, a hang or a loss | **Partly fixed** |
 | [A directory that is not shared becomes an archive, and `accept-loss` gives up what other nodes can read](bugs/unshared-archive.md) | STOR11, a loss | Fixed |

@@ -27,6 +27,26 @@ The record is never deleted, since a backup may outlive the log. The command ref
 Reading the record and deleting an object are two requests, so a deletion that was under way could finish after a takeover. A takeover now [keeps a copy](bugs/archive-ownership.md) of each such segment.
 With one copy of the record, its loss made a rehearsal the owner if that touched the log before the live cluster's next scrub did. So there are two, and that now takes the loss of both.
 
+## Two clusters with one ID
+
+Copies of the disks that are started without a restore have the live cluster's ID, and so own its logs. Deleting a log there [destroyed 100 live entries](bugs/clone-deletes-archive.md), in the archive and its mirror.
+The two clusters have the same bytes, so neither can know that it is the copy. Only the last of these options was built.
+
+| Option | Why not, or why |
+|---|---|
+| Tie the ID to the machines or their addresses | Disks move and addresses change in a live cluster too, and a copied virtual machine keeps both |
+| A counter that the owner raises in the archive and in its store | Whichever cluster raises it first wins, and that may be the copy |
+| Have the daily scrub look for the marks of deletions | The wait would have to be several scrub periods, and operators lengthen those to save money |
+| **Give notice in the archive, wait a day, and let any cluster that still has the segment object** | One listing of a location's notices every five minutes, and as a node starts |
+
+An objection appends `-disputed` to the owner's ID. No cluster has that ID, so both stop, by the rule that already stops a rehearsal, and `metadata take-archives` ends the dispute.
+That gives the log back to an ID which the copy has too, so a takeover withdraws the notices: a copy that still runs must wait another day, and meets another objection.
+Only an owner may object, or else a rehearsal with an older chain would stop the live cluster at its first trim. A copy that merely runs does stop the live cluster's archiving in that way, and `status` then says so.
+
+A notice is an empty object with the time in its name, so that a full archive has room for it. It runs out by a majority of the nodes' clocks. A node that finds an old notice still waits two listings' time, in case both clusters have just started.
+
+A restore now routinely finds segments that were trimmed, deleted or moved within the last day. The nodes' manifests tell it which those are. A restore from an archive alone has no manifests, so it brings back a log that was deleted within the day, disabled like all the others.
+
 ## A database's snapshots
 
 A snapshot names its log, which a restore keeps, so a rehearsal that was given the live store replaced the live snapshots. An owner record would not do there: after a real restore the replicas must write to

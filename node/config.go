@@ -75,6 +75,9 @@ type Config struct {
 	RepairRate              uint64
 	// ScrubArchiveEvery is how often each archived segment is read. Zero means ScrubEvery.
 	ScrubArchiveEvery time.Duration
+	// ArchiveDeleteAfter is how long a segment stays in an archive once it is no longer needed, so that a
+	// cluster on copies of this one's disks can object to its deletion. Zero means the default.
+	ArchiveDeleteAfter time.Duration
 
 	// ClockError is added to the node's wall clock. It is for fault tests.
 	// It spares them root, and is off because it falsifies entries' times. See journal/clocks.md.

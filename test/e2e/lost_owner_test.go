@@ -16,7 +16,7 @@ import (
 // Nothing tells a restored cluster whether it is a rehearsal. An archive that has lost its records of who owns a log does not either.
 func TestARestoredClusterDoesNotClaimAnArchiveThatHasLostItsOwnerRecords(t *testing.T) {
 	t.Parallel()
-	c := start(t, small)
+	c := start(t, shortNotice)
 	archive, another := blobtest.Directory(t), blobtest.Directory(t)
 	dir := must(url.Parse(archive))(t).Path
 	objects := func() []string { return must(filepath.Glob(filepath.Join(dir, "??", "*")))(t) }

@@ -107,7 +107,7 @@ func TestARestoredNodeDoesNotStartBesideTheBackupsCluster(t *testing.T) {
 // The rehearsal is on a network of its own, with the live cluster's credentials for the archive.
 func TestARehearsalThatCannotSeeTheLiveClusterLeavesItsArchiveAlone(t *testing.T) {
 	t.Parallel()
-	c, spare, file := start(t, small), start(t, small), filepath.Join(t.TempDir(), "backup")
+	c, spare, file := start(t, small), start(t, shortNotice), filepath.Join(t.TempDir(), "backup")
 	archive, mirror, rehearse := blobtest.Directory(t), blobtest.Directory(t), spare.command(t)
 	log := c.createLog(t, "orders", on())
 	want := grow(t, log, grow(t, log, nil, on()), on())

@@ -32,7 +32,7 @@ func TestACommandWhoseMoveIsReplacedFails(t *testing.T) {
 	grow(t, log, nil, on())
 	location := blockedArchive(t)
 
-	archive := c.command(t).start("archive", "orders", "--to", location, "--timeout", "10m")
+	archive := c.command(t).start("archive", "orders", "--to", location, "--yes", "--timeout", "10m")
 	await(t, "the archiving has begun", func() bool { _, err := log.Moving(bounded(t)); return err == nil })
 	c.command(t).finishes("migrate", "orders", "--to", "quorum")
 	require.Equal(t, 1, archive.wait(), "nothing has been archived")

@@ -58,14 +58,18 @@ func TestASlipSaysWhatWouldBeLostAndChangesNothing(t *testing.T) {
 	require.Empty(t, must(c.client.ListLogs(bounded(t)))(t))
 }
 
-func TestDroppingAnArchivesMirrorNeedsAConfirmation(t *testing.T) {
+func TestLeavingOneCopyInAnArchiveNeedsAConfirmation(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
 	cmd, first, mirror, second := c.command(t), blobtest.Directory(t), blobtest.Directory(t), blobtest.Directory(t)
 	log := c.createLog(t, "orders", on())
 	want := grow(t, log, nil, on())
 
-	require.Contains(t, cmd.finishes("archive", "orders", "--to", first), "holds the only copy")
+	require.Contains(t, cmd.fails("archive", "orders", "--to", first), "will hold the only copy")
+	require.Contains(t, cmd.fails("log", "policy", "orders", "--archive-to", first), "will hold the only copy")
+	require.Contains(t, cmd.fails("log", "policy", "orders", "--archive-after", "1h"), "needs --archive-to")
+	require.Empty(t, objects(t, first))
+	require.Contains(t, cmd.finishes("archive", "orders", "--to", first, "--yes"), "holds the only copy")
 	cmd.finishes("archive", "orders", "--to", first, "--mirror", mirror)
 	cmd.ok("log", "policy", "orders", "--archive-to", first, "--archive-mirror", mirror)
 

@@ -16,7 +16,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
-var scrubbing = repair.Options{ScrubArchiveEvery: 20 * time.Second}
+var scrubbing = repair.Options{ScrubArchiveEvery: 20 * time.Second, ArchiveDeleteAfter: 20 * time.Second}
 
 // archive sends one segment of several blocks to a destination.
 func (r *rig) archive(to chain.Destination) {

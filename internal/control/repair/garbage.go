@@ -22,9 +22,10 @@ func (k *Repairer) collectGarbage() {
 	empty := func(bin metastore.Bin) func(*loop.Task) error {
 		return func(t *loop.Task) error { return k.empty(t, bin) }
 	}
+	k.sharedGarbage = k.newJob("deleting garbage", k.sharedGarbageDelay, empty(metastore.Shared))
 	jobs := map[metastore.Bin]*background.Job{
 		metastore.Unsorted: k.newJob("sorting garbage", k.peers.InTurn, k.logs.Store.SortGarbage),
-		metastore.Shared:   k.newJob("deleting garbage", k.peers.InTurn, empty(metastore.Shared)),
+		metastore.Shared:   k.sharedGarbage,
 		own:                k.newJob("deleting garbage", background.After(100*time.Millisecond), empty(own)),
 	}
 	k.logs.Store.OnGarbage(func(bin metastore.Bin) {
@@ -55,6 +56,9 @@ func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 	var notOwned *chain.NotOwnerError
 	if bin == metastore.Shared {
 		defer func() { k.notOwned = notOwned }()
+		if failure == nil {
+			defer k.planDeletions(garbage)
+		}
 	}
 	for some := range slices.Chunk(garbage, deletesAtOnce) {
 		var deleted []metastore.Garbage
@@ -65,7 +69,10 @@ func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 			}
 			store, err := k.logs.Protocols.Store(place.Protocol)
 			if err == nil {
-				err = store.Delete(t, g.Placement)
+				err = k.deleteGarbage(t, store, g.Placement)
+			}
+			if err == errNotDue {
+				return nil
 			}
 			if other, ok := errors.AsType[*chain.NotOwnerError](err); ok {
 				failing[logPlace{place, chain.ArchivedOf(g.Placement).Log}], notOwned = true, other

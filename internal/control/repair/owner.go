@@ -15,7 +15,14 @@ import (
 // A restored cluster reads its archives, but the cluster that it was restored from still owns them: see
 // [chain.Archive]. Only an operator knows whether that one is gone for good, or whether this is a rehearsal.
 
-const takeOverAdvice = "if that cluster is gone for good, see 'switchyard metadata take-archives'"
+const disputeAdvice = "stop the cluster that is the copy, and run 'switchyard metadata take-archives' in the other"
+
+func ownerAdvice(other *chain.NotOwnerError) string {
+	if other.Disputed() {
+		return disputeAdvice
+	}
+	return "if that cluster is gone for good, see 'switchyard metadata take-archives'"
+}
 
 // A logPlace is one log's part of a destination.
 type logPlace struct {
@@ -120,7 +127,7 @@ func (k *Repairer) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 // Warnings says if this node leaves garbage in an archive because another cluster owns it, or cannot archive yet.
 func (k *Repairer) Warnings() (warnings []string) {
 	if k.notOwned != nil {
-		warnings = append(warnings, fmt.Sprintf("segments that were trimmed or deleted stay in %s, because cluster %s owns them: %s", k.notOwned.Location, k.notOwned.Owner, takeOverAdvice))
+		warnings = append(warnings, fmt.Sprintf("segments that were trimmed or deleted stay in %s, because cluster %s owns them: %s", k.notOwned.Location, k.notOwned.Owner, ownerAdvice(k.notOwned)))
 	}
 	if k.awaitsUpgrade() {
 		warnings = append(warnings, errOlderNode.Error())

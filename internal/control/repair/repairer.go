@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/handover"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
@@ -35,10 +36,12 @@ type Options struct {
 	ScrubEvery time.Duration
 	// ScrubArchiveEvery is the same for archived segments. By default it is ScrubEvery.
 	ScrubArchiveEvery time.Duration
+	// ArchiveDeleteAfter is how long another cluster has to object before a segment is deleted from an archive.
+	ArchiveDeleteAfter time.Duration
 }
 
 // Defaults are the options that suit production.
-var Defaults = Options{RepairAfter: 15 * time.Second, Rate: 128 << 20, ScrubEvery: 24 * time.Hour}
+var Defaults = Options{RepairAfter: 15 * time.Second, Rate: 128 << 20, ScrubEvery: 24 * time.Hour, ArchiveDeleteAfter: 24 * time.Hour}
 
 // A Repairer is one node's share of that work.
 type Repairer struct {
@@ -83,8 +86,11 @@ type Repairer struct {
 	probed map[string]proof
 	// notOwned is set if the last attempt to delete garbage met some that another cluster owns.
 	notOwned *chain.NotOwnerError
+	// waits are for archived garbage, by its placement's ID, and objections are those that this node's last look at the notices led to.
+	waits      map[uint64]wait
+	objections []objection
 
-	viewRefresh, audit, retirement *background.Job
+	viewRefresh, audit, retirement, sharedGarbage *background.Job
 }
 
 // A logState is the repairer's state for one log.
@@ -123,10 +129,11 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 			Rate:        cmp.Or(o.Rate, Defaults.Rate),
 			ScrubEvery:  cmp.Or(o.ScrubEvery, Defaults.ScrubEvery),
 
-			ScrubArchiveEvery: cmp.Or(o.ScrubArchiveEvery, o.ScrubEvery, Defaults.ScrubEvery),
+			ScrubArchiveEvery:  cmp.Or(o.ScrubArchiveEvery, o.ScrubEvery, Defaults.ScrubEvery),
+			ArchiveDeleteAfter: cmp.Or(o.ArchiveDeleteAfter, Defaults.ArchiveDeleteAfter),
 		},
 		logStates: map[*virtuallog.Log]*logState{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
-		probed: map[string]proof{},
+		probed: map[string]proof{}, waits: map[uint64]wait{},
 	}
 	k.fills, k.moves = newLane(k, true), newLane(k, false)
 	k.viewRefresh = k.newJob("refreshing the view of the nodes", background.After(0), k.refreshView)
@@ -149,6 +156,9 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	e.Go(k.scrub)
 	e.Go(k.settleExtents)
 	e.Go(k.scrubArchives)
+	if archive, ok := logs.Protocols[api.ArchiveProtocol].(chain.Archive); ok {
+		e.Go(func(t *loop.Task) { k.watchNotices(t, archive) })
+	}
 	return k
 }
 

@@ -223,8 +223,13 @@ func (k *Repairer) gather(t *loop.Task, about topic) []string {
 	return problems[:min(len(problems), maxProblems)]
 }
 
-// Problems describes the copying that this node keeps failing at, one segment for each log.
-func (k *Repairer) Problems() []string { return k.problems(topic{}) }
+// Problems describes this node's objections to deletions, and the copying that it keeps failing at, one segment for each log.
+func (k *Repairer) Problems() (problems []string) {
+	for _, o := range k.objections[:min(len(k.objections), maxProblems)] {
+		problems = append(problems, o.String())
+	}
+	return append(problems, k.problems(topic{})...)
+}
 
 func (k *Repairer) problems(about topic) []string {
 	var problems []string
@@ -240,8 +245,8 @@ func (k *Repairer) problems(about topic) []string {
 				problem += "; bring its copies back, " + remedy(w.Chain, s, s)
 			} else if errors.Is(b.err, errCramped) {
 				problem += "; trim a log, free some space or add a node"
-			} else if _, ok := errors.AsType[*chain.NotOwnerError](b.err); ok {
-				problem += "; " + takeOverAdvice
+			} else if other, ok := errors.AsType[*chain.NotOwnerError](b.err); ok {
+				problem += "; " + ownerAdvice(other)
 			} else if !errors.Is(b.err, errOlderNode) {
 				problem += "; check the disks or the archive that they are copied to"
 			}

@@ -153,7 +153,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		Zones:   zones,
 		DiskRig: r.DiskRig,
 		// Copies are replaced while a fault still lasts, and scrubbed while they are being moved.
-		NodeArgs: []string{"--memory", fmt.Sprint(maxResident, "B"), "--repair-after", "1s", "--scrub-every", "10s"},
+		NodeArgs: []string{"--memory", fmt.Sprint(maxResident, "B"), "--repair-after", "1s", "--scrub-every", "10s", "--archive-delete-after", "1s"},
 		Advertise: func(name string, port int) int {
 			front, err := r.network.Front(name, port)
 			if err != nil {

@@ -7,6 +7,7 @@
 //	ID[:2]/ID.index                 where the blocks are; written last
 //	NAME.kept.CLUSTER               a copy of either that a takeover made, since it was being deleted (keep.go)
 //	owners/LOG                      the cluster that may write and delete the segments of the log with that ID
+//	owners/notice.LOG.ID.SECONDS    from when the owner means to delete a segment (notice.go)
 //	owners/LOG.deleting.ID.CLUSTER  while that cluster deletes a segment
 //	owners/probe.ID                 for a moment, to show that all nodes see the same location
 //
@@ -255,6 +256,7 @@ func (s *Store) deleteSite(t *loop.Task, p loglet.Placement) error {
 	}
 	if err == nil { // Or else a deletion may yet land.
 		_ = remove(s.markName(p)) // One that stays does no harm.
+		_ = removeAll(t, blobs, segmentNotices(p))
 	}
 	return err
 }

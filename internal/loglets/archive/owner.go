@@ -77,8 +77,11 @@ func (s *Store) Claim(t *loop.Task, site loglet.Placement, from string) error {
 			if err := s.keepMarked(t, blobs, site); err != nil {
 				return err
 			}
+			if err := removeAll(t, blobs, logNotices(site)); err != nil {
+				return err
+			}
 		}
-		if err := t.Block(readTimeout, func(ctx context.Context) error { return blobs.Put(ctx, name, bytes.NewReader(ownerRecord(s.cluster))) }); err != nil {
+		if err := put(t, blobs, name, ownerRecord(s.cluster)); err != nil {
 			return err
 		}
 	}
@@ -94,6 +97,7 @@ func (s *Store) Foreign(t *loop.Task, site loglet.Placement) (bool, error) {
 	return loop.Block(t, readTimeout, func(ctx context.Context) (bool, error) {
 		for _, name := range ownerNames(site) {
 			if owner, err := readOwner(ctx, blobs, name); err != nil || owner != "" {
+				owner = strings.TrimSuffix(owner, chain.DisputedSuffix)
 				return owner != "" && owner != s.cluster && (s.Ancestors == nil || !slices.Contains(s.Ancestors(), owner)), err
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -22,6 +23,14 @@ type Archive interface {
 	// Claim makes this cluster the owner of a placement's log at the placement's one location, if that has no
 	// owner or has the one that is named. If it has another, the error is a [NotOwnerError]. The ID is ignored.
 	Claim(t *loop.Task, site loglet.Placement, from string) error
+	// GiveNotice says at a placement's one location that this cluster means to delete the placement, unless that has been said. It returns
+	// when notice was first given, or zero if there is nothing to delete. Only the owner may, and a takeover withdraws all of the log's notices.
+	GiveNotice(t *loop.Task, site loglet.Placement, now time.Time) (time.Time, error)
+	// Notices returns the IDs of the placements that have a notice at a location.
+	Notices(t *loop.Task, location string) (map[uint64]bool, error)
+	// Object takes a log away from every cluster with this one's ID, if they own it at a location where the placement has a notice.
+	// It returns what a Claim would afterwards.
+	Object(t *loop.Task, site loglet.Placement) error
 	// Probe keeps an object with a fresh ID at a placement's one location while it calls check, and FindProbe fails unless that is there.
 	Probe(t *loop.Task, site loglet.Placement, check func(id uint64) error) error
 	FindProbe(t *loop.Task, site loglet.Placement, id uint64) error
@@ -33,10 +42,19 @@ var ErrDamagedObject = errors.New("the object is damaged")
 // UnknownOwner stands for the owner of an inherited log whose record is lost. Only an operator takes the log from that.
 const UnknownOwner = "unknown"
 
+// DisputedSuffix follows the owner's ID after an objection, which shows that two clusters have that ID. Only an operator takes the log back.
+const DisputedSuffix = "-disputed"
+
 // A NotOwnerError says that another cluster owns a log at a location.
 type NotOwnerError struct{ Location, Owner string }
 
+// Disputed reports whether no cluster owns the log, because one has objected to a deletion.
+func (e *NotOwnerError) Disputed() bool { return strings.HasSuffix(e.Owner, DisputedSuffix) }
+
 func (e *NotOwnerError) Error() string {
+	if e.Disputed() {
+		return fmt.Sprintf("two clusters that run on copies of the same disks disagree on this log's segments in %s", e.Location)
+	}
 	return fmt.Sprintf("cluster %s owns this log's segments in %s", e.Owner, e.Location)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -14,7 +15,8 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// warnOfArchive fails if a destination would leave segments that have a mirror with one copy.
+// warnOfArchive fails if a destination would leave segments with one copy: in a directory, or anywhere if they have a mirror now.
+// A bucket is not asked about otherwise, since its store keeps several copies itself.
 func (s *Server) warnOfArchive(t *loop.Task, name string, to chain.Destination) error {
 	if to.Protocol != api.ArchiveProtocol || to.Mirror != "" {
 		return nil
@@ -34,6 +36,9 @@ func (s *Server) warnOfArchive(t *loop.Task, name string, to chain.Destination) 
 	}
 	if old := log.Chain.Policy.Archive; old.Mirror != "" {
 		return unconfirmed("%s; its policy has had a mirror in %s", risk, old.Mirror)
+	}
+	if u, err := url.Parse(to.Location); err == nil && u.Scheme == "file" && log.Chain.Policy.Archive != to {
+		return unconfirmed("%s", risk)
 	}
 	return nil
 }
@@ -72,6 +77,24 @@ func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest)
 	})
 }
 
+// PurgeArchives implements [api.AdminServer].
+func (s *Server) PurgeArchives(ctx context.Context, req *api.PurgeArchivesRequest) (*api.PurgeArchivesResponse, error) {
+	return change(ctx, s, metastore.ArchiveChange, "", req.Attempt, func(t *loop.Task) (*api.PurgeArchivesResponse, error) {
+		garbage, err := s.Engine.Repairer.ArchivedGarbage(t)
+		switch {
+		case err != nil || len(garbage) == 0:
+		case !req.Confirmed:
+			err = unconfirmed("%d segments wait to be deleted from archives, such as %s; if this cluster runs on copies of another's disks, "+
+				"or another on copies of this one's, deleting them now may destroy entries that the other needs", len(garbage), garbage[0].Location)
+		default:
+			if err = s.Engine.Store.CheckAttempt(t); err == nil {
+				err = s.Engine.Repairer.Purge(t, garbage)
+			}
+		}
+		return &api.PurgeArchivesResponse{}, err
+	})
+}
+
 func describeOwners(owned map[string][]repair.Claim) string {
 	const maxShown = 4
 	var sentences []string
@@ -86,6 +109,10 @@ func describeOwners(owned map[string][]repair.Claim) string {
 		}
 		if more := len(owned[owner]) - maxShown; more > 0 {
 			parts = append(parts, fmt.Sprint(more, " more"))
+		}
+		if id, disputed := strings.CutSuffix(owner, chain.DisputedSuffix); disputed {
+			sentences = append(sentences, fmt.Sprintf("a second cluster with the ID %s has disputed the segments of %s (as the owner %s)", id, strings.Join(parts, ", "), owner))
+			continue
 		}
 		sentences = append(sentences, fmt.Sprintf("cluster %s owns the segments of %s", owner, strings.Join(parts, ", ")))
 	}

@@ -645,7 +645,7 @@ var bugs = []bug{
 		{"node/restore.go", "if f.foreignTo(backup) {", "if false {"},
 	}},
 	{"any-cluster-deletes-in-an-archive", "", []edit{
-		{"internal/loglets/archive/archive.go", "if err == nil && len(objects) > 0 {", "if false {"},
+		{"internal/loglets/archive/owner.go", "case owner != s.cluster:", "case false:"},
 	}},
 
 	// Disks and zones.

@@ -852,7 +852,7 @@ class MoveSegmentsRequest(_message.Message):
     before: _builtins.int
     """Only segments that lie wholly before this position move. By default, the tail."""
     confirmed: _builtins.bool
-    """Migrating a log that has one replica needs this, and so does archiving that drops a mirror. See Error.UNCONFIRMED."""
+    """Migrating a log that has one replica needs this, and so does archiving that drops a mirror, or goes to a directory without one. See Error.UNCONFIRMED."""
     @_builtins.property
     def attempt(self) -> _log_pb2.Attempt: ...
     def __init__(
@@ -1095,7 +1095,7 @@ class SetPolicyRequest(_message.Message):
     log_id: _builtins.int
     """See Log.Identify."""
     confirmed: _builtins.bool
-    """A policy whose limits the log is already beyond needs this, and so does one that drops its archive's mirror. See Error.UNCONFIRMED."""
+    """A policy whose limits the log is already beyond needs this, and so does one that drops its archive's mirror, or archives to a directory without one. See Error.UNCONFIRMED."""
     @_builtins.property
     def policy(self) -> Global___Policy: ...
     @_builtins.property
@@ -1213,6 +1213,45 @@ class TakeArchivesResponse(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___TakeArchivesResponse: _TypeAlias = TakeArchivesResponse  # noqa: Y015
+
+@_typing.final
+class PurgeArchivesRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CONFIRMED_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
+    confirmed: _builtins.bool
+    """It gives the caller's word that no other cluster needs the segments. See Error.UNCONFIRMED."""
+    @_builtins.property
+    def attempt(self) -> _log_pb2.Attempt: ...
+    def __init__(
+        self,
+        *,
+        confirmed: _builtins.bool = ...,
+        attempt: _log_pb2.Attempt | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___PurgeArchivesRequest: _TypeAlias = PurgeArchivesRequest  # noqa: Y015
+
+@_typing.final
+class PurgeArchivesResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___PurgeArchivesResponse: _TypeAlias = PurgeArchivesResponse  # noqa: Y015
 
 @_typing.final
 class AcceptLossRequest(_message.Message):

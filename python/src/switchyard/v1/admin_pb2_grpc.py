@@ -115,6 +115,11 @@ class AdminStub:
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.TakeArchivesRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_admin__pb2.TakeArchivesResponse.FromString,
                 _registered_method=True)
+        self.PurgeArchives = channel.unary_unary(
+                '/switchyard.v1.Admin/PurgeArchives',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.PurgeArchivesRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.PurgeArchivesResponse.FromString,
+                _registered_method=True)
 
 
 class AdminServicer:
@@ -243,6 +248,14 @@ class AdminServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def PurgeArchives(self, request, context):
+        """PurgeArchives deletes at once the archived segments that have been trimmed, deleted or moved. Otherwise
+        they stay for the nodes' --archive-delete-after, so that a cluster on copies of this one's disks can object.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_AdminServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -325,6 +338,11 @@ def add_AdminServicer_to_server(servicer, server):
                     servicer.TakeArchives,
                     request_deserializer=switchyard_dot_v1_dot_admin__pb2.TakeArchivesRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_admin__pb2.TakeArchivesResponse.SerializeToString,
+            ),
+            'PurgeArchives': grpc.unary_unary_rpc_method_handler(
+                    servicer.PurgeArchives,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.PurgeArchivesRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.PurgeArchivesResponse.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -760,6 +778,33 @@ class Admin:
             '/switchyard.v1.Admin/TakeArchives',
             switchyard_dot_v1_dot_admin__pb2.TakeArchivesRequest.SerializeToString,
             switchyard_dot_v1_dot_admin__pb2.TakeArchivesResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def PurgeArchives(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/PurgeArchives',
+            switchyard_dot_v1_dot_admin__pb2.PurgeArchivesRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.PurgeArchivesResponse.FromString,
             options,
             channel_credentials,
             insecure,

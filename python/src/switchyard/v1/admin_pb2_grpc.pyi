@@ -82,6 +82,10 @@ class AdminStub:
     """TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
     restored cluster only reads them, and afterwards the cluster that owned them does.
     """
+    PurgeArchives: _grpc.UnaryUnaryMultiCallable[_admin_pb2.PurgeArchivesRequest, _admin_pb2.PurgeArchivesResponse]
+    """PurgeArchives deletes at once the archived segments that have been trimmed, deleted or moved. Otherwise
+    they stay for the nodes' --archive-delete-after, so that a cluster on copies of this one's disks can object.
+    """
 
 @_typing.type_check_only
 class AdminAsyncStub(AdminStub):
@@ -136,6 +140,10 @@ class AdminAsyncStub(AdminStub):
     TakeArchives: _aio.UnaryUnaryMultiCallable[_admin_pb2.TakeArchivesRequest, _admin_pb2.TakeArchivesResponse]  # type: ignore[assignment]
     """TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
     restored cluster only reads them, and afterwards the cluster that owned them does.
+    """
+    PurgeArchives: _aio.UnaryUnaryMultiCallable[_admin_pb2.PurgeArchivesRequest, _admin_pb2.PurgeArchivesResponse]  # type: ignore[assignment]
+    """PurgeArchives deletes at once the archived segments that have been trimmed, deleted or moved. Otherwise
+    they stay for the nodes' --archive-delete-after, so that a cluster on copies of this one's disks can object.
     """
 
 class AdminServicer(metaclass=_abc_1.ABCMeta):
@@ -284,6 +292,16 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
     ) -> _typing.Union[_admin_pb2.TakeArchivesResponse, _abc.Awaitable[_admin_pb2.TakeArchivesResponse]]:
         """TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
         restored cluster only reads them, and afterwards the cluster that owned them does.
+        """
+
+    @_abc_1.abstractmethod
+    def PurgeArchives(
+        self,
+        request: _admin_pb2.PurgeArchivesRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.PurgeArchivesResponse, _abc.Awaitable[_admin_pb2.PurgeArchivesResponse]]:
+        """PurgeArchives deletes at once the archived segments that have been trimmed, deleted or moved. Otherwise
+        they stay for the nodes' --archive-delete-after, so that a cluster on copies of this one's disks can object.
         """
 
 def add_AdminServicer_to_server(servicer: AdminServicer, server: _typing.Union[_grpc.Server, _aio.Server]) -> None: ...

@@ -1,0 +1,209 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Someone may start a second cluster from copies of this one's disks, without a restore. Neither cluster can tell which is
+// the copy, and each would delete archived segments that the other still has. So a cluster gives notice in the archive, and
+// deletes only after [Options.ArchiveDeleteAfter]. Every node reads the notices regularly, and objects to any that names a
+// segment which is still in one of its chains. An objection stops both clusters from writing and deleting that log's
+// segments there, until an operator has chosen between them. See journal/archive-owners.md.
+
+const (
+	// A node reads the notices looksPerNotice times while one runs, and at least every maxLookGap.
+	looksPerNotice, maxLookGap = 8, 5 * time.Minute
+	// disputeCheckEvery is how often a node that reports a dispute asks whether an operator has ended it.
+	disputeCheckEvery = time.Second
+)
+
+// errNotDue means that garbage stays for now, because the notice of its deletion is still running.
+var errNotDue = errors.New("the notice of the deletion has not run out")
+
+// A wait is what a node remembers of archived garbage, so that it need not ask the archive about all of it in every pass.
+type wait struct {
+	// until is when to ask the archive again. Nothing is deleted before earliest, however old its notice is.
+	until, earliest time.Time
+	// waived is set once an operator has asked for the deletion to be made at once.
+	waived bool
+}
+
+func (k *Repairer) lookGap() time.Duration {
+	return max(min(k.options.ArchiveDeleteAfter/looksPerNotice, maxLookGap), 100*time.Millisecond)
+}
+
+// deleteGarbage deletes a placement. In an archive it gives notice first, and returns errNotDue until that has run out.
+func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Placement) error {
+	archive, shared := store.(chain.Archive)
+	if !shared {
+		return store.Delete(t, p)
+	}
+	w, known := k.waits[p.ID]
+	if !known {
+		// Both clusters may have been down since an old notice was given, so the other gets time to read it now.
+		w.earliest = k.peers.Now().Add(2 * k.lookGap())
+	} else if !w.waived && k.peers.Reached().Before(w.until) {
+		return errNotDue
+	}
+	var (
+		failures []error
+		until    time.Time
+	)
+	for _, site := range chain.Sites(p) {
+		if !w.waived {
+			given, err := archive.GiveNotice(t, site, k.peers.Now())
+			if err != nil || given.IsZero() {
+				failures = append(failures, err)
+				continue
+			}
+			if due := later(w.earliest, given.Add(k.options.ArchiveDeleteAfter)); k.peers.Reached().Before(due) {
+				until = later(until, due)
+				continue
+			}
+		}
+		failures = append(failures, store.Delete(t, site))
+	}
+	err := errors.Join(failures...)
+	if err == nil && until.IsZero() {
+		delete(k.waits, p.ID)
+		return nil
+	} else if err == nil {
+		w.until, err = until, errNotDue
+	}
+	// An operator's word does not outlast an objection.
+	_, refused := errors.AsType[*chain.NotOwnerError](err)
+	w.waived = k.waits[p.ID].waived && !refused
+	k.waits[p.ID] = w
+	return err
+}
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// planDeletions forgets the waits of whatever is no longer garbage, and has the bin emptied again when the first of the rest ends.
+func (k *Repairer) planDeletions(garbage []metastore.Garbage) {
+	waiting, next := map[uint64]bool{}, maxLookGap // The clocks may be set meanwhile.
+	for _, g := range garbage {
+		if w, ok := k.waits[g.Placement.ID]; ok {
+			waiting[g.Placement.ID], next = true, min(next, w.until.Sub(k.peers.Now()))
+		}
+	}
+	maps.DeleteFunc(k.waits, func(id uint64, w wait) bool { return !waiting[id] && !w.waived }) // A purge may have listed the bin later.
+	if len(waiting) > 0 {
+		k.sharedGarbage.TriggerIn(max(next, k.lookGap()))
+	}
+}
+
+// sharedGarbageDelay spaces the passes over the shared bin by its size, since each pass lists a whole day's garbage.
+func (k *Repairer) sharedGarbageDelay() time.Duration {
+	return k.peers.InTurn() + time.Duration(len(k.waits))*time.Millisecond
+}
+
+// ArchivedGarbage lists the placements that are yet to be deleted from archives.
+func (k *Repairer) ArchivedGarbage(t *loop.Task) (placements []loglet.Placement, _ error) {
+	if err := k.logs.Store.SortGarbage(t); err != nil {
+		return nil, err
+	}
+	garbage, err := k.logs.Store.Garbage(t, metastore.Shared)
+	for _, g := range garbage {
+		if _, ok := k.logs.Protocols[g.Placement.Protocol].(chain.Archive); ok {
+			placements = append(placements, g.Placement)
+		}
+	}
+	return placements, err
+}
+
+// Purge deletes archived garbage without waiting for objections. It goes on if the caller is cancelled.
+func (k *Repairer) Purge(t *loop.Task, placements []loglet.Placement) error {
+	for _, p := range placements {
+		k.waits[p.ID] = wait{waived: true}
+	}
+	err := t.Wait(func(done func(error)) { k.Go(func(t *loop.Task) { done(k.empty(t, metastore.Shared)) }) })
+	if other, ok := errors.AsType[*chain.NotOwnerError](err); ok {
+		return api.Errorf(api.Error_INVALID, "some segments stay, because %v: %s", other, ownerAdvice(other))
+	}
+	return err
+}
+
+// An objection is to the deletion of one of a log's segments from one location.
+type objection struct {
+	log  string
+	site loglet.Placement
+	// failure is set if the objection could not be written.
+	failure error
+}
+
+// watchNotices reads the notices as soon as the node has started, and then regularly.
+func (k *Repairer) watchNotices(t *loop.Task, archive chain.Archive) {
+	k.logs.Store.AwaitLoaded(t)
+	for {
+		k.objections = k.object(t, archive)
+		for looked := t.Now(); t.Since(looked) < k.lookGap(); {
+			if len(k.objections) == 0 {
+				t.Sleep(k.lookGap() - t.Since(looked))
+				break
+			}
+			t.Sleep(min(disputeCheckEvery, k.lookGap()))
+			if first := k.objections[0]; first.failure == nil && archive.Claim(t, first.site, "") == nil {
+				break
+			}
+		}
+	}
+}
+
+// object objects to the notices that name segments of this cluster's chains, once for each log at each location.
+func (k *Repairer) object(t *loop.Task, archive chain.Archive) (made []objection) {
+	sites := func(visit func(*chain.Chain, loglet.Placement)) {
+		for c, s := range k.Segments(t) {
+			for _, p := range s.Placements() {
+				if p.Protocol == api.ArchiveProtocol {
+					for _, site := range chain.Sites(p) {
+						visit(c, site)
+					}
+				}
+			}
+		}
+	}
+	notices, some := map[string]map[uint64]bool{}, false
+	sites(func(_ *chain.Chain, site loglet.Placement) { notices[site.Location] = nil })
+	for _, location := range slices.Sorted(maps.Keys(notices)) {
+		notices[location], _ = archive.Notices(t, location) // The scrub reports a location that does not answer.
+		some = some || len(notices[location]) > 0
+	}
+	// The chains must be later than the notices, or this node would object to its own cluster's trims.
+	if !some || k.logs.Store.Sync(t) != nil {
+		return nil
+	}
+	tried := map[logPlace]bool{}
+	sites(func(c *chain.Chain, site loglet.Placement) {
+		place := logPlace{chain.DestinationOf(site), c.ID}
+		if !notices[site.Location][site.ID] || tried[place] {
+			return
+		}
+		tried[place] = true
+		err := archive.Object(t, site)
+		if other, ok := errors.AsType[*chain.NotOwnerError](err); ok && other.Disputed() {
+			made = append(made, objection{c.Name, site, nil})
+		} else if !ok && err != nil {
+			made = append(made, objection{c.Name, site, err})
+		}
+	})
+	return made
+}
+
+func (o objection) String() string {
+	problem := fmt.Sprintf("a cluster that runs on copies of this one's disks has given notice that it will delete segments of log %q from %s", o.log, o.site.Location)
+	if o.failure != nil {
+		return fmt.Sprintf("%s, and no objection can be written there (%v): stop that cluster", problem, o.failure)
+	}
+	return fmt.Sprintf("%s, so neither cluster writes or deletes them there now: %s", problem, disputeAdvice)
+}
