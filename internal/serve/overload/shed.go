@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/process/heap"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 // Three rules close connections, and none applies until the memory in use, garbage
@@ -24,7 +25,7 @@ import (
 // come down to lowPercent, strangers first.
 //
 // And a client may hold memory in a way that no estimate sees. So when more than criticalPercent is live
-// and nobody seems to be to blame, all are closed. If the memory was the node's own, that
+// even after the greedy connections have gone, all are closed. If the memory was the node's own, that
 // does not help, and is not done again until it has grown by another stepPercent.
 const (
 	hoardPercent    = 30
@@ -64,10 +65,7 @@ func (c *Connections) Guard(ctx context.Context, logger *slog.Logger) {
 			continue // To ask thousands of sockets takes time.
 		}
 		if g.critical(use) {
-			// A collection counts as live all that was made while it ran, and the calls of closed connections that had not ended yet.
-			// During this one nobody can take much.
-			runtime.GC()
-			use = heap.Use()
+			use = c.relieve(ctx, &g, logger)
 		}
 		var suspects []suspect
 		for _, conn := range c.list() {
@@ -81,6 +79,31 @@ func (c *Connections) Guard(ctx context.Context, logger *slog.Logger) {
 			logger.Warn("memory is short, so the clients' connections that held most were closed", "connections", len(victims), "used", use.Now, "limit", use.Limit)
 		}
 	}
+}
+
+// relieve tries everything short of closing all connections, and returns what is in use afterwards. Clients can take little meanwhile.
+//
+// Memory that no estimate explains is most often that of connections which have just been closed: their calls have yet to end,
+// or their buffers lie in a pool, which takes two collections to empty. A collection also counts all that was made while it ran.
+func (c *Connections) relieve(ctx context.Context, g *guard, logger *slog.Logger) heap.Usage {
+	collect := func() heap.Usage {
+		runtime.GC()
+		if g.critical(heap.Use()) {
+			runtime.GC()
+		}
+		return heap.Use()
+	}
+	use := collect()
+	if !g.critical(use) {
+		return use
+	}
+	greedy := slices.DeleteFunc(c.list(), func(conn *Conn) bool { return conn.hoard() < ordinaryBytes })
+	for _, conn := range greedy {
+		conn.Evict()
+	}
+	logger.Warn("memory is nearly gone, so every connection that held more than an ordinary one was closed", "connections", len(greedy), "used", use.Now, "limit", use.Limit)
+	sleep.For(ctx, lookEvery)
+	return collect()
 }
 
 func percent(use heap.Usage, n uint64) uint64 { return use.Limit / 100 * n }
