@@ -1,8 +1,9 @@
 package etcd
 
 import (
-	"syscall"
 	"time"
+
+	"github.com/switchyard-log/switchyard/internal/process/files"
 )
 
 // A member that meets a full disk stops, and one that meets its quota refuses even the writes of a handover, so that tail
@@ -72,9 +73,6 @@ func (m *Member) keepMeasuring() {
 
 // mayCopy reports whether the disk has room to defragment. A large copy leaves half of the reserve.
 func (m *Member) mayCopy(f Footprint) bool {
-	var stat syscall.Statfs_t
-	if err := syscall.Statfs(m.config.Dir, &stat); err != nil {
-		return false
-	}
-	return stat.Bavail*uint64(stat.Bsize) >= f.copyBytes()+min(Reserve/8+f.Used, Reserve/2)
+	free, err := files.FreeSpace(m.config.Dir)
+	return err == nil && uint64(free) >= f.copyBytes()+min(Reserve/8+f.Used, Reserve/2)
 }

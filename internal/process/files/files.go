@@ -1,4 +1,4 @@
-// Package files looks after the process's table of file descriptors.
+// Package files knows the system's limits on files: the table of descriptors, and free space.
 package files
 
 import (
