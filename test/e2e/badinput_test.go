@@ -87,7 +87,8 @@ func TestABadRequestGetsATypedErrorAndHarmsNothing(t *testing.T) {
 			}
 		})
 	}
-	require.Error(t, appendTo("orders", nil, &api.Batch{Entries: [][]byte{make([]byte, 2*api.MaxMessageBytes)}}))
+	requireError(t, api.Error_TOO_LARGE, appendTo("orders", nil, &api.Batch{Entries: [][]byte{make([]byte, 2*api.MaxMessageBytes)}}))
+	requireError(t, api.Error_TOO_LARGE, appendTo("orders", nil, &api.Batch{Entries: make([][]byte, 8*api.MaxBatchEntries)}))
 
 	largest := strings.Repeat("z", api.MaxBatchBytes)
 	requireAppend(t, log, largest, 4)

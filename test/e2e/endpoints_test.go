@@ -205,7 +205,9 @@ func TestEndpoints(t *testing.T) {
 
 	t.Run("oversized and malformed", func(t *testing.T) {
 		big := &api.AppendRequest{Log: "kept", Batch: &api.Batch{Entries: [][]byte{make([]byte, 2*api.MaxMessageBytes)}}}
-		assert.Equal(t, codes.ResourceExhausted, status.Code(send(root.on(bounded(t)), conn, api.Log_Append_FullMethodName, big)))
+		for _, method := range []string{api.Log_Append_FullMethodName, api.Log_AppendStream_FullMethodName} {
+			requireError(t, api.Error_TOO_LARGE, send(root.on(bounded(t)), conn, method, big))
+		}
 		assert.Equal(t, codes.Unauthenticated, status.Code(send(bounded(t), conn, api.Log_Append_FullMethodName, big)), "refused before its size is looked at")
 		garbage := new(emptypb.Empty)
 		garbage.ProtoReflect().SetUnknown([]byte{0x0a, 0xff})

@@ -94,7 +94,8 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 		// thousands do so at once.
 		grpc.ReadBufferSize(64 << 10),
 		grpc.WriteBufferSize(32 << 10),
-		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
+		grpc.MaxRecvMsgSize(maxReceivedBytes),
+		grpc.ChainStreamInterceptor(checkStream),
 		uncompressed.Only(),
 		grpc.MaxConcurrentStreams(4096),
 		grpc.MaxHeaderListSize(16 << 10),
@@ -103,9 +104,9 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
 	}, options...)...)
-	api.RegisterLogServer(g, s)
-	api.RegisterAdminServer(g, s)
-	api.RegisterAccessServer(g, s)
+	api.RegisterLogServer(checkedUnary{g}, s)
+	api.RegisterAdminServer(checkedUnary{g}, s)
+	api.RegisterAccessServer(checkedUnary{g}, s)
 	grpc_health_v1.RegisterHealthServer(g, s.healthServer())
 	reflection.Register(g)
 	return g
