@@ -31,9 +31,14 @@ A run that comes after the log has forgotten the writer fails instead of appendi
 the lines a second time. A log that has had a loss accepted, or has forgotten a
 million names, takes a new name only with --epoch.
 
-With --expect-tail, each line must land right after the one before.`,
+With --expect-tail, each line must land right after the one before.
+
+With --format json, each line is an object with the entry in "text" or "base64", as
+'read --json' prints it. Use that for entries that are binary or hold a newline.
+The object's other fields are not stored. --json changes only the output.`,
 		Example: `  echo hello | switchyard append orders
   switchyard append orders --writer import-7 < orders.txt
+  switchyard read orders --json | switchyard append copy --format json
   printf 'debit\ncredit\n' | switchyard append ledger --atomic --expect-tail 42
   switchyard append ledger --atomic --fence 3 < /dev/null   # only raise the fence`,
 		Args: takes("LOG"),
@@ -51,8 +56,12 @@ With --expect-tail, each line must land right after the one before.`,
 	// because a batch holds 1 MiB at most, and waits for the input's end. Turn it on when the lines belong together. See
 	// journal/smaller-choices.md.
 	cmd.Flags().BoolVar(&a.atomic, "atomic", false, "append all the lines or none, as one batch of up to 1 MiB with one token")
+	format := cmd.Flags().String("format", "text", "the `format` of the input: text, or json as 'read --json' prints it")
 	a.flags = addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if a.format = lineFormats[*format]; a.format.decode == nil {
+			return withHelpHint(cmd, fmt.Errorf("--format is text or json, not %q", *format))
+		}
 		var options []client.WriterOption
 		if *name != "" {
 			options = append(options, client.Named(*name, *sequence))
@@ -88,6 +97,7 @@ type appender struct {
 	expectTail        *uint64 // of the first line
 	fence, generation uint64
 	atomic            bool
+	format            lineFormat
 	metConditions     func() bool // see askIfMet
 }
 
@@ -175,9 +185,9 @@ func (a *appender) await(ctx context.Context, r *receipt, out *bufio.Writer) err
 // send sends the input, and queues a receipt for each batch before it does, so
 // that a writer that is too full to take the batch counts as a lack of progress.
 func (a *appender) send(ctx context.Context, stdin io.Reader, receipts chan<- *receipt) error {
-	batches := eachLine
+	batches := a.format.eachLine
 	if a.atomic {
-		batches = allLines
+		batches = a.format.allLines
 	}
 	var sent uint64
 	for entries, err := range batches(stdin) {

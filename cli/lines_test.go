@@ -27,7 +27,7 @@ func collect(split func(io.Reader) iter.Seq2[[][]byte, error], input string) (ba
 }
 
 func TestALineLosesOnlyItsNewline(t *testing.T) {
-	batches, err := collect(eachLine, "a\r\n\n\x00b\nlast")
+	batches, err := collect(lineFormats["text"].eachLine, "a\r\n\n\x00b\nlast")
 	require.NoError(t, err)
 	require.Equal(t, [][]string{{"a\r"}, {""}, {"\x00b"}, {"last"}}, batches)
 }
@@ -35,11 +35,11 @@ func TestALineLosesOnlyItsNewline(t *testing.T) {
 func TestALineMayBeAsLongAsAnEntryAndNoLonger(t *testing.T) {
 	longest := strings.Repeat("x", api.MaxBatchBytes)
 	for _, end := range []string{"", "\n"} {
-		batches, err := collect(eachLine, "first\n"+longest+end)
+		batches, err := collect(lineFormats["text"].eachLine, "first\n"+longest+end)
 		require.NoError(t, err)
 		require.True(t, batches[1][0] == longest)
 
-		batches, err = collect(eachLine, "first\n"+longest+"x"+end)
+		batches, err = collect(lineFormats["text"].eachLine, "first\n"+longest+"x"+end)
 		require.ErrorIs(t, err, client.ErrTooLarge)
 		require.ErrorContains(t, err, "line 2")
 		require.Equal(t, [][]string{{"first"}}, batches)
@@ -47,16 +47,16 @@ func TestALineMayBeAsLongAsAnEntryAndNoLonger(t *testing.T) {
 }
 
 func TestAtomicInputIsOneBatchOrNone(t *testing.T) {
-	batches, err := collect(allLines, "a\nb\n")
+	batches, err := collect(lineFormats["text"].allLines, "a\nb\n")
 	require.NoError(t, err)
 	require.Equal(t, [][]string{{"a", "b"}}, batches)
 
-	batches, err = collect(allLines, "")
+	batches, err = collect(lineFormats["text"].allLines, "")
 	require.NoError(t, err)
 	require.Equal(t, [][]string{{}}, batches, "an empty batch can still raise the fence")
 
 	for _, input := range []string{strings.Repeat("\n", api.MaxBatchEntries+1), "a\n" + strings.Repeat("x", api.MaxBatchBytes)} {
-		batches, err = collect(allLines, input)
+		batches, err = collect(lineFormats["text"].allLines, input)
 		require.ErrorIs(t, err, client.ErrTooLarge)
 		require.Empty(t, batches)
 	}

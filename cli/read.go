@@ -22,6 +22,7 @@ func newReadCommand() *cobra.Command {
 With --json each line is an object with the entry's position and its text, or
 base64 instead if it is not UTF-8. Use that for entries that may hold a newline.
 It also has the entry's time, its fence, and the bounds of its atomic batch.
+'append --format json' takes such lines back.
 
 --since takes a time such as 2026-03-01T09:30:00Z, a local one such as 2026-03-01
 or "2026-03-01 09:30", or how long ago, such as 90m or 2d.`,

@@ -1,8 +1,12 @@
 package apijson
 
 import (
+	"errors"
+	"fmt"
 	"time"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
 )
 
 // An Entry has Text if it is UTF-8, and otherwise Base64.
@@ -26,6 +30,20 @@ func (e Entry) With(data []byte) Entry {
 		e.Base64 = data
 	}
 	return e
+}
+
+// ParseEntry returns the content of an [Entry] in JSON. Unlike encoding/json, its decoder refuses text that is not UTF-8 instead of changing it.
+func ParseEntry(line []byte) ([]byte, error) {
+	var e Entry
+	switch err := json.Unmarshal(line, &e); {
+	case err != nil:
+		return nil, fmt.Errorf("not an entry in JSON: %w", err)
+	case (e.Text == nil) == (e.Base64 == nil):
+		return nil, errors.New(`an entry in JSON has either "text" or "base64"`)
+	case e.Text != nil:
+		return []byte(*e.Text), nil
+	}
+	return e.Base64, nil
 }
 
 // A Time is in RFC 3339. It is in UTC and always has six decimals, so that scripts may compare two as text.
