@@ -41,6 +41,9 @@ func Message(message proto.Message) any {
 		} else {
 			object[name] = jsonValue(m.Get(field))
 		}
+		if isID(field) {
+			object[fieldName(field)+stringSuffix] = m.Get(field).String()
+		}
 	}
 	return object
 }

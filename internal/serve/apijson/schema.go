@@ -37,6 +37,9 @@ func (s Schemas) Answer(message protoreflect.MessageDescriptor) Object {
 				schema["nullable"] = true
 			}
 			properties[fieldName(field)], required = described(schema, field), append(required, fieldName(field))
+			if isID(field) {
+				properties[fieldName(field)+stringSuffix] = Object{"type": "string", "description": "The same ID, in a form that no parser rounds."}
+			}
 		}
 		s[name]["properties"] = properties
 		if len(required) > 0 {
@@ -60,6 +63,9 @@ func (s Schemas) Request(message protoreflect.MessageDescriptor, fields ...proto
 // Field returns the schema of one field of a message.
 func (s Schemas) Field(message protoreflect.MessageDescriptor, name protoreflect.Name) Object {
 	field := message.Fields().ByName(name)
+	if isID(field) {
+		return described(Object{"anyOf": []Object{{"type": "string"}, s.field(field)}}, field)
+	}
 	return described(s.field(field), field)
 }
 
@@ -99,7 +105,7 @@ func (s Schemas) value(field protoreflect.FieldDescriptor) Object {
 		}
 		return s.Answer(field.Message())
 	}
-	if field.Name() == "log_id" { // It is random in all 64 bits, and OpenAPI has no unsigned integer.
+	if isID(field) { // It is random in all 64 bits, and OpenAPI has no unsigned integer.
 		return Object{"type": "number"}
 	}
 	return Object{"type": "integer", "format": "int64"}

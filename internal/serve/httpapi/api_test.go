@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -153,4 +154,24 @@ func TestBodiesInHandAreBounded(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) {
 		s.ok(t, "POST /v1/logs/a/entries", strings.Repeat(" ", 4<<20)+`{"entries": []}`)
 	})
+}
+
+func TestALogsIDIsAlsoAStringWhichRequestsTake(t *testing.T) {
+	_, sites := start(t)
+	s := sites["n1"]
+	s.ok(t, "PUT /v1/logs/a", "")
+	var tail struct {
+		Number json.Number `json:"log_id"`
+		Text   string      `json:"log_id_str"`
+	}
+	assert.NoError(t, json.Unmarshal([]byte(s.ok(t, "GET /v1/logs/a/tail", "")), &tail))
+	assert.Equal(t, tail.Number.String(), tail.Text)
+	for _, id := range []string{tail.Text, `"` + tail.Text + `"`} {
+		s.ok(t, "POST /v1/logs/a/entries", `{"entries": ["x"], "log_id": `+id+`}`, "Idempotency-Key", "k")
+		s.ok(t, "PUT /v1/logs/a/cursors/c", `{"position": 0, "log_id": `+id+`}`)
+	}
+	for id, code := range map[string]string{`"7"`: "NO_SUCH_LOG", `"seven"`: "INVALID", `1e19`: "INVALID"} {
+		_, answer := s.do(t, "POST /v1/logs/a/entries", `{"entries": ["x"], "log_id": `+id+`}`, "Idempotency-Key", "other")
+		assert.Equal(t, code, errorCode(t, answer), id)
+	}
 }

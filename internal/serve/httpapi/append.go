@@ -9,18 +9,19 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/serve/apijson"
 )
 
 type appendBody struct {
-	Entries    entries `json:"entries"`
-	Writer     string  `json:"writer"`
-	Sequence   *uint64 `json:"sequence"`
-	Epoch      *uint64 `json:"epoch"`
-	ExpectTail *uint64 `json:"expect_tail"`
-	Fence      uint64  `json:"fence"`
-	Generation *uint64 `json:"generation"`
-	Settled    uint64  `json:"settled"`
-	LogID      uint64  `json:"log_id"`
+	Entries    entries    `json:"entries"`
+	Writer     string     `json:"writer"`
+	Sequence   *uint64    `json:"sequence"`
+	Epoch      *uint64    `json:"epoch"`
+	ExpectTail *uint64    `json:"expect_tail"`
+	Fence      uint64     `json:"fence"`
+	Generation *uint64    `json:"generation"`
+	Settled    uint64     `json:"settled"`
+	LogID      apijson.ID `json:"log_id"`
 }
 
 // ifRoom refuses an append to a log that has used up its share of the node, before the body is kept or parsed.
@@ -62,9 +63,9 @@ func appendEntries(c *call) (any, error) {
 	case len(c.Header.Values("Idempotency-Key")) > 1:
 		return nil, api.Errorf(api.Error_INVALID, "an append takes one Idempotency-Key")
 	case named:
-		req.Writer, req.Batch.Sequence = &api.Writer{Name: body.Writer, Epoch: body.Epoch, LogId: body.LogID, Replays: true}, *body.Sequence
+		req.Writer, req.Batch.Sequence = &api.Writer{Name: body.Writer, Epoch: body.Epoch, LogId: uint64(body.LogID), Replays: true}, *body.Sequence
 	case key != "":
-		req.Writer = &api.Writer{Name: "key/" + key, Epoch: body.Epoch, LogId: body.LogID, Replays: true} // a writer that appends once
+		req.Writer = &api.Writer{Name: "key/" + key, Epoch: body.Epoch, LogId: uint64(body.LogID), Replays: true} // a writer that appends once
 	}
 	return c.Append(c.ctx, req)
 }

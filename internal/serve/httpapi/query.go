@@ -34,6 +34,9 @@ func parseQuery(r *http.Request) (url.Values, error) {
 	for _, p := range described()[r.Pattern].parameters {
 		if p["in"] == "query" {
 			kind, _ := p["schema"].(object)["type"].(string)
+			if p["schema"].(object)["anyOf"] != nil { // An ID's two forms are the same digits in a query.
+				kind = "integer"
+			}
 			names, kinds = append(names, p["name"].(string)), append(kinds, kind)
 		}
 	}
