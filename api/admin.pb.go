@@ -1182,9 +1182,11 @@ type StatusResponse struct {
 	// The size of the under-replicated segments that are sealed: what is left to repair.
 	UnderReplicatedBytes uint64 `protobuf:"varint,7,opt,name=under_replicated_bytes,json=underReplicatedBytes,proto3" json:"under_replicated_bytes,omitempty"`
 	// What will go wrong, such as an expiry, and what can be done. They leave the cluster healthy.
-	Warnings      []string `protobuf:"bytes,16,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warnings []string `protobuf:"bytes,16,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The cluster version, which says which formats and messages the nodes use. Zero, from an older build, means 1.
+	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1278,6 +1280,13 @@ func (x *StatusResponse) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -2935,7 +2944,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12 \n" +
 	"\vprovisional\x18\x16 \x01(\bR\vprovisionalB\x06\n" +
 	"\x04_end\"\x0f\n" +
-	"\rStatusRequest\"\x81\x03\n" +
+	"\rStatusRequest\"\xaa\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12:\n" +
 	"\x19under_replicated_segments\x18\x02 \x01(\x04R\x17underReplicatedSegments\x12'\n" +
@@ -2945,7 +2954,9 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\"\n" +
 	"\fconsequences\x18\b \x03(\tR\fconsequences\x124\n" +
 	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\x12\x1a\n" +
-	"\bwarnings\x18\x10 \x03(\tR\bwarnings\"\xb9\x02\n" +
+	"\bwarnings\x18\x10 \x03(\tR\bwarnings\x12'\n" +
+	"\x0fcluster_version\x18\n" +
+	" \x01(\rR\x0eclusterVersion\"\xb9\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +

@@ -98,6 +98,8 @@ by another node. Every initial member must be up for the first start.`,
 	// stops its logs for this long. Set it only in a test that is not about failover. See journal/runs/suite.md.
 	flags.DurationVar(&config.LeastSilence, "least-silence", 0, "for tests that are not about failover: suspect no peer that has been silent for less")
 	must(flags.MarkHidden("least-silence"))
+	flags.Uint32Var(&config.InitialClusterVersion, "initial-cluster-version", 0, "for tests: the cluster version at which a new cluster starts")
+	must(flags.MarkHidden("initial-cluster-version"))
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&format, "log-format", "text", "text or json")
 	flags.StringSliceVar(&config.HTTPHosts, "http-hosts", nil, "DNS `names` by which the dashboard and JSON API are reached, besides the advertised one and those in the certificate")

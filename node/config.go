@@ -43,6 +43,8 @@ type Config struct {
 	Zone string
 	// Version names this build in the cluster's status.
 	Version string
+	// InitialClusterVersion is for tests: the cluster version at which a new cluster starts. Zero means the newest.
+	InitialClusterVersion uint32
 	// HTTPHosts are further DNS names by which the JSON API may be asked.
 	HTTPHosts []string
 

@@ -25,7 +25,7 @@ type auditor struct {
 	w *world
 	// truth is the metadata store as it is now.
 	truth    *metastore.Store
-	versions map[version]*chain.Chain
+	versions map[chainVersion]*chain.Chain
 	gapEnds  map[gapEnd]bool
 	logs     map[uint64]*auditedLog // by the ID of the chain
 
@@ -58,8 +58,8 @@ type auditor struct {
 	handingOver loop.Signal
 }
 
-// A version is one of a log's chains. A restore writes those of several logs at one revision.
-type version struct {
+// A chainVersion is one of a log's chains. A restore writes those of several logs at one revision.
+type chainVersion struct {
 	log      string
 	revision int64
 }
@@ -73,7 +73,7 @@ type auditedLog struct {
 }
 
 func newAuditor(w *world) *auditor {
-	a := &auditor{w: w, versions: map[version]*chain.Chain{}, gapEnds: map[gapEnd]bool{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
+	a := &auditor{w: w, versions: map[chainVersion]*chain.Chain{}, gapEnds: map[gapEnd]bool{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
 	a.sealTimes, a.named = map[uint64]time.Duration{}, map[string]uint64{}
 	a.bySegment, a.lost = map[uint64]*dossier{}, map[string]*chain.Chain{}
 	a.givenUpFrom, a.cutAt, a.widenedTo = map[uint64]*batch.Position{}, map[uint64]loglet.Offset{}, map[uint64]batch.Position{}
@@ -105,7 +105,7 @@ func (a *auditor) chainChanged(name string) {
 	if c.Recovery == nil {
 		a.named[name] = c.ID
 	}
-	a.versions[version{name, c.Version}], a.gapEnds[gapEnd{c.ID, c.LostTo}] = c, true
+	a.versions[chainVersion{name, c.Version}], a.gapEnds[gapEnd{c.ID, c.LostTo}] = c, true
 	log := a.logs[c.ID]
 	if s := c.Successor; s != nil && a.dossiers[s.Placement.ID].log == "" {
 		d := a.dossiers[s.Placement.ID]
@@ -264,7 +264,7 @@ func (a *auditor) watchMirror(n *node) {
 		if c == nil {
 			return
 		}
-		want := a.versions[version{name, c.Version}]
+		want := a.versions[chainVersion{name, c.Version}]
 		if !n.engine.Store.Recorded(name) { // It is one handover ahead, whose begin must have committed.
 			a.noteSeal(c.Segment(c.Open().Number - 1))
 			if a.dossiers[c.Open().Placement.ID].answered = true; a.dossiers[c.Open().Placement.ID].committed == 0 {

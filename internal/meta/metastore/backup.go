@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -112,6 +113,8 @@ func ReadBackup(r io.Reader) (*Backup, error) {
 // by itself: see [chain.Chain.Restored].
 func (b *Backup) pairs(id uint64) []Pair {
 	pairs := []Pair{{Key: restorationKey, Value: encode(Restoration{ID: id, Archives: b.Archives})}}
+	// Disks and archives may hold newer formats than the backup knows of, so only the newest version is sure to cover them.
+	pairs = append(pairs, Pair{Key: clusterVersionKey, Value: encode(version.Newest)})
 	for _, n := range b.Nodes {
 		n.Swept = 0
 		if n.State == Retiring { // That may have been canceled since, and could not be undone once it had ended.

@@ -9,6 +9,7 @@
 //	probe                      rewritten to learn whether the store takes writes
 //	marks/logs/NAME/KIND       rewritten by each change of that kind, and likewise for nodes: see attempts.go
 //	live/restore               how far the logs have been rebuilt since
+//	live/version               the cluster version, unless it is 1
 //	live/nodes/NAME            a node
 //	live/admitted/NAME         a node that a restored cluster lets in
 //	live/etcd                  the founding of the etcd protocol's cluster
@@ -39,6 +40,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
@@ -63,6 +65,8 @@ type Store struct {
 	AccessTokens *AccessTokens
 	// MaxSegments is how many segments all the chains together should have. See room.go.
 	MaxSegments int
+	// InitialVersion is the cluster version at which this node would found a cluster. Zero means the newest. Only tests set it.
+	InitialVersion version.Version
 	// Offload, if set, runs work away from the loop, and then done on it.
 	Offload func(work, done func())
 	// SaveRevocations, if set, returns once the node's disk has its [Revocations].
@@ -101,6 +105,9 @@ type Store struct {
 	cursorMirror, tokenMirror *prefixMirror
 	heardSums                 map[string]uint64      // of the last revocations from each node
 	floorQueues               map[uint64]*floorQueue // by log
+
+	clusterVersion   version.Version
+	onClusterVersion []func()
 
 	etcdCluster   EtcdCluster
 	onEtcdCluster []func()
@@ -261,6 +268,8 @@ func (s *Store) absorb(pairs []Pair) error {
 			errs = append(errs, s.absorbNode(pair))
 		} else if name, ok := strings.CutPrefix(pair.Key, admittedPrefix); ok && pair.Value != nil {
 			s.absorbAdmitted(name)
+		} else if pair.Key == clusterVersionKey && pair.Value != nil {
+			errs = append(errs, s.absorbClusterVersion(pair))
 		} else if pair.Key == etcdClusterKey && pair.Value != nil {
 			errs = append(errs, s.absorbEtcdCluster(pair))
 		} else if pair.Key == restorationKey && pair.Value != nil {

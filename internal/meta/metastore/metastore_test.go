@@ -175,7 +175,7 @@ func TestALogIsNotConfusedWithAnEarlierOneOfItsName(t *testing.T) {
 				t.Error("the new log's segment is garbage")
 			}
 		}
-		if keys := slices.DeleteFunc(s.store.Keys(), func(key string) bool { return strings.Contains(key, "nodes") }); len(keys) != 2 {
+		if keys := slices.DeleteFunc(s.store.Keys(), func(key string) bool { return strings.Contains(key, "nodes") || key == "live/version" }); len(keys) != 2 {
 			t.Errorf("these keys are left: %q", keys)
 		}
 	})

@@ -78,12 +78,13 @@ func (s *Store) UpdateNode(t *loop.Task, name string, edit func(*Node) error) er
 		if err := edit(&n); err != nil || n == s.nodes[name] {
 			return err
 		}
-		// The next round finds out what became of it.
-		_, err := s.commit(t, Txn{
+		txn := Txn{
 			If:   []Pair{{Key: nodePrefix + name, Revision: n.revision}},
 			Then: []Pair{{Key: nodePrefix + name, Value: encode(n)}},
-		})
-		if errors.Is(err, errStale) {
+		}
+		s.foundWith(&txn)
+		// The next round finds out what became of it.
+		if _, err := s.commit(t, txn); errors.Is(err, errStale) {
 			return err
 		}
 	}

@@ -16,7 +16,10 @@ func (s *Server) Identify(ctx context.Context, req *api.IdentifyRequest) (*api.I
 		if err != nil {
 			return nil, err
 		}
-		return &api.IdentifyResponse{LogId: log.Chain.ID, Revision: s.Engine.Store.ForClient(s.Engine.Store.LastRead())}, nil
+		return &api.IdentifyResponse{
+			LogId: log.Chain.ID, Revision: s.Engine.Store.ForClient(s.Engine.Store.LastRead()),
+			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()),
+		}, nil
 	})
 }
 

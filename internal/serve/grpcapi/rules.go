@@ -101,7 +101,7 @@ func visibleStatus(ctx context.Context, status *api.StatusResponse) *api.StatusR
 	if status == nil || auth.From(ctx).May(auth.Metrics, "") {
 		return status
 	}
-	visible := &api.StatusResponse{Healthy: status.Healthy, MetadataLeader: status.MetadataLeader, Logs: visibleLogs(ctx, status.Logs)}
+	visible := &api.StatusResponse{Healthy: status.Healthy, MetadataLeader: status.MetadataLeader, Logs: visibleLogs(ctx, status.Logs), ClusterVersion: status.ClusterVersion}
 	for _, n := range status.Nodes {
 		visible.Nodes = append(visible.Nodes, &api.NodeStatus{
 			Name: n.Name, Endpoint: n.Endpoint, Zone: n.Zone, State: n.State, MetadataMember: n.MetadataMember,

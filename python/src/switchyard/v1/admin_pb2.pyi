@@ -605,6 +605,7 @@ class StatusResponse(_message.Message):
     CONSEQUENCES_FIELD_NUMBER: _builtins.int
     UNDER_REPLICATED_BYTES_FIELD_NUMBER: _builtins.int
     WARNINGS_FIELD_NUMBER: _builtins.int
+    CLUSTER_VERSION_FIELD_NUMBER: _builtins.int
     healthy: _builtins.bool
     """True when there are no problems."""
     under_replicated_segments: _builtins.int
@@ -612,6 +613,8 @@ class StatusResponse(_message.Message):
     """A node's name; empty if there is no leader or the store is the operator's own."""
     under_replicated_bytes: _builtins.int
     """The size of the under-replicated segments that are sealed: what is left to repair."""
+    cluster_version: _builtins.int
+    """The cluster version, which says which formats and messages the nodes use. Zero, from an older build, means 1."""
     @_builtins.property
     def nodes(self) -> _containers.RepeatedCompositeFieldContainer[Global___NodeStatus]: ...
     @_builtins.property
@@ -640,10 +643,11 @@ class StatusResponse(_message.Message):
         consequences: _abc.Iterable[_builtins.str] | None = ...,
         under_replicated_bytes: _builtins.int = ...,
         warnings: _abc.Iterable[_builtins.str] | None = ...,
+        cluster_version: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["consequences", b"consequences", "healthy", b"healthy", "logs", b"logs", "metadata_leader", b"metadata_leader", "nodes", b"nodes", "problems", b"problems", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments", "warnings", b"warnings"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_version", b"cluster_version", "consequences", b"consequences", "healthy", b"healthy", "logs", b"logs", "metadata_leader", b"metadata_leader", "nodes", b"nodes", "problems", b"problems", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments", "warnings", b"warnings"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1,0 +1,23 @@
+// Package version numbers the sets of formats and messages that a cluster may use.
+//
+// A cluster has one version, which the metadata store holds and which only rises. A build reads every
+// format up to [Newest] at all times. It writes or sends something that an older build would refuse or
+// misread only once the cluster version has reached the version that introduced it. Until then, any
+// node can go back to the older build.
+//
+// Nodes learn of a rise at different moments, so only a writer or sender may consult the version.
+// A reader or receiver must accept the new form even while its own node still knows the old version.
+package version
+
+// A Version is a cluster version. Zero means that it is not known, and is lower than all others.
+type Version uint32
+
+const (
+	// V1 is the version of a cluster whose metadata store records none. Builds up to 110b5a70 run only at V1.
+	V1 Version = 1
+	// V2 covers every format and message that was added after 110b5a70.
+	V2 Version = 2
+
+	// Newest is the highest version that this build supports. New and restored clusters start at it.
+	Newest = V2
+)
