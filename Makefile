@@ -4,7 +4,7 @@ BUILD   := CGO_ENABLED=0 go build -trimpath
 LDFLAGS := -X main.version=$(VERSION)
 
 # Every target with a description is a command, and not a file.
-.PHONY: $(shell sed -n 's/^\([a-z0-9-]*\):.*\#\# .*/\1/p' Makefile) computing
+.PHONY: $(shell sed -n 's/^\([a-z0-9-]*\):.*\#\# .*/\1/p' Makefile) computing quick-unit quick-sim
 
 ##@ Using it
 
@@ -35,6 +35,7 @@ release: ## Build an archive of the stripped binary for each of PLATFORMS, and t
 CORES    ?= $(shell tools/cores.sh)
 PACKAGES ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
 PARALLEL ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
+BESIDE   ?= $(shell echo $$(( $(CORES) < 8 ? 1 : 3 )))
 RACE     := test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 45m
 
 # These modules have dependencies that the binary does without. The test rigs are one too, in test/.
@@ -43,19 +44,31 @@ MODULES := replica/raftfsm examples/pebblekv examples/raftloglet
 # No test has an account with AWS, so none should go looking for this machine's.
 export AWS_EC2_METADATA_DISABLED = true
 
-check: lint ## Run the quick checks: lint, the tests that start no cluster, and 100 simulated seeds. It installs nothing.
-	go test $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep -Ev '/localtest|/switchyardtest' | cut -d ' ' -f 1)
+# These start no cluster, but their conformance and fault tests take minutes.
+SLOW := internal/loglets/etcd|internal/loglets/quorum|internal/control/repair|internal/meta/etcd
+
+check: ## Run the quick checks, in about two minutes: lint, the quick packages' tests, and 100 simulated seeds.
+	@$(MAKE) --no-print-directory -j 3 lint quick-unit quick-sim
+
+quick-unit:
+	go test $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep -Ev '/localtest|/switchyardtest' | cut -d ' ' -f 1 | grep -Ev '($(SLOW))$$')
+
+quick-sim:
 	go -C test test ./layers
 	go -C test test ./sim -run 'TestSeeds$$' -seeds 100
 
-# Each test of an open bug says here that it failed as expected.
-test: export KNOWN_BUGS_REPORT = $(CURDIR)/bin/known-bugs.txt
-test: tools build ## Run the checks that a change must pass. It first says what it needs to install.
+# stages runs some targets in turn, even after one has failed. It ends with the tests of open bugs that failed as expected.
+test test-load: export KNOWN_BUGS_REPORT = $(CURDIR)/bin/known-bugs.txt
+stages = mkdir -p bin && : > $(KNOWN_BUGS_REPORT); status=0; \
+	for stage in $(1); do began=$$(date +%s); $(MAKE) --no-print-directory $$stage || status=1; echo "make $$stage took $$(($$(date +%s) - began)) s"; done; \
+	sort $(KNOWN_BUGS_REPORT); exit $$status
+
+test: tools build ## Run every test of behavior. It first says what it needs to install.
 	go build -race ./...
-	@mkdir -p bin && : > $(KNOWN_BUGS_REPORT)
-	@status=0; \
-		for stage in e2e e2e-plain '-j 3 unit python computing'; do $(MAKE) --no-print-directory $$stage || status=1; done; \
-		sort $(KNOWN_BUGS_REPORT); exit $$status
+	@$(call stages,e2e '-j $(BESIDE) unit python computing')
+
+test-load: tools build ## Run the floods, and the tests that bound waits and memory. They need a large, idle machine.
+	@$(call stages,floods e2e-plain)
 
 computing:
 	@nice -n 19 $(MAKE) --no-print-directory -j 1 lint scenarios sim spec
@@ -85,8 +98,13 @@ endif
 unit: ## Test the packages, with the race detector.
 	@status=0; for module in . $(MODULES); do go -C $$module $(RACE) ./... || status=1; done; exit $$status
 
+FLOODS := ^($(shell sed -n 's/^func \(Test[A-Za-z0-9_]*\).*/\1/p' test/e2e/flood_test.go test/e2e/greed_test.go | paste -s -d '|' -))$$
+
+floods: ## Flood the binary with greedy clients, with the race detector.
+	go -C test $(RACE) -run '$(FLOODS)' ./e2e
+
 e2e: ## Test the binary from outside, with the race detector.
-	go -C test $(RACE) $$(go -C test list ./... | grep -v '/test/sim$$')
+	go -C test $(RACE) -skip '$(FLOODS)' $$(go -C test list ./... | grep -v '/test/sim$$')
 
 e2e-plain: ## Run the tests from outside that bound waits and memory, without the race detector.
 	JOBS=$${JOBS:-$$(( $(PACKAGES) + $(PACKAGES) / 2 ))} test/e2e/plain.sh
