@@ -365,6 +365,9 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [One principal's connections lock out the others and `/livez`](bugs/principal-takes-every-connection.md) | Found by attacking SEC8, a hang | Fixed |
 | [A stranger takes a database replica to 4 GiB by large frames or a padded ClientHello](bugs/strangers-large-frames.md) | Found by attacking SEC1 and SEC7, a crash | Fixed |
 | [A config file's setting means something other than what was typed](bugs/settings-misread.md) | Found in a review, a wrong answer | Fixed |
+| [Free space is overstated 256 times on virtiofs](bugs/free-space-overstated.md) | Found in a review, an outage | Fixed |
+| [An append of 6 MB by gRPC is retried for ever](bugs/oversized-request-retried.md) | Found in a review, a hang | Fixed |
+| [A log's ID does not survive jq, nor a binary entry the command line](bugs/ids-and-entries-do-not-round-trip.md) | Found in a review, misleading answers | Fixed |
 | [A modest client loses its connection along with the greedy ones](bugs/modest-client-evicted.md) | Found later, a broken promise | Fixed |
 | [While every disk is slow, a log on `etcd` answers no read for over 10 s](bugs/etcd-on-slow-disks.md) | Found later, an outage | **Partly fixed** |
 | [While every disk is slow, the metadata store answers nothing, and no handover ends](bugs/store-on-slow-disks.md) | Found by the suite, a hang | Fixed |
