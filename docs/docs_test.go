@@ -82,6 +82,12 @@ func TestManifestsUseRealFlags(t *testing.T) {
 	}
 }
 
+func TestEachPodMountsOnlyItsOwnKey(t *testing.T) {
+	mounts := regexp.MustCompile(`\{name: certs, mountPath: .*`).FindAllString(read(t, "../deploy/kubernetes/switchyard.yaml"), -1)
+	require.Len(t, mounts, 1)
+	assert.Contains(t, mounts[0], "subPathExpr: $(POD),")
+}
+
 func TestLinksLeadSomewhere(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]*))?\)`)
 	for _, pattern := range []string{"../*.md", "../*/*.md", "../journal/*/*.md"} {

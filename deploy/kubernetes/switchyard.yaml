@@ -60,7 +60,7 @@ spec:
             - node
             - --name=$(POD)
             - --dir=/var/lib/switchyard/data
-            - --certs=/etc/switchyard/certs/$(POD)
+            - --certs=/etc/switchyard/certs
             - --listen=0.0.0.0:7400
             - --advertise=$(POD).switchyard:7400
             - --initial-members=switchyard-0=switchyard-0.switchyard:7400,switchyard-1=switchyard-1.switchyard:7400,switchyard-2=switchyard-2.switchyard:7400,switchyard-3=switchyard-3.switchyard:7400,switchyard-4=switchyard-4.switchyard:7400
@@ -98,8 +98,8 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/switchyard}
-            # Mounted whole, since a subPath would never see a renewal.
-            - {name: certs, mountPath: /etc/switchyard/certs, readOnly: true}
+            # Each pod sees only its own key, so that retiring a node shuts out whoever has read that. A renewal takes a restart.
+            - {name: certs, mountPath: /etc/switchyard/certs, subPathExpr: $(POD), readOnly: true}
       volumes:
         - name: certs
           secret:
