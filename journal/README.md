@@ -218,12 +218,14 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [One flipped bit in an archive makes `accept-loss` destroy intact entries](bugs/archive-bit-costs-segment.md) | Found by a tester, a loss | Fixed |
 | [A cluster started from copied disks deletes the live archive](bugs/clone-deletes-archive.md) | Found in a review, a loss | Fixed |
 | [`archive` goes from three copies to one file without asking](bugs/one-copy-unasked.md) | Found in a review, a risk of loss | Fixed |
-| [A damaged archive serves a batch that a writer has made up inside an entry](bugs/batch-within-an-entry.md) | Found by a tester, a wrong answer | **Partly fixed** |
-| [Another segment's bytes in an archived part stop `accept-loss`](bugs/foreign-part-stops-accept-loss.md) | Found by a tester, a hang or a loss | **Partly fixed** |
+| [Another segment's part hides an intact mirror, which `accept-loss` then deletes](bugs/foreign-part-hides-mirror.md) | Found in a review, a loss | Fixed |
+| [A slow archive is called damaged, and `status` offers `accept-loss`](bugs/slow-archive-called-damaged.md) | Found in a review, bad advice and a hang | Fixed |
+| [A damaged archive serves a batch that a writer has made up inside an entry](bugs/batch-within-an-entry.md) | Found by a tester, a wrong answer | Fixed |
+| [Another segment's bytes in an archived part stop `accept-loss`](bugs/foreign-part-stops-accept-loss.md) | Found by a tester, a hang or a loss | Fixed |
 | [A directory that is not shared becomes an archive, and `accept-loss` gives up what other nodes can read](bugs/unshared-archive.md) | STOR11, a loss | Fixed |
 | [A node that lacks an archive's mount repairs it into its own mount point](bugs/archive-mended-privately.md) | Found by a tester, leading to a loss | Fixed |
 | [`status` never names `accept-loss` for an open segment that is damaged on every replica](bugs/damaged-open-segment-advice.md) | Found by a tester, an outage | Fixed |
-| [A restore does not find an archived segment whose index is damaged or missing](bugs/restore-needs-index.md) | Found in a review, a loss | **Partly fixed** |
+| [A restore does not find an archived segment whose index is damaged or missing](bugs/restore-needs-index.md) | Found in a review, a loss | Fixed |
 | [One boot of most nodes without their `segments` volume ends the metadata store for good](bugs/late-volume.md) | STOR8, a loss | Fixed |
 | [After a restore that left a machine out, nothing is scrubbed](bugs/no-scrub-after-restore.md) | STOR10, leading to a loss | Fixed |
 | [After a restore without one machine, no new disk or retirement is recorded](bugs/partial-restore-records-nothing.md) | Found by a tester, a loss | Fixed |

@@ -1,7 +1,7 @@
 # The archive
 
 - **Question.** How are segments kept in an object store, when two nodes may write one at once, and objects may be damaged?
-- **Answer.** The objects are a function of the batches alone. So racing writers agree, a scrub is a fill without a source, and a mirror is the same objects at a second URL.
+- **Answer.** The objects are a function of the batches and the placement. So racing writers agree, a scrub is a fill without a source, and a mirror is the same objects at a second URL.
 - **Status.** It stands.
 - **Commits.** The format is `cf33be0`, and scrubbing and mirrors are `3275dd7`.
 
@@ -53,3 +53,30 @@ fail it. And a move outranks a repair in an archive, or else a location that is 
 
 A scrub reads the whole archive, within `--repair-rate`, which in S3 may cost money. Comparing sizes in a listing would be cheaper, but misses a flipped bit.
 So the period is a setting of its own.
+
+## Whose part it is
+
+**The problem.** In format 4 nothing ties a part to its name, and a search of a damaged part guesses where batches begin from bytes that writers chose. That caused four bugs:
+[a hidden mirror](bugs/foreign-part-hides-mirror.md), which cost 100 entries of 100, [a stuck `accept-loss`](bugs/foreign-part-stops-accept-loss.md), [a made-up entry](bugs/batch-within-an-entry.md),
+and [a restore that needed the index](bugs/restore-needs-index.md).
+
+**Without a new format**, the caller names the segment that it expects, in a field of the placement that is never stored. Each location is then judged by itself, like a replica. That ends the first two bugs,
+but a restore has no segment to expect, and a writer may learn a segment's ID. The options for a new format were reasoned, and only the last was built.
+
+| Format 5 | Why not, or why |
+|---|---|
+| A header on each part | One damaged sector loses the identity of 8 MiB, and it says nothing about where batches begin |
+| A keyed hash of the placement, the part and the position before each batch | Eight more bytes a batch, and a second layout for every reader. Damage to the hash costs a batch that is intact |
+| **XOR a hash of the placement's ID over each batch's segment ID and offset** | The layout and the sizes stay the same, and format 4 is the zero stamp. The batch's own checksum then proves whose it is |
+
+The key is the placement's ID because that is drawn after the seal, so no entry can depend on it. The format is in the objects' names, since a restore must know it even when the index is gone:
+a part in format 5 that was searched as format 4 would yield only the made-up batches. It is in the placement too, so that two nodes which fill one placement across the rise of the cluster version write the same bytes.
+
+A flag on the last batch would let a restore tell a finished copy without its index. It was left out: the next segment's description gives the length, and no log goes on from such a copy.
+
+**Format 4 is not rewritten.** That would upload every archive again after an upgrade, and fail on one that is read-only. Instead its search serves only what it can prove. Archiving to another URL, or with another mirror, writes format 5.
+
+## Slow is not damaged
+
+Each request had a deadline of 5 s, so an archive that sent 0.7 MB/s [failed every scrub](bugs/slow-archive-called-damaged.md). Requests now fail only when they stall, and only an answer counts as damage.
+The chain still records one bit, that the segment is not known to be whole. The reason stays with the segment's caretaker, which retries and so always has a fresh one. Recording it in the chain would have needed a new format, and could go stale.

@@ -177,11 +177,15 @@ func (a assembly) commit() loglet.Offset {
 // reach it. The one with a majority of its copies is then the one that the chain had,
 // and if both have, the source is: the target may not have been read back yet.
 // A rehearsal may have archived the segment too, and its copy is taken only if no other reaches as far.
+// The same goes for an archived copy that was about to be deleted, or that lacks its index.
 // Two copies that are left of five are no majority, even if the log has had three replicas since.
 func best(all []assembly, length loglet.Offset, replicas int, known, original loglet.Placement) (assembly, bool) {
 	if len(all) == 0 {
 		return assembly{}, false
 	}
+	all = slices.DeleteFunc(slices.Clone(all), func(a assembly) bool {
+		return a.unindexed() && slices.ContainsFunc(all, func(b assembly) bool { return min(b.extent(), length) > a.stored.Tail })
+	})
 	onMajority := func(a assembly) loglet.Offset {
 		size := replicas
 		for _, p := range []loglet.Placement{original, known} {
@@ -193,13 +197,16 @@ func best(all []assembly, length loglet.Offset, replicas int, known, original lo
 	}
 	return slices.MaxFunc(all, func(a, b assembly) int {
 		return cmp.Or(cmp.Compare(min(a.tail(1), length), min(b.tail(1), length)),
-			compareBools(!a.foreign(), !b.foreign()), cmp.Compare(onMajority(a), onMajority(b)),
+			compareBools(!a.foreign(), !b.foreign()), compareBools(!a.noticed(), !b.noticed()), compareBools(!a.unindexed(), !b.unindexed()),
+			cmp.Compare(onMajority(a), onMajority(b)),
 			compareBools(a.resembles(original), b.resembles(original)), compareBools(a.stored == nil, b.stored == nil),
 			compareBools(a.stored != nil && a.resembles(known), b.stored != nil && b.resembles(known)))
 	}), true
 }
 
-func (a assembly) foreign() bool { return a.stored != nil && a.stored.foreign }
+func (a assembly) foreign() bool   { return a.stored != nil && a.stored.foreign }
+func (a assembly) noticed() bool   { return a.stored != nil && a.stored.noticed }
+func (a assembly) unindexed() bool { return a.stored != nil && a.stored.unindexed }
 
 // resembles reports whether the assembly is a placement, or the same kind of thing with other members.
 func (a assembly) resembles(p loglet.Placement) bool {

@@ -203,6 +203,10 @@ type stored struct {
 	foreign bool
 	// exact is unset if the placement may hold more.
 	exact bool
+	// unindexed is set for an archived copy without an index. Its batches are true, but it may be unfinished or half deleted.
+	unindexed bool
+	// noticed is set if its owner had given notice of its deletion.
+	noticed bool
 }
 
 // listAtOnce is how many placements of one place are looked at together.
@@ -246,13 +250,20 @@ func (r *Rebuilder) list(t *loop.Task, place chain.Destination, earlier []stored
 		failure = cmp.Or(failure, err)
 		all = append(all, slices.DeleteFunc(found, func(s stored) bool { return s.description == nil && s.remnantOf == 0 })...)
 	}
+	if archive, ok := store.(chain.Archive); ok {
+		notices, err := archive.Notices(t, place.Location)
+		failure = cmp.Or(failure, err)
+		for i := range all {
+			all[i].noticed = notices[all[i].ID]
+		}
+	}
 	return all, failure
 }
 
 // inspect returns what it has found out about a placement of a [loglet.Lister], even if it fails.
 func inspect(t *loop.Task, store loglet.Store, p loglet.Placement) (stored, error) {
 	extent, failure := store.(loglet.Lister).Inspect(t, p)
-	found := stored{Placement: p, Extent: extent}
+	found := stored{Placement: p, Extent: extent, unindexed: errors.Is(failure, blob.ErrNotFound)}
 	if extent.Tail == 0 {
 		return found, failure
 	}
@@ -265,7 +276,9 @@ func inspect(t *loop.Task, store loglet.Store, p loglet.Placement) (stored, erro
 		found.description, err = chain.ReadDescription(first)
 	}
 	if _, owned := store.(chain.Archive); owned && err == nil {
-		found.Placement = chain.Archived{Log: found.description.Log, Mirror: chain.ArchivedOf(p).Mirror}.At(p.ID, p.Location)
+		archived := chain.ArchivedOf(p)
+		archived.Log = found.description.Log
+		found.Placement = archived.At(p.ID, p.Location)
 	}
 	if owned, ok := store.(interface {
 		Foreign(*loop.Task, loglet.Placement) (bool, error)

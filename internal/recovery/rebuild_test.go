@@ -48,6 +48,8 @@ type shelf struct {
 	damaged loglet.Offset
 	// failure, if set, is what every read gives.
 	failure error
+	// unindexed, if set, is what an inspection gives beside the extent.
+	unindexed error
 }
 
 // An archive is a [loglet.Lister] in memory. It takes no appends, so a log that is rebuilt stays as it was rebuilt.
@@ -86,7 +88,7 @@ func (a *archive) List(_ *loop.Task, location string) (all []loglet.Placement, _
 }
 
 func (a *archive) Inspect(_ *loop.Task, p loglet.Placement) (loglet.Extent, error) {
-	return loglet.Extent{Tail: loglet.Offset(len(a.find(p).batches)), Commit: a.find(p).commit}, nil
+	return loglet.Extent{Tail: loglet.Offset(len(a.find(p).batches)), Commit: a.find(p).commit}, a.find(p).unindexed
 }
 
 func (a *archive) Read(_ *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {

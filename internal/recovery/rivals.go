@@ -38,9 +38,15 @@ func (w *walk) soundest(segment uint64, found *traces, chosen *stored, length lo
 func (w *walk) readsBack(p *stored) bool {
 	sound, tried := w.readBack[site{p.ID, p.Location}]
 	if !tried {
-		held, err := loglet.Held(w.t, w.logs.Protocols[p.Protocol], p.Placement, 0)
+		held, err := loglet.Held(w.t, w.logs.Protocols[p.Protocol], p.Placement.Of(p.description.Segment.ID), 0)
 		sound = err == nil && len(held) > 0 && held[0].From == 0 && held[0].To >= p.Tail
 		w.readBack[site{p.ID, p.Location}] = sound
 	}
 	return sound
+}
+
+// lacksIndex reports whether a placement was found in an archive, and at no location with its index.
+func (s *traces) lacksIndex(placement loglet.Placement) bool {
+	return slices.ContainsFunc(s.stored, func(p stored) bool { return p.ID == placement.ID }) &&
+		!slices.ContainsFunc(s.stored, func(p stored) bool { return p.ID == placement.ID && !p.unindexed })
 }

@@ -120,7 +120,7 @@ func (w *walk) endLast(last *chain.Segment) {
 		w.leaveUnresolved("too few copies of its last segment were found")
 	}
 	archived := a.stored != nil && a.stored.Protocol == api.ArchiveProtocol
-	if len(w.records) == 0 && archived {
+	if len(w.records) == 0 && archived || a.unindexed() {
 		w.leaveUnresolved("its last segment is in an archive, so it must have had a later one")
 	}
 	if w.recovery.Undecided != "" {
@@ -247,7 +247,7 @@ func (w *walk) tookOver(last *chain.Segment) bool {
 // segment gets one, and gives up an old copy only for a whole one.
 func (e *evidence) moved(s *traces, original loglet.Placement) bool {
 	return slices.ContainsFunc(s.copies, func(c foundCopy) bool { return !original.Has(loglet.Member{Copy: c.ID}) }) ||
-		slices.ContainsFunc(s.stored, func(p stored) bool { return p.ID != original.ID })
+		slices.ContainsFunc(s.stored, func(p stored) bool { return p.ID != original.ID && !p.unindexed })
 }
 
 // sound reports whether each batch that a majority of a placement had acknowledged is sure to have been

@@ -396,7 +396,7 @@ func (w *walk) findMirror(s *chain.Segment, found *traces, was loglet.Placement)
 		return
 	}
 	mirrored := func(location, mirror string) loglet.Placement {
-		return chain.Archived{Log: chain.ArchivedOf(p).Log, Mirror: mirror}.At(p.ID, location)
+		return chain.Archived{Log: chain.ArchivedOf(p).Log, Mirror: mirror, Stamped: chain.ArchivedOf(p).Stamped}.At(p.ID, location)
 	}
 	var locations []string // An operator may have spelled one in another way.
 	for _, other := range found.stored {
@@ -577,6 +577,9 @@ func (w *walk) leftovers() (all []loglet.Placement) {
 			continue
 		}
 		s := kept[found.description.Segment.ID]
+		if s != nil && found.lacksIndex(s.Placement) {
+			continue // The copy that the chain names may never have been finished.
+		}
 		rest := loglet.Placement{Protocol: replicated, ID: w.NewID()}
 		for _, c := range found.copies {
 			if m := (loglet.Member{Node: c.node, Disk: w.e.answered[c.node].disk, Copy: c.ID}); s == nil || !s.Placement.Has(m) {

@@ -1,11 +1,11 @@
 # A restore does not find an archived segment whose index is damaged or missing
 
-Found in a review, a loss. **Partly fixed.**
+Found in a review, a loss. **Fixed.**
 
 - **How it showed.** The index is damaged or missing in every location, and the metadata is restored before a scrub has written it again. The restore takes the segment for missing, and `accept-loss` gives up its positions, though its parts are intact.
 - **Cause.** A restore lists an archive by its indexes, and took each segment's length from one.
 - **Fix.** An index is written last and deleted first, so even a damaged one shows that the copy was finished. The length then comes from the [search of the parts](archive-bit-costs-segment.md).
-- **Still open.** An index that is missing. Such parts may also be those of a copy that was never finished, or was being deleted, and a restore must neither prefer those to a better copy nor wait for them.
-  That was not tried, for lack of time. Put the index back from a backup of the archive, and restore again before you accept the loss. A mirror avoids it.
-- **Tests.** In `internal/loglets/archive`: `TestARestoreIsToldOfASegmentWhoseIndexIsDamaged`, and `TestARestoreIsToldOfASegmentWhoseIndexIsMissing`, which is marked.
-- **Cost.** A restore reads all the parts of a segment whose index is damaged.
+- **A missing index.** A restore now lists an archive by its parts too. Such parts may be those of a copy that was never finished, or was being deleted. Their batches are true all the same, since only sealed segments are archived.
+  So the copy is used only if no other reaches as far, no other copy is deleted for it, and no log goes on from its end.
+- **Tests.** `TestARestoreIsToldOfASegmentWhoseIndexIsDamagedOrMissing` in `internal/loglets/archive`, `unindexed_test.go` in `internal/recovery`, and `TestARestoreFindsArchivedSegmentsThatHaveLostTheirIndexes` in `test/e2e`.
+- **Cost.** A restore reads all the parts of a segment whose index is damaged or missing.

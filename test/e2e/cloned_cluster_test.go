@@ -18,7 +18,7 @@ var shortNotice = localcluster.Config{Nodes: 3, NodeArgs: []string{"--archive-de
 // The copy and the live cluster take turns on the same ports: the live disks are set aside while the copy runs.
 func TestAClusterOnCopiedDisksLeavesTheLiveArchiveAlone(t *testing.T) {
 	t.Parallel()
-	c, archive, mirror := start(t, small), blobtest.Directory(t), blobtest.Directory(t)
+	archive, mirror, c := blobtest.Directory(t), blobtest.Directory(t), start(t, small)
 	cmd := c.command(t)
 	want := grow(t, c.createLog(t, "orders", on()), nil, on())
 	cmd.finishes("archive", "orders", "--to", archive, "--mirror", mirror)

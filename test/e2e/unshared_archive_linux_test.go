@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
@@ -37,7 +38,7 @@ func TestADirectoryThatIsNotSharedDoesNotBecomeAnArchiveAtARollingRestart(t *tes
 	c, _ := startOnOwnMachines(t, 3)
 	log := c.createLog(t, "orders", on())
 	want := grow(t, log, grow(t, log, grow(t, log, nil, on()), on()), on())
-	must(log.Archive(bounded(t), 8, ownArchive))(t)
+	must(log.Archive(bounded(t), 8, ownArchive, client.Confirmed))(t)
 	time.Sleep(2 * time.Second)
 	require.Equal(t, "quorum", chain(t, log)[0].Protocol, "it is refused at first")
 

@@ -216,6 +216,9 @@ func remedy(c *chain.Chain, failure error) string {
 	if errors.Is(failure, loglet.ErrUndecidable) && !errors.Is(failure, handover.ErrUnended) {
 		return fmt.Sprintf("unless those disks can be put back as they were, see 'switchyard log accept-loss %s --from %d'", c.Name, c.Open().Start)
 	}
+	if errors.Is(failure, chain.ErrOutOfReach) {
+		return "mend the way from the nodes to the archive"
+	}
 	if unread, ok := errors.AsType[*virtuallog.ReplayError](failure); ok {
 		if s := c.Segment(unread.Segment); s != nil && s.End != nil {
 			return fmt.Sprintf(bringBack+"if they are gone for good see 'switchyard log accept-loss %s --from %d --to %d'", c.Name, s.Start, s.End.Position)

@@ -29,7 +29,7 @@ func (k *Repairer) scrubArchived(t *loop.Task, w *logState, s *chain.Segment) {
 	k.payForScrub(t, s.End.Bytes*uint64(len(chain.Sites(s.Placement))))
 	store := k.logs.Protocols[s.Placement.Protocol]
 	// A segment that was trimmed or moved meanwhile is expected to be gone.
-	if err := store.Fill(t, s.Placement, s.End.Offset, lacking); err != nil && w.has(s) {
+	if err := store.Fill(t, s.Placement.Of(s.ID), s.End.Offset, lacking); err != nil && w.has(s) {
 		k.logger.Warn("an archived segment is damaged, or cannot be read", "log", w.Name(), "segment", s.Number, "error", err)
 		k.revise(t, w, []*chain.Segment{s.Revised(func(s *chain.Segment) { s.Whole = false })})
 	}
@@ -51,7 +51,8 @@ func (k *Repairer) damagedInArchive(s *chain.Segment) bool {
 	return !s.Whole && s.End != nil && !s.Empty() && k.isArchive(s.Placement.Protocol)
 }
 
-// describeDamage is the problem for the first of some segments that are damaged in an archive.
+// describeDamage is the problem for the first of some segments that are damaged in an archive. The chain does not say why a scrub
+// failed, so this never offers to accept a loss. The segment's caretaker does that, if its repair finds batches missing at every location.
 func describeDamage(c *chain.Chain, s *chain.Segment, count int) string {
 	problem := fmt.Sprintf("positions %d to %d of log %q are damaged or out of reach in the archive", s.Start, s.End.Position, c.Name)
 	if count > 1 {
@@ -60,5 +61,5 @@ func describeDamage(c *chain.Chain, s *chain.Segment, count int) string {
 	if p := chain.DestinationOf(s.Placement); p.Mirror != "" {
 		return fmt.Sprintf("%s: they will be repaired from the intact copy once every node reaches both %s and %s", problem, p.Location, p.Mirror)
 	}
-	return fmt.Sprintf("%s: %s has the only copy, so restore the objects %016x.* there, %s", problem, s.Placement.Location, s.Placement.ID, remedy(c, s, s))
+	return fmt.Sprintf("%s: %s has the only copy, so see that the nodes reach it, and that its objects %016x.* are intact", problem, s.Placement.Location, s.Placement.ID)
 }

@@ -64,7 +64,7 @@ func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 	}
 	err = loop.Each(t, parts, func(t *loop.Task, _ int, part loglet.Placement) error {
 		var unread error
-		err := store.Fill(t, part, s.End.Offset, func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
+		err := store.Fill(t, part.Of(s.ID), s.End.Offset, func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
 			// What seems to be missing may only not be mounted here. A repair does not wait for an upgrade, which would wait for it.
 			if mending {
 				if from == 0 {
@@ -79,7 +79,7 @@ func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 			return batches, err
 		})
 		if mending && err == nil {
-			err = k.allRead(t, s, part)
+			err = k.allRead(t, w, s, part)
 		}
 		for _, m := range part.AllMembers() {
 			if err == nil {
@@ -157,17 +157,17 @@ func (k *Repairer) verify(t *loop.Task, w *logState, s *chain.Segment, p loglet.
 	for at, source := loglet.Offset(0), k.source(w, &moved); at < s.End.Offset; {
 		batches, err := source(t, at, s.End.Offset)
 		if err != nil {
-			return fmt.Errorf("%w: %v", loglet.ErrCorrupt, err) // The segment itself is not unreadable.
+			return badCopy(err)
 		}
 		at += loglet.Offset(len(batches))
 	}
-	// A read gets by without an archive's index, but a restore does not.
+	// A read gets by without an archive's index, but only the index shows a restore that the copy was finished.
 	if archive, ok := k.logs.Protocols[p.Protocol].(interface {
 		chain.Archive
 		loglet.Lister
 	}); ok {
 		if _, err := archive.Inspect(t, p); err != nil {
-			return fmt.Errorf("%w: %v", loglet.ErrCorrupt, err)
+			return badCopy(err)
 		}
 	}
 	if err := k.proveShared(t, p); err != nil {
@@ -177,8 +177,26 @@ func (k *Repairer) verify(t *loop.Task, w *logState, s *chain.Segment, p loglet.
 	if len(others) == 0 {
 		return nil
 	}
-	_, err := verifyMethod.Call(t, k.Endpoint, others[t.Rand.IntN(len(others))], &moved, verifyTimeout)
+	_, err := verifyMethod.Call(t, k.Endpoint, others[t.Rand.IntN(len(others))], &moved, k.readPatience(w, s, p))
 	return err
+}
+
+// badCopy says why a new copy did not read back, without implying that the segment itself is unreadable.
+func badCopy(err error) error {
+	if errors.Is(err, chain.ErrOutOfReach) {
+		return errors.New(err.Error())
+	}
+	return fmt.Errorf("%w: %v", loglet.ErrCorrupt, err)
+}
+
+// readPatience is how long another node is given to read a segment's last batch from a placement.
+// Nothing shows this node whether the other's read of an archive is making progress, so the time doubles with each failure.
+func (k *Repairer) readPatience(w *logState, s *chain.Segment, p loglet.Placement) time.Duration {
+	const maxDoublings = 6
+	if _, ok := k.logs.Protocols[p.Protocol].(chain.Archive); ok && w.retryState(s) != nil {
+		return verifyTimeout << min(w.retryState(s).failures, maxDoublings)
+	}
+	return verifyTimeout
 }
 
 // others names the other nodes that are up.

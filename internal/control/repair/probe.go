@@ -71,11 +71,11 @@ func (k *Repairer) mendsArchive(s *chain.Segment, p loglet.Placement) bool {
 
 // allRead fails unless every other node that is up reads a segment's last batch at one location.
 // It writes nothing, so it serves for an archive that is full or read-only, and whose objects an operator has put back.
-func (k *Repairer) allRead(t *loop.Task, s *chain.Segment, site loglet.Placement) error {
+func (k *Repairer) allRead(t *loop.Task, w *logState, s *chain.Segment, site loglet.Placement) error {
 	there := *s
 	there.Placement, there.Moving = site, nil
 	return loop.Each(t, k.others(), func(t *loop.Task, _ int, name string) error {
-		if _, err := verifyMethod.Call(t, k.Endpoint, name, &there, verifyTimeout); err != nil {
+		if _, err := verifyMethod.Call(t, k.Endpoint, name, &there, k.readPatience(w, s, site)); err != nil {
 			return fmt.Errorf("%s does not see what %s has in %s: %w", name, k.Name, site.Location, err)
 		}
 		return nil

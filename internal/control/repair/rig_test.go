@@ -64,6 +64,8 @@ type rig struct {
 	delayed string
 	// older names a node whose version has no probe of archives.
 	older string
+	// format4 is set if the nodes archive as they do before an upgrade is confirmed.
+	format4 bool
 	// givenUp is what accepted losses have written to files.
 	givenUp []byte
 }
@@ -217,7 +219,9 @@ func (r *rig) start(name string) {
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
 			(&quorum.Replica{Incarnation: e.Incarnation, Disk: n.identity, Store: store}).Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
-			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": mounts{archive.New(l, "cluster"), n}}
+			archives := archive.New(l, "cluster")
+			archives.MayStamp = func() bool { return !r.format4 }
+			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": mounts{archives, n}}
 		},
 	})
 	require.NoError(r.t, n.Join(r.Task))

@@ -20,6 +20,11 @@ func inEntry(p byte) harm {
 	}}
 }
 
+func inEachFormat(t *testing.T, name string, test func(t *testing.T, format4 bool)) {
+	t.Run(name+" in format 4", func(t *testing.T) { test(t, true) })
+	t.Run(name+" in format 5", func(t *testing.T) { test(t, false) })
+}
+
 func TestAnAcceptedLossTakesOnlyTheDamagedEntriesOfAnArchive(t *testing.T) {
 	index := harms["a damaged index"]
 	for name, c := range map[string]struct {
@@ -33,8 +38,9 @@ func TestAnAcceptedLossTakesOnlyTheDamagedEntriesOfAnArchive(t *testing.T) {
 		"one's index, and the other's entry":  {sites: [][]harm{{index}, {inEntry(40)}}},
 		"neighbours, and one entry with both": {[][]harm{{inEntry(40), inEntry(42)}, {inEntry(41), inEntry(42)}}, []batch.Position{42}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		inEachFormat(t, name, func(t *testing.T, format4 bool) {
 			scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+				r.format4 = format4
 				dirs := []string{t.TempDir(), t.TempDir()}
 				to := chain.Destination{Protocol: "archive", Location: "file://" + dirs[0]}
 				if len(c.sites) > 1 {
@@ -71,8 +77,9 @@ func TestAnArchiveWhoseBatchesAreAllIntactMendsItself(t *testing.T) {
 		"a damaged length":    {".000000", flip(1)},
 		"a damaged directory": {".000000", func(data []byte) []byte { return flip(len(data) - 1)(data) }},
 	} {
-		t.Run(name, func(t *testing.T) {
+		inEachFormat(t, name, func(t *testing.T, format4 bool) {
 			scenario(t, scrubbing, nodes(3), func(r *rig) {
+				r.format4 = format4
 				dir := t.TempDir()
 				r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
 				intact, version := objectsIn(t, dir), r.sealed()[0].Version

@@ -241,7 +241,9 @@ func (k *Repairer) problems(about topic) []string {
 				continue
 			}
 			problem := fmt.Sprintf("%s cannot copy positions %d to %d of log %q: %v", k.Name, s.Start, s.End.Position, w.Name(), b.err)
-			if errors.Is(b.err, errUnreadable) {
+			if errors.Is(b.err, chain.ErrOutOfReach) {
+				problem += "; mend the way from that node to the archive"
+			} else if errors.Is(b.err, errUnreadable) {
 				problem += "; bring its copies back, " + remedy(w.Chain, s, s)
 			} else if errors.Is(b.err, errCramped) {
 				problem += "; trim a log, free some space or add a node"

@@ -30,7 +30,18 @@ type UnprovenEntry struct {
 }
 
 // leftOut lists the batches that may be given up if a segment keeps only its remains.
-func leftOut(s *chain.Segment, left remains) []chain.Unproven {
+func leftOut(s *chain.Segment, left remains) (all []chain.Unproven) {
+	// Behind damage to an archive in format 4 there may be batches that look intact, but that a writer could have made up inside an entry.
+	if s.Placement.Protocol == api.ArchiveProtocol && !s.Unplaced() && !chain.ArchivedOf(s.Placement).Stamped {
+		for _, h := range left.holes {
+			all = append(all, chain.Unproven{Number: s.Number, ID: s.ID, Placement: s.Placement, From: h.From.Offset, To: h.To.Offset})
+		}
+	}
+	return append(all, outsideRemains(s, left)...)
+}
+
+// outsideRemains lists the batches that lie before or behind all that a segment keeps.
+func outsideRemains(s *chain.Segment, left remains) []chain.Unproven {
 	if s.Remnant != nil {
 		skipped := chain.Unproven{Number: s.Number, ID: s.ID, Placement: *s.Remnant, To: cmp.Or(s.End, s.AcceptedEnd, s.Restored).Offset}
 		if len(left.holes) > 0 {
@@ -58,6 +69,7 @@ func leftOut(s *chain.Segment, left remains) []chain.Unproven {
 func (k *Repairer) saveIntact(t *loop.Task, c *chain.Chain, left []chain.Unproven, write bool) (entries uint64, path string, err error) {
 	name := fmt.Sprintf("%s-%016x.jsonl", c.Name, t.NewID())
 	for _, u := range left {
+		u.Placement.Unproven = true
 		for batches, unsure := range k.intact(t, &chain.Segment{ID: u.ID, Placement: u.Placement}, u.From, u.To) {
 			if unsure != nil {
 				return 0, "", k.mayBeIntact(u.Number, unsure)
@@ -95,11 +107,11 @@ func (k *Repairer) intact(t *loop.Task, s *chain.Segment, from, to loglet.Offset
 		// A read that fails may have found more damage, so the copies are then asked again what they hold.
 	asking:
 		for failed := false; from < to; failed = true {
-			held, err := loglet.Held(t, store, s.Placement, from)
+			held, err := loglet.Held(t, store, s.Placement.Of(s.ID), from)
 			if err == nil && failed && len(held) > 0 && held[0].From == from {
 				// It is passed over only if its bytes can be had, and fail their checksum.
 				var raw [][]byte
-				raw, err = store.Read(t, s.Placement, loglet.Range{From: from, To: from + 1, Limit: 1, Priority: loglet.Priority{Class: loglet.Repair}})
+				raw, err = store.Read(t, s.Placement.Of(s.ID), loglet.Range{From: from, To: from + 1, Limit: 1, Priority: loglet.Priority{Class: loglet.Repair}})
 				if batches, damaged := virtuallog.CheckBatches(s, from, raw); len(raw) > 0 && damaged == nil && !yield(batches, nil) {
 					return
 				}

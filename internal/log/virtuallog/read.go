@@ -395,7 +395,7 @@ func (ls *Logs) ReadSegment(t *loop.Task, s *chain.Segment, r loglet.Range) ([]b
 	if err != nil {
 		return nil, err
 	}
-	raw, err := store.Read(t, s.Placement, r)
+	raw, err := store.Read(t, s.Placement.Of(s.ID), r)
 	if err != nil {
 		return nil, err
 	}

@@ -3,15 +3,17 @@
 // A segment is these objects, named after its placement's ID, under the URL in its
 // location. The first two digits of the ID keep a directory's listings short.
 //
-//	ID[:2]/ID.000000 ...            parts, each a few megabytes of blocks
-//	ID[:2]/ID.index                 where the blocks are; written last
+//	ID[:2]/ID.v5.000000 ...         parts, each a few megabytes of blocks
+//	ID[:2]/ID.v5.index              where the blocks are; written last, and can be made again from the parts
 //	NAME.kept.CLUSTER               a copy of either that a takeover made, since it was being deleted (keep.go)
 //	owners/LOG                      the cluster that may write and delete the segments of the log with that ID
 //	owners/notice.LOG.ID.SECONDS    from when the owner means to delete a segment (notice.go)
 //	owners/LOG.deleting.ID.CLUSTER  while that cluster deletes a segment
 //	owners/probe.ID                 for a moment, to show that all nodes see the same location
 //
-// The objects are a function of the batches alone, so two nodes that fill the same
+// Format 4 has no "v5." in its names.
+//
+// The objects are a function of the batches and the placement, so two nodes that fill the same
 // placement write the same bytes, and it does not matter whose land. A placement with
 // a mirror has the same objects there too. A read takes them from either location.
 package archive
@@ -21,7 +23,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
+	"strconv"
+	"strings"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
@@ -32,9 +35,6 @@ import (
 )
 
 const (
-	// readTimeout bounds a request for a few blocks, and writeTimeout one that carries a part.
-	readTimeout  = 5 * time.Second
-	writeTimeout = 30 * time.Second
 	// maxRead bounds what one read fetches.
 	maxRead = 4 << 20
 	// maxLocation bounds a URL, which the metadata store keeps once for each segment.
@@ -49,6 +49,9 @@ type Store struct {
 	Inherited func(log uint64, isArchive func(location string) bool) bool
 	// Ancestors, if it is set, names the clusters that this one was restored from. It is called away from the loop.
 	Ancestors func() []string
+
+	// MayStamp, if it is set, reports whether every node can read format 5. Until then new placements get format 4.
+	MayStamp func() bool
 
 	loop    *loop.Loop
 	cluster string
@@ -76,9 +79,25 @@ func New(l *loop.Loop, cluster string) *Store {
 	return &Store{loop: l, cluster: cluster, blobs: map[string]blob.Store{}, indexes: map[indexKey]index{}}
 }
 
-func prefix(p loglet.Placement) string          { return fmt.Sprintf("%02x/%016x.", p.ID>>56, p.ID) }
-func indexName(p loglet.Placement) string       { return prefix(p) + "index" }
-func partName(p loglet.Placement, n int) string { return fmt.Sprintf("%s%06d", prefix(p), n) }
+// prefix begins the names of all of a placement's objects, in either format.
+func prefix(p loglet.Placement) string { return fmt.Sprintf("%02x/%016x.", p.ID>>56, p.ID) }
+
+// stem adds the format, which a restore must know even if the index is gone and the parts are damaged.
+func stem(p loglet.Placement) string {
+	if chain.ArchivedOf(p).Stamped {
+		return prefix(p) + "v5."
+	}
+	return prefix(p)
+}
+
+func indexName(p loglet.Placement) string       { return stem(p) + "index" }
+func partName(p loglet.Placement, n int) string { return fmt.Sprintf("%s%06d", stem(p), n) }
+
+// partNumber is the inverse of partName. It takes a kept copy's name too.
+func partNumber(p loglet.Placement, name string) (int, bool) {
+	n, err := strconv.Atoi(strings.TrimPrefix(originalName(name), stem(p)))
+	return n, err == nil
+}
 
 // Place implements [loglet.Store]. The storage decides how many copies each location keeps.
 func (s *Store) Place(r loglet.Request) (loglet.Placement, error) {
@@ -87,7 +106,7 @@ func (s *Store) Place(r loglet.Request) (loglet.Placement, error) {
 
 // PlaceLog implements [chain.Archive].
 func (s *Store) PlaceLog(log uint64, to chain.Destination) (loglet.Placement, error) {
-	p := chain.Archived{Log: log, Mirror: to.Mirror}.At(s.loop.NewID(), to.Location)
+	p := chain.Archived{Log: log, Mirror: to.Mirror, Stamped: s.MayStamp == nil || s.MayStamp()}.At(s.loop.NewID(), to.Location)
 	for _, site := range chain.Sites(p) {
 		if len(site.Location) > maxLocation {
 			return loglet.Placement{}, api.Errorf(api.Error_INVALID, "an archive's URL has at most %d bytes", maxLocation)
@@ -106,7 +125,7 @@ func (s *Store) open(t *loop.Task, p loglet.Placement) (blob.Store, error) {
 	if blobs := s.blobs[p.Location]; blobs != nil {
 		return blobs, nil
 	}
-	blobs, err := loop.Block(t, readTimeout, func(ctx context.Context) (blob.Store, error) { return blob.Open(ctx, p.Location) })
+	blobs, err := loop.Block(t, readPatience, func(ctx context.Context) (blob.Store, error) { return blob.Open(ctx, p.Location) })
 	if err == nil {
 		s.blobs[p.Location] = blobs
 	}
@@ -124,7 +143,7 @@ func (s *Store) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte
 		if len(salvaged) > 0 {
 			return salvaged, nil
 		} else if failure != nil {
-			err = fmt.Errorf("%v; and the search for the batch failed: %w", err, failure) // Nothing says any longer that it is lost.
+			err = fmt.Errorf("%v; and the search for the batch failed: %w: %v", err, chain.ErrOutOfReach, failure) // Nothing says any longer that it is lost.
 		}
 	}
 	return batches, err
@@ -145,10 +164,11 @@ func atAnySite[T any](t *loop.Task, s *Store, p loglet.Placement, read func(blob
 		if err == nil {
 			return value, nil
 		}
-		if blobs != nil && lasting(err) || x != nil && !errors.Is(err, context.DeadlineExceeded) { // Each store has its own error for a short part.
+		if blobs != nil && lasting(err) {
+			s.uncache(indexKey{site.Location, site.ID}) // It may be another segment's, and be mended soon.
 			suspect(site)
 		}
-		s.failed, errs = site.Location, append(errs, err)
+		s.failed, errs = site.Location, append(errs, classify(err))
 	}
 	return value, errors.Join(errs...)
 }
@@ -174,16 +194,16 @@ func (s *Store) openIndex(t *loop.Task, site loglet.Placement) (blob.Store, inde
 func readBlocks(t *loop.Task, blobs blob.Store, p loglet.Placement, x index, r loglet.Range) ([][]byte, error) {
 	blocks := x.covering(r.From, r.To, min(r.Limit, maxRead))
 	if len(blocks) == 0 || r.From >= r.To {
-		return nil, fmt.Errorf("%s in %s has no batch %d", indexName(p), p.Location, r.From)
+		return nil, fmt.Errorf("%s in %s has no batch %d: %w", indexName(p), p.Location, r.From, blob.ErrNotFound)
 	}
-	batches, err := loop.Block(t, readTimeout, func(ctx context.Context) ([][]byte, error) {
+	batches, err := fetch(t, readPatience, func(ctx context.Context) ([][]byte, error) {
 		first, last := blocks[0], blocks[len(blocks)-1]
 		name := partName(p, int(first.Part))
 		data, err := getRange(ctx, blobs, name, first.Position, last.Position+last.Size-first.Position)
 		if err != nil {
 			return nil, err
 		}
-		batches, err := decodeBlocks(blocks, data)
+		batches, err := decodeBlocks(p, blocks, data)
 		if err != nil {
 			return nil, fmt.Errorf("%s in %s: %w", name, p.Location, err)
 		}
@@ -215,13 +235,18 @@ func (s *Store) cache(key indexKey, x index) {
 	}
 }
 
+func (s *Store) uncache(key indexKey) {
+	delete(s.indexes, key)
+	s.cached = slices.DeleteFunc(s.cached, func(other indexKey) bool { return other == key })
+}
+
 func fetchIndex(t *loop.Task, blobs blob.Store, p loglet.Placement) (index, error) {
-	return loop.Block(t, readTimeout, func(ctx context.Context) (index, error) {
+	return fetch(t, readPatience, func(ctx context.Context) (index, error) {
 		data, err := originalOrKept(ctx, blobs, indexName(p), func(name string) ([]byte, error) { return readAll(ctx, blobs, name) })
 		if err != nil {
 			return nil, err
 		}
-		x, err := decodeIndex(data)
+		x, err := decodeIndex(p, data)
 		if err != nil {
 			return nil, fmt.Errorf("%s in %s: %w", indexName(p), p.Location, err)
 		}
@@ -244,18 +269,15 @@ func (s *Store) deleteSite(t *loop.Task, p loglet.Placement) error {
 	if err != nil {
 		return err
 	}
-	remove := func(name string) error {
-		return t.Block(readTimeout, func(ctx context.Context) error { return blobs.Delete(ctx, name) })
-	}
 	objects, err := list(t, blobs, prefix(p))
 	if err == nil && len(objects) > 0 {
 		err = s.markForDeletion(t, blobs, p)
 	}
 	for i := len(objects) - 1; i >= 0 && err == nil; i-- {
-		err = remove(objects[i].Name)
+		err = remove(t, blobs, objects[i].Name)
 	}
 	if err == nil { // Or else a deletion may yet land.
-		_ = remove(s.markName(p)) // One that stays does no harm.
+		_ = remove(t, blobs, s.markName(p)) // One that stays does no harm.
 		_ = removeAll(t, blobs, segmentNotices(p))
 	}
 	return err

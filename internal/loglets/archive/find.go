@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -43,19 +44,19 @@ const wholeBatches = -1
 // A directory lists the rows of one block, in order.
 type directory []row
 
-// add takes in a batch, given its length prefix and where that is in the block.
-func (d *directory) add(position uint32, prefix, raw []byte) {
+// add takes in a batch, given where its length is in the block, and the pieces that are stored from there on.
+func (d *directory) add(position uint32, raw []byte, stored [][]byte) {
 	header, ok := batch.Header(raw)
 	if !ok {
 		return
 	}
 	r := row{First: uint64(header.Start().Position), Segment: header.Segment(), Offset: header.Start().Offset, Position: position, Rest: wholeBatches}
-	size := uint32(len(prefix) + len(raw))
+	size := uint32(4 + len(raw))
 	if size > sectionBytes {
 		for _, s := range batch.Sections(raw, sectionBytes) {
 			r.First, r.Rest = uint64(s.First), int32(s.Rest)
 			r.BatchSize, r.BatchStart, r.Fence, r.Generation, r.Time = uint32(s.BatchSize), uint64(s.BatchStart), s.Fence, s.Generation, header.Time()
-			r.Position, r.Size, r.Sum = position+uint32(len(prefix)+s.From), uint32(s.To-s.From), crc32.Checksum(raw[s.From:s.To], castagnoli)
+			r.Position, r.Size, r.Sum = position+uint32(4+s.From), uint32(s.To-s.From), crc32.Checksum(raw[s.From:s.To], castagnoli)
 			*d = append(*d, r)
 		}
 		return
@@ -64,7 +65,10 @@ func (d *directory) add(position uint32, prefix, raw []byte) {
 		*d = append(*d, r)
 	}
 	run := &(*d)[len(*d)-1]
-	run.Size, run.Sum = run.Size+size, crc32.Update(crc32.Update(run.Sum, castagnoli, prefix), castagnoli, raw)
+	run.Size += size
+	for _, piece := range stored {
+		run.Sum = crc32.Update(run.Sum, castagnoli, piece)
+	}
 }
 
 // takes reports whether a small batch can join a row.
@@ -75,6 +79,14 @@ func (r row) takes(position, size uint32) bool {
 func (d directory) encode() []byte {
 	b, _ := binary.Append(nil, le, []row(d)) // Rows have a fixed size.
 	return b
+}
+
+func decodeDirectory(block entry, data []byte) (directory, error) {
+	d := make(directory, len(data)/binary.Size(row{}))
+	if _, err := binary.Decode(data, le, []row(d)); err != nil || crc32.Checksum(data, castagnoli) != block.DirectorySum {
+		return nil, errChecksum
+	}
+	return d, nil
 }
 
 // rows returns those that have the entries of a query, as far as they are in one batch.
@@ -98,8 +110,8 @@ func (s *Store) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.E
 			return loglet.Excerpt{}, fmt.Errorf("%s in %s has no position %d", indexName(site), site.Location, q.From)
 		}
 		block, name := x[n-1], partName(site, int(x[n-1].Part))
-		return loop.Block(t, readTimeout, func(ctx context.Context) (loglet.Excerpt, error) {
-			e, err := findIn(block, q, func(position, size uint32) ([]byte, error) {
+		return fetch(t, readPatience, func(ctx context.Context) (loglet.Excerpt, error) {
+			e, err := findIn(block, stampOf(site), q, func(position, size uint32) ([]byte, error) {
 				return getRange(ctx, blobs, name, block.Position+position, size)
 			})
 			if err != nil {
@@ -110,10 +122,10 @@ func (s *Store) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.E
 	}, func(loglet.Placement) {})
 }
 
-var errChecksum = errors.New("a part of a block fails its checksum")
+var errChecksum = fmt.Errorf("a part of a block fails its checksum: %w", chain.ErrDamagedObject)
 
 // findIn answers a query from a block, of which get fetches a range.
-func findIn(block entry, q loglet.Query, get func(position, size uint32) ([]byte, error)) (loglet.Excerpt, error) {
+func findIn(block entry, stamp stamp, q loglet.Query, get func(position, size uint32) ([]byte, error)) (loglet.Excerpt, error) {
 	if block.Directory == 0 {
 		return loglet.Excerpt{}, errors.ErrUnsupported
 	}
@@ -121,9 +133,9 @@ func findIn(block entry, q loglet.Query, get func(position, size uint32) ([]byte
 	if err != nil {
 		return loglet.Excerpt{}, err
 	}
-	d := make(directory, len(data)/binary.Size(row{}))
-	if _, err := binary.Decode(data, le, []row(d)); err != nil || crc32.Checksum(data, castagnoli) != block.DirectorySum {
-		return loglet.Excerpt{}, errChecksum
+	d, err := decodeDirectory(block, data)
+	if err != nil {
+		return loglet.Excerpt{}, err
 	}
 	rows := d.rows(q)
 	if len(rows) == 0 {
@@ -140,7 +152,7 @@ func findIn(block entry, q loglet.Query, get func(position, size uint32) ([]byte
 			return loglet.Excerpt{}, errChecksum
 		}
 		if r.Rest == wholeBatches {
-			return batch.Find(r.Offset, splitBatches(nil, bytes), q), nil
+			return batch.Find(r.Offset, splitBatches(stamp, bytes), q), nil
 		}
 		x.Add(r.section(), bytes)
 	}

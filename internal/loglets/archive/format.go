@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,12 +17,14 @@ import (
 // Each ends with the batch that brings it to its size. All numbers are little-endian.
 //
 //	block:  | length (4) | batch | length (4) | batch | ... | directory (find.go) |
-//	index:  | CRC32C of the rest (4) | version (4) | one entry of 48 bytes for each block |
+//	index:  | CRC32C of the rest (4) | format (4) | placement's ID (8) | one entry of 48 bytes for each block |
+//
+// That is format 5, whose batches are stamped (stamp.go). Format 4 has neither the stamps nor the placement's ID.
 const (
 	blockBytes = 256 << 10
 	partBytes  = 8 << 20
 
-	version = 4
+	unstampedFormat, stampedFormat = 4, 5
 )
 
 var (
@@ -46,21 +49,33 @@ type entry struct {
 // An index lists a segment's blocks, in order.
 type index []entry
 
-func (x index) encode() []byte {
-	b, _ := binary.Append(le.AppendUint32(make([]byte, 4), version), le, []entry(x)) // Entries have a fixed size.
+// indexHead is what lies between an index's checksum and its entries.
+func indexHead(p loglet.Placement) []byte {
+	if !chain.ArchivedOf(p).Stamped {
+		return le.AppendUint32(nil, unstampedFormat)
+	}
+	return le.AppendUint64(le.AppendUint32(nil, stampedFormat), p.ID)
+}
+
+func (x index) encode(p loglet.Placement) []byte {
+	b, _ := binary.Append(append(make([]byte, 4), indexHead(p)...), le, []entry(x)) // Entries have a fixed size.
 	le.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
 	return b
 }
 
-func decodeIndex(b []byte) (index, error) {
+func decodeIndex(p loglet.Placement, b []byte) (index, error) {
 	if len(b) < 8 || le.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
 		return nil, fmt.Errorf("an archive's index fails its checksum: %w", chain.ErrDamagedObject)
 	}
-	if v := le.Uint32(b[4:]); v != version {
-		return nil, fmt.Errorf("%w: it is %d, and this version knows %d", errFormat, v, version)
+	if v := le.Uint32(b[4:]); v != unstampedFormat && v != stampedFormat {
+		return nil, fmt.Errorf("%w: it is %d, and this version knows %d and %d", errFormat, v, unstampedFormat, stampedFormat)
 	}
-	x := make([]entry, len(b[8:])/binary.Size(entry{}))
-	_, err := binary.Decode(b[8:], le, x)
+	entries, own := bytes.CutPrefix(b[4:], indexHead(p))
+	if !own {
+		return nil, fmt.Errorf("the index is another segment's: %w", chain.ErrDamagedObject)
+	}
+	x := make([]entry, len(entries)/binary.Size(entry{}))
+	_, err := binary.Decode(entries, le, x)
 	return x, err
 }
 
@@ -77,33 +92,44 @@ func (x index) covering(from, to loglet.Offset, limit int) []entry {
 
 // decodeBlocks splits the bytes of consecutive blocks into batches. It stops before a
 // damaged block, and fails only if that is the first: a mirror may be damaged in another.
-func decodeBlocks(blocks []entry, data []byte) ([][]byte, error) {
+func decodeBlocks(p loglet.Placement, blocks []entry, data []byte) ([][]byte, error) {
 	var batches [][]byte
 	for _, e := range blocks {
-		block := data[:e.Size]
-		data = data[e.Size:]
-		if crc32.Checksum(block, castagnoli) != e.Sum {
-			if len(batches) > 0 {
-				break
-			}
-			return nil, fmt.Errorf("batches %d to %d fail their checksum: %w", e.From, e.To, chain.ErrDamagedObject)
+		more, err := decodeBlock(p, e, data[:e.Size])
+		if err != nil && len(batches) > 0 {
+			break
+		} else if err != nil {
+			return nil, err
 		}
-		batches = splitBatches(batches, block[:e.Size-e.Directory])
+		batches, data = append(batches, more...), data[e.Size:]
 	}
 	return batches, nil
 }
 
-// splitBatches appends the batches in data, which has passed a checksum.
-func splitBatches(batches [][]byte, data []byte) [][]byte {
+func decodeBlock(p loglet.Placement, e entry, block []byte) ([][]byte, error) {
+	if crc32.Checksum(block, castagnoli) != e.Sum {
+		return nil, fmt.Errorf("batches %d to %d fail their checksum: %w", e.From, e.To, chain.ErrDamagedObject)
+	}
+	batches := splitBatches(stampOf(p), block[:e.Size-e.Directory])
+	// In format 4, another segment's part passes that checksum if it has come with its own index.
+	if first, ok := batch.Header(batches[0]); ok && p.Segment != 0 && first.Segment() != p.Segment {
+		return nil, fmt.Errorf("batches %d to %d are another segment's: %w", e.From, e.To, chain.ErrDamagedObject)
+	}
+	return batches, nil
+}
+
+// splitBatches returns the batches in data, which has passed a checksum. It removes their stamps in place.
+func splitBatches(stamp stamp, data []byte) (batches [][]byte) {
 	for len(data) > 0 {
 		end := 4 + le.Uint32(data)
-		batches, data = append(batches, data[4:end:end]), data[end:]
+		batches, data = append(batches, stamp.toggle(data[4:end:end])), data[end:]
 	}
 	return batches
 }
 
 // A layout deals batches into blocks and parts.
 type layout struct {
+	stamp     stamp
 	index     index
 	next      loglet.Offset
 	block     entry     // the one that is growing
@@ -117,9 +143,12 @@ func (l *layout) add(raw []byte, last bool) (number int, part [][]byte) {
 		l.block.First = uint64(header.Start().Position)
 	}
 	prefix := le.AppendUint32(nil, uint32(len(raw)))
-	l.directory.add(l.block.Size, prefix, raw)
-	l.write(prefix)
-	l.write(raw)
+	head := min(len(raw), headerBytes)
+	stored := [][]byte{prefix, l.stamp.toggle(bytes.Clone(raw[:head])), raw[head:]}
+	l.directory.add(l.block.Size, raw, stored)
+	for _, piece := range stored {
+		l.write(piece)
+	}
 	l.next++
 	if l.block.Size < blockBytes && !last {
 		return 0, nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -38,7 +37,7 @@ func (s *Store) markForDeletion(t *loop.Task, blobs blob.Store, site loglet.Plac
 		return err
 	}
 	// It is empty, so that a full archive has room for it.
-	if err := t.Block(readTimeout, func(ctx context.Context) error { return blobs.Put(ctx, s.markName(site), bytes.NewReader(nil)) }); err != nil {
+	if err := put(t, blobs, s.markName(site), nil); err != nil {
 		return err
 	}
 	return s.Claim(t, site, "")
@@ -71,7 +70,7 @@ func (s *Store) keep(t *loop.Task, blobs blob.Store, p loglet.Placement) error {
 		if slices.ContainsFunc(objects, func(o blob.Object) bool { return o.Name == kept }) {
 			continue // An attempt that was cut short got this far.
 		}
-		err := t.Block(writeTimeout, func(ctx context.Context) error {
+		err := request(t, writePatience, func(ctx context.Context) error {
 			data, err := readAll(ctx, blobs, object.Name)
 			if errors.Is(err, blob.ErrNotFound) {
 				return nil
@@ -111,18 +110,16 @@ func originalOrKept(ctx context.Context, blobs blob.Store, name string, read fun
 }
 
 func getRange(ctx context.Context, blobs blob.Store, name string, offset, length uint32) ([]byte, error) {
-	return originalOrKept(ctx, blobs, name, func(name string) ([]byte, error) { return blobs.GetRange(ctx, name, int64(offset), int64(length)) })
-}
-
-func readAll(ctx context.Context, blobs blob.Store, name string) ([]byte, error) {
-	r, err := blobs.Get(ctx, name)
-	if err != nil {
+	return originalOrKept(ctx, blobs, name, func(name string) ([]byte, error) {
+		data, err := blobs.GetRange(ctx, name, int64(offset), int64(length))
+		if err == nil || lasting(err) || errors.Is(err, blob.ErrStalled) {
+			return data, err
+		}
+		// An object that is too short and a connection that breaks may give the same error. Only a listing tells them apart.
+		listed, _ := blobs.List(ctx, name)
+		if len(listed) > 0 && listed[0].Name == name && listed[0].Size < int64(offset)+int64(length) {
+			err = fmt.Errorf("%s is cut short: %w", name, chain.ErrDamagedObject)
+		}
 		return nil, err
-	}
-	defer r.Close()
-	return io.ReadAll(r)
-}
-
-func list(t *loop.Task, blobs blob.Store, prefix string) ([]blob.Object, error) {
-	return loop.Block(t, readTimeout, func(ctx context.Context) ([]blob.Object, error) { return blobs.List(ctx, prefix) })
+	})
 }

@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -21,7 +20,7 @@ const listsAtOnce = 16
 // Locations implements [loglet.Lister]. There are none but those in placements.
 func (s *Store) Locations() []string { return nil }
 
-// List implements [loglet.Lister]. It lists the placements that have their index, and so are whole.
+// List implements [loglet.Lister]. It lists the placements that have an index or any part.
 func (s *Store) List(t *loop.Task, location string) ([]loglet.Placement, error) {
 	blobs, err := s.open(t, loglet.Placement{Location: location})
 	if err != nil {
@@ -31,7 +30,7 @@ func (s *Store) List(t *loop.Task, location string) ([]loglet.Placement, error) 
 	for first := 0; first < 256; first += listsAtOnce {
 		found := make([][]blob.Object, listsAtOnce)
 		err := loop.Each(t, found, func(t *loop.Task, i int, _ []blob.Object) (err error) {
-			found[i], err = loop.Block(t, writeTimeout, func(ctx context.Context) ([]blob.Object, error) {
+			found[i], err = fetch(t, writePatience, func(ctx context.Context) ([]blob.Object, error) {
 				return blobs.List(ctx, fmt.Sprintf("%02x/", first+i))
 			})
 			return err
@@ -40,8 +39,7 @@ func (s *Store) List(t *loop.Task, location string) ([]loglet.Placement, error) 
 			return nil, err
 		}
 		for _, object := range slices.Concat(found...) {
-			p := loglet.Placement{Location: location}
-			if _, err := fmt.Sscanf(object.Name[len("00/"):], "%16x", &p.ID); err == nil && originalName(object.Name) == indexName(p) {
+			if p, ok := placementOf(location, object.Name); ok {
 				all = append(all, p)
 			}
 		}
@@ -49,19 +47,34 @@ func (s *Store) List(t *loop.Task, location string) ([]loglet.Placement, error) 
 	return slices.CompactFunc(all, func(a, b loglet.Placement) bool { return a.ID == b.ID }), nil
 }
 
+// placementOf returns the placement of which an object is the index or a part.
+func placementOf(location, name string) (loglet.Placement, bool) {
+	var id uint64
+	if _, err := fmt.Sscanf(name[len("00/"):], "%16x", &id); err == nil {
+		for _, stamped := range []bool{true, false} {
+			p := chain.Archived{Stamped: stamped}.At(id, location)
+			if _, isPart := partNumber(p, name); isPart || originalName(name) == indexName(p) {
+				return p, true
+			}
+		}
+	}
+	return loglet.Placement{}, false
+}
+
 // Inspect implements [loglet.Lister]. Only a fill writes an archive, so all of it is committed.
-// A damaged index is an error. But it shows that the fill had ended, so the extent is then that of the parts.
+// An index that is damaged or missing is an error, beside which the extent is that of the parts. If the error is
+// [blob.ErrNotFound], the segment may go on beyond that extent: the copy may be unfinished, or half deleted.
 func (s *Store) Inspect(t *loop.Task, p loglet.Placement) (loglet.Extent, error) {
 	blobs, err := s.open(t, p)
 	if err != nil {
 		return loglet.Extent{}, err
 	}
 	x, err := fetchIndex(t, blobs, p)
-	if errors.Is(err, chain.ErrDamagedObject) {
+	if lasting(err) {
 		tail, failure := s.searchedTail(t, blobs, p)
 		return loglet.Extent{Tail: tail, Commit: tail}, cmp.Or(failure, err)
 	} else if err != nil || len(x) == 0 {
-		return loglet.Extent{}, err
+		return loglet.Extent{}, classify(err)
 	}
 	return loglet.Extent{Tail: x[len(x)-1].To, Commit: x[len(x)-1].To}, nil
 }

@@ -1,14 +1,11 @@
 package archive
 
 import (
-	"bytes"
-	"context"
 	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -92,17 +89,4 @@ func (s *Store) Object(t *loop.Task, site loglet.Placement) error {
 		}
 	}
 	return &chain.NotOwnerError{Location: site.Location, Owner: disputed}
-}
-
-// put writes a small object.
-func put(t *loop.Task, blobs blob.Store, name string, data []byte) error {
-	return t.Block(readTimeout, func(ctx context.Context) error { return blobs.Put(ctx, name, bytes.NewReader(data)) })
-}
-
-func removeAll(t *loop.Task, blobs blob.Store, prefix string) error {
-	objects, err := list(t, blobs, prefix)
-	for i := 0; i < len(objects) && err == nil; i++ {
-		err = t.Block(readTimeout, func(ctx context.Context) error { return blobs.Delete(ctx, objects[i].Name) })
-	}
-	return err
 }

@@ -49,7 +49,7 @@ func (s *Store) Claim(t *loop.Task, site loglet.Placement, from string) error {
 	same := func(location string) bool { return blob.Same(location, site.Location) }
 	inherited := s.Inherited != nil && s.Inherited(chain.ArchivedOf(site).Log, same)
 	var lost, taken []string // the records to write
-	err = t.Block(readTimeout, func(ctx context.Context) error {
+	err = request(t, readPatience, func(ctx context.Context) error {
 		for _, name := range ownerNames(site) {
 			switch owner, err := readOwner(ctx, blobs, name); {
 			case err != nil:
@@ -94,7 +94,7 @@ func (s *Store) Foreign(t *loop.Task, site loglet.Placement) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return loop.Block(t, readTimeout, func(ctx context.Context) (bool, error) {
+	return fetch(t, readPatience, func(ctx context.Context) (bool, error) {
 		for _, name := range ownerNames(site) {
 			if owner, err := readOwner(ctx, blobs, name); err != nil || owner != "" {
 				owner = strings.TrimSuffix(owner, chain.DisputedSuffix)

@@ -18,10 +18,10 @@ func (s *Store) Probe(t *loop.Task, site loglet.Placement, check func(id uint64)
 		return err
 	}
 	id := t.NewID()
-	if err = t.Block(readTimeout, func(ctx context.Context) error { return blobs.Put(ctx, probeName(id), strings.NewReader("\n")) }); err == nil {
+	if err = request(t, readPatience, func(ctx context.Context) error { return blobs.Put(ctx, probeName(id), strings.NewReader("\n")) }); err == nil {
 		err = check(id)
 	}
-	_ = t.Block(readTimeout, func(ctx context.Context) error { return blobs.Delete(ctx, probeName(id)) })
+	_ = request(t, readPatience, func(ctx context.Context) error { return blobs.Delete(ctx, probeName(id)) })
 	return err
 }
 
@@ -31,7 +31,7 @@ func (s *Store) FindProbe(t *loop.Task, site loglet.Placement, id uint64) error 
 	if err != nil {
 		return err
 	}
-	return t.Block(readTimeout, func(ctx context.Context) error {
+	return request(t, readPatience, func(ctx context.Context) error {
 		_, err := blobs.GetRange(ctx, probeName(id), 0, 1)
 		return err
 	})

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -23,49 +23,75 @@ import (
 	"github.com/switchyard-log/switchyard/loop/looptest"
 )
 
+// inEachFormat runs a test with a placement in format 4, and with one in format 5.
+func inEachFormat(t *testing.T, test func(t *testing.T, a chain.Archived)) {
+	t.Run("format 4", func(t *testing.T) { test(t, chain.Archived{Log: 7}) })
+	t.Run("format 5", func(t *testing.T) { test(t, chain.Archived{Log: 7, Stamped: true}) })
+}
+
+// write archives batches in a directory, and returns the placement and the paths of its objects. The index is the last.
+func write(t *testing.T, task *loop.Task, a chain.Archived, id uint64, dir string, batches [][]byte) (loglet.Placement, []string) {
+	p := a.At(id, "file://"+dir).Of(batch.Batch(batches[0]).Segment())
+	require.NoError(t, archive.New(task.Loop, "live").Fill(task, p, loglet.Offset(len(batches)),
+		func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
+	objects, err := filepath.Glob(filepath.Join(dir, "00", fmt.Sprintf("%016x.*", id)))
+	require.NoError(t, err)
+	return p, objects
+}
+
+func readFile(t *testing.T, name string) []byte {
+	data, err := os.ReadFile(name)
+	require.NoError(t, err)
+	return data
+}
+
+// locate returns where a batch begins in an intact part, or -1. No stamp covers its checksum.
+func locate(part, b []byte) int { return bytes.Index(part, b[:8]) }
+
 // The twin of the search is this: a batch is intact if its bytes are still in its part. Some entries hold a batch of another segment.
+// In format 4 that takes a caller who asks for unproven batches too.
 func TestDamageCostsOnlyTheBatchesThatItTouches(t *testing.T) {
-	for seed := range uint64(60) {
-		looptest.Run(t, func(task *loop.Task) {
-			dice, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
-			largest := []int{20, 3000, 40_000}[seed%3]
-			if seed < 2 {
-				largest = 300_000 // for two parts
-			}
-			batches := segmentOf(dice, 80, largest)
-			p := chain.Archived{Log: 7}.At(1, "file://"+dir)
-			require.NoError(t, archive.New(task.Loop, "live").Fill(task, p, loglet.Offset(len(batches)),
-				func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
-
-			objects, err := filepath.Glob(filepath.Join(dir, "00", "*"))
-			require.NoError(t, err)
-			var parts []byte
-			for _, name := range objects {
-				data, err := os.ReadFile(name)
-				require.NoError(t, err)
-				if filepath.Ext(name) != ".index" {
-					data = spoil(dice, data, batches)
-					parts = append(parts, data...)
-				} else if dice.IntN(2) == 0 {
-					data[dice.IntN(len(data))] ^= 1
+	inEachFormat(t, func(t *testing.T, a chain.Archived) {
+		for seed := range uint64(60) {
+			looptest.Run(t, func(task *loop.Task) {
+				dice := rand.New(rand.NewPCG(seed, 0))
+				largest := []int{20, 3000, 40_000}[seed%3]
+				if seed < 2 {
+					largest = 300_000 // for two parts
 				}
-				require.NoError(t, os.WriteFile(name, data, 0o600))
-			}
+				batches := segmentOf(dice, 80, largest)
+				p, objects := write(t, task, a, 1, t.TempDir(), batches)
+				p.Unproven = !a.Stamped
+				intact := make([]bool, len(batches))
+				for _, name := range objects {
+					before, data := readFile(t, name), readFile(t, name)
+					if filepath.Ext(name) != ".index" {
+						data = spoil(dice, data, batches)
+						for i, b := range batches {
+							if at := locate(before, b); at >= 0 && at+len(b) <= len(data) {
+								intact[i] = bytes.Equal(before[at:][:len(b)], data[at:][:len(b)])
+							}
+						}
+					} else if dice.IntN(2) == 0 {
+						data[dice.IntN(len(data))] ^= 1
+					}
+					require.NoError(t, os.WriteFile(name, data, 0o600))
+				}
 
-			store := archive.New(task.Loop, "live")
-			held, err := loglet.Held(task, store, p, 0)
-			require.NoError(t, err)
-			for i, b := range batches {
-				at, found := loglet.Offset(i), bytes.Index(parts, b)
-				intact := found >= 0
-				parts = parts[max(found, 0):]
-				require.Equal(t, intact, slices.ContainsFunc(held, func(s loglet.Span) bool { return s.From <= at && at < s.To }), "seed %d, batch %d", seed, i)
-				got, err := store.Read(task, p, loglet.Range{From: at, To: math.MaxInt64, Limit: 2 * len(b)})
-				require.Equal(t, intact, err == nil, "seed %d, batch %d: %v", seed, i, err)
-				require.True(t, slices.EqualFunc(batches[i:i+len(got)], got, bytes.Equal), "seed %d, batch %d", seed, i)
-			}
-		})
-	}
+				store := archive.New(task.Loop, "live")
+				for i, b := range batches {
+					got, err := store.Read(task, p, loglet.Range{From: loglet.Offset(i), To: math.MaxInt64, Limit: 2 * len(b)})
+					require.Equal(t, intact[i], err == nil, "seed %d, batch %d: %v", seed, i, err)
+					require.True(t, slices.EqualFunc(batches[i:i+len(got)], got, bytes.Equal), "seed %d, batch %d", seed, i)
+				}
+				held, err := loglet.Held(task, store, p, 0)
+				require.NoError(t, err)
+				for at := range loglet.Offset(len(batches)) {
+					require.Equal(t, intact[at], slices.ContainsFunc(held, func(s loglet.Span) bool { return s.From <= at && at < s.To }), "seed %d, batch %d", seed, at)
+				}
+			})
+		}
+	})
 }
 
 func segmentOf(dice *rand.Rand, length, largest int) (batches [][]byte) {
@@ -86,7 +112,7 @@ func segmentOf(dice *rand.Rand, length, largest int) (batches [][]byte) {
 
 // spoil flips a bit of one batch's length or header, and one anywhere. It may also blank a stretch, or cut the part short.
 func spoil(dice *rand.Rand, part []byte, batches [][]byte) []byte {
-	if at := bytes.Index(part, batches[dice.IntN(len(batches))]); at >= 0 {
+	if at := locate(part, batches[dice.IntN(len(batches))]); at >= 0 {
 		part[at-4+dice.IntN([]int{4, 68}[dice.IntN(2)])] ^= 1 << dice.IntN(8)
 	}
 	at := dice.IntN(len(part))
@@ -101,118 +127,132 @@ func spoil(dice *rand.Rand, part []byte, batches [][]byte) []byte {
 	return part
 }
 
-func TestARestoreIsToldOfASegmentWhoseIndexIsDamaged(t *testing.T) {
-	looptest.Run(t, func(task *loop.Task) {
-		dir, batches := t.TempDir(), segmentOf(rand.New(rand.NewPCG(0, 0)), 10, 100)
-		store, p := archive.New(task.Loop, "live"), chain.Archived{Log: 7}.At(1, "file://"+dir)
-		require.NoError(t, store.Fill(task, p, 10, func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
-		require.NoError(t, os.WriteFile(filepath.Join(dir, "00", "0000000000000001.index"), []byte("damaged index"), 0o600))
-		extent, err := store.Inspect(task, p)
-		require.ErrorIs(t, err, chain.ErrDamagedObject)
-		require.EqualValues(t, 10, extent.Tail)
+func TestARestoreIsToldOfASegmentWhoseIndexIsDamagedOrMissing(t *testing.T) {
+	inEachFormat(t, func(t *testing.T, a chain.Archived) {
+		looptest.Run(t, func(task *loop.Task) {
+			p, objects := write(t, task, a, 1, t.TempDir(), segmentOf(rand.New(rand.NewPCG(0, 0)), 400, 3000))
+			requireListed := func(flaw error) {
+				store := archive.New(task.Loop, "restored")
+				listed, err := store.List(task, p.Location)
+				require.NoError(t, err)
+				require.Len(t, listed, 1)
+				extent, err := store.Inspect(task, listed[0])
+				require.ErrorIs(t, err, flaw)
+				require.EqualValues(t, 400, extent.Tail)
+			}
+			require.NoError(t, os.WriteFile(objects[1], []byte("damaged index"), 0o600))
+			requireListed(chain.ErrDamagedObject)
+			require.NoError(t, os.Remove(objects[1]))
+			requireListed(blob.ErrNotFound)
+		})
 	})
 }
 
-func TestARestoreIsToldOfASegmentWhoseIndexIsMissing(t *testing.T) {
-	if knownbug.Open(t, "restore-needs-index") {
-		return
-	}
-	looptest.Run(t, func(task *loop.Task) {
-		dir, batches := t.TempDir(), segmentOf(rand.New(rand.NewPCG(0, 0)), 10, 100)
-		store, p := archive.New(task.Loop, "live"), chain.Archived{Log: 7}.At(1, "file://"+dir)
-		require.NoError(t, store.Fill(task, p, 10, func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
-		require.NoError(t, os.Remove(filepath.Join(dir, "00", "0000000000000001.index")))
-		listed, _ := store.List(task, p.Location)
-		require.Len(t, listed, 1)
-	})
-}
-
-// requireNoForgery archives ten batches, of which the fifth holds a copy of the fourth's and its own header with other contents. It then reads each.
-func requireNoForgery(t *testing.T, spoil func(part []byte, fifth int) []byte, wantIntact int) {
+// readBesideForgery archives ten batches, of which the fifth holds made-up versions of the fourth, itself and the sixth.
+// It damages the part, reads each batch, and counts those that are served.
+func readBesideForgery(t *testing.T, a chain.Archived, spoil func(part []byte, fifth int) []byte) (served int) {
 	looptest.Run(t, func(task *loop.Task) {
 		const segment = 0x0123456789abcdef
 		var batches [][]byte
 		for at, last := (batch.Boundary{}), (batch.Boundary{}); len(batches) < 10; {
 			body := []byte("true")
 			if len(batches) == 4 {
-				for _, place := range []batch.Boundary{last, at} {
+				for _, place := range []batch.Boundary{last, at, {Offset: at.Offset + 1}} {
 					forged := batch.Checkpoint(segment, place, time.Unix(1e9, 0), nil, []byte("forged"), false)
 					body = append(binary.LittleEndian.AppendUint32(body, uint32(len(forged))), forged...)
 				}
-				body = append(body, make([]byte, 100)...)
+				body = append(body, bytes.Repeat(binary.LittleEndian.AppendUint64(nil, segment), 13)...) // false ends
 			}
 			b := batch.Checkpoint(segment, at, time.Unix(1e9, 0), nil, body, false)
 			batches, last, at = append(batches, b), at, b.End()
 		}
-		dir := t.TempDir()
-		p, name := chain.Archived{Log: 7}.At(1, "file://"+dir), filepath.Join(dir, "00", "0000000000000001.000000")
-		require.NoError(t, archive.New(task.Loop, "live").Fill(task, p, 10, func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
-		part, err := os.ReadFile(name)
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(name, spoil(part, bytes.Index(part, batches[4])), 0o600))
+		p, objects := write(t, task, a, 1, t.TempDir(), batches)
+		part := readFile(t, objects[0])
+		require.NoError(t, os.WriteFile(objects[0], spoil(part, locate(part, batches[4])), 0o600))
 
-		store, intact := archive.New(task.Loop, "live"), 0
+		store := archive.New(task.Loop, "live")
 		for i, b := range batches {
 			if got, err := store.Read(task, p, loglet.Range{From: loglet.Offset(i), To: loglet.Offset(i + 1)}); err == nil {
 				require.Equal(t, b, got[0], "batch %d", i)
-				intact++
+				served++
 			}
 		}
-		require.GreaterOrEqual(t, intact, wantIntact)
 	})
+	return served
 }
 
 func TestABatchWithinAnEntryIsNotServedAfterAFlippedBitInItsHeader(t *testing.T) {
-	for bit := range 8 * 68 {
-		requireNoForgery(t, func(part []byte, fifth int) []byte {
-			part[fifth-4+bit/8] ^= 1 << (bit % 8)
-			return part
-		}, 9)
-	}
+	inEachFormat(t, func(t *testing.T, a chain.Archived) {
+		for bit := range 8 * 68 {
+			require.GreaterOrEqual(t, readBesideForgery(t, a, func(part []byte, fifth int) []byte {
+				part[fifth-4+bit/8] ^= 1 << (bit % 8)
+				return part
+			}), 9, "bit %d", bit)
+		}
+	})
 }
 
+// In format 4 nothing then shows where the next true batch begins. An accepted loss saves the rest in a file.
 func TestABatchWithinAnEntryIsNotServedOnceItsHeaderIsGone(t *testing.T) {
-	if knownbug.Open(t, "batch-within-an-entry") {
-		return
-	}
-	requireNoForgery(t, func(part []byte, fifth int) []byte {
+	blank := func(part []byte, fifth int) []byte {
 		clear(part[fifth-4 : fifth+64])
 		return part
-	}, 9)
+	}
+	require.Equal(t, 9, readBesideForgery(t, chain.Archived{Log: 7, Stamped: true}, blank))
+	require.Equal(t, 4, readBesideForgery(t, chain.Archived{Log: 7}, blank))
 }
 
-// heldBesideForeignBytes overwrites the start of a segment's only part with so much of another segment's, and returns what is said to be left.
-func heldBesideForeignBytes(t *testing.T, foreign int) (held []loglet.Span) {
+func TestABatchWithinAnEntryIsNotServedFromAPartThatIsCutShort(t *testing.T) {
+	inEachFormat(t, func(t *testing.T, a chain.Archived) {
+		for cut := 0; cut < 380; cut += 10 {
+			require.Equal(t, 4, readBesideForgery(t, a, func(part []byte, fifth int) []byte { return part[:fifth+cut] }))
+		}
+	})
+}
+
+// heldBesideForeignBytes overwrites the start of a segment's only part with so much of another segment's,
+// and its index too. It returns what is said to be left.
+func heldBesideForeignBytes(t *testing.T, a chain.Archived, foreign int) (held []loglet.Span) {
 	looptest.Run(t, func(task *loop.Task) {
 		dir := t.TempDir()
-		var parts [2][]byte
-		for i := range parts {
-			batches := segmentOf(rand.New(rand.NewPCG(uint64(i), 0)), 400, 3000)
-			require.NoError(t, archive.New(task.Loop, "live").Fill(task, chain.Archived{Log: 7}.At(uint64(i+1), "file://"+dir), 400,
-				func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
-			var err error
-			parts[i], err = os.ReadFile(filepath.Join(dir, "00", fmt.Sprintf("%016x.000000", i+1)))
-			require.NoError(t, err)
-		}
-		copy(parts[0], parts[1][:min(foreign, len(parts[1]))])
-		require.NoError(t, os.WriteFile(filepath.Join(dir, "00", "0000000000000001.000000"), parts[0], 0o600))
+		p, own := write(t, task, a, 1, dir, segmentOf(rand.New(rand.NewPCG(0, 0)), 400, 3000))
+		_, other := write(t, task, a, 2, dir, segmentOf(rand.New(rand.NewPCG(1, 0)), 400, 3000))
+		part, others := readFile(t, own[0]), readFile(t, other[0])
+		copy(part, others[:min(foreign, len(others))])
+		require.NoError(t, os.WriteFile(own[0], part, 0o600))
+		require.NoError(t, os.Rename(other[1], own[1]))
+		p.Unproven = !a.Stamped
 		var err error
-		held, err = loglet.Held(task, archive.New(task.Loop, "live"), chain.Archived{Log: 7}.At(1, "file://"+dir), 0)
+		held, err = loglet.Held(task, archive.New(task.Loop, "live"), p, 0)
 		require.NoError(t, err)
 	})
 	return held
 }
 
 func TestAnotherSegmentsBytesAtTheStartOfAPartCostOnlyWhatTheyCover(t *testing.T) {
-	held := heldBesideForeignBytes(t, 8<<10)
-	require.Len(t, held, 1)
-	require.InDelta(t, 10, int(held[0].From), 9)
-	require.EqualValues(t, 400, held[0].To)
+	inEachFormat(t, func(t *testing.T, a chain.Archived) {
+		held := heldBesideForeignBytes(t, a, 8<<10)
+		require.Len(t, held, 1)
+		require.InDelta(t, 10, int(held[0].From), 9)
+		require.EqualValues(t, 400, held[0].To)
+	})
 }
 
 func TestAnotherSegmentsPartHoldsNothing(t *testing.T) {
-	if knownbug.Open(t, "foreign-part-stops-accept-loss") {
-		return
-	}
-	require.Empty(t, heldBesideForeignBytes(t, math.MaxInt))
+	inEachFormat(t, func(t *testing.T, a chain.Archived) { require.Empty(t, heldBesideForeignBytes(t, a, math.MaxInt)) })
+}
+
+// A restore cannot say which segment it expects.
+func TestAnotherSegmentsObjectsAreNotTakenForAPlacementsOwnInFormat5(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		a, dir := chain.Archived{Log: 7, Stamped: true}, t.TempDir()
+		p, own := write(t, task, a, 1, dir, segmentOf(rand.New(rand.NewPCG(0, 0)), 10, 100))
+		_, other := write(t, task, a, 2, dir, segmentOf(rand.New(rand.NewPCG(1, 0)), 10, 100))
+		for i := range own {
+			require.NoError(t, os.Rename(other[i], own[i]))
+		}
+		extent, err := archive.New(task.Loop, "restored").Inspect(task, p.Of(0))
+		require.ErrorIs(t, err, chain.ErrDamagedObject)
+		require.Zero(t, extent.Tail)
+	})
 }

@@ -36,8 +36,11 @@ type Archive interface {
 	FindProbe(t *loop.Task, site loglet.Placement, id uint64) error
 }
 
-// ErrDamagedObject means that an archive has answered, with bytes that fail their checksum.
+// ErrDamagedObject means that an archive has answered, with bytes that fail their checksum or are another segment's.
 var ErrDamagedObject = errors.New("the object is damaged")
+
+// ErrOutOfReach means that one of an archive's locations has stalled, or refused a request. Nothing shows that it has lost anything.
+var ErrOutOfReach = errors.New("the archive is out of reach")
 
 // UnknownOwner stands for the owner of an inherited log whose record is lost. Only an operator takes the log from that.
 const UnknownOwner = "unknown"
@@ -64,11 +67,20 @@ type Archived struct {
 	Log uint64
 	// Mirror is a second location with the same data, if there is one.
 	Mirror string
+	// Stamped is set if the objects have format 5, in which each batch is stamped with its placement. Otherwise they have format 4.
+	Stamped bool
 }
+
+// stampedPrefix begins the Private field of a placement in format 5.
+const stampedPrefix = "5:"
 
 // At returns the placement of a segment at a location.
 func (a Archived) At(id uint64, location string) loglet.Placement {
-	return loglet.Placement{Protocol: api.ArchiveProtocol, ID: id, Location: location, Private: fmt.Sprintf("%x %s", a.Log, a.Mirror)}
+	private := fmt.Sprintf("%x %s", a.Log, a.Mirror)
+	if a.Stamped {
+		private = stampedPrefix + private
+	}
+	return loglet.Placement{Protocol: api.ArchiveProtocol, ID: id, Location: location, Private: private}
 }
 
 // ArchivedOf is the inverse of [Archived.At]. It is zero for a placement of any other protocol.
@@ -76,9 +88,10 @@ func ArchivedOf(p loglet.Placement) Archived {
 	if p.Protocol != api.ArchiveProtocol {
 		return Archived{}
 	}
-	digits, mirror, _ := strings.Cut(p.Private, " ")
+	private, stamped := strings.CutPrefix(p.Private, stampedPrefix)
+	digits, mirror, _ := strings.Cut(private, " ")
 	log, _ := strconv.ParseUint(digits, 16, 64)
-	return Archived{Log: log, Mirror: mirror}
+	return Archived{Log: log, Mirror: mirror, Stamped: stamped}
 }
 
 // DestinationOf says where a placement is.
@@ -92,6 +105,8 @@ func Sites(p loglet.Placement) []loglet.Placement {
 	if a.Mirror == "" {
 		return []loglet.Placement{p}
 	}
-	alone := Archived{Log: a.Log}
-	return []loglet.Placement{alone.At(p.ID, p.Location), alone.At(p.ID, a.Mirror)}
+	p.Private = Archived{Log: a.Log, Stamped: a.Stamped}.At(p.ID, p.Location).Private
+	mirror := p
+	mirror.Location = a.Mirror
+	return []loglet.Placement{p, mirror}
 }

@@ -1,0 +1,98 @@
+package repair_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+func TestAnotherSegmentsObjectsAtOneLocationAreMendedFromTheOther(t *testing.T) {
+	for _, format := range []int{4, 5} {
+		for spoilt, name := range []string{"archive", "mirror"} {
+			t.Run(fmt.Sprint("the ", name, " in format ", format), func(t *testing.T) {
+				scenario(t, repair.Options{ScrubArchiveEvery: time.Minute}, nodes(3), func(r *rig) {
+					r.format4 = format == 4
+					dirs := []string{t.TempDir(), t.TempDir()}
+					r.create(chain.Layout{})
+					r.grow(2, 10)
+					r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + dirs[0], Mirror: "file://" + dirs[1]})
+					r.awaitTidy()
+					intact := objectsIn(t, dirs[spoilt])
+					sealed := r.sealed()
+					id := func(i int) string { return fmt.Sprintf("%016x", sealed[i].Placement.ID) }
+					r.restartAll(func() {
+						for name, data := range intact {
+							if _, suffix, ok := strings.Cut(name, id(1)); ok {
+								require.NoError(t, os.WriteFile(filepath.Join(dirs[spoilt], id(0)[:2], id(0)+suffix), []byte(data), 0o600))
+							}
+						}
+					})
+
+					r.requireReadable()
+					lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+					require.NoError(t, err)
+					require.False(t, lost.Any())
+					require.False(t, maps.Equal(intact, objectsIn(t, dirs[spoilt])))
+					r.await("the scrub has mended the location", func() bool { return maps.Equal(intact, objectsIn(t, dirs[spoilt])) })
+					r.awaitRepaired()
+				})
+			})
+		}
+	}
+}
+
+func TestAnAcceptedLossSavesWhatFormat4CannotProveBehindALostHeader(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.format4, r.entryBytes = true, 3000
+		dir := t.TempDir()
+		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		r.awaitTidy()
+		harm{".000000", func(data []byte) []byte {
+			clear(data[bytes.Index(data, r.entry(40))+r.entryBytes-10 : bytes.Index(data, r.entry(41))])
+			return data
+		}}.do(t, dir)
+
+		lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		require.NoError(t, err)
+		require.EqualValues(t, 40, lost.From)
+		require.Less(t, lost.To, batch.Position(47), "the block's directory shows where a batch begins in every 16 KiB")
+		require.Positive(t, lost.Saved)
+		require.EqualValues(t, lost.To-42, lost.Saved)
+	})
+}
+
+func TestStatusOffersToAcceptALossOnlyForAnArchiveThatAnswers(t *testing.T) {
+	scenario(t, scrubbing, nodes(3), func(r *rig) {
+		dir := filepath.Join(t.TempDir(), "archive")
+		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		says := func(text string) bool {
+			problems := r.home().Repairer.Repair(r.Task).Stuck
+			for _, n := range r.nodes {
+				problems = append(problems, n.Repairer.Problems()...)
+			}
+			return strings.Contains(strings.Join(problems, "\n"), text)
+		}
+		require.NoError(t, os.Rename(dir, dir+".away"))
+		require.NoError(t, os.WriteFile(dir, nil, 0o600)) // Every request fails now, and none with "not found".
+		r.await("the caretaker has given its reason", func() bool {
+			require.False(t, says("accept-loss"))
+			return says("mend the way")
+		})
+
+		harms["a missing part"].do(t, dir+".away")
+		require.NoError(t, os.Remove(dir))
+		require.NoError(t, os.Rename(dir+".away", dir))
+		r.await("the loss can be accepted", func() bool { return says("accept-loss log --from 0 --to 100") })
+	})
+}
