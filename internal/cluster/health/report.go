@@ -25,7 +25,7 @@ type Report struct {
 	Damaged []uint64 `cbor:",omitempty"`
 	// Draining is set once it has been told to stop.
 	Draining bool
-	// StrongDigests is set by every version after 0.1.0, whose sequencers know only an append's CRC.
+	// StrongDigests is always set, and only 110b5a70 reads it. Without it, that build's sequencers would record weaker digests during an upgrade.
 	StrongDigests bool `cbor:",omitempty"`
 	// Clock is what its wall clock shows, in nanoseconds since 1970.
 	Clock int64

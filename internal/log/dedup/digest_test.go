@@ -28,12 +28,10 @@ func TestAReusedTokenIsNoticedThoughTheEntriesEndInTheirOwnChecksum(t *testing.T
 
 func TestARetryOfWhatAnOlderVersionRecordedGetsItsPosition(t *testing.T) {
 	r, first := newRig(DefaultLimits), checksummed("pay alice 100")
-	r.draft.WeakDigests = true
 	r.draft.Decide(&first)
-	require.Equal(t, checksummed("pay alice 100").Digest, first.Digest, "an older sequencer would not recognize the retry")
+	first.Digest = checksummed("pay alice 100").Digest // 0.1.0 recorded the digest as it was sent.
 	r.commit(first)
 
-	r.draft.WeakDigests = false
 	require.Equal(t, Answer{}, r.send(checksummed("pay alice 100")))
 	require.Equal(t, api.Error_TOKEN_REUSED, r.send(checksummed("pay bob 1")).Code)
 }

@@ -20,8 +20,6 @@ type Draft struct {
 	// Ceiling, if set, is the size beyond which the node has no memory for the table, whatever its limits allow.
 	// It only refuses, which writes nothing, so every node that replays the log still gets the same table.
 	Ceiling int
-	// WeakDigests records digests as they are sent. It is for as long as a node of 0.1.0 may take the log over.
-	WeakDigests bool
 	// OnFull, if set, is called for each append that is refused because the table is short of room.
 	OnFull func()
 }
@@ -82,9 +80,7 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 		return Answer{Code: api.Error_REFUSED}, false
 	}
 
-	if !d.WeakDigests {
-		r.Digest = r.StrongDigest()
-	}
+	r.Digest = r.StrongDigest()
 	r.Verdict = d.state.judge(r)
 	if r.Verdict != batch.Landed {
 		r.Count, r.Entries, p.stoppedBelow = 0, nil, r.Sequence+1
@@ -116,7 +112,7 @@ func repeat(r *batch.Record, w *writer, p *pending, next, stoppedBelow uint64) A
 		return Answer{Code: api.Error_EXPIRED} // It may be one that failed its condition, or was stopped.
 	case !ok:
 		return Answer{Code: api.Error_ALREADY_LANDED, Value: next}
-	case original.digest != r.StrongDigest() && original.digest != r.Digest: // See WeakDigests.
+	case original.digest != r.StrongDigest() && original.digest != r.Digest: // Tables that 0.1.0 stored hold the digest as it was sent.
 		return Answer{Code: api.Error_TOKEN_REUSED, Value: next}
 	}
 	return original.answer()

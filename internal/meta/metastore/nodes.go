@@ -17,7 +17,7 @@ type Node struct {
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
 	Version string `json:"version,omitempty"`
-	// StrongDigests is as in its reports. A node of 0.1.0 drops it from any record that it writes.
+	// StrongDigests is as in the node's health reports.
 	StrongDigests bool `json:"strong_digests,omitempty"`
 	// Disk is the identity of its data directory.
 	Disk uint64 `json:"disk"`

@@ -102,7 +102,7 @@ func (r *Record) Sign() {
 }
 
 // StrongDigest is the digest that the sequencer records for a signed record. A CRC alone is the same for all entries of one
-// length that end in their own CRC, as a database's often do. Gateways still send that, since a sequencer of 0.1.0 compares it.
+// length that end in their own CRC, as a database's often do. Gateways send the CRC, which is all that tables stored by 0.1.0 hold.
 func (r *Record) StrongDigest() uint32 { return r.Digest ^ uint32(xxhash.Sum64(r.Entries)) }
 
 // GenerationAfter is the log's generation once a record has landed.
