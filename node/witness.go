@@ -121,8 +121,8 @@ func (r *incarnation) writing() {
 func (r *incarnation) whenWitnessed(acknowledge func()) { r.witness.WhenWitnessed(acknowledge) }
 
 // timeCount also keeps the last fsync's length, since the engine's measure of a slowdown takes three.
-func (r *incarnation) timeCount() func(time.Duration, error) {
-	done := r.engine.TimeFsync()
+func (r *incarnation) timeCount(watch *loop.Stopwatch) func(time.Duration, error) {
+	done := r.engine.TimeFsync(watch)
 	return func(took time.Duration, err error) {
 		r.lastCount = took
 		done(took, err)

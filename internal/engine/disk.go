@@ -8,6 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A machine whose disk hangs, fails or limps still answers every ping. So each node judges its
@@ -39,8 +40,8 @@ type fsync struct {
 type diskJudge struct {
 	// recent are the last that succeeded, oldest first.
 	recent []fsync
-	// pending is when the one in flight began, or zero, and err is the failure of the last.
-	pending time.Time
+	// pending times the one in flight, if there is one, and err is the failure of the last.
+	pending *loop.Stopwatch
 	err     error
 
 	// slowSince is when the fsyncs that are now above the limit began to be, or zero.
@@ -55,17 +56,18 @@ type diskJudge struct {
 }
 
 // TimeFsync is told when the node begins the fsync for its count, and returns what to tell of the outcome.
-func (e *Engine) TimeFsync() (done func(took time.Duration, err error)) {
+func (e *Engine) TimeFsync(watch *loop.Stopwatch) (done func(took time.Duration, err error)) {
 	j := &e.disk
-	j.pending = e.Now()
+	j.pending = watch
+	began := e.Now()
 	return func(took time.Duration, err error) {
 		if err == nil {
-			j.recent = append(j.recent[max(0, len(j.recent)+1-fsyncWindow):], fsync{j.pending, took})
+			j.recent = append(j.recent[max(0, len(j.recent)+1-fsyncWindow):], fsync{began, took})
 		}
 		if e.OnFsync != nil {
 			e.OnFsync(took)
 		}
-		j.pending, j.err = time.Time{}, err
+		j.pending, j.err = nil, err
 	}
 }
 
@@ -85,8 +87,8 @@ func (j *diskJudge) latency() time.Duration {
 // judge fills in what a report says of the disk. The nodes are all that this one knows, itself among them.
 func (j *diskJudge) judge(r *health.Report, now time.Time, status disk.Health, nodes []*health.Peer) {
 	stalled, limit := status.Stalled, slowLimit(r.Incarnation, nodes)
-	if !j.pending.IsZero() {
-		stalled = max(stalled, now.Sub(j.pending))
+	if j.pending != nil {
+		stalled = max(stalled, j.pending.Blocked())
 	}
 	if j.state == health.DiskSlow {
 		limit /= 2

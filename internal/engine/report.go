@@ -1,17 +1,15 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
-	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
-	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -49,22 +47,17 @@ type logReport struct {
 }
 
 func (e *Engine) serveReport(t *loop.Task, _ string, _ *rpc.Nothing) (*nodeReport, error) {
-	chains := e.Store.Chains()
 	store := loop.Spawn(t, func(t *loop.Task) (struct{}, error) {
 		if t.Since(e.storeAnswered) < stuckAfter {
 			return struct{}{}, nil
 		}
-		return struct{}{}, e.checkStore(t)
+		return struct{}{}, e.checkStore(t, func(t *loop.Task) error {
+			_, err := e.Store.Revision(t) // For a sync, etcd would read every chain.
+			return err
+		})
 	})
 	began := t.Now()
-	logs := make([]logReport, len(chains))
-	_ = loop.Each(t, chains, func(t *loop.Task, i int, c *chain.Chain) error {
-		logs[i] = e.reportOnLog(t, c.Name)
-		return nil
-	})
-	own := &nodeReport{Logs: slices.DeleteFunc(logs, func(l logReport) bool {
-		return l.Tail == nil && l.Fault == "" && l.Load.Backlog == 0 && len(l.Load.Waits) == 0
-	})}
+	own := &nodeReport{Logs: e.reportOnLogs(t)}
 	_, err := store.Wait(t)
 	own.NoStore = err != nil
 	for _, source := range e.passing {
@@ -95,20 +88,40 @@ func (e *Engine) serveReport(t *loop.Task, _ string, _ *rpc.Nothing) (*nodeRepor
 	return own, nil
 }
 
-func (e *Engine) checkStore(t *loop.Task) error {
-	err := t.Within(stuckAfter, e.Store.Sync)
+func (e *Engine) checkStore(t *loop.Task, read func(*loop.Task) error) error {
+	err := t.Within(stuckAfter, read)
 	if err == nil {
 		e.storeAnswered = t.Now()
 	}
 	return err
 }
 
-func (e *Engine) reportOnLog(t *loop.Task, name string) logReport {
-	log := e.Logs.Get(name)
-	if log == nil {
-		return logReport{}
+// reportOnLogs describes the logs that this node sequences, or that its clients use.
+func (e *Engine) reportOnLogs(t *loop.Task) (reports []logReport) {
+	var checks storageChecks
+	for i, c := range e.Store.Chains() {
+		t.Breathe(i)
+		log := e.Logs.Get(c.Name)
+		if log == nil {
+			continue
+		}
+		l := e.reportOnLog(t, log)
+		if own := e.Sequencers.Sequencer(log); own != nil && own.Err == nil && !l.SequencerFault {
+			checks.add(own, len(reports))
+		}
+		if l.Tail != nil || l.Fault != "" || l.Load.Backlog > 0 || len(l.Load.Waits) > 0 {
+			reports = append(reports, l)
+		}
 	}
-	l := logReport{Name: name, Node: e.Name, Load: e.Gateway.LoadOf(log)}
+	_ = loop.Each(t, checks.all, func(t *loop.Task, _ int, check *storageCheck) error {
+		e.checkStorage(t, check, reports)
+		return nil
+	})
+	return reports
+}
+
+func (e *Engine) reportOnLog(t *loop.Task, log *virtuallog.Log) logReport {
+	l := logReport{Name: log.Name(), Node: e.Name, Load: e.Gateway.LoadOf(log)}
 	if own := e.Sequencers.Sequencer(log); own != nil {
 		l.Tail = new(max(own.CommitPoint().Position, own.Segment.Start))
 		l.Fault = e.sequencerFault(t, own, log.Opened)
@@ -133,18 +146,5 @@ func (e *Engine) sequencerFault(t *loop.Task, own *sequencer.Sequencer, opened t
 	case own.Stalled() > stuckAfter:
 		return fmt.Sprintf("its %s segment commits nothing", p.Protocol)
 	}
-
-	// An idle log shows no fault until a client meets it, so the loglet is asked as for a tail check.
-	if t.Since(e.checkedSince) > stuckAfter {
-		e.checkedSince, e.checked = t.Now(), map[uint64]bool{}
-	}
-	protocol, err := e.Logs.Protocols.Loglet(p.Protocol)
-	if err == nil && !e.checked[p.ID] {
-		err = t.Within(stuckAfter, func(t *loop.Task) error { return protocol.CheckOpen(t, p) })
-	}
-	if err != nil && !errors.Is(err, loglet.ErrSealed) && own.Err == nil {
-		return fmt.Sprintf("its %s segment does not answer (%v)", p.Protocol, err)
-	}
-	e.checked[p.ID] = true
 	return ""
 }

@@ -59,7 +59,7 @@ func (e *Engine) Problems(t *loop.Task) []string {
 // about a second if the store does not answer, and two if a node answers only pings.
 func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 	s := &ClusterStatus{Logs: map[string]*LogStatus{}}
-	store := loop.Spawn(t, func(t *loop.Task) (bool, error) { return e.checkStore(t) == nil, nil })
+	store := loop.Spawn(t, func(t *loop.Task) (bool, error) { return e.checkStore(t, e.Store.Sync) == nil, nil })
 	store.DoneWithin(t, stuckAfter/10) // It may tell of new nodes and logs.
 	nodes := slices.Clone(e.Peers.All())
 	heard := make([]*nodeReport, len(nodes))
@@ -90,7 +90,7 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 		}
 	}
 	heard = slices.DeleteFunc(heard, func(h *nodeReport) bool { return h == nil })
-	e.describeLogs(s, heard)
+	e.describeLogs(t, s, heard)
 	for _, h := range heard {
 		for depth, lines := range h.Found {
 			s.found.add(Depth(depth), lines...)
@@ -154,13 +154,16 @@ func (e *Engine) describeNodes(s *ClusterStatus, nodes []*health.Peer, heard []*
 	return down
 }
 
-func (e *Engine) describeLogs(s *ClusterStatus, heard []*nodeReport) {
-	for _, c := range e.Store.Chains() {
+func (e *Engine) describeLogs(t *loop.Task, s *ClusterStatus, heard []*nodeReport) {
+	chains := e.Store.Chains()
+	for i, c := range chains {
+		t.Breathe(i)
 		s.Logs[c.Name] = new(LogStatus)
 	}
 	faults, commits, unserved := map[string]string{}, map[string]bool{}, map[string][]string{}
 	for _, h := range heard {
-		for _, part := range h.Logs {
+		for i, part := range h.Logs {
+			t.Breathe(i)
 			l := s.Logs[part.Name]
 			if l == nil {
 				continue
@@ -181,8 +184,11 @@ func (e *Engine) describeLogs(s *ClusterStatus, heard []*nodeReport) {
 			}
 		}
 	}
-	for _, c := range e.Store.Chains() {
-		e.diagnoseLog(s, c, faults[c.Name], commits[c.Name], unserved[c.Name])
+	for i, c := range chains {
+		t.Breathe(i)
+		if log := e.Logs.Get(c.Name); log != nil {
+			e.diagnoseLog(s, log.Chain, faults[c.Name], commits[c.Name], unserved[c.Name])
+		}
 	}
 }
 

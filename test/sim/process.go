@@ -37,6 +37,8 @@ type process struct {
 	stalled gate
 	// diskDelay is added to each of them.
 	diskDelay time.Duration
+	// stepTime is the processor time that each step of the loop takes, during which the others wait.
+	stepTime time.Duration
 }
 
 type job struct{ work func(context.Context) }
@@ -112,7 +114,7 @@ func (p *process) drain() {
 			panic(p.name + " is spinning")
 		}
 		p.due[done]()
-		rest = p != p.w.outside && p.w.chance(p.w.plan.Busy)
+		rest = p.stepTime > 0 || p != p.w.outside && p.w.chance(p.w.plan.Busy)
 	}
 	p.due = slices.Delete(p.due, 0, done)
 	switch {
@@ -122,6 +124,8 @@ func (p *process) drain() {
 			p.resumed = p.w.now
 			p.drain()
 		})
+	case rest && p.stepTime > 0:
+		p.w.after(p.stepTime, p.drain)
 	case rest:
 		p.w.after(p.w.around(p.w.plan.Latency/2), p.drain)
 	default:

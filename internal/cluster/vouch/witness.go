@@ -35,8 +35,8 @@ type Config struct {
 	Found []byte
 	// Save replaces that durably and atomically. It is called away from the loop, one call at a time.
 	Save func([]byte) error
-	// Timer, if set, is called on the loop before each Save, and what it returns is called afterwards.
-	Timer func() (done func(took time.Duration, err error))
+	// Timer, if set, is called on the loop before each Save with the stopwatch for it, and what it returns is called afterwards.
+	Timer func(*loop.Stopwatch) (done func(took time.Duration, err error))
 	// Writes, if set, returns a number that changes whenever the node writes something
 	// that it must not forget. While it stands still the node counts less often.
 	Writes func() uint64
@@ -232,19 +232,16 @@ func (w *Witness) save() {
 	w.saving = true
 	record, owed := w.state.Record(), w.owed
 	record.Parts, w.owed = w.measure(), nil
-	timed := func(time.Duration, error) {}
+	watch, timed := w.NewStopwatch(), func(time.Duration, error) {}
 	if w.config.Timer != nil {
-		timed = w.config.Timer()
+		timed = w.config.Timer(watch)
 	}
-	var (
-		began = w.Now()
-		took  time.Duration
-		err   error
-	)
+	var err error
 	w.Offload(func(context.Context) {
-		err = w.config.Save(record.Encode())
-		took = w.Since(began) // A busy loop hears of it later, which is not the disk's fault.
+		encoded := record.Encode()
+		err = watch.Time(func() error { return w.config.Save(encoded) })
 	}, func() {
+		took := watch.Took()
 		timed(took, err)
 		w.saving, w.err, w.lastSave = false, nil, took
 		if err != nil {

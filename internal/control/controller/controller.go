@@ -28,6 +28,9 @@ const (
 	// reviewEvery is the pace of the rules that depend on time. The rest run on events.
 	reviewEvery = 250 * time.Millisecond
 	pollEvery   = 100 * time.Millisecond
+	// A review of all logs takes sweepSlice of them at a time, and leaves the loop to other work for sweepPause in between.
+	sweepSlice = 64
+	sweepPause = 2 * time.Millisecond
 )
 
 // A Controller looks after every log, from one node.
@@ -46,6 +49,9 @@ type Controller struct {
 	// swapQueues has the swap requests that this node has yet to store, oldest first.
 	swapQueues map[*virtuallog.Log][]*loop.Signal
 
+	slots slots
+	sweep sweep
+
 	symptom    symptom
 	comparison comparison
 
@@ -53,6 +59,12 @@ type Controller struct {
 	Witnesses func() int
 	// BeforeDelete is called before each attempt to delete the log with an ID, whose open segment has that number.
 	BeforeDelete func(t *loop.Task, log, open uint64) error
+}
+
+// A sweep is a review of all logs. It goes round [Controller.logStates].
+type sweep struct {
+	next, left int
+	paused     bool
 }
 
 // A logState is the controller's state for one log.
@@ -65,11 +77,14 @@ type logState struct {
 	lastDropout time.Time
 	preflight   preflight
 	setback     setback
+	ticket      *ticket
 
 	// All of this is about the open segment, which has this ID.
 	segment  uint64
 	handover *loop.Task
 	backoff  loop.Backoff
+	// releaseSlot gives back the slot of the latest handover or upkeep.
+	releaseSlot func()
 	// upkeep looks after the standby. successorSince is when the successor with that ID appeared.
 	upkeep         *loop.Task
 	successor      uint64
@@ -93,6 +108,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *pl
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
 		swapQueues: map[*virtuallog.Log][]*loop.Signal{}, byLog: map[*virtuallog.Log]*logState{}, placer: placer,
+		slots: slots{loop: e.Loop},
 	}
 	c.Handovers = handover.New(e, logs, peers, sequencers, func() int { return c.Witnesses() }, logger)
 	logs.OnChange(c.chainChanged)
@@ -109,16 +125,19 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *pl
 func (c *Controller) chainChanged(log *virtuallog.Log) {
 	s := c.byLog[log]
 	if s == nil {
-		s = &logState{Controller: c, log: log}
+		s = &logState{Controller: c, log: log, releaseSlot: func() {}}
+		s.ticket = &ticket{onTurn: s.review}
 		c.byLog[log], c.logStates = s, append(c.logStates, s)
 	}
 	if open := log.Chain.Open(); open.ID != s.segment || log.Deleted {
 		s.handover.Cancel()
 		s.upkeep.Cancel()
+		s.releaseSlot()
+		s.ticket.withdraw()
 		s.noteHandover(open)
 		*s = logState{
 			Controller: c, log: log, moves: s.moves, lastDropout: s.lastDropout, preflight: s.preflight, setback: s.setback,
-			segment: open.ID, declined: map[string]bool{},
+			ticket: s.ticket, releaseSlot: s.releaseSlot, segment: open.ID, declined: map[string]bool{},
 		}
 		s.backoff = loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
 	}
@@ -132,10 +151,26 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 	c.Soon(func() { c.review(log) })
 }
 
+// reviewAll has every log reviewed. A sweep that is under way goes on from where it is, for one whole round more.
 func (c *Controller) reviewAll() {
 	c.placer.NotePeers()
-	for _, s := range c.logStates {
-		s.review()
+	c.sweep.left = len(c.logStates)
+	if !c.sweep.paused {
+		c.sweep.next = 0
+		c.reviewSlice()
+	}
+}
+
+func (c *Controller) reviewSlice() {
+	w := &c.sweep
+	w.left = min(w.left, len(c.logStates))
+	for range min(w.left, sweepSlice) {
+		i := w.next % len(c.logStates)
+		w.next, w.left = i+1, w.left-1
+		c.logStates[i].review()
+	}
+	if w.paused = w.left > 0; w.paused {
+		c.After(sweepPause, c.reviewSlice)
 	}
 }
 
@@ -147,22 +182,48 @@ func (c *Controller) review(log *virtuallog.Log) {
 
 func (s *logState) review() {
 	s.reviewPreflight()
-	if !s.handover.Running() && s.assess() != nil {
-		s.startAttempt(s.assess, func(error) {})
+	if s.handover.Running() {
+		return
 	}
-	s.reviewStandby()
+	if cause := s.assess(); cause == nil {
+		s.reviewStandby()
+	} else if u := s.urgencyOf(cause); s.slots.admit(s.ticket, u) {
+		s.startAttempt(u, s.assess, func(error) {})
+	}
+}
+
+func (s *logState) urgencyOf(cause *cause) urgency {
+	stopped := !cause.Since.IsZero()
+	switch {
+	case cause.Reason == noProgress:
+		return pressing // This is only a suspicion, and an overloaded node has it about all of its logs.
+	case stopped && s.log.InUse():
+		return awaited
+	case s.stuck == nil && (stopped || cause.Kind == chain.ForSwap || cause.Kind == chain.ForFull):
+		return pressing
+	}
+	return routine
+}
+
+// takeSlot counts the log's next piece of work as running, in place of its last.
+func (s *logState) takeSlot(u urgency) (release func()) {
+	s.releaseSlot()
+	s.releaseSlot = s.slots.take(u)
+	return s.releaseSlot
 }
 
 // startAttempt makes one attempt at a handover, unless its cause has gone by then. A
 // new open segment cancels the attempt, whoever made it.
-func (s *logState) startAttempt(assess func() *cause, failed func(error)) {
+func (s *logState) startAttempt(u urgency, assess func() *cause, failed func(error)) {
 	s.upkeep.Cancel()
+	release := s.takeSlot(u)
 	if s.stuck == nil {
 		s.neededSince = s.Now()
 	}
 	s.handover = s.Go(func(t *loop.Task) {
 		swapping, began := s.pendingSwap() != nil, t.Now()
 		err := s.attempt(t, assess)
+		release()
 		if !t.Running() {
 			return
 		}

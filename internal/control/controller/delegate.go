@@ -123,7 +123,8 @@ func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverReque
 			c.placer.Charge(from, log.Chain.Open().Incarnation, placement.SlowSequencer) // Before the replicas are chosen.
 		}
 		s.preflight.passed = req.Tried
-		s.startAttempt(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason, Busy: req.Busy} }, func(failure error) {
+		// The node that asks has waited for a slot already. If it waited here too, two nodes could wait for each other.
+		s.startAttempt(routine, func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason, Busy: req.Busy} }, func(failure error) {
 			err = failure
 			log.Changed.Broadcast()
 		})

@@ -22,7 +22,7 @@ import (
 
 // reviewStandby has the sequencer replace a standby that is ineligible, and the standby record its successor.
 func (s *logState) reviewStandby() {
-	if s.upkeep.Running() || s.handover.Running() {
+	if s.upkeep.Running() {
 		return
 	}
 	var work func(*loop.Task) error
@@ -41,8 +41,14 @@ func (s *logState) reviewStandby() {
 	} else {
 		return
 	}
+	if !s.slots.admit(s.ticket, routine) {
+		return
+	}
+	release := s.takeSlot(routine)
 	s.upkeep = s.Go(func(t *loop.Task) {
-		if work(t) != nil { // A failover then goes by way of the store, so it is only slower.
+		err := work(t)
+		release()
+		if err != nil { // A failover then goes by way of the store, so it is only slower.
 			t.Sleep(timeouts.Abandoned)
 		}
 	})

@@ -225,6 +225,7 @@ func (h *Host) serveHandovers() {
 	})
 	progressMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Progress, error)) {
 		withSequencer(h, req, reply, func(s *Sequencer) {
+			s.log.NoteUse() // A node asks this when its callers are waiting.
 			switch {
 			case !s.Started.IsZero():
 				reply(&Progress{Decided: s.handover}, nil)

@@ -39,6 +39,10 @@ type Log struct {
 
 	// The open segment's sequencer has been failing this node between these times.
 	troubleFrom, troubleTo time.Time
+	// inquiry finds out whether that is because the log has moved.
+	inquiry *loop.Task
+	// used is when this node last saw a sign that the log has callers.
+	used time.Time
 
 	// The store has been asked about the log so many times, and last answered that one of them.
 	asked, answered uint64
@@ -81,6 +85,9 @@ func (l *Log) CommitPoint() batch.Boundary { return l.commitPoint }
 // Publish takes note of a commit point that the sequencer of the segment with that ID gave out.
 func (l *Log) Publish(segment uint64, commitPoint batch.Boundary) {
 	if segment == l.Chain.Open().ID && commitPoint.Offset > l.commitPoint.Offset {
+		if commitPoint.Position > l.commitPoint.Position {
+			l.NoteUse()
+		}
 		l.commitPoint = commitPoint
 		l.measureGrowth()
 		l.Progress()
@@ -98,6 +105,12 @@ func (l *Log) Cached(segment uint64, r loglet.Range) []batch.Batch {
 	return l.logs.cache.get(segment, r)
 }
 
+// NoteUse notes that the log has a caller, at this node or another.
+func (l *Log) NoteUse() { l.used = l.logs.Now() }
+
+// InUse reports whether the log has lately taken an entry or kept a caller waiting, as far as this node knows.
+func (l *Log) InUse() bool { return l.logs.Since(l.used) < timeouts.Read }
+
 // Progress notes that the sequencer has served this node.
 func (l *Log) Progress() { l.troubleFrom = time.Time{} }
 
@@ -107,7 +120,27 @@ func (l *Log) Trouble() {
 		l.troubleFrom = l.logs.Now().Add(-time.Nanosecond)
 	}
 	l.troubleTo = l.logs.Now()
-	if l.Troubled() > timeouts.StaleChain {
+	l.NoteUse()
+	if l.Troubled() > timeouts.StaleChain && !l.inquiry.Running() && (!l.refresh.Running() || !l.asking.Running()) {
+		l.inquiry = l.logs.Go(l.inquire)
+	}
+}
+
+// A node makes one inquiry in every inquiryEvery, after a first inquiryBurst, however many of its logs
+// are in trouble. Otherwise they would swamp the metadata store, which their handovers need.
+const (
+	inquiryEvery = 4 * time.Millisecond
+	inquiryBurst = 32
+)
+
+// inquire waits for the log's turn, and then asks the store and the successor whether the log has moved.
+func (l *Log) inquire(t *loop.Task) {
+	wait := max(-t.Since(l.logs.nextInquiry), -inquiryBurst*inquiryEvery)
+	l.logs.nextInquiry = t.Now().Add(wait + inquiryEvery)
+	if wait > 0 {
+		t.Sleep(wait)
+	}
+	if l.Troubled() > 0 {
 		l.recheckChain()
 		l.askSuccessor()
 	}

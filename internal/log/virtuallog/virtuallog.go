@@ -66,6 +66,8 @@ type Logs struct {
 	// locations has the latest last.
 	locations []*location
 	onChange  []func(*Log)
+	// nextInquiry is the first turn that no log has taken. See [Log.inquire].
+	nextInquiry time.Time
 }
 
 // New follows the chains of store.

@@ -2,6 +2,8 @@ package metastore
 
 import (
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
@@ -60,6 +62,20 @@ func (s *Store) show(name string, stored *chain.Chain) {
 		s.chains[name] = stored
 	}
 	s.segments += segmentsOf(s.chains[name]) - had
+	s.keepSorted(name)
+}
+
+// keepSorted brings one log's place in [Store.Chains] up to date.
+func (s *Store) keepSorted(name string) {
+	i, found := slices.BinarySearchFunc(s.sorted, name, func(c *chain.Chain, name string) int { return strings.Compare(c.Name, name) })
+	switch c := s.chains[name]; {
+	case c != nil && found:
+		s.sorted[i] = c
+	case c != nil:
+		s.sorted = slices.Insert(s.sorted, i, c)
+	case found:
+		s.sorted = slices.Delete(s.sorted, i, i+1)
+	}
 }
 
 var errNotNamed = errors.New("this node's copy of the chain does not name the successor that has taken over")

@@ -81,6 +81,7 @@ type Store struct {
 	logger   *slog.Logger
 
 	chains     map[string]*chain.Chain
+	sorted     []*chain.Chain      // the same, in order of name
 	versions   map[string]Revision // of chains, and of tombstones
 	tombstones map[string]tombstone
 	staged     map[string][]Pair // segments that no head names yet
@@ -150,7 +151,7 @@ func (s *Store) Chain(name string) *chain.Chain { return s.chains[name] }
 
 // Chains returns every log's chain, in order of name.
 func (s *Store) Chains() []*chain.Chain {
-	return slices.SortedFunc(maps.Values(s.chains), func(a, b *chain.Chain) int { return strings.Compare(a.Name, b.Name) })
+	return slices.Clone(s.sorted)
 }
 
 // Loaded reports whether the mirror has had all of the store, at some time.

@@ -82,7 +82,7 @@ func (m *Monitor) Activity(ctx context.Context, log string) (*Activity, error) {
 	})
 }
 
-func (m *Monitor) serveActivity(_ string, req *activityRequest, reply func(*NodeActivity, error)) {
+func (m *Monitor) serveActivity(t *loop.Task, _ string, req *activityRequest) (*NodeActivity, error) {
 	e := m.server.Engine
 	log := e.Logs.Get(req.Log)
 	traffic := e.Gateway.TrafficOf(log)
@@ -90,7 +90,8 @@ func (m *Monitor) serveActivity(_ string, req *activityRequest, reply func(*Node
 		Name: e.Name, Incarnation: strconv.FormatUint(e.Incarnation, 16), Tails: map[string]batch.Position{},
 		Entries: traffic.Entries, Bytes: traffic.Bytes, Waits: traffic.Waits[:], Readers: []Reader{},
 	}
-	for _, c := range e.Store.Chains() {
+	for i, c := range e.Store.Chains() {
+		t.Breathe(i)
 		if own := e.Sequencers.Sequencer(e.Logs.Get(c.Name)); own != nil {
 			a.Tails[c.Name] = own.CommitPoint().Position
 		}
@@ -102,5 +103,5 @@ func (m *Monitor) serveActivity(_ string, req *activityRequest, reply func(*Node
 	}
 	slices.SortStableFunc(a.Readers, func(a, b Reader) int { return cmp.Compare(a.Position, b.Position) })
 	a.ReaderCount, a.Readers = len(a.Readers), a.Readers[:min(len(a.Readers), maxReaders)]
-	reply(a, nil)
+	return a, nil
 }

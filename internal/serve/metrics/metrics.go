@@ -235,12 +235,14 @@ func (m *Monitor) sampleSegments(t *loop.Task) (s sample) {
 
 func (m *Monitor) sampleLogs(t *loop.Task, report *engine.ClusterStatus) (s sample) {
 	e := m.server.Engine
-	for _, c := range e.Store.Chains() {
-		own := e.Sequencers.Sequencer(e.Logs.Get(c.Name))
+	for i, listed := range e.Store.Chains() {
+		t.Breathe(i)
+		log := e.Logs.Get(listed.Name)
+		own := e.Sequencers.Sequencer(log)
 		if own == nil {
 			continue
 		}
-		tail := own.CommitPoint().Position
+		c, tail := log.Chain, own.CommitPoint().Position
 		add(&s, logTail, tail, c.Name, c.Open().Placement.Protocol)
 		add(&s, logBytes, c.Segments.Bytes()+own.CommitPoint().Bytes, c.Name)
 		add(&s, logSegments, c.Segments.Len(), c.Name)

@@ -51,7 +51,7 @@ func Start(ctx context.Context, s *grpcapi.Server, metadata Metadata) (*Monitor,
 		s.Engine.Controller.Handovers.OnHandover = func(kind chain.Kind, pause time.Duration) {
 			m.pauses.WithLabelValues(string(kind)).Observe(pause.Seconds())
 		}
-		activityMethod.Handle(s.Engine.Endpoint, m.serveActivity)
+		activityMethod.Serve(s.Engine.Endpoint, m.serveActivity)
 		count, segment := m.fsyncs.WithLabelValues("count"), m.fsyncs.WithLabelValues("segment")
 		s.Engine.OnFsync = func(took time.Duration) { count.Observe(took.Seconds()) }
 		s.Engine.DiskMeter().OnSync = func(took time.Duration) { segment.Observe(took.Seconds()) }

@@ -69,7 +69,7 @@ func (r *replica) write(n int, interval time.Duration) {
 			if int(r.next)*len(r.batch[0]) >= segmentBytes {
 				r.store.Delete(r.segment-1, r.check)
 				r.segment, r.next = r.segment+1, 0
-				r.store.Prepare(r.segment+1, r.recycle, r.check)
+				r.store.Prepare(r.segment+1, r.recycle, time.Minute, r.check)
 			}
 			r.store.Write(r.segment, r.next, r.batch, r.next, func(err error) {
 				r.check(err)

@@ -15,6 +15,7 @@ type copyFile struct {
 	identity
 	busy    bool  // wants a recycled file
 	made    bool  // has a file, or had one
+	tried   bool  // to make one, which may have left a file even if it failed
 	size    int64 // of the file, which may reach beyond the index's end
 	deleted bool  // Delete has been called
 
@@ -24,7 +25,7 @@ type copyFile struct {
 	// While the file is open.
 	file  File
 	index index
-	lru   *list.Element
+	lru   *list.Element // in [Store.idle], or nil
 
 	opening []func(error) // waiting for the file
 	users   int           // operations that need the file to stay as it is
@@ -47,7 +48,9 @@ type copyFile struct {
 func (c *copyFile) withFile(f func(error)) {
 	s := c.store
 	if c.file != nil {
-		s.open.MoveToBack(c.lru)
+		if c.lru != nil {
+			s.idle.MoveToBack(c.lru)
+		}
 		f(nil)
 		return
 	}
@@ -93,14 +96,18 @@ func (c *copyFile) release() {
 	if c.users == 0 && c.deleted {
 		c.changed.Broadcast()
 	}
-	c.store.closeIdle()
+	c.offerToClose()
 }
 
 // create makes the file, and syncs the directory so that it cannot vanish.
 func (c *copyFile) create(t *loop.Task) error {
 	s := c.store
-	s.writes.wait(t)
-	defer s.writes.leave()
+	s.creates.wait(t)
+	defer s.creates.leave()
+	if c.deleted {
+		return ErrDeleted
+	}
+	c.tried = true
 	var (
 		reuse *spare
 		file  File
@@ -109,7 +116,7 @@ func (c *copyFile) create(t *loop.Task) error {
 	if c.busy {
 		reuse = s.takeSpare()
 	}
-	err := s.block(t, func() (err error) {
+	err := s.blockTimed(t, func() (err error) {
 		if reuse != nil {
 			if err := s.fs.Rename(reuse.name, c.name(copySuffix)); err != nil {
 				return err
@@ -143,6 +150,9 @@ func (c *copyFile) load(t *loop.Task) error {
 	s := c.store
 	s.loads.wait(t)
 	defer s.loads.leave()
+	if c.deleted {
+		return ErrDeleted
+	}
 	var r *recovery
 	synced := c.index.end
 	err := s.block(t, func() (err error) {
@@ -160,7 +170,8 @@ func (c *copyFile) load(t *loop.Task) error {
 
 func (c *copyFile) adopt(file File, x index, unsaved bool) {
 	s := c.store
-	c.file, c.lru = file, s.open.PushBack(c)
+	c.file = file
+	s.open++
 	c.index, c.unsaved, c.savedEnd = x, unsaved, x.end
 	s.points += len(x.points)
 	c.written = s.loop.Now()
@@ -188,9 +199,10 @@ func (c *copyFile) resize(size int64) {
 func (c *copyFile) detach() File {
 	file := c.file
 	if file != nil {
-		c.store.open.Remove(c.lru)
+		c.unlist()
+		c.store.open--
 		c.store.points -= len(c.index.points)
-		c.file, c.lru, c.index = nil, nil, index{end: c.index.end, damaged: c.index.damaged}
+		c.file, c.index = nil, index{end: c.index.end, damaged: c.index.damaged}
 	}
 	return file
 }
@@ -216,13 +228,27 @@ func (c *copyFile) forgetFailure() {
 // maxPoints bounds the indexes of files that are not in use: 24 MiB, for 128 GiB of batches.
 const maxPoints = 512 << 10
 
-// closeIdle closes the least recently used files while too many are open.
-func (s *Store) closeIdle() {
-	for e := s.open.Front(); e != nil && (s.open.Len() > s.opts.OpenFiles || s.points > maxPoints); {
-		c := e.Value.(*copyFile)
-		e = e.Next()
-		if c.users == 0 && !c.tidying && !c.deleted {
-			s.offload(c.detach().Close, func(error) {})
+// offerToClose lists the copy as idle if it is, and closes the least recently used idle files while too many are open.
+// A listed copy that has come into use again is only taken off the list, so no call passes over the same copy twice.
+func (c *copyFile) offerToClose() {
+	s := c.store
+	if c.lru == nil && c.isIdle() {
+		c.lru = s.idle.PushBack(c)
+	}
+	for s.idle.Len() > 0 && (s.open > s.opts.OpenFiles || s.points > maxPoints) {
+		oldest := s.idle.Front().Value.(*copyFile)
+		oldest.unlist()
+		if oldest.isIdle() {
+			s.offload(oldest.detach().Close, func(error) {})
 		}
+	}
+}
+
+func (c *copyFile) isIdle() bool { return c.file != nil && c.users == 0 && !c.tidying && !c.deleted }
+
+func (c *copyFile) unlist() {
+	if c.lru != nil {
+		c.store.idle.Remove(c.lru)
+		c.lru = nil
 	}
 }

@@ -70,7 +70,7 @@ func (l oracle) churn(r *rig, steps int) {
 			id := uint64(len(l) + 1)
 			l[id] = new(promises)
 			if r.rand.IntN(4) > 0 {
-				r.store.Prepare(id, true, func(error) {})
+				r.store.Prepare(id, true, time.Minute, func(error) {})
 			}
 			continue
 		}

@@ -44,6 +44,10 @@ func (c *copyFile) remove(t *loop.Task) error {
 	if s.Settled(c.id); c.size > 0 && s.record != nil {
 		s.record(t)
 	}
+	if !c.made && !c.tried {
+		delete(s.copies, c.id)
+		return nil
+	}
 	s.deletes.wait(t)
 	defer s.deletes.leave()
 	file, written, large := c.detach(), c.size > 0, c.size > s.opts.FreeStep

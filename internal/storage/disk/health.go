@@ -11,8 +11,8 @@ type Health struct {
 	// Free includes the files of deleted copies that are not yet given back.
 	// Used is the size of the others.
 	Free, Used uint64
-	// Stalled is the longest that a copy has had writes waiting and synced none.
-	// A disk that works through a long queue is busy, which moving will not cure.
+	// Stalled is how long the oldest write that has not returned has been in the operating system. Time spent
+	// in a queue, or waiting for the loop, does not count: that shows a busy node, which moving logs makes busier.
 	Stalled time.Duration
 	// Err is a write or sync that failed recently, or [ErrFull].
 	Err error
@@ -39,8 +39,8 @@ func (s *Store) Health() Health {
 		Used: uint64(s.space.used),
 	}
 	now := s.loop.Now()
-	for c := range s.writing {
-		h.Stalled = max(h.Stalled, min(now.Sub(c.queue[0].began), now.Sub(c.written)))
+	for watch := range s.syscalls {
+		h.Stalled = max(h.Stalled, watch.Blocked())
 	}
 	if s.full() {
 		h.Err = ErrFull

@@ -184,7 +184,7 @@ func (r *rig) writeEach(id uint64, from, to loglet.Offset) {
 }
 
 func (r *rig) prepare(id uint64, busy bool) error {
-	return r.wait(func(done func(error)) { r.store.Prepare(id, busy, done) })
+	return r.wait(func(done func(error)) { r.store.Prepare(id, busy, time.Minute, done) })
 }
 
 func (r *rig) delete(id uint64) error {

@@ -99,10 +99,13 @@ type Store struct {
 	fs   FS
 	opts Options
 
-	copies  map[uint64]*copyFile
-	open    list.List              // of *copyFile with an open file, least recently used first
-	points  int                    // in the indexes of those
-	writing map[*copyFile]struct{} // copies with an unanswered write
+	copies map[uint64]*copyFile
+	open   int       // copies with an open file
+	points int       // in the indexes of those
+	idle   list.List // of *copyFile: see [copyFile.offerToClose]
+	// syscalls times the calls that are changing a copy's file now.
+	syscalls map[*loop.Stopwatch]struct{}
+	writing  map[*copyFile]struct{} // copies with an unanswered write
 
 	// extents is [Store.Extents], and vanished has the copies that had one and whose files are gone.
 	extents  map[uint64]uint64
@@ -117,7 +120,7 @@ type Store struct {
 	spares  spares
 
 	// Each kind of blocking work has its own bound, so none waits for another.
-	writes, loads, sidecars, scrubs, deletes limiter
+	writes, creates, prepares, loads, sidecars, scrubs, deletes limiter
 
 	written  uint64    // see [Store.Writes]
 	wrote    time.Time // when the last write was asked for
@@ -150,12 +153,15 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		opts:     o.withDefaults(),
 		copies:   make(map[uint64]*copyFile, len(found.copies)),
 		writing:  make(map[*copyFile]struct{}),
+		syscalls: make(map[*loop.Stopwatch]struct{}),
 		extents:  make(map[uint64]uint64),
 		vanished: make(map[uint64]bool),
 		pieces:   pieces{byKey: make(map[pieceKey]*piece)},
 		space:    space{free: free, measured: l.Now()},
 		onMiss:   func(uint64) {},
 		writes:   limiter{free: 64},
+		creates:  limiter{free: 64},
+		prepares: limiter{free: 32},
 		loads:    limiter{free: 4},
 		sidecars: limiter{free: 1},
 		scrubs:   limiter{free: 1},
@@ -186,7 +192,10 @@ func (s *Store) OnMiss(f func(id uint64)) { s.onMiss = f }
 
 // Prepare makes the copy's file, which its first write would otherwise wait
 // for. A busy copy gets a recycled file if there is one.
-func (s *Store) Prepare(id uint64, busy bool, done func(error)) {
+//
+// Preparations wait in a queue that no write passes through. One is dropped if, by its
+// turn, the copy has been deleted or the caller's timeout has passed.
+func (s *Store) Prepare(id uint64, busy bool, timeout time.Duration, done func(error)) {
 	if s.copies[id] == nil && s.hasNoRoomForABegin() {
 		done(ErrFull)
 		return
@@ -199,7 +208,21 @@ func (s *Store) Prepare(id uint64, busy bool, done func(error)) {
 	if busy && s.buffers.made == 0 && s.opts.GroupBytes > smallGroup {
 		s.makeLarge() // The segment's first writes are the backlog of a handover.
 	}
-	c.withFile(done)
+	asked := s.loop.Now()
+	s.prepares.enter(func() {
+		finish := func(err error) {
+			s.loop.Soon(s.prepares.leave)
+			done(err)
+		}
+		switch {
+		case c.refusal != nil:
+			finish(c.refusal)
+		case s.loop.Since(asked) > timeout:
+			finish(loop.ErrTimeout)
+		default:
+			c.withFile(finish)
+		}
+	})
 }
 
 // Inspect reports what the copy holds, which includes every write that has been
@@ -237,8 +260,11 @@ func (s *Store) Close() {
 	}
 	s.closed = true
 	s.buffers.free()
-	for e := s.open.Front(); e != nil; e = e.Next() {
-		c := e.Value.(*copyFile)
+	for _, id := range s.Copies() {
+		c := s.copies[id]
+		if c.file == nil {
+			continue
+		}
 		// Everything acknowledged is synced already, so no error here loses any of it.
 		if c.unsaved && !c.saving && !c.deleted {
 			_ = writeSidecar(s.fs, c.identity, c.index)
@@ -273,6 +299,24 @@ func (s *Store) offload(work func() error, done func(error)) {
 // block is offload for a task.
 func (s *Store) block(t *loop.Task, work func() error) error {
 	return t.Wait(func(done func(error)) { s.offload(work, done) })
+}
+
+// offloadTimed is offload for work by which the disk is judged. The work runs its system calls under the stopwatch.
+func (s *Store) offloadTimed(work func(*loop.Stopwatch) error, done func(took time.Duration, err error)) {
+	watch := s.loop.NewStopwatch()
+	s.syscalls[watch] = struct{}{}
+	s.offload(func() error { return work(watch) }, func(err error) {
+		delete(s.syscalls, watch)
+		done(watch.Took(), err)
+	})
+}
+
+// blockTimed is offloadTimed for a task whose work is nothing but system calls.
+func (s *Store) blockTimed(t *loop.Task, work func() error) error {
+	_, err := loop.Await(t, func(done func(time.Duration, error)) {
+		s.offloadTimed(func(watch *loop.Stopwatch) error { return watch.Time(work) }, done)
+	})
+	return err
 }
 
 // fail records a write or a sync that failed, for [Store.Health].

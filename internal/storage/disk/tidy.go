@@ -35,7 +35,7 @@ func (c *copyFile) tidy() {
 			}
 		}
 		c.tidying = false
-		s.closeIdle()
+		c.offerToClose()
 	})
 }
 
@@ -86,7 +86,7 @@ func (c *copyFile) shrink(t *loop.Task) {
 	if size-c.index.end <= max(s.opts.FreeStep, s.opts.ZeroAhead) {
 		size = c.index.end
 	}
-	if err := s.block(t, func() error { return file.Truncate(size) }); err != nil {
+	if err := s.blockTimed(t, func() error { return file.Truncate(size) }); err != nil {
 		c.refuse(err)
 	} else {
 		c.resize(size)

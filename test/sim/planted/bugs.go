@@ -671,7 +671,7 @@ var bugs = []bug{
 		{"internal/control/repair/redundancy.go", "if concentrated > 0 {", "if false {"},
 	}},
 	{"status-ignores-idle-logs", "", []edit{
-		{"internal/engine/report.go", "if err == nil && !e.checked[p.ID] {", "if false {"},
+		{"internal/engine/storagecheck.go", "if err == nil && !e.checked[check.storage] {", "if false {"},
 	}},
 	{"a-late-ping-costs-a-replica", "", []edit{
 		{"internal/control/controller/assess.go", "p.Down && s.Since(p.Since) > timeouts.ReplicaLag", "true"},

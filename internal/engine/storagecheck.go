@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// An idle log shows no fault until a client meets it, so a status report asks its loglet as a tail check would.
+// Segments that are stored in the same place are reached or not reached together, so only one of them is asked.
+type storageCheck struct {
+	storage string // see storageOf
+	logs    []checkedLog
+}
+
+type checkedLog struct {
+	*sequencer.Sequencer
+	report int // the index of its logReport
+}
+
+type storageChecks struct {
+	all       []*storageCheck
+	byStorage map[string]*storageCheck
+}
+
+func (s *storageChecks) add(own *sequencer.Sequencer, report int) {
+	if s.byStorage == nil {
+		s.byStorage = map[string]*storageCheck{}
+	}
+	storage := storageOf(own.Segment.Placement)
+	check := s.byStorage[storage]
+	if check == nil {
+		check = &storageCheck{storage: storage}
+		s.byStorage[storage], s.all = check, append(s.all, check)
+	}
+	check.logs = append(check.logs, checkedLog{own, report})
+}
+
+// storageOf returns a key that two placements share if they have the same protocol, location and processes.
+func storageOf(p loglet.Placement) string {
+	key := fmt.Sprintf("%s %q %q", p.Protocol, p.Location, p.Private)
+	for _, m := range p.Members {
+		key += fmt.Sprintf(" %s/%x", m.Node, m.Incarnation)
+	}
+	for _, child := range p.Children {
+		key += " (" + storageOf(child) + ")"
+	}
+	return key
+}
+
+// checkStorage adds a fault to the reports of a check's logs if their storage does not answer.
+func (e *Engine) checkStorage(t *loop.Task, check *storageCheck, reports []logReport) {
+	if t.Since(e.checkedSince) > stuckAfter {
+		e.checkedSince, e.checked = t.Now(), map[string]bool{}
+	}
+	p := check.logs[0].Segment.Placement
+	protocol, err := e.Logs.Protocols.Loglet(p.Protocol)
+	if err == nil && !e.checked[check.storage] {
+		err = t.Within(stuckAfter, func(t *loop.Task) error { return protocol.CheckOpen(t, p) })
+	}
+	if err == nil || errors.Is(err, loglet.ErrSealed) {
+		e.checked[check.storage] = true
+		return
+	}
+	for _, l := range check.logs {
+		if report := &reports[l.report]; l.Err == nil {
+			report.Fault, report.SequencerFault = fmt.Sprintf("its %s segment does not answer (%v)", p.Protocol, err), true
+		}
+	}
+}
