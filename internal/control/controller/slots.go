@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -32,9 +33,13 @@ const (
 	// Work that has run for a slotLease is overdue. It goes on, but gives up its slot, so that
 	// a few handovers which wait for a timeout do not hold up the others.
 	slotLease = 250 * time.Millisecond
-	// If much is overdue, the cluster is probably overloaded, and more work would make that worse.
-	// So the lease grows by one slotLease for every overduePerLease that are overdue in the same line.
-	overduePerLease = 8
+	// Work may also be slow because the cluster is overloaded, which more work would make worse. So the
+	// lease is renewed while this node's loop runs more than busyLag late. And since it may be other nodes
+	// that are overloaded, the lease doubles for every overduePerDoubling that are overdue in the same line.
+	busyLag            = 5 * time.Millisecond
+	overduePerDoubling = 8
+	// No work keeps its slot for longer than this.
+	longestLease = timeouts.Write
 )
 
 // slots bounds the handovers, and the preparations for them, that one node runs at once.
@@ -95,12 +100,27 @@ func (s *slots) take(u urgency) (release func()) {
 	l := &s.lines[u]
 	l.taken++
 	counter := &l.taken
-	stop := s.loop.After(slotLease*time.Duration(1+l.overdue/overduePerLease), func() {
-		l.taken--
-		l.overdue++
-		counter = &l.overdue
-		s.alarm.Set(s.loop, 0, s.callNext)
-	})
+	var (
+		began = s.loop.Now()
+		stop  func()
+		renew func()
+	)
+	renew = func() {
+		due := s.loop.Now().Add(slotLease)
+		stop = s.loop.After(slotLease, func() {
+			held := s.loop.Since(began)
+			overloaded := s.loop.Since(due) > busyLag || held>>(l.overdue/overduePerDoubling) < slotLease
+			if overloaded && held < longestLease {
+				renew()
+				return
+			}
+			l.taken--
+			l.overdue++
+			counter = &l.overdue
+			s.alarm.Set(s.loop, 0, s.callNext)
+		})
+	}
+	renew()
 	return func() {
 		if counter != nil {
 			stop()

@@ -221,7 +221,7 @@ func (o *outbox) retry(err error) {
 	o.lastErr = err
 	o.log.Failed(o.target.ID)
 	o.restart()
-	o.endPause = o.endpoint.After(retryPause(o.log), func() {
+	o.endPause = o.endpoint.After(o.log.Pace(retryPause(o.log)), func() {
 		o.endPause = nil
 		o.chainChanged()
 		o.sendSoon()

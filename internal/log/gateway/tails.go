@@ -96,7 +96,7 @@ func (c *tails) ask(t *loop.Task) {
 			break
 		}
 		c.log.Trouble()
-		t.Sleep(retryPause(c.log))
+		c.log.Changed.WaitFor(t, c.log.Pace(retryPause(c.log)))
 		if c.asked > sharing {
 			break
 		}

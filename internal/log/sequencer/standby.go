@@ -102,7 +102,7 @@ func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 		}
 		r.warmed.Broadcast()
 		if err != nil {
-			t.Sleep(100 * time.Millisecond) // Whatever fails is the controller's to notice.
+			t.Sleep(log.Pace(100 * time.Millisecond)) // Whatever fails is the controller's to notice.
 		} else {
 			t.Sleep(standbyPace)
 		}

@@ -39,8 +39,10 @@ type Log struct {
 
 	// The open segment's sequencer has been failing this node between these times.
 	troubleFrom, troubleTo time.Time
-	// inquiry finds out whether that is because the log has moved.
-	inquiry *loop.Task
+	// nextInquiry is when this node may next ask whether that is because the log has moved.
+	nextInquiry time.Time
+	// paced is when [Log.Pace] was last called.
+	paced time.Time
 	// used is when this node last saw a sign that the log has callers.
 	used time.Time
 
@@ -121,26 +123,8 @@ func (l *Log) Trouble() {
 	}
 	l.troubleTo = l.logs.Now()
 	l.NoteUse()
-	if l.Troubled() > timeouts.StaleChain && !l.inquiry.Running() && (!l.refresh.Running() || !l.asking.Running()) {
-		l.inquiry = l.logs.Go(l.inquire)
-	}
-}
-
-// A node makes one inquiry in every inquiryEvery, after a first inquiryBurst, however many of its logs
-// are in trouble. Otherwise they would swamp the metadata store, which their handovers need.
-const (
-	inquiryEvery = 4 * time.Millisecond
-	inquiryBurst = 32
-)
-
-// inquire waits for the log's turn, and then asks the store and the successor whether the log has moved.
-func (l *Log) inquire(t *loop.Task) {
-	wait := max(-t.Since(l.logs.nextInquiry), -inquiryBurst*inquiryEvery)
-	l.logs.nextInquiry = t.Now().Add(wait + inquiryEvery)
-	if wait > 0 {
-		t.Sleep(wait)
-	}
-	if l.Troubled() > 0 {
+	if l.Troubled() > timeouts.StaleChain && !l.troubleTo.Before(l.nextInquiry) {
+		l.nextInquiry = l.troubleTo.Add(l.Pace(timeouts.StaleChain) - timeouts.StaleChain) // Both pause for that long by themselves.
 		l.recheckChain()
 		l.askSuccessor()
 	}
@@ -196,7 +180,7 @@ func (l *Log) pollCommitPoint(t *loop.Task) {
 	commitPoint, err := l.logs.source.CommitPoint(t, l, l.commitPoint.Offset)
 	if err != nil {
 		l.Trouble()
-		t.Sleep(min(time.Millisecond+l.Troubled()/2, 200*time.Millisecond))
+		t.Sleep(l.Pace(min(time.Millisecond+l.Troubled()/2, 200*time.Millisecond)))
 		return
 	}
 	l.Progress()

@@ -66,8 +66,7 @@ type Logs struct {
 	// locations has the latest last.
 	locations []*location
 	onChange  []func(*Log)
-	// nextInquiry is the first turn that no log has taken. See [Log.inquire].
-	nextInquiry time.Time
+	retrying  retryCount
 }
 
 // New follows the chains of store.
