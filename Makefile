@@ -149,7 +149,7 @@ etcd-tests: build ## Run etcd's own tests of its Go client against the config da
 ##@ Measuring
 
 rigs: ## Build the programs of test/ into bin, among them sizing, which measures separate machines.
-	CGO_ENABLED=0 go -C test build -o ../bin/ ./benchmarks ./dbload ./sizing ./sim/planted
+	CGO_ENABLED=0 go -C test build -o ../bin/ ./benchmarks ./dbload ./manylogs ./sizing ./sim/planted
 
 headline: build rigs ## Run Kestrel's scenario with 60,000 clients, and plot it in out/. Try ARGS='-size 0.1' on a small machine.
 	bin/benchmarks -out out $(ARGS) headline

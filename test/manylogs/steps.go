@@ -1,0 +1,124 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+)
+
+// idle measures the nodes while no log is in use.
+func (r *run) idle(name string) {
+	time.Sleep(*phase)
+	percent := r.measureCPU()
+	resident, _ := localcluster.Memory(localcluster.PIDs(r.cluster.Nodes()))
+	r.say("%s: cpu_pct=%.1f resident_mb=%d", name, percent, resident/1e6)
+}
+
+// calm measures the load while nothing else happens.
+func (r *run) calm(name string) {
+	defer r.load()()
+	time.Sleep(2 * time.Second)
+	r.profile(name)
+	r.appends.take()
+	percent := r.measureCPU()
+	d := r.appends.take()
+	r.say("%s: p50_ms=%.1f p99_ms=%.1f worst_ms=%.0f cpu_pct=%.0f", name, d.ms(.5), d.ms(.99), d.ms(1), percent)
+}
+
+// measureCPU waits for one phase, and returns the percentage of a core that the average node used in it.
+func (r *run) measureCPU() float64 {
+	meter, pids := localcluster.CPUMeter{}, localcluster.PIDs(r.cluster.Nodes())
+	meter.Used(pids)
+	time.Sleep(*phase)
+	seconds, _ := meter.Used(pids)
+	return 100 * seconds / phase.Seconds() / float64(len(pids))
+}
+
+// fault makes a step that hurts the node with the most sequencers under load, and says what that cost until the cluster was healthy again.
+func fault(apply func(r *run, victim *localcluster.Process)) func(*run, string) {
+	return func(r *run, name string) {
+		defer r.load()()
+		time.Sleep(time.Second)
+		before := r.awaitHealth()
+		victim := slices.MaxFunc(r.cluster.Nodes(), func(a, b *localcluster.Process) int {
+			return before.sequencers[a.Name] - before.sequencers[b.Name]
+		})
+		r.say("%s: %s sequences %d logs", name, victim.Name, before.sequencers[victim.Name])
+		r.profile(name)
+		r.appends.take()
+		began := time.Now()
+		apply(r, victim)
+		after := r.awaitHealth()
+		d := r.appends.take()
+		r.say("  healthy_s=%.1f handovers=%d p50_ms=%.0f p99_ms=%.0f worst_ms=%.0f",
+			time.Since(began).Seconds(), after.segments-before.segments, d.ms(.5), d.ms(.99), d.ms(1))
+	}
+}
+
+// scrape asks every node for its metrics and its status once a second.
+func (r *run) scrape(*localcluster.Process) {
+	var group sync.WaitGroup
+	for _, path := range []string{"/metrics", "/v1/status"} {
+		group.Go(func() {
+			var took samples
+			r.atEveryNode(func(n *localcluster.Process) {
+				for began := time.Now(); time.Since(began) < *phase; time.Sleep(time.Second) {
+					asked := time.Now()
+					_, err := get(n, path)
+					r.must(err)
+					took.add(time.Since(asked))
+				}
+			})
+			d := took.take()
+			r.say("  %s: p50_ms=%.0f worst_ms=%.0f", path, d.ms(.5), d.ms(1))
+		})
+	}
+	group.Wait()
+}
+
+func (r *run) atEveryNode(f func(*localcluster.Process)) {
+	var group sync.WaitGroup
+	for _, n := range r.cluster.Nodes() {
+		group.Go(func() { f(n) })
+	}
+	group.Wait()
+}
+
+func (r *run) kill(n *localcluster.Process) {
+	began := time.Now()
+	n.Kill()
+	r.appendToAll(began)
+	time.Sleep(*outage - time.Since(began))
+	r.must(n.Start())
+}
+
+func (r *run) freeze(n *localcluster.Process) {
+	began := time.Now()
+	r.must(n.Signal(syscall.SIGSTOP))
+	r.appendToAll(began)
+	time.Sleep(*outage - time.Since(began))
+	r.must(n.Signal(syscall.SIGCONT))
+}
+
+func (r *run) restart(n *localcluster.Process) {
+	n.Stop()
+	r.must(n.Start())
+	r.appendToAll(time.Now())
+}
+
+func restartAll(stop func(*localcluster.Process)) func(*run, *localcluster.Process) {
+	return func(r *run, _ *localcluster.Process) {
+		r.atEveryNode(stop)
+		r.atEveryNode(func(n *localcluster.Process) { r.must(n.Start()) })
+		r.appendToAll(time.Now())
+	}
+}
+
+func (r *run) swap(*localcluster.Process) {
+	d, took := r.each("swap", func(ctx context.Context, l *log) error { _, err := l.Swap(ctx, nil); return err })
+	r.say("  swap_all_s=%.1f swap_p99_ms=%.0f", took.Seconds(), d.ms(.99))
+}
