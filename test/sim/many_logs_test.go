@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// crowd makes logs whose sequencer is n1, and then gives every node a slow processor.
+func (s *scenario) crowd(logs int, stepTime time.Duration) (clients []*client) {
+	for i := range logs {
+		c := s.newClient(fmt.Sprint("tenant-", i))
+		s.succeed(c.create(s.task, s.n1, chain.SwapRequest{ID: uint64(2 + i), Layout: chain.Layout{Replicas: 3}, Nodes: []string{"n1"}}))
+		clients = append(clients, c)
+	}
+	s.wait(4 * time.Second)
+	for _, m := range s.machines {
+		m.node.stepTime = stepTime
+	}
+	return clients
+}
+
+// appendToEach starts an append to each client's log, and returns whether they have all been answered.
+func (s *scenario) appendToEach(clients []*client, through ...*machine) (answered func() bool) {
+	var appends []*appending
+	for i, c := range clients {
+		w := c.newWriter(true)
+		appends = append(appends, w.add(checker.Batch{Entries: 1}, 0))
+		s.task.Go(func(t *loop.Task) {
+			for !w.flush(t, through[i%len(through)], forever) {
+			}
+		})
+	}
+	return func() bool { return !slices.ContainsFunc(appends, func(a *appending) bool { return a.answer == nil }) }
+}
+
+// The handovers together take far more processor time than any one of their timeouts allows.
+func TestAStormOfHandoversEnds(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5, large: true, timed: true}, func(s *scenario) {
+		clients := s.crowd(300, 200*time.Microsecond)
+		s.n1.kill()
+		killed := s.now
+		s.soon(30*time.Second, "every log has served", s.appendToEach(clients, s.machines[1:]...))
+		t.Logf("every log had served after %v of simulated time", s.now-killed)
+		for _, m := range s.machines[1:] {
+			m.node.stepTime = 0
+		}
+		for _, c := range clients {
+			c.finish(s.task, []*machine{s.n2}, nil)
+		}
+	})
+}
