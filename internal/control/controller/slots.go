@@ -101,15 +101,16 @@ func (s *slots) take(u urgency) (release func()) {
 	l.taken++
 	counter := &l.taken
 	var (
-		began = s.loop.Now()
-		stop  func()
-		renew func()
+		began     = s.loop.Now()
+		doublings = l.overdue / overduePerDoubling
+		stop      func()
+		renew     func()
 	)
 	renew = func() {
 		due := s.loop.Now().Add(slotLease)
 		stop = s.loop.After(slotLease, func() {
 			held := s.loop.Since(began)
-			overloaded := s.loop.Since(due) > busyLag || held>>(l.overdue/overduePerDoubling) < slotLease
+			overloaded := s.loop.Since(due) > busyLag || held>>doublings < slotLease
 			if overloaded && held < longestLease {
 				renew()
 				return

@@ -84,13 +84,13 @@ func TestStuckHandoversGiveUpTheirSlots(t *testing.T) {
 	})
 }
 
-func TestWhenAllHandoversAreStuckNewOnesStartEverMoreRarely(t *testing.T) {
+func TestWhenAllHandoversAreStuckNewOnesStartRarely(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		jobs := submit(&slots{loop: task.Loop}, 1000, awaited, time.Hour)
 		task.Sleep(10 * time.Second)
 		first := started(jobs)
 		task.Sleep(10 * time.Second)
-		require.Less(t, first, 200)
-		require.Less(t, started(jobs)-first, first/2)
+		require.Less(t, first, 100)
+		require.Equal(t, int(10*time.Second/longestLease)*slotLimits[awaited], started(jobs)-first)
 	})
 }
