@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
-	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -68,7 +68,7 @@ func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*a
 }
 
 // appendRecord appends a record under the request's token or, if it has none, one of the node's own.
-func (s *Server) appendRecord(ctx context.Context, log *virtuallog.Log, req *api.AppendRequest, record batch.Record, share *share) (position uint64, err error) {
+func (s *Server) appendRecord(ctx context.Context, log engine.Log, req *api.AppendRequest, record batch.Record, share *share) (position uint64, err error) {
 	terms := terms{
 		settled: req.Settled, pipelineStart: req.GetPipelineStart(), independent: req.PipelineStart == nil,
 		mayRaiseFence: auth.From(ctx).May(auth.Fence, req.Log),
@@ -104,7 +104,7 @@ func (s *Server) appendRecord(ctx context.Context, log *virtuallog.Log, req *api
 }
 
 // appendOne sends a record until it is answered or ctx ends.
-func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batch.Record, share *share) (dedup.Answer, error) {
+func (s *Server) appendOne(ctx context.Context, log engine.Log, record batch.Record, share *share) (dedup.Answer, error) {
 	type result struct {
 		answers []dedup.Answer
 		err     error
@@ -113,9 +113,9 @@ func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batc
 		share.retain() // for the gateway, which keeps the record even if ctx ends
 		done := make(chan result, 1)
 		s.Loop.Post(func() {
-			s.Engine.Gateway.Append(log, []batch.Record{record}, func(answers []dedup.Answer, err error) {
+			log.Append([]batch.Record{record}, func(answers []dedup.Answer, err error) {
 				if err == nil {
-					s.budget.setIntake(share.log, s.Engine.Gateway.Intake(log))
+					s.budget.setIntake(share.log, log.Intake())
 				}
 				share.drop()
 				done <- result{answers, err}
@@ -145,12 +145,12 @@ func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batc
 
 // unlessReplaced returns an append's error, but does not say that there is no log
 // if another has the name: this node may have been behind when it chose the old one.
-func (s *Server) unlessReplaced(ctx context.Context, log *virtuallog.Log, failure error) error {
+func (s *Server) unlessReplaced(ctx context.Context, log engine.Log, failure error) error {
 	if !errors.Is(failure, api.Errorf(api.Error_NO_SUCH_LOG, "")) {
 		return public(failure)
 	}
-	_, err := call(ctx, s, func(t *loop.Task) (*virtuallog.Log, error) {
-		if _, err := s.Engine.Logs.Latest(t, log.Name()); err != nil {
+	_, err := call(ctx, s, func(t *loop.Task) (any, error) {
+		if _, err := s.Engine.LatestLog(t, log.Name()); err != nil {
 			return nil, err
 		}
 		return nil, api.Errorf(api.Error_UNKNOWN, "log %q has been deleted, and another has its name", log.Name())

@@ -152,8 +152,8 @@ func (s *Server) read(t *loop.Task, req *api.ReadRequest, wanted gateway.Range, 
 		return err
 	}
 	began := false
-	for chunk, err := range s.Engine.Gateway.Read(t, log, wanted) {
-		if err != nil && !began && log.Deleted {
+	for chunk, err := range log.Read(t, wanted) {
+		if err != nil && !began && log.Deleted() {
 			return s.read(t, req, wanted, deliver) // Another log may have had the name all along.
 		} else if err != nil {
 			return err
@@ -173,16 +173,16 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 				return nil, err
 			}
 			tail, err := s.tailUnlessCutFrom(t, log)
-			if err != nil && log.Deleted {
+			if err != nil && log.Deleted() {
 				continue // Another log may have had the name all along.
 			} else if err != nil {
 				return nil, err
 			}
-			trim := min(log.Chain.Trim, tail.CommitPoint.Position)
+			trim := min(log.Chain().Trim, tail.CommitPoint.Position)
 			return &api.TailResponse{
 				Tail: uint64(tail.CommitPoint.Position), TrimPoint: uint64(trim), Fence: tail.Fence, Generation: tail.Generation,
-				Epoch: tail.Epoch, LogId: log.Chain.ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
-				AncestorIds: s.Ancestors(), LostTo: uint64(log.Chain.LostTo),
+				Epoch: tail.Epoch, LogId: log.Chain().ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
+				AncestorIds: s.Ancestors(), LostTo: uint64(log.Chain().LostTo),
 			}, nil
 		}
 	})

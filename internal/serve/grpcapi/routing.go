@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
-	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -139,7 +139,7 @@ func (s *Server) cutFrom(log string) error {
 
 // tailUnlessCutFrom makes a tail check. A single call has no keepalive that could say to leave, so it fails when one
 // would. A writer's first append waits for such a call.
-func (s *Server) tailUnlessCutFrom(t *loop.Task, log *virtuallog.Log) (*sequencer.Tail, error) {
+func (s *Server) tailUnlessCutFrom(t *loop.Task, log engine.Log) (*sequencer.Tail, error) {
 	stop := func() {}
 	defer func() { stop() }()
 	return loop.Await(t, func(done func(*sequencer.Tail, error)) {
@@ -152,7 +152,7 @@ func (s *Server) tailUnlessCutFrom(t *loop.Task, log *virtuallog.Log) (*sequence
 			stop = t.After(api.Keepalive, review)
 		}
 		stop = t.After(api.Keepalive, review)
-		s.Engine.Gateway.CheckTail(log, done)
+		log.CheckTail(done)
 	})
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
 	"github.com/switchyard-log/switchyard/internal/engine"
-	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
@@ -135,36 +134,36 @@ func public(err error) error {
 }
 
 // find returns a log, which may be looked into only on the loop.
-func (s *Server) find(t *loop.Task, name string) (*virtuallog.Log, error) {
-	if log := s.Engine.Logs.Get(name); log != nil {
+func (s *Server) find(t *loop.Task, name string) (engine.Log, error) {
+	if log, known := s.Engine.Log(name); known {
 		return log, nil
 	}
 	if err := controller.CheckName("log", name); err != nil {
-		return nil, err
+		return engine.Log{}, err
 	}
 	return s.lookUpMiss(t, name)
 }
 
 // lookUpMiss asks the store for a log that the mirror lacks. An append or a read passes the gate
 // at a rate that the store could not bear, so those that would reach it have a limit of their own.
-func (s *Server) lookUpMiss(t *loop.Task, name string) (*virtuallog.Log, error) {
+func (s *Server) lookUpMiss(t *loop.Task, name string) (engine.Log, error) {
 	if !s.misses.Allow() {
-		return nil, api.Errorf(api.Error_REFUSED, "too many calls name logs that this node has not heard of; try again")
+		return engine.Log{}, api.Errorf(api.Error_REFUSED, "too many calls name logs that this node has not heard of; try again")
 	}
-	return s.Engine.Logs.Latest(t, name)
+	return s.Engine.LatestLog(t, name)
 }
 
 // findPinned is find for a request that may say which log of the name it means.
-func (s *Server) findPinned(t *loop.Task, ref engine.Ref) (*virtuallog.Log, error) {
+func (s *Server) findPinned(t *loop.Task, ref engine.Ref) (engine.Log, error) {
 	log, err := s.find(t, ref.Name)
-	if err == nil && ref.Check(log) != nil {
+	if err == nil && log.Is(ref) != nil {
 		log, err = s.lookUpMiss(t, ref.Name) // It may be this node that is behind.
 	}
 	if err == nil {
-		err = ref.Check(log)
+		err = log.Is(ref)
 	}
 	if err != nil {
-		return nil, err
+		return engine.Log{}, err
 	}
 	return log, nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/engine"
-	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -49,12 +48,11 @@ func callersWriter(ctx context.Context, w *api.Writer) (*writer, error) {
 	return &writer{id: id, epoch: w.GetEpoch(), hasEpoch: w.Epoch != nil, named: w.Replays || !random}, nil
 }
 
-func (s *Server) newOwnWriter(ctx context.Context, log *virtuallog.Log) (*writer, error) {
+func (s *Server) newOwnWriter(ctx context.Context, log engine.Log) (*writer, error) {
 	id, began := batch.NameWriter(auth.From(ctx).Principal(), rand.Text()), time.Now()
 	return call(ctx, s, func(t *loop.Task) (*writer, error) {
-		tail, err := s.Engine.Gateway.Tail(t, log)
+		tail, err := log.TailForAppend(t)
 		if err != nil {
-			s.Engine.Gateway.CountUnsent(log, err)
 			return nil, err
 		}
 		return &writer{id: id, epoch: tail.Epoch, hasEpoch: true, own: true, used: began, window: tail.Window}, nil
@@ -93,8 +91,8 @@ func (w *writer) explain(err *api.Error) *api.Error {
 
 // findFor returns the log that an append is for: the one in which its writer
 // took its epoch, if the writer says which that was.
-func (s *Server) findFor(ctx context.Context, name string, w *api.Writer) (*virtuallog.Log, error) {
-	return call(ctx, s, func(t *loop.Task) (*virtuallog.Log, error) {
+func (s *Server) findFor(ctx context.Context, name string, w *api.Writer) (engine.Log, error) {
+	return call(ctx, s, func(t *loop.Task) (engine.Log, error) {
 		return s.findPinned(t, engine.Ref{Name: name, ID: w.GetLogId()})
 	})
 }
@@ -107,11 +105,11 @@ type writerPool struct {
 }
 
 type idleWriter struct {
-	log *virtuallog.Log
+	log engine.Log
 	*writer
 }
 
-func (p *writerPool) take(log *virtuallog.Log) *writer {
+func (p *writerPool) take(log engine.Log) *writer {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, w := range slices.Backward(p.idle) {
@@ -123,7 +121,7 @@ func (p *writerPool) take(log *virtuallog.Log) *writer {
 	return nil
 }
 
-func (p *writerPool) put(log *virtuallog.Log, w *writer) {
+func (p *writerPool) put(log engine.Log, w *writer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle = append(p.idle, idleWriter{log, w})
