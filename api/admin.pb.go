@@ -1409,6 +1409,95 @@ func (x *NodeStatus) GetFsync() *durationpb.Duration {
 	return nil
 }
 
+type ConfirmUpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It gives the caller's word that no node will have to go back. See Error.UNCONFIRMED.
+	Confirmed     bool `protobuf:"varint,1,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmUpgradeRequest) Reset() {
+	*x = ConfirmUpgradeRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmUpgradeRequest) ProtoMessage() {}
+
+func (x *ConfirmUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ConfirmUpgradeRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+type ConfirmUpgradeResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ConfirmUpgradeResponse) Reset() {
+	*x = ConfirmUpgradeResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmUpgradeResponse) ProtoMessage() {}
+
+func (x *ConfirmUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ConfirmUpgradeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type VouchNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1421,7 +1510,7 @@ type VouchNodeRequest struct {
 
 func (x *VouchNodeRequest) Reset() {
 	*x = VouchNodeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1522,7 @@ func (x *VouchNodeRequest) String() string {
 func (*VouchNodeRequest) ProtoMessage() {}
 
 func (x *VouchNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1535,7 @@ func (x *VouchNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchNodeRequest.ProtoReflect.Descriptor instead.
 func (*VouchNodeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VouchNodeRequest) GetNode() string {
@@ -1473,7 +1562,7 @@ type VouchNodeResponse struct {
 
 func (x *VouchNodeResponse) Reset() {
 	*x = VouchNodeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1574,7 @@ func (x *VouchNodeResponse) String() string {
 func (*VouchNodeResponse) ProtoMessage() {}
 
 func (x *VouchNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1587,7 @@ func (x *VouchNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchNodeResponse.ProtoReflect.Descriptor instead.
 func (*VouchNodeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VouchNodeResponse) GetRun() uint64 {
@@ -1518,7 +1607,7 @@ type BackupMetadataRequest struct {
 
 func (x *BackupMetadataRequest) Reset() {
 	*x = BackupMetadataRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1619,7 @@ func (x *BackupMetadataRequest) String() string {
 func (*BackupMetadataRequest) ProtoMessage() {}
 
 func (x *BackupMetadataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1632,7 @@ func (x *BackupMetadataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupMetadataRequest.ProtoReflect.Descriptor instead.
 func (*BackupMetadataRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupMetadataRequest) GetStoreLost() bool {
@@ -1562,7 +1651,7 @@ type BackupMetadataResponse struct {
 
 func (x *BackupMetadataResponse) Reset() {
 	*x = BackupMetadataResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1663,7 @@ func (x *BackupMetadataResponse) String() string {
 func (*BackupMetadataResponse) ProtoMessage() {}
 
 func (x *BackupMetadataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1676,7 @@ func (x *BackupMetadataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupMetadataResponse.ProtoReflect.Descriptor instead.
 func (*BackupMetadataResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupMetadataResponse) GetPart() []byte {
@@ -1609,7 +1698,7 @@ type RetireNodeRequest struct {
 
 func (x *RetireNodeRequest) Reset() {
 	*x = RetireNodeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1710,7 @@ func (x *RetireNodeRequest) String() string {
 func (*RetireNodeRequest) ProtoMessage() {}
 
 func (x *RetireNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1723,7 @@ func (x *RetireNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodeRequest.ProtoReflect.Descriptor instead.
 func (*RetireNodeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetireNodeRequest) GetNode() string {
@@ -1666,7 +1755,7 @@ type RetireNodeResponse struct {
 
 func (x *RetireNodeResponse) Reset() {
 	*x = RetireNodeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1767,7 @@ func (x *RetireNodeResponse) String() string {
 func (*RetireNodeResponse) ProtoMessage() {}
 
 func (x *RetireNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1780,7 @@ func (x *RetireNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodeResponse.ProtoReflect.Descriptor instead.
 func (*RetireNodeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type MoveSegmentsRequest struct {
@@ -1715,7 +1804,7 @@ type MoveSegmentsRequest struct {
 
 func (x *MoveSegmentsRequest) Reset() {
 	*x = MoveSegmentsRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1816,7 @@ func (x *MoveSegmentsRequest) String() string {
 func (*MoveSegmentsRequest) ProtoMessage() {}
 
 func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1829,7 @@ func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveSegmentsRequest) GetLog() string {
@@ -1804,7 +1893,7 @@ type MoveSegmentsResponse struct {
 
 func (x *MoveSegmentsResponse) Reset() {
 	*x = MoveSegmentsResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1905,7 @@ func (x *MoveSegmentsResponse) String() string {
 func (*MoveSegmentsResponse) ProtoMessage() {}
 
 func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1918,7 @@ func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveSegmentsResponse) GetBefore() uint64 {
@@ -1863,7 +1952,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1964,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1977,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Move) GetLogId() uint64 {
@@ -1949,7 +2038,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2050,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2063,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetProgressRequest) GetOf() isGetProgressRequest_Of {
@@ -2040,7 +2129,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2141,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2154,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Progress) GetDone() bool {
@@ -2111,7 +2200,7 @@ type GetRedundancyRequest struct {
 
 func (x *GetRedundancyRequest) Reset() {
 	*x = GetRedundancyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2212,7 @@ func (x *GetRedundancyRequest) String() string {
 func (*GetRedundancyRequest) ProtoMessage() {}
 
 func (x *GetRedundancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2225,7 @@ func (x *GetRedundancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRedundancyRequest.ProtoReflect.Descriptor instead.
 func (*GetRedundancyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 // A Policy says what becomes of a log's history. It acts on whole segments, so a
@@ -2165,7 +2254,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2266,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2279,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Policy) GetRetainBytes() uint64 {
@@ -2271,7 +2360,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2372,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2385,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetPolicyRequest) GetLog() string {
@@ -2342,7 +2431,7 @@ type SetPolicyResponse struct {
 
 func (x *SetPolicyResponse) Reset() {
 	*x = SetPolicyResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2443,7 @@ func (x *SetPolicyResponse) String() string {
 func (*SetPolicyResponse) ProtoMessage() {}
 
 func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2456,7 @@ func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type ConfirmLogRequest struct {
@@ -2382,7 +2471,7 @@ type ConfirmLogRequest struct {
 
 func (x *ConfirmLogRequest) Reset() {
 	*x = ConfirmLogRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2483,7 @@ func (x *ConfirmLogRequest) String() string {
 func (*ConfirmLogRequest) ProtoMessage() {}
 
 func (x *ConfirmLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2496,7 @@ func (x *ConfirmLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLogRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLogRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ConfirmLogRequest) GetLog() string {
@@ -2439,7 +2528,7 @@ type ConfirmLogResponse struct {
 
 func (x *ConfirmLogResponse) Reset() {
 	*x = ConfirmLogResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2540,7 @@ func (x *ConfirmLogResponse) String() string {
 func (*ConfirmLogResponse) ProtoMessage() {}
 
 func (x *ConfirmLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2553,7 @@ func (x *ConfirmLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLogResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLogResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type TakeArchivesRequest struct {
@@ -2480,7 +2569,7 @@ type TakeArchivesRequest struct {
 
 func (x *TakeArchivesRequest) Reset() {
 	*x = TakeArchivesRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2581,7 @@ func (x *TakeArchivesRequest) String() string {
 func (*TakeArchivesRequest) ProtoMessage() {}
 
 func (x *TakeArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2594,7 @@ func (x *TakeArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeArchivesRequest.ProtoReflect.Descriptor instead.
 func (*TakeArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TakeArchivesRequest) GetFrom() string {
@@ -2537,7 +2626,7 @@ type TakeArchivesResponse struct {
 
 func (x *TakeArchivesResponse) Reset() {
 	*x = TakeArchivesResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2638,7 @@ func (x *TakeArchivesResponse) String() string {
 func (*TakeArchivesResponse) ProtoMessage() {}
 
 func (x *TakeArchivesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2651,7 @@ func (x *TakeArchivesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeArchivesResponse.ProtoReflect.Descriptor instead.
 func (*TakeArchivesResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type PurgeArchivesRequest struct {
@@ -2576,7 +2665,7 @@ type PurgeArchivesRequest struct {
 
 func (x *PurgeArchivesRequest) Reset() {
 	*x = PurgeArchivesRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2677,7 @@ func (x *PurgeArchivesRequest) String() string {
 func (*PurgeArchivesRequest) ProtoMessage() {}
 
 func (x *PurgeArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2690,7 @@ func (x *PurgeArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeArchivesRequest.ProtoReflect.Descriptor instead.
 func (*PurgeArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PurgeArchivesRequest) GetConfirmed() bool {
@@ -2626,7 +2715,7 @@ type PurgeArchivesResponse struct {
 
 func (x *PurgeArchivesResponse) Reset() {
 	*x = PurgeArchivesResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2727,7 @@ func (x *PurgeArchivesResponse) String() string {
 func (*PurgeArchivesResponse) ProtoMessage() {}
 
 func (x *PurgeArchivesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2740,7 @@ func (x *PurgeArchivesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeArchivesResponse.ProtoReflect.Descriptor instead.
 func (*PurgeArchivesResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type AcceptLossRequest struct {
@@ -2673,7 +2762,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2774,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2787,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -2763,7 +2852,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2864,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2877,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -2971,7 +3060,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\tR\aversion\x12\x1f\n" +
 	"\vetcd_member\x18\x10 \x01(\bR\n" +
 	"etcdMember\x12/\n" +
-	"\x05fsync\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05fsync\"E\n" +
+	"\x05fsync\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05fsync\"5\n" +
+	"\x15ConfirmUpgradeRequest\x12\x1c\n" +
+	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\"A\n" +
+	"\x16ConfirmUpgradeResponse\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"E\n" +
 	"\x10VouchNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x15\n" +
 	"\x03run\x18\x14 \x01(\x04H\x00R\x03run\x88\x01\x01B\x06\n" +
@@ -3073,15 +3166,15 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\abatches\x18\x03 \x01(\x04R\abatches\x12#\n" +
 	"\rsaved_entries\x18\x04 \x01(\x04R\fsavedEntries\x12\x19\n" +
 	"\bsaved_to\x18\x05 \x01(\tR\asavedTo\x12!\n" +
-	"\fkept_entries\x18\x06 \x01(\x04R\vkeptEntries2\xeb\n" +
-	"\n" +
+	"\fkept_entries\x18\x06 \x01(\x04R\vkeptEntries2\xca\v\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
 	"\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n" +
 	"\bListLogs\x12\x1e.switchyard.v1.ListLogsRequest\x1a\x1f.switchyard.v1.ListLogsResponse\x12?\n" +
 	"\x04Swap\x12\x1a.switchyard.v1.SwapRequest\x1a\x1b.switchyard.v1.SwapResponse\x12K\n" +
 	"\bGetChain\x12\x1e.switchyard.v1.GetChainRequest\x1a\x1f.switchyard.v1.GetChainResponse\x12E\n" +
-	"\x06Status\x12\x1c.switchyard.v1.StatusRequest\x1a\x1d.switchyard.v1.StatusResponse\x12N\n" +
+	"\x06Status\x12\x1c.switchyard.v1.StatusRequest\x1a\x1d.switchyard.v1.StatusResponse\x12]\n" +
+	"\x0eConfirmUpgrade\x12$.switchyard.v1.ConfirmUpgradeRequest\x1a%.switchyard.v1.ConfirmUpgradeResponse\x12N\n" +
 	"\tVouchNode\x12\x1f.switchyard.v1.VouchNodeRequest\x1a .switchyard.v1.VouchNodeResponse\x12_\n" +
 	"\x0eBackupMetadata\x12$.switchyard.v1.BackupMetadataRequest\x1a%.switchyard.v1.BackupMetadataResponse0\x01\x12Q\n" +
 	"\n" +
@@ -3111,7 +3204,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -3130,105 +3223,109 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),          // 14: switchyard.v1.StatusRequest
 	(*StatusResponse)(nil),         // 15: switchyard.v1.StatusResponse
 	(*NodeStatus)(nil),             // 16: switchyard.v1.NodeStatus
-	(*VouchNodeRequest)(nil),       // 17: switchyard.v1.VouchNodeRequest
-	(*VouchNodeResponse)(nil),      // 18: switchyard.v1.VouchNodeResponse
-	(*BackupMetadataRequest)(nil),  // 19: switchyard.v1.BackupMetadataRequest
-	(*BackupMetadataResponse)(nil), // 20: switchyard.v1.BackupMetadataResponse
-	(*RetireNodeRequest)(nil),      // 21: switchyard.v1.RetireNodeRequest
-	(*RetireNodeResponse)(nil),     // 22: switchyard.v1.RetireNodeResponse
-	(*MoveSegmentsRequest)(nil),    // 23: switchyard.v1.MoveSegmentsRequest
-	(*MoveSegmentsResponse)(nil),   // 24: switchyard.v1.MoveSegmentsResponse
-	(*Move)(nil),                   // 25: switchyard.v1.Move
-	(*GetProgressRequest)(nil),     // 26: switchyard.v1.GetProgressRequest
-	(*Progress)(nil),               // 27: switchyard.v1.Progress
-	(*GetRedundancyRequest)(nil),   // 28: switchyard.v1.GetRedundancyRequest
-	(*Policy)(nil),                 // 29: switchyard.v1.Policy
-	(*SetPolicyRequest)(nil),       // 30: switchyard.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),      // 31: switchyard.v1.SetPolicyResponse
-	(*ConfirmLogRequest)(nil),      // 32: switchyard.v1.ConfirmLogRequest
-	(*ConfirmLogResponse)(nil),     // 33: switchyard.v1.ConfirmLogResponse
-	(*TakeArchivesRequest)(nil),    // 34: switchyard.v1.TakeArchivesRequest
-	(*TakeArchivesResponse)(nil),   // 35: switchyard.v1.TakeArchivesResponse
-	(*PurgeArchivesRequest)(nil),   // 36: switchyard.v1.PurgeArchivesRequest
-	(*PurgeArchivesResponse)(nil),  // 37: switchyard.v1.PurgeArchivesResponse
-	(*AcceptLossRequest)(nil),      // 38: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 39: switchyard.v1.AcceptLossResponse
-	nil,                            // 40: switchyard.v1.GetChainResponse.CursorsEntry
-	(*Attempt)(nil),                // 41: switchyard.v1.Attempt
-	(*durationpb.Duration)(nil),    // 42: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 43: google.protobuf.Timestamp
+	(*ConfirmUpgradeRequest)(nil),  // 17: switchyard.v1.ConfirmUpgradeRequest
+	(*ConfirmUpgradeResponse)(nil), // 18: switchyard.v1.ConfirmUpgradeResponse
+	(*VouchNodeRequest)(nil),       // 19: switchyard.v1.VouchNodeRequest
+	(*VouchNodeResponse)(nil),      // 20: switchyard.v1.VouchNodeResponse
+	(*BackupMetadataRequest)(nil),  // 21: switchyard.v1.BackupMetadataRequest
+	(*BackupMetadataResponse)(nil), // 22: switchyard.v1.BackupMetadataResponse
+	(*RetireNodeRequest)(nil),      // 23: switchyard.v1.RetireNodeRequest
+	(*RetireNodeResponse)(nil),     // 24: switchyard.v1.RetireNodeResponse
+	(*MoveSegmentsRequest)(nil),    // 25: switchyard.v1.MoveSegmentsRequest
+	(*MoveSegmentsResponse)(nil),   // 26: switchyard.v1.MoveSegmentsResponse
+	(*Move)(nil),                   // 27: switchyard.v1.Move
+	(*GetProgressRequest)(nil),     // 28: switchyard.v1.GetProgressRequest
+	(*Progress)(nil),               // 29: switchyard.v1.Progress
+	(*GetRedundancyRequest)(nil),   // 30: switchyard.v1.GetRedundancyRequest
+	(*Policy)(nil),                 // 31: switchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 32: switchyard.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),      // 33: switchyard.v1.SetPolicyResponse
+	(*ConfirmLogRequest)(nil),      // 34: switchyard.v1.ConfirmLogRequest
+	(*ConfirmLogResponse)(nil),     // 35: switchyard.v1.ConfirmLogResponse
+	(*TakeArchivesRequest)(nil),    // 36: switchyard.v1.TakeArchivesRequest
+	(*TakeArchivesResponse)(nil),   // 37: switchyard.v1.TakeArchivesResponse
+	(*PurgeArchivesRequest)(nil),   // 38: switchyard.v1.PurgeArchivesRequest
+	(*PurgeArchivesResponse)(nil),  // 39: switchyard.v1.PurgeArchivesResponse
+	(*AcceptLossRequest)(nil),      // 40: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 41: switchyard.v1.AcceptLossResponse
+	nil,                            // 42: switchyard.v1.GetChainResponse.CursorsEntry
+	(*Attempt)(nil),                // 43: switchyard.v1.Attempt
+	(*durationpb.Duration)(nil),    // 44: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 45: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
-	41, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	41, // 2: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	43, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	43, // 2: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
 	7,  // 3: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
 	8,  // 4: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	42, // 5: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	42, // 6: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	44, // 5: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	44, // 6: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
 	0,  // 7: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
-	41, // 8: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
+	43, // 8: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
 	13, // 9: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	13, // 10: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	40, // 11: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	29, // 12: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
+	42, // 11: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	31, // 12: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
 	13, // 13: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
 	0,  // 14: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
-	43, // 15: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	42, // 16: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	45, // 15: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	44, // 16: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
 	16, // 17: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 18: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	42, // 19: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	41, // 20: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	41, // 21: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
-	25, // 22: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
-	25, // 23: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
-	42, // 24: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	42, // 25: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	42, // 26: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	42, // 27: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	29, // 28: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	41, // 29: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
-	41, // 30: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	41, // 31: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	41, // 32: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	41, // 33: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	44, // 19: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	43, // 20: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	43, // 21: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
+	27, // 22: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
+	27, // 23: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
+	44, // 24: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	44, // 25: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	44, // 26: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	44, // 27: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	31, // 28: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	43, // 29: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
+	43, // 30: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	43, // 31: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	43, // 32: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	43, // 33: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
 	1,  // 34: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
 	3,  // 35: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
 	5,  // 36: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
 	9,  // 37: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
 	11, // 38: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
 	14, // 39: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	17, // 40: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	19, // 41: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	21, // 42: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	23, // 43: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	26, // 44: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	28, // 45: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	30, // 46: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	38, // 47: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	32, // 48: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	34, // 49: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	36, // 50: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
-	2,  // 51: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 52: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 53: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 54: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 55: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 56: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 57: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	20, // 58: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	22, // 59: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	24, // 60: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	27, // 61: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	27, // 62: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	31, // 63: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	39, // 64: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	33, // 65: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	35, // 66: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	37, // 67: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
-	51, // [51:68] is the sub-list for method output_type
-	34, // [34:51] is the sub-list for method input_type
+	17, // 40: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
+	19, // 41: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	21, // 42: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	23, // 43: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	25, // 44: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	28, // 45: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	30, // 46: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	32, // 47: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	40, // 48: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	34, // 49: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	36, // 50: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	38, // 51: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
+	2,  // 52: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 53: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 54: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 55: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 56: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 57: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 58: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
+	20, // 59: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	22, // 60: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	24, // 61: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	26, // 62: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	29, // 63: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	29, // 64: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	33, // 65: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	41, // 66: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	35, // 67: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	37, // 68: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	39, // 69: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
+	52, // [52:70] is the sub-list for method output_type
+	34, // [34:52] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
 	34, // [34:34] is the sub-list for extension extendee
 	0,  // [0:34] is the sub-list for field type_name
@@ -3245,20 +3342,20 @@ func file_switchyard_v1_admin_proto_init() {
 	file_switchyard_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[23].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[26].OneofWrappers = []any{
+	file_switchyard_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[28].OneofWrappers = []any{
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
 	}
-	file_switchyard_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Admin_Swap_FullMethodName           = "/switchyard.v1.Admin/Swap"
 	Admin_GetChain_FullMethodName       = "/switchyard.v1.Admin/GetChain"
 	Admin_Status_FullMethodName         = "/switchyard.v1.Admin/Status"
+	Admin_ConfirmUpgrade_FullMethodName = "/switchyard.v1.Admin/ConfirmUpgrade"
 	Admin_VouchNode_FullMethodName      = "/switchyard.v1.Admin/VouchNode"
 	Admin_BackupMetadata_FullMethodName = "/switchyard.v1.Admin/BackupMetadata"
 	Admin_RetireNode_FullMethodName     = "/switchyard.v1.Admin/RetireNode"
@@ -58,6 +59,9 @@ type AdminClient interface {
 	GetChain(ctx context.Context, in *GetChainRequest, opts ...grpc.CallOption) (*GetChainResponse, error)
 	// Status reports what this node can see, with or without the metadata store.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
+	// ConfirmUpgrade raises the cluster version to the newest that the nodes support. It is INVALID while
+	// a node is down or runs an older build. Afterwards no node can go back to an older build.
+	ConfirmUpgrade(ctx context.Context, in *ConfirmUpgradeRequest, opts ...grpc.CallOption) (*ConfirmUpgradeResponse, error)
 	// VouchNode gives the caller's word that a node's data directory is as that node left it,
 	// and not an older copy. If that is untrue, acknowledged entries may be lost.
 	// It needs no metadata store.
@@ -153,6 +157,16 @@ func (c *adminClient) Status(ctx context.Context, in *StatusRequest, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusResponse)
 	err := c.cc.Invoke(ctx, Admin_Status_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ConfirmUpgrade(ctx context.Context, in *ConfirmUpgradeRequest, opts ...grpc.CallOption) (*ConfirmUpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmUpgradeResponse)
+	err := c.cc.Invoke(ctx, Admin_ConfirmUpgrade_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -298,6 +312,9 @@ type AdminServer interface {
 	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)
 	// Status reports what this node can see, with or without the metadata store.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	// ConfirmUpgrade raises the cluster version to the newest that the nodes support. It is INVALID while
+	// a node is down or runs an older build. Afterwards no node can go back to an older build.
+	ConfirmUpgrade(context.Context, *ConfirmUpgradeRequest) (*ConfirmUpgradeResponse, error)
 	// VouchNode gives the caller's word that a node's data directory is as that node left it,
 	// and not an older copy. If that is untrue, acknowledged entries may be lost.
 	// It needs no metadata store.
@@ -356,6 +373,9 @@ func (UnimplementedAdminServer) GetChain(context.Context, *GetChainRequest) (*Ge
 }
 func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedAdminServer) ConfirmUpgrade(context.Context, *ConfirmUpgradeRequest) (*ConfirmUpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmUpgrade not implemented")
 }
 func (UnimplementedAdminServer) VouchNode(context.Context, *VouchNodeRequest) (*VouchNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VouchNode not implemented")
@@ -515,6 +535,24 @@ func _Admin_Status_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).Status(ctx, req.(*StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ConfirmUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ConfirmUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ConfirmUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ConfirmUpgrade(ctx, req.(*ConfirmUpgradeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -740,6 +778,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Admin_Status_Handler,
+		},
+		{
+			MethodName: "ConfirmUpgrade",
+			Handler:    _Admin_ConfirmUpgrade_Handler,
 		},
 		{
 			MethodName: "VouchNode",

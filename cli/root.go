@@ -35,6 +35,7 @@ func commands(settings settings) []*cobra.Command {
 		newNodeCommand(settings.loglets),
 		newDemoCommand(),
 		newMetadataCommand(),
+		newUpgradeCommand(),
 		newBenchCommand(),
 		newVerifyCommand(),
 		newDBCommand(),

@@ -18,6 +18,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -26,9 +27,6 @@ import (
 )
 
 const (
-	// dataDirFormat keeps out a build that would take the files for damage, or overlook some of them.
-	dataDirFormat = 7
-
 	lockFile    = "lock"
 	memoryFile  = "node.json"
 	counterFile = "counter"
@@ -76,6 +74,8 @@ type memory struct {
 	// the settings that it looked for one with.
 	Ticket         uint64 `json:"ticket"`
 	InitialMembers string `json:"initial_members,omitempty"`
+	// ClusterVersion is the highest that the node has heard of, if that is above 1.
+	ClusterVersion version.Version `json:"cluster_version,omitempty"`
 	// Secure is set for good once the node has served with a certificate.
 	Secure bool `json:"secure,omitempty"`
 	// Retired names the nodes whose certificates are refused, so that they are before the metadata store answers.
@@ -186,7 +186,7 @@ func (f *dataDir) load(node, initialMembers string) (err error) {
 	m := new(memory)
 	f.memory.Store(m)
 	if f.written, err = os.ReadFile(f.path(memoryFile)); errors.Is(err, fs.ErrNotExist) {
-		*m, err = memory{Format: dataDirFormat, Node: node, Disk: newID(), Ticket: newID()}, nil
+		*m, err = memory{Format: oldestDataDirFormat, Node: node, Disk: newID(), Ticket: newID()}, nil
 	} else if err == nil {
 		err = m.parse(f.written)
 	}
@@ -314,8 +314,8 @@ func (m *memory) parse(text []byte) error {
 	if err != nil {
 		return fmt.Errorf("%s is damaged (%w): check that disk, move the file away, and start the node with --join, as a new one that keeps its copies", memoryFile, err)
 	}
-	if m.Format != dataDirFormat {
-		return fmt.Errorf("it has format %d, and this version knows %d", m.Format, dataDirFormat)
+	if m.Format < oldestDataDirFormat || m.Format > newestDataDirFormat {
+		return fmt.Errorf("it has format %d, and this version knows %d to %d", m.Format, oldestDataDirFormat, newestDataDirFormat)
 	}
 	return nil
 }

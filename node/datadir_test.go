@@ -101,7 +101,7 @@ func TestAMemoryFromBeforeTheDataDirHadAClusterIsAnOlderOneToo(t *testing.T) {
 
 // Other nodes act on what the file says of the members, the marks and the etcd protocol.
 func TestNoFlippedBitChangesWhatADataDirRemembers(t *testing.T) {
-	want := memory{Format: dataDirFormat, Node: "a", Disk: 7, Retired: []string{"b"}}
+	want := memory{Format: oldestDataDirFormat, Node: "a", Disk: 7, Retired: []string{"b"}}
 	want.Etcd.Cluster.Generation = 1
 	for bit := range 8 * len(want.text()) {
 		var got memory

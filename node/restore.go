@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
@@ -121,6 +122,7 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 		return err
 	}
 	return f.update(func(m *memory) {
+		m.require(version.Newest) // A restored cluster starts at that version.
 		m.Ticket, m.Members, m.Marks = newID(), members.State{}, nil
 		ancestors := m.Served
 		if backup.Cluster != "" {

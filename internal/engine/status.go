@@ -97,6 +97,7 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 		}
 		s.Warnings = append(s.Warnings, h.Warnings...)
 	}
+	e.describeUpgrade(s)
 	e.describeCopies(t, s)
 	e.diagnose(t, s, down, storeAnswers)
 	return s

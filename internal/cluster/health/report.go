@@ -1,6 +1,10 @@
 package health
 
-import "time"
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
+)
 
 // A Report is what a node says of itself.
 type Report struct {
@@ -25,6 +29,8 @@ type Report struct {
 	Damaged []uint64 `cbor:",omitempty"`
 	// Draining is set once it has been told to stop.
 	Draining bool
+	// Supports is the highest cluster version that its build supports. Zero stands for version 1.
+	Supports version.Version `cbor:",omitempty"`
 	// StrongDigests is always set, and only 110b5a70 reads it. Without it, that build's sequencers would record weaker digests during an upgrade.
 	StrongDigests bool `cbor:",omitempty"`
 	// Clock is what its wall clock shows, in nanoseconds since 1970.

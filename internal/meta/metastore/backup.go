@@ -52,7 +52,7 @@ type BackedUpLog struct {
 
 // Backup returns the mirror as it is, with no commit points, and without what [Store.AddCursorsAndAccessTokens] adds.
 func (s *Store) Backup() *Backup {
-	b := &Backup{Format: format, Taken: s.endpoint.Now()}
+	b := &Backup{Format: formatAt(s.ClusterVersion()), Taken: s.endpoint.Now()}
 	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
 		b.Nodes = append(b.Nodes, s.nodes[name])
 	}
@@ -103,8 +103,8 @@ func ReadBackup(r io.Reader) (*Backup, error) {
 	if err != nil {
 		return nil, fmt.Errorf("not a whole backup of the metadata: %w", err)
 	}
-	if b.Format != format {
-		return nil, fmt.Errorf("the backup has format %d, and this version knows %d", b.Format, format)
+	if !readable(b.Format) {
+		return nil, fmt.Errorf("the backup has format %d, and this version knows %d", b.Format, formatOfV2)
 	}
 	return &b, nil
 }
@@ -120,7 +120,7 @@ func (b *Backup) pairs(id uint64) []Pair {
 		if n.State == Retiring { // That may have been canceled since, and could not be undone once it had ended.
 			n.State = Serving
 		}
-		pairs = append(pairs, Pair{Key: nodePrefix + n.Name, Value: encode(n)})
+		pairs = append(pairs, nodePair(n.Name, n, version.Newest))
 	}
 	pairs = append(pairs, b.cursorAndTokenPairs()...)
 	for _, log := range b.Logs {

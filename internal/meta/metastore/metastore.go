@@ -51,7 +51,7 @@ const (
 	nodePrefix = livePrefix + "nodes/"
 	logPrefix  = livePrefix + "logs/"
 
-	// format is the version of the values. A node refuses a higher one.
+	// format is the version of the values. A node refuses one that it does not know. See also formatOfV2.
 	format = 2
 
 	// timePerKey is about how long etcd takes over each key of a range.
@@ -108,6 +108,7 @@ type Store struct {
 	floorQueues               map[uint64]*floorQueue // by log
 
 	clusterVersion   version.Version
+	clusterVersionAt Revision // of its key
 	onClusterVersion []func()
 
 	etcdCluster   EtcdCluster
@@ -301,8 +302,8 @@ func encode(value any) []byte {
 }
 
 func decode(pair Pair, value any) error {
-	if len(pair.Value) == 0 || pair.Value[0] != '0'+format {
-		return fmt.Errorf("%s has format %.1q, and this version knows %d", pair.Key, pair.Value, format)
+	if len(pair.Value) == 0 || !readable(int(pair.Value[0])-'0') {
+		return fmt.Errorf("%s has format %.1q, and this version knows %d", pair.Key, pair.Value, formatOfV2)
 	}
 	if err := json.Unmarshal(pair.Value[1:], value); err != nil {
 		return fmt.Errorf("%s: %w", pair.Key, err)

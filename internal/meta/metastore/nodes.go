@@ -78,13 +78,8 @@ func (s *Store) UpdateNode(t *loop.Task, name string, edit func(*Node) error) er
 		if err := edit(&n); err != nil || n == s.nodes[name] {
 			return err
 		}
-		txn := Txn{
-			If:   []Pair{{Key: nodePrefix + name, Revision: n.revision}},
-			Then: []Pair{{Key: nodePrefix + name, Value: encode(n)}},
-		}
-		s.foundWith(&txn)
 		// The next round finds out what became of it.
-		if _, err := s.commit(t, txn); errors.Is(err, errStale) {
+		if _, err := s.commit(t, s.nodeTxn(name, n)); errors.Is(err, errStale) {
 			return err
 		}
 	}

@@ -2,11 +2,35 @@ package metastore
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
-const clusterVersionKey = livePrefix + "version"
+const (
+	clusterVersionKey = livePrefix + "version"
+
+	// formatOfV2 is encoded exactly like format, but older builds refuse it. From cluster version 2 on, backups and
+	// the nodes' records have it. An older build can then neither restore the backup nor load the store, whatever its disk holds.
+	formatOfV2 = 3
+)
+
+func formatAt(v version.Version) int {
+	if v >= version.V2 {
+		return formatOfV2
+	}
+	return format
+}
+
+func readable(f int) bool { return f == format || f == formatOfV2 }
+
+// nodePair is a node's record as it is stored at a cluster version.
+func nodePair(name string, n Node, v version.Version) Pair {
+	value := encode(n)
+	value[0] = byte('0' + formatAt(v))
+	return Pair{Key: nodePrefix + name, Value: value}
+}
 
 // ClusterVersion returns the highest cluster version that this node has heard of. The cluster's may be higher already, but is never lower.
 func (s *Store) ClusterVersion() version.Version { return max(s.clusterVersion, version.V1) }
@@ -30,14 +54,41 @@ func (s *Store) absorbClusterVersion(pair Pair) error {
 	if err := decode(pair, &v); err != nil {
 		return err
 	}
+	s.clusterVersionAt = max(s.clusterVersionAt, pair.Revision)
 	s.LearnClusterVersion(v)
 	return nil
 }
 
-// foundWith adds the cluster version to the transaction that records a new cluster's first node.
-func (s *Store) foundWith(txn *Txn) {
-	if initial := cmp.Or(s.InitialVersion, version.Newest); len(s.nodes) == 0 && s.clusterVersion == 0 && initial > version.V1 {
+// nodeTxn writes a node's record if that has not changed. The first record of a new cluster also sets the cluster version.
+func (s *Store) nodeTxn(name string, n Node) Txn {
+	v := s.ClusterVersion()
+	txn := Txn{If: []Pair{{Key: nodePrefix + name, Revision: n.revision}}}
+	if initial := cmp.Or(s.InitialVersion, version.Newest); len(s.nodes) == 0 && s.clusterVersionAt == 0 && initial > version.V1 {
+		v = initial
 		txn.If = append(txn.If, Pair{Key: clusterVersionKey})
-		txn.Then = append(txn.Then, Pair{Key: clusterVersionKey, Value: encode(initial)})
+		txn.Then = append(txn.Then, Pair{Key: clusterVersionKey, Value: encode(v)})
+	}
+	txn.Then = slices.Insert(txn.Then, 0, nodePair(name, n, v))
+	return txn
+}
+
+// RaiseClusterVersion makes one attempt to record a higher cluster version. The caller must have made sure that every node supports it.
+func (s *Store) RaiseClusterVersion(t *loop.Task, to version.Version) error {
+	for {
+		if err := s.Sync(t); err != nil || s.ClusterVersion() >= to {
+			return err
+		}
+		// No record of a node is ever deleted, so one in the new format keeps older builds out for good.
+		self, joined := s.nodes[s.endpoint.Name]
+		if !joined {
+			return ErrUnreachable
+		}
+		_, err := s.commit(t, Txn{
+			If:   []Pair{{Key: clusterVersionKey, Revision: s.clusterVersionAt}, {Key: nodePrefix + self.Name, Revision: self.revision}},
+			Then: []Pair{{Key: clusterVersionKey, Value: encode(to)}, nodePair(self.Name, self, to)},
+		})
+		if err != nil {
+			return unreachable(err)
+		}
 	}
 }

@@ -34,6 +34,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Preconnect makes the connections that carry appends before they are first used.
 	Preconnect bool
+	// Supports is the highest cluster version that this build supports. See [Mesh.Require].
+	Supports uint32
 
 	// Receive and Broken are called from the mesh's goroutines. Broken means that
 	// frames to or from the node may have been lost.
@@ -57,6 +59,8 @@ type Mesh struct {
 	mu    sync.Mutex
 	peers map[string]*peer
 
+	required atomic.Uint32 // see [Mesh.Require]
+
 	// directUntil moves on by directCost with each direct write, in Unix nanoseconds.
 	directUntil atomic.Int64
 }
@@ -69,6 +73,8 @@ type peer struct {
 	// silences counts the times that it was given up for saying nothing.
 	silences atomic.Uint64
 	latest   latestEpoch
+	// outdated is its last process that was refused for its build, so that the refusal is logged once.
+	outdated atomic.Uint64
 	// links has one for each lane, and then those for the large frames of [rpc.Spread].
 	links [rpc.Lanes + spreadLinks]*link
 	turn  atomic.Uint32
@@ -107,6 +113,18 @@ func (m *Mesh) Close() {
 
 // SetAddress says where a node listens.
 func (m *Mesh) SetAddress(node, address string) { m.peer(node).address.Store(&address) }
+
+// Require refuses from now on every frame of a peer whose build does not support a cluster version.
+// A lower version than before changes nothing. Calls must not overlap.
+func (m *Mesh) Require(version uint32) { m.required.Store(max(m.required.Load(), version)) }
+
+func (m *Mesh) refusesBuild(p *peer, h hello) bool {
+	supports, required := max(h.Supports, 1), m.required.Load() // Builds that support only version 1 name none.
+	if supports < required && p.outdated.Swap(h.Epoch.Process) != h.Epoch.Process {
+		m.config.Logger.Warn("refused a peer whose build is too old for this cluster: upgrade it", "peer", h.From, "supports", supports, "required", required)
+	}
+	return supports < required
+}
 
 // Send queues a frame.
 func (m *Mesh) Send(to string, f rpc.Frame) {
@@ -200,6 +218,9 @@ func (m *Mesh) receive(conn net.Conn) {
 	}
 	conn.SetDeadline(time.Time{})
 	p := m.peer(h.From)
+	if m.refusesBuild(p, h) {
+		return
+	}
 	current, ok := p.latest.enter(m.ctx, h.Epoch)
 	if !ok {
 		return
@@ -212,7 +233,7 @@ func (m *Mesh) receive(conn net.Conn) {
 	for {
 		silences := p.silences.Load()
 		f, err := readFrame(r, maxFrameBytes)
-		if err != nil {
+		if err != nil || m.refusesBuild(p, h) {
 			// A connection from a machine that lost power lingers until a keepalive
 			// fails. That loss was reported as a silence, and is not its next incarnation's.
 			if p.silences.Load() == silences {

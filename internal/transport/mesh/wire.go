@@ -34,6 +34,8 @@ type hello struct {
 	// Address is where the caller listens, for a receiver that has not heard of it.
 	Address string `json:"address"`
 	Epoch   epoch  `json:"epoch"`
+	// Supports is [Config.Supports] of the caller.
+	Supports uint32 `json:"supports,omitempty"`
 }
 
 func writeHello(w io.Writer, h hello) error {

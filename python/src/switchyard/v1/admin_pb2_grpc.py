@@ -65,6 +65,11 @@ class AdminStub:
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.StatusRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_admin__pb2.StatusResponse.FromString,
                 _registered_method=True)
+        self.ConfirmUpgrade = channel.unary_unary(
+                '/switchyard.v1.Admin/ConfirmUpgrade',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.ConfirmUpgradeRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.ConfirmUpgradeResponse.FromString,
+                _registered_method=True)
         self.VouchNode = channel.unary_unary(
                 '/switchyard.v1.Admin/VouchNode',
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.VouchNodeRequest.SerializeToString,
@@ -165,6 +170,14 @@ class AdminServicer:
 
     def Status(self, request, context):
         """Status reports what this node can see, with or without the metadata store.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ConfirmUpgrade(self, request, context):
+        """ConfirmUpgrade raises the cluster version to the newest that the nodes support. It is INVALID while
+        a node is down or runs an older build. Afterwards no node can go back to an older build.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -288,6 +301,11 @@ def add_AdminServicer_to_server(servicer, server):
                     servicer.Status,
                     request_deserializer=switchyard_dot_v1_dot_admin__pb2.StatusRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_admin__pb2.StatusResponse.SerializeToString,
+            ),
+            'ConfirmUpgrade': grpc.unary_unary_rpc_method_handler(
+                    servicer.ConfirmUpgrade,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.ConfirmUpgradeRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.ConfirmUpgradeResponse.SerializeToString,
             ),
             'VouchNode': grpc.unary_unary_rpc_method_handler(
                     servicer.VouchNode,
@@ -508,6 +526,33 @@ class Admin:
             '/switchyard.v1.Admin/Status',
             switchyard_dot_v1_dot_admin__pb2.StatusRequest.SerializeToString,
             switchyard_dot_v1_dot_admin__pb2.StatusResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ConfirmUpgrade(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/ConfirmUpgrade',
+            switchyard_dot_v1_dot_admin__pb2.ConfirmUpgradeRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.ConfirmUpgradeResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -48,6 +48,10 @@ class AdminStub:
     """GetChain returns the chain as the metadata store has it now."""
     Status: _grpc.UnaryUnaryMultiCallable[_admin_pb2.StatusRequest, _admin_pb2.StatusResponse]
     """Status reports what this node can see, with or without the metadata store."""
+    ConfirmUpgrade: _grpc.UnaryUnaryMultiCallable[_admin_pb2.ConfirmUpgradeRequest, _admin_pb2.ConfirmUpgradeResponse]
+    """ConfirmUpgrade raises the cluster version to the newest that the nodes support. It is INVALID while
+    a node is down or runs an older build. Afterwards no node can go back to an older build.
+    """
     VouchNode: _grpc.UnaryUnaryMultiCallable[_admin_pb2.VouchNodeRequest, _admin_pb2.VouchNodeResponse]
     """VouchNode gives the caller's word that a node's data directory is as that node left it,
     and not an older copy. If that is untrue, acknowledged entries may be lost.
@@ -107,6 +111,10 @@ class AdminAsyncStub(AdminStub):
     """GetChain returns the chain as the metadata store has it now."""
     Status: _aio.UnaryUnaryMultiCallable[_admin_pb2.StatusRequest, _admin_pb2.StatusResponse]  # type: ignore[assignment]
     """Status reports what this node can see, with or without the metadata store."""
+    ConfirmUpgrade: _aio.UnaryUnaryMultiCallable[_admin_pb2.ConfirmUpgradeRequest, _admin_pb2.ConfirmUpgradeResponse]  # type: ignore[assignment]
+    """ConfirmUpgrade raises the cluster version to the newest that the nodes support. It is INVALID while
+    a node is down or runs an older build. Afterwards no node can go back to an older build.
+    """
     VouchNode: _aio.UnaryUnaryMultiCallable[_admin_pb2.VouchNodeRequest, _admin_pb2.VouchNodeResponse]  # type: ignore[assignment]
     """VouchNode gives the caller's word that a node's data directory is as that node left it,
     and not an older copy. If that is untrue, acknowledged entries may be lost.
@@ -199,6 +207,16 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_admin_pb2.StatusResponse, _abc.Awaitable[_admin_pb2.StatusResponse]]:
         """Status reports what this node can see, with or without the metadata store."""
+
+    @_abc_1.abstractmethod
+    def ConfirmUpgrade(
+        self,
+        request: _admin_pb2.ConfirmUpgradeRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.ConfirmUpgradeResponse, _abc.Awaitable[_admin_pb2.ConfirmUpgradeResponse]]:
+        """ConfirmUpgrade raises the cluster version to the newest that the nodes support. It is INVALID while
+        a node is down or runs an older build. Afterwards no node can go back to an older build.
+        """
 
     @_abc_1.abstractmethod
     def VouchNode(

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/client"
+)
+
+func newUpgradeCommand() *cobra.Command {
+	return newGroup("upgrade", "Finish an upgrade of the nodes", newConfirmUpgradeCommand())
+}
+
+func newConfirmUpgradeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "confirm",
+		Short: "Raise the cluster version, after which no node can go back",
+		Long: `Raise the cluster version once every node runs the new build.
+
+Until then the nodes use only formats and messages that the older build understands, so
+any of them can go back to it, and the fixes that need a new format are not in effect.
+Afterwards older builds are refused, as peers and on the nodes' disks.
+
+Every node must be up or retired. Without --yes this only says whether the version can rise.`,
+		Example: `  switchyard upgrade confirm --yes`,
+		Args:    cobra.NoArgs,
+	}
+	confirm := addConfirmation(cmd, "no node will have to go back to an older build")
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			// A node of an older build would only say that it lacks the call.
+			if status, err := c.Status(ctx); err != nil {
+				return err
+			} else if status.ClusterVersion == 0 && len(status.Nodes) > 0 {
+				return errors.New("the node that answered runs an older build: upgrade every node first")
+			}
+			reached, err := c.ConfirmUpgrade(ctx, confirm.options()...)
+			if err != nil {
+				return explainUnconfirmed(err)
+			}
+			return flags.print(cmd, map[string]any{"cluster_version": reached}, func(w io.Writer) { fmt.Fprintln(w, "the cluster version is", reached) })
+		})
+	}
+	return cmd
+}

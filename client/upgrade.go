@@ -1,0 +1,16 @@
+package client
+
+import (
+	"context"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// ConfirmUpgrade raises the cluster version once every node has been upgraded, and returns it.
+// It must be [Confirmed] unless there is nothing to do, since no node can go back to an older build afterwards.
+func (c *Client) ConfirmUpgrade(ctx context.Context, options ...ChangeOption) (uint32, error) {
+	response, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.ConfirmUpgradeResponse, error) {
+		return api.NewAdminClient(to).ConfirmUpgrade(ctx, &api.ConfirmUpgradeRequest{Confirmed: confirmed(options)})
+	})
+	return response.GetClusterVersion(), err
+}

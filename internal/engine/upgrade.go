@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// The cluster version rises in two steps. First every node shuts out older builds, on its disk and as peers.
+// Only then does the metadata store record the new version. A check alone would not do, since a node could
+// be started with the older build between the check and the write. See journal/cluster-version.md.
+
+// requireMethod asks a node to shut out every build that does not support a version. It answers once that is on its disk.
+var requireMethod = rpc.Method[version.Version, rpc.Nothing]{Name: "engine.requireVersion"}
+
+const requireTimeout = 5 * time.Second
+
+func (e *Engine) serveRequire(t *loop.Task, _ string, v *version.Version) (*rpc.Nothing, error) {
+	if *v > version.Newest {
+		return nil, fmt.Errorf("its build supports only cluster version %d", version.Newest)
+	}
+	if e.config.RequireVersion == nil {
+		return &rpc.Nothing{}, nil
+	}
+	return &rpc.Nothing{}, e.config.RequireVersion(t, *v)
+}
+
+// CheckUpgrade fails unless every node is up and supports the newest cluster version. It goes by what the nodes
+// report, and not by their records: an older build leaves its record as it is if it has the same name for itself.
+func (e *Engine) CheckUpgrade() error {
+	if obstacles := e.upgradeObstacles(); obstacles != "" {
+		return api.Errorf(api.Error_INVALID, "the cluster version cannot rise to %d yet: %s", version.Newest, obstacles)
+	}
+	return nil
+}
+
+func (e *Engine) upgradeObstacles() string {
+	var older, down, obstacles []string
+	for _, n := range e.Store.Nodes() {
+		if p := e.Peers.Get(n.Name); !p.Up {
+			down = append(down, n.Name)
+		} else if p.Supports < version.Newest {
+			older = append(older, n.Name)
+		}
+	}
+	if len(older) > 0 {
+		obstacles = append(obstacles, "upgrade the nodes that run an older build ("+strings.Join(older, ", ")+")")
+	}
+	if len(down) > 0 {
+		obstacles = append(obstacles, "start or retire the nodes that are down ("+strings.Join(down, ", ")+")")
+	}
+	return strings.Join(obstacles, ", and ")
+}
+
+// ConfirmUpgrade raises the cluster version to the newest. If it fails part of the way, some nodes may already
+// refuse older builds while the version has not risen. It can then be repeated.
+func (e *Engine) ConfirmUpgrade(t *loop.Task) error {
+	var prepared []string
+	for { // A further round is for the nodes that have joined meanwhile.
+		if err := e.Store.Sync(t); err != nil || e.Store.ClusterVersion() >= version.Newest {
+			return err
+		}
+		var names []string
+		for _, n := range e.Store.Nodes() {
+			if !slices.Contains(prepared, n.Name) {
+				names = append(names, n.Name)
+			}
+		}
+		if len(names) == 0 {
+			return e.Store.RaiseClusterVersion(t, version.Newest)
+		}
+		if err := e.CheckUpgrade(); err != nil {
+			return err
+		}
+		// Requiring the present version changes nothing. It finds a node that has stopped or gone back since its last report,
+		// while the others still can.
+		for _, v := range []version.Version{e.Store.ClusterVersion(), version.Newest} {
+			if err := e.requireAt(t, names, v); err != nil {
+				return err
+			}
+		}
+		prepared = append(prepared, names...)
+	}
+}
+
+func (e *Engine) requireAt(t *loop.Task, names []string, v version.Version) error {
+	return loop.Each(t, names, func(t *loop.Task, _ int, name string) error {
+		if _, err := requireMethod.Call(t, e.Endpoint, name, &v, requireTimeout); err != nil {
+			return api.Errorf(api.Error_REFUSED, "the cluster version has not risen, because node %s could not be prepared (%v): "+
+				"run the new build on every node, since some may refuse the older one already, and repeat the command", name, err)
+		}
+		return nil
+	})
+}
+
+// describeUpgrade gives only a warning for an unfinished upgrade, since each step of one waits for a healthy cluster.
+func (e *Engine) describeUpgrade(s *ClusterStatus) {
+	for _, name := range e.unsupportedPeers() {
+		s.found.say(Cause, "node %s runs 0.1.0, which cannot serve beside this build: stop it, and upgrade it", name)
+	}
+	current := e.Store.ClusterVersion()
+	if !e.Store.Loaded() || current >= version.Newest {
+		return
+	}
+	if obstacles := e.upgradeObstacles(); obstacles != "" {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("the cluster version is %d, and cannot rise to %d yet: %s", current, version.Newest, obstacles))
+	} else {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("the cluster version is %d, and every node supports %d, which some fixes wait for: "+
+			"once you are sure not to go back, run 'switchyard upgrade confirm'", current, version.Newest))
+	}
+}
+
+// unsupportedPeers names the nodes that run 0.1.0. That build says the same as 110b5a70 when it connects, so only its reports give it away.
+func (e *Engine) unsupportedPeers() (names []string) {
+	for _, p := range e.Peers.All() {
+		if p.Up && p.Incarnation != 0 && !p.StrongDigests {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
+// checkPeerBuilds keeps this build from joining a cluster in which 0.1.0 is still running.
+func (e *Engine) checkPeerBuilds() error {
+	if names := e.unsupportedPeers(); len(names) > 0 {
+		return fmt.Errorf("this build cannot serve beside 0.1.0, which is running on %s: stop every node of 0.1.0 before you start any with this build",
+			strings.Join(names, ", "))
+	}
+	return nil
+}

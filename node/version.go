@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// The format of a data directory keeps out a build that would take its files for damage, or overlook some of them.
+// It rises by one with each cluster version. A new directory has the oldest, since it may join a cluster that can still go back.
+const (
+	oldestDataDirFormat = 7
+	newestDataDirFormat = oldestDataDirFormat + int(version.Newest-version.V1)
+)
+
+// required is the cluster version that a build must support to open the data directory, or to be this node's peer.
+// It is ahead of the cluster's own version while that rises.
+func (m *memory) required() version.Version {
+	return version.V1 + version.Version(m.Format-oldestDataDirFormat)
+}
+
+func (m *memory) require(v version.Version) {
+	m.Format = max(m.Format, oldestDataDirFormat+int(v)-int(version.V1))
+}
+
+// requireVersion shuts out for good the builds that do not support a cluster version.
+func (r *incarnation) requireVersion(t *loop.Task, v version.Version) error {
+	err := t.Block(time.Minute, func(context.Context) error { return r.dataDir.update(func(m *memory) { m.require(v) }) })
+	if err == nil {
+		r.book.transport.Require(uint32(v))
+	}
+	return err
+}
+
+// keepClusterVersion records that the cluster has reached a version.
+func (f *dataDir) keepClusterVersion(v version.Version) error {
+	return f.update(func(m *memory) {
+		m.require(v)
+		m.ClusterVersion = max(m.ClusterVersion, v)
+	})
+}
+
+// followClusterVersion starts from what the data directory remembers, since the metadata store may be down, and keeps that up to date.
+func (r *incarnation) followClusterVersion() {
+	self, store := r.dataDir.get(), r.engine.Store
+	store.LearnClusterVersion(self.ClusterVersion)
+	r.book.transport.Require(uint32(self.required()))
+	store.OnClusterVersion(func() {
+		v := store.ClusterVersion()
+		r.book.transport.Require(uint32(v))
+		r.loop.Go(func(t *loop.Task) {
+			for t.Block(time.Minute, func(context.Context) error { return r.dataDir.keepClusterVersion(v) }) != nil {
+				t.Sleep(10 * time.Second) // The node's health reports show a disk that fails.
+			}
+		})
+	})
+}
+
+// rememberClusterVersion keeps a node that has just joined or founded a cluster from serving before its disk shuts older builds out.
+func (r *incarnation) rememberClusterVersion() error {
+	v, err := loop.Run(r.ctx, r.loop, func(*loop.Task) (version.Version, error) { return r.engine.Store.ClusterVersion(), nil })
+	if err != nil || v == version.V1 {
+		return err
+	}
+	return r.dataDir.keepClusterVersion(v)
+}
