@@ -2743,6 +2743,363 @@ func (*PurgeArchivesResponse) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
+// A GivenUp is a directory under given-up/ on a node, or stands for the copies of a
+// segment that are kept where they were, as in an archive or on a node that is away.
+type GivenUp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A directory's is the node's name, a colon, and its own name.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// These are left out if they are not known, as for a directory.
+	Log     string  `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
+	Segment *uint64 `protobuf:"varint,3,opt,name=segment,proto3,oneof" json:"segment,omitempty"`
+	// A path, a URL, a protocol or some nodes, for a person to read.
+	Place string `protobuf:"bytes,4,opt,name=place,proto3" json:"place,omitempty"`
+	// The size of a directory.
+	Bytes         uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GivenUp) Reset() {
+	*x = GivenUp{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GivenUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GivenUp) ProtoMessage() {}
+
+func (x *GivenUp) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
+func (*GivenUp) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *GivenUp) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GivenUp) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *GivenUp) GetSegment() uint64 {
+	if x != nil && x.Segment != nil {
+		return *x.Segment
+	}
+	return 0
+}
+
+func (x *GivenUp) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *GivenUp) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type ListGivenUpRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListGivenUpRequest) Reset() {
+	*x = ListGivenUpRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListGivenUpRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListGivenUpRequest) ProtoMessage() {}
+
+func (x *ListGivenUpRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListGivenUpRequest.ProtoReflect.Descriptor instead.
+func (*ListGivenUpRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{41}
+}
+
+type ListGivenUpResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*GivenUp             `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// The nodes that did not say which directories they have.
+	Unanswered    []string `protobuf:"bytes,2,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListGivenUpResponse) Reset() {
+	*x = ListGivenUpResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListGivenUpResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListGivenUpResponse) ProtoMessage() {}
+
+func (x *ListGivenUpResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListGivenUpResponse.ProtoReflect.Descriptor instead.
+func (*ListGivenUpResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ListGivenUpResponse) GetItems() []*GivenUp {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *ListGivenUpResponse) GetUnanswered() []string {
+	if x != nil {
+		return x.Unanswered
+	}
+	return nil
+}
+
+type SaveGivenUpRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveGivenUpRequest) Reset() {
+	*x = SaveGivenUpRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveGivenUpRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveGivenUpRequest) ProtoMessage() {}
+
+func (x *SaveGivenUpRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveGivenUpRequest.ProtoReflect.Descriptor instead.
+func (*SaveGivenUpRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *SaveGivenUpRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type SaveGivenUpResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries uint64                 `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	// The node's name, a colon, and the file's path. There is no file without entries.
+	SavedTo       string `protobuf:"bytes,2,opt,name=saved_to,json=savedTo,proto3" json:"saved_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveGivenUpResponse) Reset() {
+	*x = SaveGivenUpResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveGivenUpResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveGivenUpResponse) ProtoMessage() {}
+
+func (x *SaveGivenUpResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveGivenUpResponse.ProtoReflect.Descriptor instead.
+func (*SaveGivenUpResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *SaveGivenUpResponse) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *SaveGivenUpResponse) GetSavedTo() string {
+	if x != nil {
+		return x.SavedTo
+	}
+	return ""
+}
+
+type PurgeGivenUpRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// See Error.UNCONFIRMED.
+	Confirmed     bool `protobuf:"varint,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeGivenUpRequest) Reset() {
+	*x = PurgeGivenUpRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeGivenUpRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeGivenUpRequest) ProtoMessage() {}
+
+func (x *PurgeGivenUpRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeGivenUpRequest.ProtoReflect.Descriptor instead.
+func (*PurgeGivenUpRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *PurgeGivenUpRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PurgeGivenUpRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+type PurgeGivenUpResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeGivenUpResponse) Reset() {
+	*x = PurgeGivenUpResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeGivenUpResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeGivenUpResponse) ProtoMessage() {}
+
+func (x *PurgeGivenUpResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeGivenUpResponse.ProtoReflect.Descriptor instead.
+func (*PurgeGivenUpResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{46}
+}
+
 type AcceptLossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -2762,7 +3119,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +3131,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +3144,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -2852,7 +3209,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +3221,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3234,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -3150,7 +3507,30 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x14PurgeArchivesRequest\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x17\n" +
-	"\x15PurgeArchivesResponse\"\xe9\x01\n" +
+	"\x15PurgeArchivesResponse\"\x86\x01\n" +
+	"\aGivenUp\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03log\x18\x02 \x01(\tR\x03log\x12\x1d\n" +
+	"\asegment\x18\x03 \x01(\x04H\x00R\asegment\x88\x01\x01\x12\x14\n" +
+	"\x05place\x18\x04 \x01(\tR\x05place\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytesB\n" +
+	"\n" +
+	"\b_segment\"\x14\n" +
+	"\x12ListGivenUpRequest\"c\n" +
+	"\x13ListGivenUpResponse\x12,\n" +
+	"\x05items\x18\x01 \x03(\v2\x16.switchyard.v1.GivenUpR\x05items\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\x02 \x03(\tR\n" +
+	"unanswered\"(\n" +
+	"\x12SaveGivenUpRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"J\n" +
+	"\x13SaveGivenUpResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\x04R\aentries\x12\x19\n" +
+	"\bsaved_to\x18\x02 \x01(\tR\asavedTo\"G\n" +
+	"\x13PurgeGivenUpRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\"\x16\n" +
+	"\x14PurgeGivenUpResponse\"\xe9\x01\n" +
 	"\x11AcceptLossRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12%\n" +
@@ -3166,7 +3546,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\abatches\x18\x03 \x01(\x04R\abatches\x12#\n" +
 	"\rsaved_entries\x18\x04 \x01(\x04R\fsavedEntries\x12\x19\n" +
 	"\bsaved_to\x18\x05 \x01(\tR\asavedTo\x12!\n" +
-	"\fkept_entries\x18\x06 \x01(\x04R\vkeptEntries2\xca\v\n" +
+	"\fkept_entries\x18\x06 \x01(\x04R\vkeptEntries2\xcf\r\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
 	"\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n" +
@@ -3184,7 +3564,10 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\rGetRedundancy\x12#.switchyard.v1.GetRedundancyRequest\x1a\x17.switchyard.v1.Progress\x12N\n" +
 	"\tSetPolicy\x12\x1f.switchyard.v1.SetPolicyRequest\x1a .switchyard.v1.SetPolicyResponse\x12Q\n" +
 	"\n" +
-	"AcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponse\x12Q\n" +
+	"AcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponse\x12T\n" +
+	"\vListGivenUp\x12!.switchyard.v1.ListGivenUpRequest\x1a\".switchyard.v1.ListGivenUpResponse\x12T\n" +
+	"\vSaveGivenUp\x12!.switchyard.v1.SaveGivenUpRequest\x1a\".switchyard.v1.SaveGivenUpResponse\x12W\n" +
+	"\fPurgeGivenUp\x12\".switchyard.v1.PurgeGivenUpRequest\x1a#.switchyard.v1.PurgeGivenUpResponse\x12Q\n" +
 	"\n" +
 	"ConfirmLog\x12 .switchyard.v1.ConfirmLogRequest\x1a!.switchyard.v1.ConfirmLogResponse\x12W\n" +
 	"\fTakeArchives\x12\".switchyard.v1.TakeArchivesRequest\x1a#.switchyard.v1.TakeArchivesResponse\x12Z\n" +
@@ -3204,7 +3587,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -3246,89 +3629,103 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*TakeArchivesResponse)(nil),   // 37: switchyard.v1.TakeArchivesResponse
 	(*PurgeArchivesRequest)(nil),   // 38: switchyard.v1.PurgeArchivesRequest
 	(*PurgeArchivesResponse)(nil),  // 39: switchyard.v1.PurgeArchivesResponse
-	(*AcceptLossRequest)(nil),      // 40: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 41: switchyard.v1.AcceptLossResponse
-	nil,                            // 42: switchyard.v1.GetChainResponse.CursorsEntry
-	(*Attempt)(nil),                // 43: switchyard.v1.Attempt
-	(*durationpb.Duration)(nil),    // 44: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 45: google.protobuf.Timestamp
+	(*GivenUp)(nil),                // 40: switchyard.v1.GivenUp
+	(*ListGivenUpRequest)(nil),     // 41: switchyard.v1.ListGivenUpRequest
+	(*ListGivenUpResponse)(nil),    // 42: switchyard.v1.ListGivenUpResponse
+	(*SaveGivenUpRequest)(nil),     // 43: switchyard.v1.SaveGivenUpRequest
+	(*SaveGivenUpResponse)(nil),    // 44: switchyard.v1.SaveGivenUpResponse
+	(*PurgeGivenUpRequest)(nil),    // 45: switchyard.v1.PurgeGivenUpRequest
+	(*PurgeGivenUpResponse)(nil),   // 46: switchyard.v1.PurgeGivenUpResponse
+	(*AcceptLossRequest)(nil),      // 47: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 48: switchyard.v1.AcceptLossResponse
+	nil,                            // 49: switchyard.v1.GetChainResponse.CursorsEntry
+	(*Attempt)(nil),                // 50: switchyard.v1.Attempt
+	(*durationpb.Duration)(nil),    // 51: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 52: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
-	43, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	43, // 2: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	50, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	50, // 2: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
 	7,  // 3: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
 	8,  // 4: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	44, // 5: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	44, // 6: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	51, // 5: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	51, // 6: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
 	0,  // 7: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
-	43, // 8: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
+	50, // 8: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
 	13, // 9: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	13, // 10: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	42, // 11: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	49, // 11: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
 	31, // 12: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
 	13, // 13: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
 	0,  // 14: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
-	45, // 15: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	44, // 16: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	52, // 15: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	51, // 16: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
 	16, // 17: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 18: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	44, // 19: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	43, // 20: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	43, // 21: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
+	51, // 19: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	50, // 20: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	50, // 21: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
 	27, // 22: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
 	27, // 23: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
-	44, // 24: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	44, // 25: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	44, // 26: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	44, // 27: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	51, // 24: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	51, // 25: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	51, // 26: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	51, // 27: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
 	31, // 28: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	43, // 29: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
-	43, // 30: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	43, // 31: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	43, // 32: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	43, // 33: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
-	1,  // 34: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 35: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 36: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 37: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 38: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	14, // 39: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	17, // 40: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
-	19, // 41: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	21, // 42: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	23, // 43: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	25, // 44: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	28, // 45: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	30, // 46: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	32, // 47: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	40, // 48: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	34, // 49: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	36, // 50: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	38, // 51: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
-	2,  // 52: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 53: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 54: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 55: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 56: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 57: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 58: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
-	20, // 59: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	22, // 60: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	24, // 61: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	26, // 62: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	29, // 63: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	29, // 64: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	33, // 65: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	41, // 66: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	35, // 67: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	37, // 68: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	39, // 69: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
-	52, // [52:70] is the sub-list for method output_type
-	34, // [34:52] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	50, // 29: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
+	50, // 30: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	50, // 31: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	50, // 32: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	40, // 33: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
+	50, // 34: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	1,  // 35: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 36: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 37: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 38: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 39: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	14, // 40: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	17, // 41: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
+	19, // 42: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	21, // 43: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	23, // 44: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	25, // 45: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	28, // 46: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	30, // 47: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	32, // 48: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	47, // 49: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	41, // 50: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
+	43, // 51: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
+	45, // 52: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
+	34, // 53: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	36, // 54: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	38, // 55: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
+	2,  // 56: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 57: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 58: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 59: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 60: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 61: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 62: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
+	20, // 63: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	22, // 64: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	24, // 65: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	26, // 66: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	29, // 67: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	29, // 68: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	33, // 69: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	48, // 70: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	42, // 71: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
+	44, // 72: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
+	46, // 73: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
+	35, // 74: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	37, // 75: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	39, // 76: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
+	56, // [56:77] is the sub-list for method output_type
+	35, // [35:56] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }
@@ -3349,13 +3746,14 @@ func file_switchyard_v1_admin_proto_init() {
 		(*GetProgressRequest_Log)(nil),
 	}
 	file_switchyard_v1_admin_proto_msgTypes[40].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

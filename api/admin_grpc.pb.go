@@ -34,6 +34,9 @@ const (
 	Admin_GetRedundancy_FullMethodName  = "/switchyard.v1.Admin/GetRedundancy"
 	Admin_SetPolicy_FullMethodName      = "/switchyard.v1.Admin/SetPolicy"
 	Admin_AcceptLoss_FullMethodName     = "/switchyard.v1.Admin/AcceptLoss"
+	Admin_ListGivenUp_FullMethodName    = "/switchyard.v1.Admin/ListGivenUp"
+	Admin_SaveGivenUp_FullMethodName    = "/switchyard.v1.Admin/SaveGivenUp"
+	Admin_PurgeGivenUp_FullMethodName   = "/switchyard.v1.Admin/PurgeGivenUp"
 	Admin_ConfirmLog_FullMethodName     = "/switchyard.v1.Admin/ConfirmLog"
 	Admin_TakeArchives_FullMethodName   = "/switchyard.v1.Admin/TakeArchives"
 	Admin_PurgeArchives_FullMethodName  = "/switchyard.v1.Admin/PurgeArchives"
@@ -84,6 +87,12 @@ type AdminClient interface {
 	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else
 	// ever does. Those positions then give LOST, and are never used again.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
+	// ListGivenUp lists the copies that an accepted loss or a restore has set aside.
+	ListGivenUp(ctx context.Context, in *ListGivenUpRequest, opts ...grpc.CallOption) (*ListGivenUpResponse, error)
+	// SaveGivenUp writes the intact entries of one of those to a new file on a node.
+	SaveGivenUp(ctx context.Context, in *SaveGivenUpRequest, opts ...grpc.CallOption) (*SaveGivenUpResponse, error)
+	// PurgeGivenUp deletes one of those for good. It succeeds if that is gone already.
+	PurgeGivenUp(ctx context.Context, in *PurgeGivenUpRequest, opts ...grpc.CallOption) (*PurgeGivenUpResponse, error)
 	// ConfirmLog enables a log that a restore has disabled. For any other restored log it gives the
 	// caller's word that its policy and its cursors are right, which lets it be trimmed again.
 	ConfirmLog(ctx context.Context, in *ConfirmLogRequest, opts ...grpc.CallOption) (*ConfirmLogResponse, error)
@@ -262,6 +271,36 @@ func (c *adminClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) ListGivenUp(ctx context.Context, in *ListGivenUpRequest, opts ...grpc.CallOption) (*ListGivenUpResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListGivenUpResponse)
+	err := c.cc.Invoke(ctx, Admin_ListGivenUp_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SaveGivenUp(ctx context.Context, in *SaveGivenUpRequest, opts ...grpc.CallOption) (*SaveGivenUpResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SaveGivenUpResponse)
+	err := c.cc.Invoke(ctx, Admin_SaveGivenUp_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) PurgeGivenUp(ctx context.Context, in *PurgeGivenUpRequest, opts ...grpc.CallOption) (*PurgeGivenUpResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PurgeGivenUpResponse)
+	err := c.cc.Invoke(ctx, Admin_PurgeGivenUp_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ConfirmLog(ctx context.Context, in *ConfirmLogRequest, opts ...grpc.CallOption) (*ConfirmLogResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ConfirmLogResponse)
@@ -337,6 +376,12 @@ type AdminServer interface {
 	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else
 	// ever does. Those positions then give LOST, and are never used again.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
+	// ListGivenUp lists the copies that an accepted loss or a restore has set aside.
+	ListGivenUp(context.Context, *ListGivenUpRequest) (*ListGivenUpResponse, error)
+	// SaveGivenUp writes the intact entries of one of those to a new file on a node.
+	SaveGivenUp(context.Context, *SaveGivenUpRequest) (*SaveGivenUpResponse, error)
+	// PurgeGivenUp deletes one of those for good. It succeeds if that is gone already.
+	PurgeGivenUp(context.Context, *PurgeGivenUpRequest) (*PurgeGivenUpResponse, error)
 	// ConfirmLog enables a log that a restore has disabled. For any other restored log it gives the
 	// caller's word that its policy and its cursors are right, which lets it be trimmed again.
 	ConfirmLog(context.Context, *ConfirmLogRequest) (*ConfirmLogResponse, error)
@@ -400,6 +445,15 @@ func (UnimplementedAdminServer) SetPolicy(context.Context, *SetPolicyRequest) (*
 }
 func (UnimplementedAdminServer) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
+}
+func (UnimplementedAdminServer) ListGivenUp(context.Context, *ListGivenUpRequest) (*ListGivenUpResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListGivenUp not implemented")
+}
+func (UnimplementedAdminServer) SaveGivenUp(context.Context, *SaveGivenUpRequest) (*SaveGivenUpResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SaveGivenUp not implemented")
+}
+func (UnimplementedAdminServer) PurgeGivenUp(context.Context, *PurgeGivenUpRequest) (*PurgeGivenUpResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PurgeGivenUp not implemented")
 }
 func (UnimplementedAdminServer) ConfirmLog(context.Context, *ConfirmLogRequest) (*ConfirmLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmLog not implemented")
@@ -694,6 +748,60 @@ func _Admin_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListGivenUp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListGivenUpRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListGivenUp(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListGivenUp_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListGivenUp(ctx, req.(*ListGivenUpRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SaveGivenUp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SaveGivenUpRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SaveGivenUp(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SaveGivenUp_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SaveGivenUp(ctx, req.(*SaveGivenUpRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_PurgeGivenUp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PurgeGivenUpRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).PurgeGivenUp(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_PurgeGivenUp_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).PurgeGivenUp(ctx, req.(*PurgeGivenUpRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ConfirmLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ConfirmLogRequest)
 	if err := dec(in); err != nil {
@@ -810,6 +918,18 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptLoss",
 			Handler:    _Admin_AcceptLoss_Handler,
+		},
+		{
+			MethodName: "ListGivenUp",
+			Handler:    _Admin_ListGivenUp_Handler,
+		},
+		{
+			MethodName: "SaveGivenUp",
+			Handler:    _Admin_SaveGivenUp_Handler,
+		},
+		{
+			MethodName: "PurgeGivenUp",
+			Handler:    _Admin_PurgeGivenUp_Handler,
 		},
 		{
 			MethodName: "ConfirmLog",

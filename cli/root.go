@@ -40,6 +40,7 @@ func commands(settings settings) []*cobra.Command {
 		newVerifyCommand(),
 		newDBCommand(),
 		newInspectCommand(),
+		newGivenUpCommand(),
 		newVersionCommand(),
 	}
 }

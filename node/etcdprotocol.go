@@ -10,6 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -36,7 +37,7 @@ func (r *incarnation) startEtcdProtocol() error {
 
 			Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Logger: c.Logger,
 		},
-		Disk: self.Disk, Dial: r.etcdProtocol, State: self.Etcd,
+		Disk: self.Disk, Dial: r.etcdProtocol, State: self.Etcd, SetAside: disk.GivenUp(r.dataDir.dir).Take,
 		Save: func(edit func(*etcdcluster.State)) error {
 			return r.dataDir.update(func(m *memory) {
 				if m.Disk == self.Disk { // Or else this incarnation is about to end.

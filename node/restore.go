@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/google/renameio/v2"
@@ -29,8 +28,6 @@ const (
 	backupFile = "restore.json.gz"
 	// manifestFile is what the node remembers of the metadata store, for a restore. It outlives one.
 	manifestFile = "manifest.json"
-	// unprovenDir has the intact entries that were given up with an accepted loss. Only an operator removes them.
-	unprovenDir = "given-up"
 	// formerMetadataDir keeps the data of the member that a restore has set aside.
 	formerMetadataDir = "metadata.before-restore"
 )
@@ -350,18 +347,4 @@ func (f *dataDir) manifest() (recovery.File, error) {
 	return recovery.File{Found: found, OnDisk: f.wholeAs.Store, OwnStore: len(f.get().Metadata) > 0, Save: func(manifest []byte) error {
 		return errors.Join(renameio.WriteFile(f.path(manifestFile), manifest, 0o600), disk.SyncDir(f.dir))
 	}}, err
-}
-
-func (f *dataDir) saveUnproven(name string, lines []byte) (path string, err error) {
-	dir := f.path(unprovenDir)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return "", err
-	}
-	path = filepath.Join(dir, name)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return "", err
-	}
-	_, err = file.Write(lines)
-	return path, errors.Join(err, file.Sync(), file.Close(), disk.SyncDir(dir), disk.SyncDir(f.dir))
 }

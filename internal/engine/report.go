@@ -58,6 +58,7 @@ func (e *Engine) serveReport(t *loop.Task, _ string, _ *rpc.Nothing) (*nodeRepor
 	})
 	began := t.Now()
 	own := &nodeReport{Logs: e.reportOnLogs(t)}
+	own.Warnings = e.Repairer.DirWarnings(t)
 	_, err := store.Wait(t)
 	own.NoStore = err != nil
 	for _, source := range e.passing {

@@ -68,6 +68,9 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 		return nil
 	})
 	storeAnswers, _ := store.Wait(t)
+	if storeAnswers {
+		_ = t.Within(stuckAfter, func(t *loop.Task) error { s.Warnings = e.Repairer.KeptWarnings(t); return nil })
+	}
 	if storeAnswers && e.Store.Guarded() {
 		if t.Within(stuckAfter, e.Store.CheckMarks) != nil {
 			s.found.say(Cause, "no log can be changed until a majority of the nodes confirm that etcd has lost no write: "+

@@ -26,6 +26,7 @@ var onTheLoop = []string{
 // offTheLoop are the files among that code which may use more, and why that is safe.
 var offTheLoop = map[string]string{
 	"internal/storage/disk/fs.go":             "It is the real filesystem, which the simulator replaces.",
+	"internal/storage/disk/givenup.go":        "It is the real filesystem, which the simulator replaces.",
 	"internal/cluster/vouch/file.go":          "It is a witness's real file, which the simulator replaces.",
 	"internal/storage/disk/memfs/memfs.go":    "It is the simulated filesystem, which tests outside the simulator call from many goroutines.",
 	"internal/meta/metastore/cursortable.go":  "The loop writes this mirror, and the API's goroutines read it.",

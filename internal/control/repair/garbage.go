@@ -39,6 +39,15 @@ func (k *Repairer) collectGarbage() {
 // there may be thousands of items for it and each may cost a timeout.
 func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 	garbage, failure := k.logs.Store.Garbage(t, bin)
+	var kept metastore.AllKept
+	if len(garbage) > 0 {
+		if kept, failure = k.logs.Store.Kept(t); failure != nil {
+			return failure
+		}
+	}
+	if bin == metastore.Shared { // What is kept waits in the bin until it is purged.
+		garbage = slices.DeleteFunc(garbage, func(g metastore.Garbage) bool { return kept.Has(g.Placement) })
+	}
 	if len(garbage) > 0 {
 		if err := k.logs.Store.BeforeDeletion(t); err != nil {
 			return err
@@ -68,6 +77,11 @@ func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 				return nil
 			}
 			store, err := k.logs.Protocols.Store(place.Protocol)
+			for _, m := range g.Placement.AllMembers() {
+				if err == nil && kept.HasCopy(m.Copy) {
+					err = t.Wait(func(done func(error)) { k.disk.SetAside(m.Copy, done) })
+				}
+			}
 			if err == nil {
 				err = k.deleteGarbage(t, store, g.Placement)
 			}

@@ -98,6 +98,13 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	} else if saved > 0 {
 		lost.File = k.Name + ":" + path
 	}
+	var abandoned *chain.Successor
+	if !ended {
+		abandoned = successor
+	}
+	if err := k.keep(t, log.Name(), s, abandoned); err != nil {
+		return Loss{}, err
+	}
 	if s.End != nil && len(left.holes) > 0 {
 		err = k.fillHoles(t, log, s, left.holes, lost)
 	} else {

@@ -292,7 +292,7 @@ func (r *rig) restartAll(meanwhile func()) {
 	r.Sleep(3 * time.Second)
 }
 
-// The node with the lost stripe returns, and its copy is deleted.
+// The node with the lost stripe returns, and its copy is set aside.
 func TestWhatWasGivenUpInsideASegmentDoesNotComeBack(t *testing.T) {
 	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
 		r.create(chain.Layout{Protocol: "striped", Replicas: 1, Stripes: 2}, "n2", "n3")

@@ -89,6 +89,7 @@ type Repairer struct {
 	// waits are for archived garbage, by its placement's ID, and objections are those that this node's last look at the notices led to.
 	waits      map[uint64]wait
 	objections []objection
+	givenUp    givenUpListing
 
 	viewRefresh, audit, retirement, sharedGarbage *background.Job
 }

@@ -146,8 +146,16 @@ func (k *Repairer) sweep(t *loop.Task, copies []uint64) {
 	if self.Swept == self.Disk {
 		return
 	}
+	var kept metastore.AllKept
+	if metastore.Persist(t, func() (err error) { kept, err = k.logs.Store.Kept(t); return err }) != nil {
+		return // until the next start
+	}
 	for _, id := range copies {
-		if !named[id] && t.Wait(func(done func(error)) { k.disk.Delete(id, done) }) != nil {
+		discard := k.disk.Delete
+		if kept.HasCopy(id) || k.logs.Store.Restoration().ID != 0 { // A restored store has forgotten what was to be kept.
+			discard = k.disk.SetAside
+		}
+		if !named[id] && t.Wait(func(done func(error)) { discard(id, done) }) != nil {
 			return // until the next start
 		}
 	}

@@ -27,6 +27,8 @@ type UnprovenEntry struct {
 	Segment  uint64         `json:"segment"`
 	Position batch.Position `json:"position"`
 	Data     []byte         `json:"base64"`
+	// Log is left out, and Segment is zero, for a copy that has lost its first batch.
+	Log string `json:"log,omitempty"`
 }
 
 // leftOut lists the batches that may be given up if a segment keeps only its remains.
@@ -74,7 +76,7 @@ func (k *Repairer) saveIntact(t *loop.Task, c *chain.Chain, left []chain.Unprove
 			if unsure != nil {
 				return 0, "", k.mayBeIntact(u.Number, unsure)
 			}
-			lines, count := encodeEntries(u.Number, batches, c.Trim)
+			lines, count := encodeEntries(c.Name, u.Number, batches, c.Trim)
 			if entries += count; count == 0 || !write {
 				continue
 			}
@@ -137,7 +139,7 @@ func (k *Repairer) intact(t *loop.Task, s *chain.Segment, from, to loglet.Offset
 	}
 }
 
-func encodeEntries(segment uint64, batches []batch.Batch, trim batch.Position) (_ []byte, count uint64) {
+func encodeEntries(log string, segment uint64, batches []batch.Batch, trim batch.Position) (_ []byte, count uint64) {
 	var lines bytes.Buffer
 	encoder := json.NewEncoder(&lines)
 	for _, b := range batches {
@@ -145,7 +147,7 @@ func encodeEntries(segment uint64, batches []batch.Batch, trim batch.Position) (
 		for record := range b.Records() {
 			for data := range record.Entries.All() {
 				if position >= trim {
-					_ = encoder.Encode(UnprovenEntry{segment, position, data}) // It has only numbers and bytes.
+					_ = encoder.Encode(UnprovenEntry{segment, position, data, log}) // It has only numbers, text and bytes.
 					count++
 				}
 				position++

@@ -56,6 +56,8 @@ type Config struct {
 	State State
 	// Save makes an edit of the state durable. It blocks.
 	Save func(edit func(*State)) error
+	// SetAside takes the place of deleting a member's directory, if that may have entries which were given up. It blocks.
+	SetAside func(dir string) error
 }
 
 // A Part is one node's part in the cluster. It must be used on the loop.
@@ -185,7 +187,16 @@ func (p *Part) await(t *loop.Task) {
 
 // adopt gives up another founding for the one in the record. It deletes the data only of one that has ended.
 func (p *Part) adopt(t *loop.Task, record metastore.EtcdCluster) error {
-	ended := p.ended(record)
+	ended, discard := p.ended(record), os.RemoveAll
+	if ended && p.followed.Token != "" {
+		kept, err := p.store.Kept(t)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(kept, func(k metastore.Kept) bool { return metastore.EtcdGeneration(k.Placement) == p.followed.Generation }) {
+			discard = p.config.SetAside
+		}
+	}
 	if g := p.running.Load(); g != nil {
 		g.host.Stop(t)
 		g.client.Close()
@@ -204,7 +215,7 @@ func (p *Part) adopt(t *loop.Task, record metastore.EtcdCluster) error {
 		switch dir := p.dir(p.followed); {
 		case p.followed.Token == "":
 		case ended:
-			if err := os.RemoveAll(dir); err != nil {
+			if err := discard(dir); err != nil {
 				return err
 			}
 		default:

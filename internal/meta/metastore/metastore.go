@@ -278,6 +278,8 @@ func (s *Store) absorb(pairs []Pair) error {
 			errs = append(errs, s.absorbRestoration(pair))
 		} else if strings.HasPrefix(pair.Key, deadPrefix) && pair.Value != nil {
 			s.announceGarbage(binOf(pair.Key))
+		} else if strings.HasPrefix(pair.Key, keptPrefix) && pair.Value == nil {
+			s.announceGarbage(Shared)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byLog)) {

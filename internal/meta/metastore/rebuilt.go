@@ -195,6 +195,9 @@ func (s *Store) Replace(t *loop.Task, old, next *chain.Chain, leftovers []loglet
 			pairs = append(pairs, Pair{Key: pair.Key})
 		}
 	}
+	if err := s.Keep(t, keptAfterRebuild(next, leftovers)...); err != nil {
+		return err
+	}
 	for _, p := range leftovers {
 		pairs = append(pairs, s.condemn(p))
 	}

@@ -51,11 +51,15 @@ func (c *copyFile) remove(t *loop.Task) error {
 	s.deletes.wait(t)
 	defer s.deletes.leave()
 	file, written, large := c.detach(), c.size > 0, c.size > s.opts.FreeStep
+	discard := s.fs.Remove
+	if s.kept[c.id] {
+		discard, large = s.fs.SetAside, false
+	}
 	err := s.block(t, func() error {
 		if file != nil {
 			_ = file.Close() // what it might lose is not wanted
 		}
-		err := errors.Join(ifExists(s.fs.Remove(c.name(newSuffix))), ifExists(s.fs.Remove(c.name(sidecarSuffix))))
+		err := errors.Join(ifExists(s.fs.Remove(c.name(newSuffix))), ifExists(discard(c.name(sidecarSuffix))))
 		// A power cut may keep a later change to the directory and lose an earlier one. A sidecar that outlived its
 		// file would say that batches were lost, and a restore would then wait for an operator, so it goes first.
 		if err == nil && written {
@@ -67,7 +71,7 @@ func (c *copyFile) remove(t *loop.Task) error {
 		if large {
 			err = s.fs.Rename(c.name(copySuffix), c.name(spareSuffix))
 		} else {
-			err = s.fs.Remove(c.name(copySuffix))
+			err = discard(c.name(copySuffix))
 		}
 		if err := ifExists(err); err != nil {
 			return err

@@ -111,6 +111,7 @@ type Store struct {
 	extents  map[uint64]uint64
 	vanished map[uint64]bool
 	record   func(*loop.Task) // see [Store.BeforeRemove]
+	kept     map[uint64]bool  // see [Store.SetAside]
 
 	cache   cache
 	pieces  pieces
@@ -156,6 +157,7 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		syscalls: make(map[*loop.Stopwatch]struct{}),
 		extents:  make(map[uint64]uint64),
 		vanished: make(map[uint64]bool),
+		kept:     make(map[uint64]bool),
 		pieces:   pieces{byKey: make(map[pieceKey]*piece)},
 		space:    space{free: free, measured: l.Now()},
 		onMiss:   func(uint64) {},

@@ -268,6 +268,12 @@ func (m *FS) Rename(from, to string) error { return m.move(Rename, from, to) }
 // Remove implements [disk.FS].
 func (m *FS) Remove(name string) error { return m.move(Remove, name, "") }
 
+// AsideSuffix ends the name of a file that has been set aside. A store ignores such a file.
+const AsideSuffix = ".given-up"
+
+// SetAside implements [disk.FS].
+func (m *FS) SetAside(name string) error { return m.Rename(name, name+AsideSuffix) }
+
 func (m *FS) move(op Op, from, to string) error {
 	return m.atomically(op, from, func() error {
 		if m.names[from] == nil {

@@ -110,6 +110,21 @@ class AdminStub:
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.AcceptLossRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_admin__pb2.AcceptLossResponse.FromString,
                 _registered_method=True)
+        self.ListGivenUp = channel.unary_unary(
+                '/switchyard.v1.Admin/ListGivenUp',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.ListGivenUpRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.ListGivenUpResponse.FromString,
+                _registered_method=True)
+        self.SaveGivenUp = channel.unary_unary(
+                '/switchyard.v1.Admin/SaveGivenUp',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.SaveGivenUpRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.SaveGivenUpResponse.FromString,
+                _registered_method=True)
+        self.PurgeGivenUp = channel.unary_unary(
+                '/switchyard.v1.Admin/PurgeGivenUp',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.PurgeGivenUpRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.PurgeGivenUpResponse.FromString,
+                _registered_method=True)
         self.ConfirmLog = channel.unary_unary(
                 '/switchyard.v1.Admin/ConfirmLog',
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.ConfirmLogRequest.SerializeToString,
@@ -245,6 +260,27 @@ class AdminServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def ListGivenUp(self, request, context):
+        """ListGivenUp lists the copies that an accepted loss or a restore has set aside.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def SaveGivenUp(self, request, context):
+        """SaveGivenUp writes the intact entries of one of those to a new file on a node.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def PurgeGivenUp(self, request, context):
+        """PurgeGivenUp deletes one of those for good. It succeeds if that is gone already.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def ConfirmLog(self, request, context):
         """ConfirmLog enables a log that a restore has disabled. For any other restored log it gives the
         caller's word that its policy and its cursors are right, which lets it be trimmed again.
@@ -346,6 +382,21 @@ def add_AdminServicer_to_server(servicer, server):
                     servicer.AcceptLoss,
                     request_deserializer=switchyard_dot_v1_dot_admin__pb2.AcceptLossRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_admin__pb2.AcceptLossResponse.SerializeToString,
+            ),
+            'ListGivenUp': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListGivenUp,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.ListGivenUpRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.ListGivenUpResponse.SerializeToString,
+            ),
+            'SaveGivenUp': grpc.unary_unary_rpc_method_handler(
+                    servicer.SaveGivenUp,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.SaveGivenUpRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.SaveGivenUpResponse.SerializeToString,
+            ),
+            'PurgeGivenUp': grpc.unary_unary_rpc_method_handler(
+                    servicer.PurgeGivenUp,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.PurgeGivenUpRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.PurgeGivenUpResponse.SerializeToString,
             ),
             'ConfirmLog': grpc.unary_unary_rpc_method_handler(
                     servicer.ConfirmLog,
@@ -769,6 +820,87 @@ class Admin:
             '/switchyard.v1.Admin/AcceptLoss',
             switchyard_dot_v1_dot_admin__pb2.AcceptLossRequest.SerializeToString,
             switchyard_dot_v1_dot_admin__pb2.AcceptLossResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListGivenUp(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/ListGivenUp',
+            switchyard_dot_v1_dot_admin__pb2.ListGivenUpRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.ListGivenUpResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def SaveGivenUp(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/SaveGivenUp',
+            switchyard_dot_v1_dot_admin__pb2.SaveGivenUpRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.SaveGivenUpResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def PurgeGivenUp(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/PurgeGivenUp',
+            switchyard_dot_v1_dot_admin__pb2.PurgeGivenUpRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.PurgeGivenUpResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -78,6 +78,12 @@ class AdminStub:
     """AcceptLoss gives up the part of one segment that cannot be read. Nothing else
     ever does. Those positions then give LOST, and are never used again.
     """
+    ListGivenUp: _grpc.UnaryUnaryMultiCallable[_admin_pb2.ListGivenUpRequest, _admin_pb2.ListGivenUpResponse]
+    """ListGivenUp lists the copies that an accepted loss or a restore has set aside."""
+    SaveGivenUp: _grpc.UnaryUnaryMultiCallable[_admin_pb2.SaveGivenUpRequest, _admin_pb2.SaveGivenUpResponse]
+    """SaveGivenUp writes the intact entries of one of those to a new file on a node."""
+    PurgeGivenUp: _grpc.UnaryUnaryMultiCallable[_admin_pb2.PurgeGivenUpRequest, _admin_pb2.PurgeGivenUpResponse]
+    """PurgeGivenUp deletes one of those for good. It succeeds if that is gone already."""
     ConfirmLog: _grpc.UnaryUnaryMultiCallable[_admin_pb2.ConfirmLogRequest, _admin_pb2.ConfirmLogResponse]
     """ConfirmLog enables a log that a restore has disabled. For any other restored log it gives the
     caller's word that its policy and its cursors are right, which lets it be trimmed again.
@@ -141,6 +147,12 @@ class AdminAsyncStub(AdminStub):
     """AcceptLoss gives up the part of one segment that cannot be read. Nothing else
     ever does. Those positions then give LOST, and are never used again.
     """
+    ListGivenUp: _aio.UnaryUnaryMultiCallable[_admin_pb2.ListGivenUpRequest, _admin_pb2.ListGivenUpResponse]  # type: ignore[assignment]
+    """ListGivenUp lists the copies that an accepted loss or a restore has set aside."""
+    SaveGivenUp: _aio.UnaryUnaryMultiCallable[_admin_pb2.SaveGivenUpRequest, _admin_pb2.SaveGivenUpResponse]  # type: ignore[assignment]
+    """SaveGivenUp writes the intact entries of one of those to a new file on a node."""
+    PurgeGivenUp: _aio.UnaryUnaryMultiCallable[_admin_pb2.PurgeGivenUpRequest, _admin_pb2.PurgeGivenUpResponse]  # type: ignore[assignment]
+    """PurgeGivenUp deletes one of those for good. It succeeds if that is gone already."""
     ConfirmLog: _aio.UnaryUnaryMultiCallable[_admin_pb2.ConfirmLogRequest, _admin_pb2.ConfirmLogResponse]  # type: ignore[assignment]
     """ConfirmLog enables a log that a restore has disabled. For any other restored log it gives the
     caller's word that its policy and its cursors are right, which lets it be trimmed again.
@@ -291,6 +303,30 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         """AcceptLoss gives up the part of one segment that cannot be read. Nothing else
         ever does. Those positions then give LOST, and are never used again.
         """
+
+    @_abc_1.abstractmethod
+    def ListGivenUp(
+        self,
+        request: _admin_pb2.ListGivenUpRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.ListGivenUpResponse, _abc.Awaitable[_admin_pb2.ListGivenUpResponse]]:
+        """ListGivenUp lists the copies that an accepted loss or a restore has set aside."""
+
+    @_abc_1.abstractmethod
+    def SaveGivenUp(
+        self,
+        request: _admin_pb2.SaveGivenUpRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.SaveGivenUpResponse, _abc.Awaitable[_admin_pb2.SaveGivenUpResponse]]:
+        """SaveGivenUp writes the intact entries of one of those to a new file on a node."""
+
+    @_abc_1.abstractmethod
+    def PurgeGivenUp(
+        self,
+        request: _admin_pb2.PurgeGivenUpRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.PurgeGivenUpResponse, _abc.Awaitable[_admin_pb2.PurgeGivenUpResponse]]:
+        """PurgeGivenUp deletes one of those for good. It succeeds if that is gone already."""
 
     @_abc_1.abstractmethod
     def ConfirmLog(

@@ -1,0 +1,139 @@
+package repair_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
+)
+
+func (n *node) hasSetAside() bool {
+	files, _ := n.fs.List()
+	return slices.ContainsFunc(files, func(f disk.Entry) bool {
+		return strings.HasSuffix(f.Name, ".copy"+memfs.AsideSuffix) && f.Size > entryBytes
+	})
+}
+
+func TestTheCopiesOfALostSegmentAreSetAsideWhenTheyReturn(t *testing.T) {
+	for name, c := range map[string]struct {
+		layout chain.Layout
+		// meanwhile happens after the loss, and before the nodes return.
+		meanwhile func(r *rig, away []string)
+	}{
+		"quorum":  {chain.Layout{}, func(*rig, []string) {}},
+		"striped": {chain.Layout{Protocol: "striped", Replicas: 1, Stripes: 2}, func(*rig, []string) {}},
+		"after empty disks have stood in": {chain.Layout{}, func(r *rig, away []string) {
+			for _, name := range away {
+				n, old := r.nodes[name], r.nodes[name].fs
+				n.fs, n.identity = memfs.New(), r.NewID()
+				r.start(name)
+				r.Sleep(3 * time.Second)
+				r.kill(name)
+				n.fs, n.identity = old, r.NewID()
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(7), func(r *rig) {
+				r.create(c.layout, "n2", "n3", "n4")
+				r.grow(1, 10, "n1", "n5", "n6")
+				r.awaitRepaired()
+				away := r.sealed()[0].Placement.Nodes()
+				for _, name := range away {
+					r.kill(name)
+				}
+				r.Sleep(2 * time.Second)
+				_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+				require.NoError(t, err)
+				require.Contains(t, strings.Join(r.home().ClusterStatus(r.Task).Warnings, "\n"), "switchyard given-up")
+
+				c.meanwhile(r, away)
+				for _, name := range away {
+					r.start(name)
+				}
+				r.awaitTidy()
+				for _, name := range away {
+					require.True(t, r.nodes[name].hasSetAside(), "%s has deleted its copy", name)
+				}
+			})
+		})
+	}
+}
+
+// The segment keeps its first entry, and so its placement. The copy with the other entries becomes garbage only by a trim.
+func TestATrimDeletesNothingThatWasCutOffASegment(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(7), func(r *rig) {
+		r.create(chain.Layout{}, "n2", "n3", "n4")
+		r.append(1)
+		r.Sleep(time.Second)
+		older := r.nodes["n2"].fs.Clone()
+		r.grow(1, 9, "n1", "n5", "n6")
+		r.awaitRepaired()
+		for _, name := range []string{"n2", "n3", "n4"} {
+			r.kill(name)
+		}
+		r.nodes["n2"].fs = older
+		r.start("n2")
+		r.Sleep(2 * time.Second)
+		lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, lost.From)
+
+		r.start("n3")
+		r.start("n4")
+		r.grow(1, 1)
+		r.trim(r.tail)
+		r.await("the segment is dropped", func() bool { return r.chain().First > 0 })
+		r.awaitTidy()
+		require.True(t, r.nodes["n3"].hasSetAside())
+	})
+}
+
+func TestAnArchiveThatWasGivenUpKeepsItsObjectsUntilThePurge(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		dir, elsewhere := t.TempDir(), filepath.Join(t.TempDir(), "part")
+		r.create(chain.Layout{})
+		r.append(5)
+		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		r.awaitTidy()
+		parts := func() []string { found, _ := filepath.Glob(dir + "/*/*.000000"); return found }
+		part := parts()[0]
+		objects, _ := filepath.Glob(strings.TrimSuffix(part, "000000") + "*")
+		require.NoError(t, os.Rename(part, elsewhere))
+		lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		require.NoError(t, err)
+		require.EqualValues(t, 5, lost.To)
+
+		require.NoError(t, os.Rename(elsewhere, part))
+		r.Sleep(time.Minute)
+		for _, object := range objects {
+			require.FileExists(t, object)
+		}
+		listed, _, err := r.home().Repairer.ListGivenUp(r.Task)
+		require.NoError(t, err)
+		require.Len(t, listed, 1)
+		require.Equal(t, "file://"+dir, listed[0].Place)
+		saved, err := r.home().Repairer.SaveGivenUp(r.Task, listed[0].Name)
+		require.NoError(t, err)
+		require.EqualValues(t, 5, saved.Entries)
+		require.Equal(t, 5, bytes.Count(r.givenUp, []byte("\n")))
+
+		require.NotEmpty(t, r.garbage())
+		require.NoError(t, r.home().Repairer.PurgeGivenUp(r.Task, listed[0].Name))
+		r.await("the archive has been asked to delete it", func() bool {
+			now, _ := filepath.Glob(strings.TrimSuffix(part, "000000") + "*")
+			return !slices.Equal(now, objects)
+		})
+	})
+}
