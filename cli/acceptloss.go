@@ -29,8 +29,8 @@ Entries that are intact stay in the log, even between lost ones. A lost position
 never used again, and a reader that comes to one gets an error with the position at
 which the log goes on. If the open segment is lost, nobody knows how far it got, so
 the log goes on at a far higher position, every writer is forgotten, and the fence
-is the last one before the loss. No copy of what was given up is deleted, even on a
-node that returns: see 'switchyard given-up'.
+begins a new generation, which shuts every leader out. No copy of what was given up
+is deleted, even on a node that returns: see 'switchyard given-up'.
 
 A segment that keeps entries behind lost ones is copied, for which the nodes need room.
 Entries that are intact, but that nothing proves final, cannot stay. It says how many,

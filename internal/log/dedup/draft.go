@@ -121,7 +121,7 @@ func repeat(r *batch.Record, w *writer, p *pending, next, stoppedBelow uint64) A
 // judge checks a record's conditions.
 func (s *State) judge(r *batch.Record) batch.Verdict {
 	switch {
-	case r.HasGeneration && r.Generation != s.Generation:
+	case !s.inGeneration(r):
 		return batch.Fenced
 	case r.EndsGeneration:
 		return batch.Landed

@@ -164,6 +164,7 @@ func (l *dedupState) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*dedup
 		h.fetchHeads(t, l, last)
 	}
 	var filled batch.Position
+	crossesLoss := l.table.Tail <= c.LostTo
 	for page, err := range log.ReadUrgently(t, l.at, open.Number) {
 		if err != nil {
 			return nil, err
@@ -189,8 +190,11 @@ func (l *dedupState) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*dedup
 	}
 	l.at = end
 	l.reach(log, open.Start)
-	if filled > 0 {
+	if filled > 0 || crossesLoss { // A batch without entries may have raised the fence, and its loss leaves no gap.
 		l.restoreFence(c, open.Start)
+	}
+	if last != nil && last.End.Position < open.Start { // The open segment records the generation, for every later replay.
+		l.table.EndLost()
 	}
 	return l, nil
 }
