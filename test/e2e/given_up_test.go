@@ -49,6 +49,7 @@ func TestEntriesThatReturnAfterAnAcceptedLossCanBeSavedUntilTheyArePurged(t *tes
 				_, _, exitCode := cli.run([]string{"log", "accept-loss", "orders", "--from", "0", "--yes"})
 				return exitCode == 0
 			})
+			cli.ok("swap", "orders", "--to", "quorum")
 			await(t, "the etcd protocol has no members", func() bool { return len(c.etcdMembers(t)) == 0 })
 			c.restart(t, away...)
 
