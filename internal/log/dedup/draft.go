@@ -20,6 +20,8 @@ type Draft struct {
 	// Ceiling, if set, is the size beyond which the node has no memory for the table, whatever its limits allow.
 	// It only refuses, which writes nothing, so every node that replays the log still gets the same table.
 	Ceiling int
+	// OmitGenerations records digests without the fence's generation, which is all that a sequencer of cluster version 1 recognizes.
+	OmitGenerations bool
 	// OnFull, if set, is called for each append that is refused because the table is short of room.
 	OnFull func()
 }
@@ -71,7 +73,7 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 
 	switch {
 	case r.Sequence < next:
-		return repeat(r, w, &p, next, stoppedBelow), false
+		return d.repeat(r, w, &p, next, stoppedBelow), false
 	case r.PipelineStart < stoppedBelow:
 		return Answer{Code: api.Error_STOPPED}, false
 	case r.Sequence > next:
@@ -80,7 +82,11 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 		return Answer{Code: api.Error_REFUSED}, false
 	}
 
-	r.Digest = r.StrongDigest()
+	if d.OmitGenerations {
+		r.Digest = r.StrongDigest()
+	} else {
+		r.Digest = r.FullDigest()
+	}
 	r.Verdict = d.state.judge(r)
 	if r.Verdict != batch.Landed {
 		r.Count, r.Entries, p.stoppedBelow = 0, nil, r.Sequence+1
@@ -98,7 +104,7 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 }
 
 // repeat answers a record whose token is used up.
-func repeat(r *batch.Record, w *writer, p *pending, next, stoppedBelow uint64) Answer {
+func (d *Draft) repeat(r *batch.Record, w *writer, p *pending, next, stoppedBelow uint64) Answer {
 	// A stopped append leaves its sequence number free, so a later pipeline may have used it.
 	if r.PipelineStart < stoppedBelow && (w.failedBetween(r.PipelineStart, r.Sequence) || p.failedBetween(r.PipelineStart, r.Sequence)) {
 		return Answer{Code: api.Error_STOPPED}
@@ -112,10 +118,18 @@ func repeat(r *batch.Record, w *writer, p *pending, next, stoppedBelow uint64) A
 		return Answer{Code: api.Error_EXPIRED} // It may be one that failed its condition, or was stopped.
 	case !ok:
 		return Answer{Code: api.Error_ALREADY_LANDED, Value: next}
-	case original.digest != r.StrongDigest() && original.digest != r.Digest: // Tables that 0.1.0 stored hold the digest as it was sent.
+	case original.digest != r.FullDigest() && !d.repeatsOlder(r, original):
 		return Answer{Code: api.Error_TOKEN_REUSED, Value: next}
 	}
 	return original.answer()
+}
+
+// repeatsOlder reports whether a record is a retry of one whose digest is of an older kind, as stored tables may hold: without the
+// generation, or as the gateway sent it. Such a digest cannot show that the generation is the same. But if the original had
+// been this record, and had landed, then the log's fence would have come as far as the record's.
+func (d *Draft) repeatsOlder(r *batch.Record, original remembered) bool {
+	same := original.digest == r.StrongDigest() || original.digest == r.Digest
+	return same && (r.Fence == 0 || original.verdict != batch.Landed || d.state.reached(r))
 }
 
 // judge checks a record's conditions.

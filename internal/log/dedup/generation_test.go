@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -31,4 +32,45 @@ func TestALostEndShutsOutEveryLeaderAndNoPlainWriter(t *testing.T) {
 	} {
 		require.Equal(t, c.want, table.judge(&c.record), who)
 	}
+}
+
+func inGeneration(writer byte, fence, generation uint64) batch.Record {
+	r := batch.Record{Writer: batch.WriterID{writer}, Named: true, Fence: fence, Generation: generation, HasGeneration: true}
+	r.Sign()
+	return r
+}
+
+func TestATokenThatIsReusedInAnotherGenerationRaisesNoFenceInVain(t *testing.T) {
+	for _, recordedAtVersion1 := range []bool{false, true} {
+		r := newRig(DefaultLimits)
+		r.draft.OmitGenerations = recordedAtVersion1
+		plain, raised := r.send(inGeneration(9, 0, 0)), r.send(inGeneration(1, 5, 0))
+		r.draft.OmitGenerations = false
+		reset := inGeneration(2, 0, 0)
+		reset.EndsGeneration = true
+		require.False(t, r.send(reset).Failed())
+
+		require.Equal(t, api.Error_TOKEN_REUSED, r.send(inGeneration(1, 5, 1)).Code)
+		require.Equal(t, raised, r.send(inGeneration(1, 5, 0)), "a true retry")
+		require.Equal(t, plain, r.send(inGeneration(9, 0, 1)), "a writer without a fence replays its input")
+		if !recordedAtVersion1 {
+			require.False(t, r.send(inGeneration(3, 6, 1)).Failed())
+			require.Equal(t, api.Error_TOKEN_REUSED, r.send(inGeneration(1, 5, 1)).Code, "another leader has gone further")
+		}
+	}
+}
+
+func TestARetryOfAFencedAppendFromClusterVersion1GetsItsAnswer(t *testing.T) {
+	r, reset := newRig(DefaultLimits), inGeneration(2, 0, 0)
+	r.draft.OmitGenerations, reset.EndsGeneration = true, true
+	r.send(reset)
+	first := inGeneration(1, 5, 1)
+	landed, _ := r.draft.Decide(&first)
+	require.Equal(t, new(inGeneration(1, 5, 1)).StrongDigest(), first.Digest, "a node that goes back would not recognize the retry")
+	r.commit(first)
+	fenced := r.send(inGeneration(3, 7, 2))
+
+	r.draft.OmitGenerations = false
+	require.Equal(t, landed, r.send(inGeneration(1, 5, 1)))
+	require.Equal(t, fenced, r.send(inGeneration(3, 7, 2)))
 }

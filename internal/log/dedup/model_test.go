@@ -80,7 +80,7 @@ func (m *model) decide(r batch.Record) (answer Answer, fresh bool) {
 		return Answer{Code: api.Error_STOPPED}, false
 	case r.Sequence > next:
 		return Answer{Code: api.Error_OUT_OF_SEQUENCE, Value: next}, false
-	case r.Sequence < next && history[r.Sequence-first].Digest != r.StrongDigest():
+	case r.Sequence < next && history[r.Sequence-first].Digest != r.FullDigest():
 		return Answer{Code: api.Error_TOKEN_REUSED, Value: next}, false
 	case r.Sequence < next:
 		return history[r.Sequence-first].answer, false

@@ -170,3 +170,34 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+// A new field of a record must either change its digest, or be listed here with the reason why a retry may differ in it.
+func TestEveryFieldOfARecordIsInItsDigestOrMayDifferInARetry(t *testing.T) {
+	const token, progress, outcome = "it is part of the token", "it says how far the writer has got", "the log sets it"
+	mayDiffer := map[string]string{
+		"Writer": token, "Sequence": token, "Epoch": token, "HasEpoch": token, "Named": token,
+		"Settled": progress, "PipelineStart": progress, "Digest": outcome, "Verdict": outcome,
+		"MayNotRaise":   "it follows from the access token, and the first answer stands",
+		"HasGeneration": "every record with a fence has it",
+		"Count":         "it follows from the entries",
+	}
+	digest := func(r Record) uint32 { r.Sign(); return r.FullDigest() }
+	original := Record{Conditional: true, Fence: 1, HasGeneration: true}
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[Record]()) {
+		if mayDiffer[field.Name] != "" {
+			continue
+		}
+		changed := original
+		switch value := reflect.ValueOf(&changed).Elem().FieldByName(field.Name); value.Kind() {
+		case reflect.Bool:
+			value.SetBool(!value.Bool())
+		case reflect.Slice:
+			value.SetBytes(PackEntries([][]byte{{}}))
+		default:
+			value.Set(reflect.ValueOf(2).Convert(field.Type))
+		}
+		if digest(changed) == digest(original) {
+			t.Errorf("an append with another %s would pass for a retry", field.Name)
+		}
+	}
+}

@@ -105,6 +105,18 @@ func (r *Record) Sign() {
 // length that end in their own CRC, as a database's often do. Gateways send the CRC, which is all that tables stored by 0.1.0 hold.
 func (r *Record) StrongDigest() uint32 { return r.Digest ^ uint32(xxhash.Sum64(r.Entries)) }
 
+// FullDigest is [Record.StrongDigest] with the fence's generation too. A record without a fence has none to raise. Its
+// generation is only the one in which its writer began, and differs when a program replays its input after a reset.
+func (r *Record) FullDigest() uint32 {
+	if r.Fence == 0 {
+		return r.StrongDigest()
+	}
+	var generations [16]byte
+	le.PutUint64(generations[:], r.Generation)
+	le.PutUint64(generations[8:], r.GenerationAfter())
+	return r.StrongDigest() ^ uint32(xxhash.Sum64(generations[:]))
+}
+
 // GenerationAfter is the log's generation once a record has landed.
 func (r *Record) GenerationAfter() uint64 {
 	if r.EndsGeneration {
