@@ -116,6 +116,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [A restore with one machine missing](one-missing-machine.md) | A committed successor is on two machines, so one cannot hide it |
 | [The failing seeds of restores](restore-seeds.md) | A seed that passes again proves nothing: three of six were still bugs |
 | [Archives' owners](archive-owners.md) | A rehearsal of a restore cannot write or delete in the live archive |
+| [An accepted loss deletes nothing](given-up.md) | Copies are set aside until a purge, and a lost end begins a new generation of the fence |
 
 | The replica library and the config database | |
 |---|---|
@@ -243,6 +244,9 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A replica that has seen one check since its snapshot gives up what an absent one holds](bugs/one-check-forgets-holder.md) | Found in a review, a loss | Fixed |
 | [Of two `log policy` commands at once, one undoes the other](bugs/policy-update-lost.md) | Found by a tester, a loss | Fixed |
 | [An accepted loss forgets a fence that was raised before the lost positions](bugs/loss-forgets-fence.md) | CORE8, a wrong answer | Fixed |
+| [An accepted loss destroys the copies that return](bugs/loss-deletes-returning-copies.md) | Found in a review, a loss | Fixed |
+| [After a lost end, a deposed leader appends again](bugs/lost-end-admits-old-leader.md) | Found in a review, a wrong answer | Fixed |
+| [A raise of the fence is acknowledged and not made](bugs/digest-omits-generation.md) | Found in a review, a wrong answer | Fixed |
 | [A restore undoes a trim that was acknowledged](bugs/restore-undoes-trim.md) | LIM7, a wrong answer | Fixed |
 | [A restore takes cursors back to the backup or loses them, and a trim can then pass a reader](bugs/restore-loses-cursors.md) | A1.17, a loss | Fixed |
 | [A restore forgets a log that was made in the cluster's first moments](bugs/restore-forgets-first-log.md) | LIM9, a loss | Fixed |
