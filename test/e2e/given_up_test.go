@@ -50,6 +50,9 @@ func TestEntriesThatReturnAfterAnAcceptedLossCanBeSavedUntilTheyArePurged(t *tes
 				return exitCode == 0
 			})
 			cli.ok("swap", "orders", "--to", "quorum")
+			if protocol == "etcd" { // A sequencer that was no member has ended its segment whole, so the entry is still missing.
+				cli.ok("log", "accept-loss", "orders", "--from", "0", "--yes")
+			}
 			await(t, "the etcd protocol has no members", func() bool { return len(c.etcdMembers(t)) == 0 })
 			c.restart(t, away...)
 

@@ -83,12 +83,18 @@ func TestATrimDeletesNothingThatWasCutOffASegment(t *testing.T) {
 		for _, name := range []string{"n2", "n3", "n4"} {
 			r.kill(name)
 		}
-		r.nodes["n2"].fs = older
+		r.nodes["n2"].fs, r.nodes["n2"].identity = older, r.NewID() // Vouching gives an older copy a new identity.
 		r.start("n2")
 		r.Sleep(2 * time.Second)
-		lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
-		require.NoError(t, err)
-		require.EqualValues(t, 1, lost.From)
+		r.await("the loss is accepted", func() bool {
+			lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+			if err != nil { // Repair keeps trying to move the segment, and a client sends the request again.
+				require.ErrorContains(t, err, "has changed meanwhile")
+				return false
+			}
+			require.EqualValues(t, 1, lost.From)
+			return true
+		})
 
 		r.start("n3")
 		r.start("n4")
@@ -101,7 +107,7 @@ func TestATrimDeletesNothingThatWasCutOffASegment(t *testing.T) {
 }
 
 func TestAnArchiveThatWasGivenUpKeepsItsObjectsUntilThePurge(t *testing.T) {
-	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{ArchiveDeleteAfter: time.Second}, nodes(3), func(r *rig) {
 		dir, elsewhere := t.TempDir(), filepath.Join(t.TempDir(), "part")
 		r.create(chain.Layout{})
 		r.append(5)
@@ -131,9 +137,6 @@ func TestAnArchiveThatWasGivenUpKeepsItsObjectsUntilThePurge(t *testing.T) {
 
 		require.NotEmpty(t, r.garbage())
 		require.NoError(t, r.home().Repairer.PurgeGivenUp(r.Task, listed[0].Name))
-		r.await("the archive has been asked to delete it", func() bool {
-			now, _ := filepath.Glob(strings.TrimSuffix(part, "000000") + "*")
-			return !slices.Equal(now, objects)
-		})
+		r.await("the archive has deleted it", func() bool { return !slices.Contains(parts(), part) })
 	})
 }

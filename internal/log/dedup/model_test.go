@@ -184,6 +184,7 @@ func (m *machine) Append(t *rapid.T) {
 	r.Digest = rapid.SampledFrom([]uint32{1, 1, 1, 2}).Draw(t, "digest")
 	r.Count = int((r.Sequence + uint64(r.Digest)) % 3) // so that a repeat with the same digest has the same entries
 	r.Entries = batch.PackEntries(make([][]byte, r.Count))
+	r.Digest += uint32(r.Fence) << 8 // A signed record's digest covers its fence.
 
 	sent := r
 	want, wantFresh := m.model.decide(r)
