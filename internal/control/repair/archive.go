@@ -1,9 +1,12 @@
 package repair
 
 import (
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -62,4 +65,44 @@ func describeDamage(c *chain.Chain, s *chain.Segment, count int) string {
 		return fmt.Sprintf("%s: they will be repaired from the intact copy once every node reaches both %s and %s", problem, p.Location, p.Mirror)
 	}
 	return fmt.Sprintf("%s: %s has the only copy, so see that the nodes reach it, and that its objects %016x.* are intact", problem, s.Placement.Location, s.Placement.ID)
+}
+
+func (k *Repairer) inArchive(p loglet.Placement) bool {
+	_, ok := k.logs.Protocols[p.Protocol].(chain.Archive)
+	return ok
+}
+
+// doubtLoss marks the failure to read a batch as [chain.ErrOutOfReach] unless the other nodes fail too.
+// To a node that lacks an archive's mount, every object there is missing.
+func (k *Repairer) doubtLoss(t *loop.Task, s *chain.Segment, at loglet.Offset, failure error) error {
+	if !k.inArchive(s.Placement) || errors.Is(failure, chain.ErrOutOfReach) || k.othersCannotRead(t, s, []loglet.Offset{at}) == nil {
+		return failure
+	}
+	return fmt.Errorf("%w for this node, though perhaps not for others: %w", chain.ErrOutOfReach, failure)
+}
+
+// giveWayEvery is how often a move to or from an archive looks whether it holds up a repair.
+const giveWayEvery = 10 * time.Second
+
+var errGaveWay = errors.New("the move has given way to a repair")
+
+// carryOrGiveWay is [Repairer.carry]. But a slow archive may take hours over one segment, so a move to or from an archive
+// is dropped, to be taken up again later, if this node has copies to replace. A replacement that has already failed
+// does not count, since it may need the room that archiving frees.
+func (k *Repairer) carryOrGiveWay(t *loop.Task, w *logState, s *chain.Segment, action action) (*chain.Segment, error) {
+	if action != relocate || !k.inArchive(s.Placement) && !k.inArchive(*s.Moving) {
+		return k.carry(t, w, s, action)
+	}
+	moving := loop.Spawn(t, func(t *loop.Task) (*chain.Segment, error) { return k.carry(t, w, s, action) })
+	for !moving.DoneWithin(t, giveWayEvery) {
+		for c, other := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool { return k.UnderReplicated(s) }) {
+			log := k.logStates[k.logs.Get(c.Name)]
+			if log != nil && k.caretaker(other) == k.Name && log.retryState(other) == nil && k.nextAction(log, other) == replace {
+				moving.Cancel()
+				k.condemnLateWrites(t, w, s.Number, *s.Moving)
+				return nil, errGaveWay
+			}
+		}
+	}
+	return moving.Wait(t)
 }

@@ -107,7 +107,7 @@ func (k *Repairer) source(w *logState, s *chain.Segment) loglet.Source {
 		}
 		batches, err := k.read(t, s, loglet.Range{From: from, To: to, Limit: chunk}, w.Chain.ID)
 		if err != nil {
-			return nil, fmt.Errorf("%w batch %d: %w", errUnreadable, from, err)
+			return nil, fmt.Errorf("%w batch %d: %w", errUnreadable, from, k.doubtLoss(t, s, from, err))
 		}
 		if from == 0 && batches[0].Start() != s.Beginning() || last != nil && last.End().Offset == from && !batches[0].Follows(last) {
 			return nil, fmt.Errorf("batch %d does not match the segment's checksum", from)
@@ -193,7 +193,7 @@ func badCopy(err error) error {
 // Nothing shows this node whether the other's read of an archive is making progress, so the time doubles with each failure.
 func (k *Repairer) readPatience(w *logState, s *chain.Segment, p loglet.Placement) time.Duration {
 	const maxDoublings = 6
-	if _, ok := k.logs.Protocols[p.Protocol].(chain.Archive); ok && w.retryState(s) != nil {
+	if k.inArchive(p) && w.retryState(s) != nil {
 		return verifyTimeout << min(w.retryState(s).failures, maxDoublings)
 	}
 	return verifyTimeout

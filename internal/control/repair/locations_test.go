@@ -96,3 +96,48 @@ func TestStatusOffersToAcceptALossOnlyForAnArchiveThatAnswers(t *testing.T) {
 		r.await("the loss can be accepted", func() bool { return says("accept-loss log --from 0 --to 100") })
 	})
 }
+
+func TestANodeThatLacksAnArchivesMountDoesNotOfferToAcceptItsLoss(t *testing.T) {
+	for _, unmounted := range [][]string{{"n1", "n2"}, {"n2", "n3"}} { // The segment's caretaker is in one of these.
+		t.Run(fmt.Sprint(unmounted), func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+				from := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}
+				r.archive(from)
+				for _, name := range unmounted {
+					r.nodes[name].mountPoints = map[string]string{from.Location: "file://" + t.TempDir()}
+				}
+				_, err := r.home().MoveSegments(r.Task, "log", chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}, nil, "")
+				require.NoError(t, err)
+				var problems string
+				r.await("the segment has moved, or cannot", func() bool {
+					for _, n := range r.nodes {
+						problems += strings.Join(n.Repairer.Problems(), "")
+					}
+					return problems != "" || !from.Holds(r.sealed()[0].Placement)
+				})
+				require.NotContains(t, problems, "accept-loss")
+			})
+		})
+	}
+}
+
+func TestASlowArchiveDoesNotHoldUpTheRepairOfALostMachinesCopies(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
+		r.create(chain.Layout{}, "n1", "n2", "n4")
+		r.grow(6, 1, "n1", "n2", "n4")
+		r.awaitRepaired()
+		for _, n := range r.nodes {
+			n.archivingTakes = time.Hour
+		}
+		to := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}
+		_, err := r.home().MoveSegments(r.Task, "log", to, nil, "")
+		require.NoError(t, err)
+		r.Sleep(time.Second)
+		r.kill("n4")
+		for _, n := range r.nodes {
+			n.archivingTakes = 0 // for the moves that begin from now on
+		}
+		r.awaitRepaired()
+		r.await("the archiving goes on", func() bool { return to.Holds(r.sealed()[5].Placement) })
+	})
+}

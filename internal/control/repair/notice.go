@@ -38,6 +38,14 @@ type wait struct {
 	waived bool
 }
 
+// A waitKey names archived garbage. A restore condemns each location of a placement by itself, so the ID is not enough.
+type waitKey struct {
+	chain.Destination
+	id uint64
+}
+
+func keyOf(p loglet.Placement) waitKey { return waitKey{chain.DestinationOf(p), p.ID} }
+
 func (k *Repairer) lookGap() time.Duration {
 	return max(min(k.options.ArchiveDeleteAfter/looksPerNotice, maxLookGap), 100*time.Millisecond)
 }
@@ -48,7 +56,7 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 	if !shared {
 		return store.Delete(t, p)
 	}
-	w, known := k.waits[p.ID]
+	w, known := k.waits[keyOf(p)]
 	if !known {
 		// Both clusters may have been down since an old notice was given, so the other gets time to read it now.
 		w.earliest = k.peers.Now().Add(2 * k.lookGap())
@@ -75,15 +83,15 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 	}
 	err := errors.Join(failures...)
 	if err == nil && until.IsZero() {
-		delete(k.waits, p.ID)
+		delete(k.waits, keyOf(p))
 		return nil
 	} else if err == nil {
 		w.until, err = until, errNotDue
 	}
 	// An operator's word does not outlast an objection.
 	_, refused := errors.AsType[*chain.NotOwnerError](err)
-	w.waived = k.waits[p.ID].waived && !refused
-	k.waits[p.ID] = w
+	w.waived = k.waits[keyOf(p)].waived && !refused
+	k.waits[keyOf(p)] = w
 	return err
 }
 
@@ -91,13 +99,13 @@ func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, 
 
 // planDeletions forgets the waits of whatever is no longer garbage, and has the bin emptied again when the first of the rest ends.
 func (k *Repairer) planDeletions(garbage []metastore.Garbage) {
-	waiting, next := map[uint64]bool{}, maxLookGap // The clocks may be set meanwhile.
+	waiting, next := map[waitKey]bool{}, maxLookGap // The clocks may be set meanwhile.
 	for _, g := range garbage {
-		if w, ok := k.waits[g.Placement.ID]; ok {
-			waiting[g.Placement.ID], next = true, min(next, w.until.Sub(k.peers.Now()))
+		if w, ok := k.waits[keyOf(g.Placement)]; ok {
+			waiting[keyOf(g.Placement)], next = true, min(next, w.until.Sub(k.peers.Now()))
 		}
 	}
-	maps.DeleteFunc(k.waits, func(id uint64, w wait) bool { return !waiting[id] && !w.waived }) // A purge may have listed the bin later.
+	maps.DeleteFunc(k.waits, func(key waitKey, w wait) bool { return !waiting[key] && !w.waived }) // A purge may have listed the bin later.
 	if len(waiting) > 0 {
 		k.sharedGarbage.TriggerIn(max(next, k.lookGap()))
 	}
@@ -115,7 +123,7 @@ func (k *Repairer) ArchivedGarbage(t *loop.Task) (placements []loglet.Placement,
 	}
 	garbage, err := k.logs.Store.Garbage(t, metastore.Shared)
 	for _, g := range garbage {
-		if _, ok := k.logs.Protocols[g.Placement.Protocol].(chain.Archive); ok {
+		if k.inArchive(g.Placement) {
 			placements = append(placements, g.Placement)
 		}
 	}
@@ -125,7 +133,7 @@ func (k *Repairer) ArchivedGarbage(t *loop.Task) (placements []loglet.Placement,
 // Purge deletes archived garbage without waiting for objections. It goes on if the caller is cancelled.
 func (k *Repairer) Purge(t *loop.Task, placements []loglet.Placement) error {
 	for _, p := range placements {
-		k.waits[p.ID] = wait{waived: true}
+		k.waits[keyOf(p)] = wait{waived: true}
 	}
 	err := t.Wait(func(done func(error)) { k.Go(func(t *loop.Task) { done(k.empty(t, metastore.Shared)) }) })
 	if other, ok := errors.AsType[*chain.NotOwnerError](err); ok {
@@ -191,9 +199,9 @@ func (k *Repairer) object(t *loop.Task, archive chain.Archive) (made []objection
 		}
 		tried[place] = true
 		err := archive.Object(t, site)
-		if other, ok := errors.AsType[*chain.NotOwnerError](err); ok && other.Disputed() {
+		if _, ok := errors.AsType[*chain.NotOwnerError](err); ok {
 			made = append(made, objection{c.Name, site, nil})
-		} else if !ok && err != nil {
+		} else if err != nil {
 			made = append(made, objection{c.Name, site, err})
 		}
 	})

@@ -65,8 +65,7 @@ func (k *Repairer) proveShared(t *loop.Task, site loglet.Placement) error {
 
 // mendsArchive reports whether p is in an archive, and is where a segment is already.
 func (k *Repairer) mendsArchive(s *chain.Segment, p loglet.Placement) bool {
-	_, ok := k.logs.Protocols[p.Protocol].(chain.Archive)
-	return ok && p.ID == s.Placement.ID
+	return k.inArchive(p) && p.ID == s.Placement.ID
 }
 
 // allRead fails unless every other node that is up reads a segment's last batch at one location.

@@ -86,8 +86,8 @@ type Repairer struct {
 	probed map[string]proof
 	// notOwned is set if the last attempt to delete garbage met some that another cluster owns.
 	notOwned *chain.NotOwnerError
-	// waits are for archived garbage, by its placement's ID, and objections are those that this node's last look at the notices led to.
-	waits      map[uint64]wait
+	// waits are for archived garbage, and objections are those that this node's last look at the notices led to.
+	waits      map[waitKey]wait
 	objections []objection
 	givenUp    givenUpListing
 
@@ -134,7 +134,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 			ArchiveDeleteAfter: cmp.Or(o.ArchiveDeleteAfter, Defaults.ArchiveDeleteAfter),
 		},
 		logStates: map[*virtuallog.Log]*logState{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
-		probed: map[string]proof{}, waits: map[uint64]wait{},
+		probed: map[string]proof{}, waits: map[waitKey]wait{},
 	}
 	k.fills, k.moves = newLane(k, true), newLane(k, false)
 	k.viewRefresh = k.newJob("refreshing the view of the nodes", background.After(0), k.refreshView)

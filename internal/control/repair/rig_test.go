@@ -85,6 +85,8 @@ type node struct {
 	mountPoints map[string]string
 	// afterArchiving runs whenever the node has filled an archive.
 	afterArchiving func()
+	// archivingTakes is added to each fill of an archive.
+	archivingTakes time.Duration
 }
 
 // Mounts are the archives as one node sees them.

@@ -23,6 +23,9 @@ func (m mounts) mounted(p loglet.Placement) loglet.Placement {
 }
 
 func (m mounts) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
+	if m.node.archivingTakes > 0 {
+		t.Sleep(m.node.archivingTakes)
+	}
 	err := m.Store.Fill(t, m.mounted(p), length, source)
 	if err == nil && m.node.afterArchiving != nil {
 		m.node.afterArchiving()

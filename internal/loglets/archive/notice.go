@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -73,14 +74,17 @@ func (s *Store) Object(t *loop.Task, site loglet.Placement) error {
 	if err != nil {
 		return err
 	}
-	if err := s.Claim(t, site, ""); err != nil { // A rehearsal has an older chain, and must not stop the live cluster.
+	disputed := s.cluster + chain.DisputedSuffix
+	err = s.Claim(t, site, "")
+	if other, ok := errors.AsType[*chain.NotOwnerError](err); ok && other.Owner != disputed {
+		return nil // A rehearsal has an older chain, and must not stop the live cluster.
+	} else if err != nil {
 		return err
 	}
 	// An operator may have ended an earlier dispute since the caller listed the notices.
 	if given, err := list(t, blobs, segmentNotices(site)); err != nil || len(given) == 0 {
 		return err
 	}
-	disputed := s.cluster + chain.DisputedSuffix
 	for _, name := range ownerNames(site) {
 		if err := put(t, blobs, name, ownerRecord(disputed)); err != nil {
 			// The archive may be full. Without its notice, the other cluster at least has to begin its wait again.

@@ -29,7 +29,7 @@ type Archive interface {
 	// Notices returns the IDs of the placements that have a notice at a location.
 	Notices(t *loop.Task, location string) (map[uint64]bool, error)
 	// Object takes a log away from every cluster with this one's ID, if they own it at a location where the placement has a notice.
-	// It returns what a Claim would afterwards.
+	// It returns a [NotOwnerError] if that has been done, by this call or an earlier one.
 	Object(t *loop.Task, site loglet.Placement) error
 	// Probe keeps an object with a fresh ID at a placement's one location while it calls check, and FindProbe fails unless that is there.
 	Probe(t *loop.Task, site loglet.Placement, check func(id uint64) error) error
