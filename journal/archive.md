@@ -80,3 +80,6 @@ A flag on the last batch would let a restore tell a finished copy without its in
 
 Each request had a deadline of 5 s, so an archive that sent 0.7 MB/s [failed every scrub](bugs/slow-archive-called-damaged.md). Requests now fail only when they stall, and only an answer counts as damage.
 The chain still records one bit, that the segment is not known to be whole. The reason stays with the segment's caretaker, which retries and so always has a fresh one. Recording it in the chain would have needed a new format, and could go stale.
+
+Without deadlines, a move to a slow archive could keep its log's repair waiting for hours, since a node takes one log's moves and replacements in turn. So such a move looks every ten seconds for copies that its node has to replace,
+and is dropped until they are done. A replacement that has already failed does not count, because it may need the room that archiving frees.

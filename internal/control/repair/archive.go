@@ -75,8 +75,12 @@ func (k *Repairer) inArchive(p loglet.Placement) bool {
 // doubtLoss marks the failure to read a batch as [chain.ErrOutOfReach] unless the other nodes fail too.
 // To a node that lacks an archive's mount, every object there is missing.
 func (k *Repairer) doubtLoss(t *loop.Task, s *chain.Segment, at loglet.Offset, failure error) error {
-	if !k.inArchive(s.Placement) || errors.Is(failure, chain.ErrOutOfReach) || k.othersCannotRead(t, s, []loglet.Offset{at}) == nil {
+	if !k.inArchive(s.Placement) || errors.Is(failure, chain.ErrOutOfReach) {
 		return failure
+	}
+	if k.othersCannotRead(t, s, []loglet.Offset{at}) == nil {
+		// A directory that no node has mounted looks just like one that was emptied.
+		return fmt.Errorf("%w; if the archive is a directory, see that it is mounted", failure)
 	}
 	return fmt.Errorf("%w for this node, though perhaps not for others: %w", chain.ErrOutOfReach, failure)
 }

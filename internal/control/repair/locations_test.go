@@ -94,6 +94,7 @@ func TestStatusOffersToAcceptALossOnlyForAnArchiveThatAnswers(t *testing.T) {
 		require.NoError(t, os.Remove(dir))
 		require.NoError(t, os.Rename(dir+".away", dir))
 		r.await("the loss can be accepted", func() bool { return says("accept-loss log --from 0 --to 100") })
+		require.True(t, says("see that it is mounted"))
 	})
 }
 

@@ -94,3 +94,28 @@ func TestAnObjectionStopsADeletionAndAPurgeUntilAnOperatorDecides(t *testing.T) 
 		require.Empty(t, objectsIn(t, dir))
 	})
 }
+
+func TestAPurgeEmptiesEachLocationThatWasCondemnedByItself(t *testing.T) {
+	scenario(t, minutesNotice, nodes(3), func(r *rig) {
+		dir, strays := t.TempDir(), make([]string, 20) // That is more than are deleted at once.
+		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		site := r.sealed()[0].Placement
+		for i := range strays {
+			strays[i] = t.TempDir()
+			require.NoError(t, os.CopyFS(strays[i], os.DirFS(dir)))
+		}
+		r.trim(r.tail)
+		r.Sleep(10 * time.Second)
+		for _, stray := range strays { // A restore condemns what it finds in this way.
+			site.Location = "file://" + stray
+			require.NoError(t, r.home().Store.CondemnAgain(r.Task, site))
+		}
+
+		garbage, err := r.home().Repairer.ArchivedGarbage(r.Task)
+		require.NoError(t, err)
+		require.NoError(t, r.home().Repairer.Purge(r.Task, garbage))
+		for _, location := range append(strays, dir) {
+			require.Empty(t, objectsIn(t, location))
+		}
+	})
+}
