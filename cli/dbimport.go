@@ -45,7 +45,8 @@ The way back is 'etcdctl snapshot save' on any replica, and 'etcdutl snapshot re
 		} else if bounds.LostTo > 0 { // This replica must have no say in what is given up.
 			return fmt.Errorf("log %q has lost entries; import into a new one", args[0])
 		}
-		db, err := configdb.Start(cmd.Context(), configdb.Config{Replica: replica.Config{Log: log, Logger: slog.New(slog.DiscardHandler)}, HistoryBytes: math.MaxInt64 / 4})
+		logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError})) // It says why it waits, if it does.
+		db, err := configdb.Start(cmd.Context(), configdb.Config{Replica: replica.Config{Log: log, Logger: logger}, HistoryBytes: math.MaxInt64 / 4})
 		if errors.Is(err, replica.ErrNoSnapshot) {
 			return fmt.Errorf("log %q has been trimmed; import into a new one", args[0])
 		} else if err != nil {

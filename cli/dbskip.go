@@ -23,6 +23,9 @@ The skip is itself an entry of the log, so all replicas skip alike, now and when
 they replay it. Start them again afterwards. The config database then raises its
 revision and compacts, so every watcher lists again. Without --yes nothing changes.
 
+If conditional commands lie behind the entry, the replicas list them and wait, since
+those may now get another verdict. See 'switchyard db rejudge'.
+
 If some replica has applied the entry, the others need a repair or an upgrade, and
 the skip is refused. With --force that replica goes back to an older snapshot, and
 what its clients were told since the entry may no longer hold.`,
@@ -59,7 +62,8 @@ what its clients were told since the entry may no longer hold.`,
 					return err
 				}
 				result["position"] = position
-				text = fmt.Sprintf("positions %d to %d are left out of the database, by the entry at %d", *from, *to, position)
+				text = fmt.Sprintf("positions %d to %d are left out of the database, by the entry at %d\n"+
+					"if the replicas then wait for you, see 'switchyard db rejudge %s'", *from, *to, position, args[0])
 			}
 			return flags.print(cmd, result, func(w io.Writer) { fmt.Fprintln(w, text) })
 		})

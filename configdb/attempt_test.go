@@ -73,7 +73,7 @@ func TestAComparisonWithARevisionOutOfReachNeedsOneAttempt(t *testing.T) {
 	must(f.quick.Put(testContext(t), "key", "first"))(t)
 	land := f.txn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key"), "<", int64(math.MaxInt64))})
 	must(f.quick.Put(testContext(t), "key", "second"))(t)
-	require.Equal(t, []byte{16}, opsOf(t, f.log, `{"Name": "other", "Commands": 3}`, func() { require.NoError(t, land()) }))
+	require.Equal(t, []byte{16}, opsOf(t, f.log, func() { require.NoError(t, land()) }))
 }
 
 // Each transaction notes its outcome in a key of its own, whose version counts how often it was applied.

@@ -108,7 +108,7 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	config.ProgressInterval = cmp.Or(config.ProgressInterval, DefaultProgressInterval)
 	config.QuotaBytes = cmp.Or(config.QuotaBytes, DefaultQuotaBytes)
 	config.LogTimeout = cmp.Or(config.LogTimeout, DefaultLogTimeout)
-	config.Replica.CommandVersion = commandVersion
+	config.Replica.CommandVersion = Version
 	config.MaxRequestBytes = cmp.Or(config.MaxRequestBytes, DefaultMaxRequestBytes)
 	if config.MaxRequestBytes > LargestRequestBytes {
 		return nil, fmt.Errorf("a request can be at most %d MiB", LargestRequestBytes>>20)
@@ -136,6 +136,7 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	db.running.Go(func() { db.compact(background) })
 	db.running.Go(func() { db.expire(background) })
 	db.running.Go(func() { db.probe(background) })
+	db.running.Go(func() { db.keepVersion(background) })
 	db.measure()
 	db.running.Go(func() { every(background, upkeepInterval, db.measure) })
 	db.running.Go(func() { every(background, upkeepInterval, func() { db.followAbandoned(background) }) })

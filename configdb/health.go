@@ -107,8 +107,23 @@ func (db *DB) withLog(ctx context.Context, timeout time.Duration, interrupted er
 	return etcdError(err)
 }
 
+// recovering reports whether the replica answers nothing for now, but may again at any moment.
 func (db *DB) recovering() bool {
-	return errors.Is(context.Cause(db.replica.Trust()), replica.ErrRecovering)
+	why := context.Cause(db.replica.Trust())
+	return errors.Is(why, replica.ErrRecovering) || errors.Is(why, replica.ErrTied)
+}
+
+// winsTie waits up to LogTimeout for a tie to end, and reports whether other replicas have sided with this one's state.
+// Reports land one by one, so a right replica is tied for a moment if a wrong one reports first.
+func (db *DB) winsTie(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, db.config.LogTimeout)
+	defer cancel()
+	for restores := db.Status().Restores; ; {
+		why := context.Cause(db.replica.Trust())
+		if !errors.Is(why, replica.ErrTied) || !sleep.For(ctx, upkeepInterval) {
+			return why == nil && db.Status().Restores == restores
+		}
+	}
 }
 
 // unhealthy says why clients should go to another replica, in words that anyone may
@@ -119,6 +134,8 @@ func (db *DB) unhealthy() (reason string) {
 		return replica.ErrStopped.Error()
 	case errors.Is(uncertainty, replica.ErrDiverged):
 		return replica.ErrDiverged.Error()
+	case errors.Is(uncertainty, replica.ErrTied):
+		return replica.ErrTied.Error()
 	case uncertainty != nil:
 		return replica.ErrRecovering.Error()
 	case !db.contact.Load().inTouch:

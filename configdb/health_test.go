@@ -157,6 +157,7 @@ func TestCallsLeaveAReplicaThatIsRestoring(t *testing.T) {
 	c := connect(t, endpoint)
 	must(c.Put(ctx, "skipped", "v"))(t)
 
+	consentToAll(t, log)
 	store.Lock()
 	defer store.Unlock()
 	must(replica.Skip(ctx, log, 0, must(log.Tail(ctx))(t)))(t)

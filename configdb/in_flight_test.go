@@ -20,7 +20,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -188,12 +187,9 @@ func TestARecipesCampaignThatLandsAfterAResignDuringAnUpgradeLeavesNoLeader(t *t
 	require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")
 }
 
-// A replica of 0.1.0 must apply the late campaign as the others do, and no command of its own can tell that it is late.
-func TestARecipesCampaignThatWasSentBesideTheLastReleaseLeavesNoLeader(t *testing.T) {
+// A report from a replica that knows no takes does not make the others send plain transactions.
+func TestARecipesCampaignThatWasSentBesideAnOlderReplicaLeavesNoLeader(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "recipe-lock-nobody-holds") {
-		return
-	}
 	f := newFlight(t)
 	must(f.log.Append(testContext(t), []byte("\xffSR\x03"+`{"Name": "older"}`)))(t)
 	lease := must(f.quick.Grant(testContext(t), 3600))(t).ID

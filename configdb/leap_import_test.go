@@ -3,6 +3,7 @@ package configdb_test
 // An import brings revisions that no position accounts for. The jump after a correction must pass those even if it leaves the import out.
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -21,7 +22,6 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -60,6 +60,7 @@ func TestNoRevisionIsReusedAfterALossThatTakesTheImport(t *testing.T) {
 	// The log's only replica cannot compare its disk with what n4 heard of it.
 	require.Eventually(t, func() bool { return cluster.Client().VouchNode(ctx, "n1") == nil }, testTimeout, 10*time.Millisecond)
 
+	consentToAll(t, log) // The operator has forgotten the import. The clock covers the revisions of any etcd.
 	c := connect(t, serve(t, log, config))
 	watch := c.Watch(ctx, "role", clientv3.WithRev(seen+1))
 	put := must(c.Put(ctx, "role", "nobody"))(t)
@@ -91,15 +92,27 @@ func etcdFileAt(t *testing.T, revision int64) (path string) {
 // A database whose log has gone on behind a lost end has such a revision.
 func TestTheRevisionDoesNotGoBackWhenAnImportFromBeyondTheMicrosecondsIsLeftOut(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "revisions-reused") {
-		return
-	}
 	ctx, log := testContext(t), newLog(t, startCluster(t))
 	db, endpoint := serveDB(t, log, configdb.Config{LogTimeout: testTimeout})
 	from := must(log.Tail(ctx))(t)
 	seen := must(db.Import(ctx, etcdFileAt(t, 2*time.Now().UnixMicro())))(t)
 	must(replica.Skip(ctx, log, from, must(log.Tail(ctx))(t)))(t)
 	c := connect(t, endpoint)
-	require.Empty(t, contents(t, c), "the import is left out")
-	require.Greater(t, must(c.Put(ctx, "role", "nobody"))(t).Header.Revision, seen)
+	q := requireAsked(t, log, c)
+	require.ErrorContains(t, configdb.BumpRevision(ctx, q, -1), "between 0 and")
+	require.NoError(t, configdb.BumpRevision(ctx, q, seen))
+	first := insist(t, func(ctx context.Context) (*clientv3.GetResponse, error) {
+		return c.Get(ctx, "role", clientv3.WithSerializable())
+	})
+	require.Empty(t, first.Kvs, "the import is left out")
+	require.Greater(t, first.Header.Revision, seen)
+
+	// A later correction counts from the import's revision too, and asks nothing.
+	from = must(log.Tail(ctx))(t)
+	for range 3 {
+		seen = must(c.Put(ctx, "role", "nobody"))(t).Header.Revision
+	}
+	must(replica.Skip(ctx, log, from, must(log.Tail(ctx))(t)))(t)
+	fresh := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	require.Greater(t, must(fresh.Get(ctx, "role"))(t).Header.Revision, seen)
 }

@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 
 	"github.com/switchyard-log/switchyard/configdb"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 // A locker takes the lock "door". It returns the key, and a way to send the request that unlocks it.
@@ -48,39 +47,35 @@ func holds(t *testing.T, s *concurrency.Session, key string) bool {
 	return must(s.Client().Txn(testContext(t)).If(clientv3.Compare(clientv3.CreateRevision(key), ">", 0)).Commit())(t).Succeeded
 }
 
-// unlockLate has a proxy hold an unlock until the lock has been taken again. The caller may have repeated the unlock meanwhile.
-func unlockLate(t *testing.T, take locker, repeated bool) {
-	s := newSession(t, serve(t, newLog(t, startCluster(t)), configdb.Config{LogTimeout: testTimeout}))
+// heldAfterALateUnlock has a proxy hold an unlock until the lock has been taken again. The caller may have repeated the unlock meanwhile.
+func heldAfterALateUnlock(t *testing.T, endpoint string, take locker, repeated bool) bool {
+	s := newSession(t, endpoint)
+	defer s.Close()
 	_, unlock := take(t, s)
 	if repeated {
 		unlock()
 	}
 	key, _ := take(t, s)
+	require.True(t, holds(t, s, key))
 	unlock()
-	require.True(t, holds(t, s, key), "the lock is free, though its holder has not unlocked it")
+	return holds(t, s, key)
 }
 
 func TestALateCopyOfAnUnlockSparesTheNextLock(t *testing.T) {
 	t.Parallel()
-	t.Run("lock", func(t *testing.T) { unlockLate(t, byLockService, true) })
-	t.Run("election", func(t *testing.T) { unlockLate(t, byElectionService, true) })
+	endpoint := serve(t, newLog(t, startCluster(t)), configdb.Config{LogTimeout: testTimeout})
+	require.True(t, heldAfterALateUnlock(t, endpoint, byLockService, true), "the Lock service")
+	require.True(t, heldAfterALateUnlock(t, endpoint, byElectionService, true), "the Election service")
 }
 
-func TestARecipesLateUnlockBehindAProxySparesTheNextLock(t *testing.T) {
+// A write that was never answered may land at any later time. These requests are also those of a caller that
+// locks and unlocks twice, or of the one in the next test, so every server must free the lock.
+func TestAnUnansweredUnlockThatLandsLateFreesTheLockAsInEtcd(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "client-recipe-frees-lock") {
-		return
+	for name, endpoint := range map[string]string{"etcd": startEtcd(t), "the database": serve(t, newLog(t, startCluster(t)), configdb.Config{LogTimeout: testTimeout})} {
+		require.False(t, heldAfterALateUnlock(t, endpoint, byMutexRecipe, true), "%s, after a recipe's unlock", name)
+		require.False(t, heldAfterALateUnlock(t, endpoint, byLockService, false), "%s, after an Unlock that was not repeated", name)
 	}
-	unlockLate(t, byMutexRecipe, true)
-}
-
-// No server passes both this and the next test, since they send the same requests.
-func TestALateUnlockThatWasNotRepeatedSparesTheNextLock(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "client-recipe-frees-lock") {
-		return
-	}
-	unlockLate(t, byLockService, false)
 }
 
 // etcd's API: "Calls to Lock with the same lease will be treated as a single acquisition".

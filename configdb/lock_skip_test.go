@@ -20,6 +20,7 @@ func skippable(t *testing.T) (*clientv3.Client, *concurrency.Mutex, func(clientv
 	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
 	session := must(concurrency.NewSession(c, concurrency.WithTTL(600)))(t)
 	t.Cleanup(session.Orphan)
+	consentToAll(t, log)
 	return c, concurrency.NewMutex(session, "door"), func(op clientv3.Op) func(int64) {
 		from := must(log.Tail(ctx))(t)
 		must(c.Do(ctx, op))(t)
@@ -69,6 +70,7 @@ func TestASkipOfOtherKeysUndoesNoComparisonInsideATake(t *testing.T) {
 	t.Parallel()
 	ctx, log := testContext(t), newLog(t, startCluster(t))
 	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	require.NoError(t, configdb.Upgrade(ctx, log))
 	skip := shiftLater(t, log, c, shifts["down"])
 	lease, revision := must(c.Grant(ctx, 3600))(t).ID, must(c.Put(ctx, "key", "first"))(t).Header.Revision
 	door := fmt.Sprintf("door/%x", lease)

@@ -55,22 +55,20 @@ func takenKey(req *pb.TxnRequest) []byte {
 // No comparison sees that, and history may have been compacted. Hence this command, whose numbers have 8 bytes:
 //
 //	opTake | the replica's position before it asked the caller | 1 if the key was there, or 0 | the transaction
+//
+// No recipe's transaction names a revision. One that does goes as opStampedTake, which has a [stamp] before the transaction.
 func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	again := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, IgnoreValue: true, IgnoreLease: true}}}
 	txn := &pb.TxnRequest{Compare: req.Compare, Success: req.Success, Failure: append([]*pb.RequestOp{again}, req.Failure...)}
-	if err := db.beginTakes(ctx); err != nil {
-		return nil, err
+	op, cs := opTake, conditions{}
+	if cs.gather(req); cs.count() > 0 && db.store.Version() >= stampedTakeVersion {
+		op = opStampedTake
 	}
-	var cs conditions // No recipe has any. They need a stamp, which a take lacks, or a skip could undo their writes.
-	cs.gather(req)
 	for {
-		op, numbers := opTxn, []uint64(nil)
-		if cs.count() == 0 && db.store.HasTakes() {
-			at, absent := db.store.Verdicts(req.Compare)
-			op, numbers = opTake, []uint64{at.Position, 1}
-			if absent[0].Holds {
-				numbers[1] = 0
-			}
+		at, absent := db.store.Verdicts(req.Compare)
+		numbers := []uint64{at.Position, 1}
+		if absent[0].Holds {
+			numbers[1] = 0
 		}
 		if err := ping.Caller(ctx); err != nil {
 			return nil, etcdError(err)
@@ -88,27 +86,23 @@ func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.Txn
 // neverLate is the position for a take that cannot be void. It only makes earlier ones so.
 const neverLate = math.MaxInt64
 
-// beginTakes lands a take of no key, if the log has had none and every replica understands it.
-//
-// A plain transaction does not count as a take, so none may be sent once a take can be on its way. The replicas' views of
-// who is upgraded differ, and change back. So they go by whether the log has had a take, which no older replica gets past.
-func (db *DB) beginTakes(ctx context.Context) error {
-	switch {
-	case db.store.HasTakes():
-		return nil
-	case !db.replica.AllKnow(takeVersion):
-		if err := db.requireLeader(ctx); err != nil {
-			return err
-		}
-		return db.sync(ctx)
+// submitStampedTake puts the stamp behind the command's operation and its two numbers.
+func (db *DB) submitStampedTake(ctx context.Context, command []byte, req *pb.TxnRequest) (result, error) {
+	var cs conditions
+	cs.gather(req)
+	s, err := db.stampFor(ctx, cs)
+	if err != nil {
+		return result{}, err
 	}
-	_, err := propose[*pb.TxnResponse](ctx, db, opTake, &pb.TxnRequest{Compare: []*pb.Compare{{}}}, neverLate, 0)
-	return err
+	return db.send(ctx, s.between(command[:1+16], command[1+16:]))
 }
 
-func (m *machine) take(req *pb.TxnRequest, since uint64, wasThere, answer bool) (response, error) {
+func (m *machine) take(req *pb.TxnRequest, s stamp, since uint64, wasThere, answer bool) (response, error) {
 	if len(req.Compare) != 1 {
 		return nil, errMalformed
+	}
+	if err := m.heedStamp(req, s); err != nil {
+		return nil, err
 	}
 	resp, void, err := m.writes.Take(req, req.Compare[0].Key, since, wasThere, answer)
 	if void {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"sync"
 
@@ -21,8 +20,8 @@ import (
 
 // A command is one of these bytes, and then etcd's own request, already validated.
 // That of opExpire is a list of terms: a lease and a position, 8 bytes each. For
-// opPart, opRun and opImport see large.go, for opTake lockkeys.go, for opAttempt attempt.go,
-// and for what may come before a transaction or a compaction stamp.go.
+// opPart, opRun and opImport see large.go, for opTake and opStampedTake lockkeys.go, for opAttempt attempt.go,
+// for opUpgrade version.go, for opBump bump.go, and for what may come before a transaction or a compaction stamp.go.
 type op byte
 
 const (
@@ -43,15 +42,12 @@ const (
 	opTakeByRevision
 	opTake
 	opAttempt
+	// These three wait for the database's version to be 4.
+	opUpgrade
+	opStampedTake
+	opBump
 	// opUnknown and above come from a later version.
 	opUnknown
-)
-
-// commandVersion is raised with each new op. At 1 came opTakeByRevision.
-const (
-	takeVersion    = 2
-	attemptVersion = 3
-	commandVersion = attemptVersion
 )
 
 type result struct {
@@ -72,6 +68,8 @@ type machine struct {
 	course course
 	// compacted is, while commands are displaced, how far history had been compacted when they first landed.
 	compacted int64
+	// emptied says that the store was empty when the first of the displaced commands came.
+	emptied bool
 }
 
 // digestVersion is raised whenever [mvcc.Store.Digest] changes.
@@ -89,7 +87,7 @@ func (m *machine) Snapshot() (replica.Image, error) {
 func (m *machine) Restore(from *replica.Source) error {
 	err := m.store.Restore(from)
 	if err == nil {
-		m.settled, m.course = 0, nil
+		m.settled, m.course, m.emptied = 0, nil, false
 		m.store.Reached(from.Position)
 	}
 	return err
@@ -97,17 +95,18 @@ func (m *machine) Restore(from *replica.Source) error {
 
 func (m *machine) Reset() error {
 	m.store.Reset()
-	m.settled, m.course = 0, nil
+	m.settled, m.course, m.emptied = 0, nil, false
 	return nil
 }
 
 func (m *machine) Apply(batch *replica.Batch[result]) error {
+	m.emptied = batch.Displaced && (m.emptied || m.store.Empty())
 	// Clients have seen revisions of entries that are now left out, and nobody knows
 	// how many. But no entry takes more than maxExpiries revisions, so none that came
 	// before the correction can have reached this one. An import starts from another
 	// database's revision, and may be left out too. No etcd has outrun the microseconds.
 	if batch.Correction != 0 {
-		base, beyond := max(0, batch.CorrectionTime.UnixMicro()), 1+maxExpiries*int64(batch.Correction+1)
+		base, beyond := max(0, batch.CorrectionTime.UnixMicro()), beyondPosition(batch.Correction)
 		if m.settled != 0 {
 			m.store.Renumber(m.settled, base, beyond)
 		}
@@ -130,8 +129,8 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 	}
 	defer m.writes.End()
 	for c := range batch.Commands() {
-		if len(c.Data) > 0 && op(c.Data[0]) >= opUnknown {
-			return fmt.Errorf("its operation is number %d, which needs a newer version", c.Data[0])
+		if err := checkKnown(c.Data); err != nil {
+			return err
 		}
 		m.store.Applying(c.Position)
 		c.Result = m.apply(c)
@@ -142,6 +141,9 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 	}
 	return nil
 }
+
+// beyondPosition is more revisions than the entries up to a position can have taken, apart from an import.
+func beyondPosition(position uint64) int64 { return 1 + maxExpiries*int64(position+1) }
 
 func (m *machine) apply(c *replica.Command[result]) result {
 	if len(c.Data) == 0 {
@@ -161,11 +163,22 @@ func (m *machine) apply(c *replica.Command[result]) result {
 		return run(body, m.decoder.txn, func(req *pb.TxnRequest) (response, error) { return m.txn(req, stamp, c.Awaited) })
 	case opTakeByRevision:
 		return run(body, decode, func(req *pb.TxnRequest) (response, error) { return m.takeByRevision(req, c.Awaited) })
-	case opTake:
+	case opTake, opStampedTake:
 		if len(body) >= 16 {
-			return run(body[16:], decode, func(req *pb.TxnRequest) (response, error) {
-				return m.take(req, numberAt(body, 0), numberAt(body, 1) != 0, c.Awaited)
+			stamp, rest := cutStamp(body[16:])
+			return run(rest, decode, func(req *pb.TxnRequest) (response, error) {
+				return m.take(req, stamp, numberAt(body, 0), numberAt(body, 1) != 0, c.Awaited)
 			})
+		}
+	case opUpgrade:
+		if len(body) == 8 {
+			m.store.RaiseVersion(int64(numberAt(body, 0)))
+			return result{}
+		}
+	case opBump:
+		if len(body) == 8 && numberAt(body, 0) <= LargestImport {
+			m.store.Bump(int64(numberAt(body, 0)), beyondPosition(c.Position))
+			return result{}
 		}
 	case opAttempt:
 		if len(body) >= 8 {
@@ -294,6 +307,8 @@ func (db *DB) submit(ctx context.Context, command []byte, req proto.Message) (_ 
 	switch op(command[0]) {
 	case opTxn:
 		return db.submitTxn(ctx, command, req.(*pb.TxnRequest))
+	case opStampedTake:
+		return db.submitStampedTake(ctx, command, req.(*pb.TxnRequest))
 	case opCompact:
 		return db.submitCompaction(ctx, command, req.(*pb.CompactionRequest))
 	}
@@ -303,12 +318,6 @@ func (db *DB) submit(ctx context.Context, command []byte, req proto.Message) (_ 
 func (db *DB) send(ctx context.Context, command []byte) (result, error) {
 	if len(command) <= replica.MaxCommand {
 		return db.replica.Propose(ctx, command)
-	}
-	// An older replica that nobody knew of must stop. It would pass over a new op that comes in parts, so that goes ahead, alone and to no effect.
-	if op(command[0]) >= opTake {
-		if _, err := db.replica.Propose(ctx, command[:1]); err != nil {
-			return result{}, err
-		}
 	}
 	return db.proposeLarge(ctx, bytes.NewReader(command))
 }

@@ -33,6 +33,7 @@ func (db *DB) newMetrics() *prometheus.Registry {
 	gauge("etcd_debugging_mvcc_compact_revision", "The revision of the last compaction.", func() int64 { return max(0, db.store.Stats().Compacted) })
 	gauge("etcd_debugging_mvcc_watcher_total", "The watches.", db.store.Watches)
 	gauge("switchyard_db_position", "The first position of the log that the replica has not applied.", func() int64 { return int64(db.Status().Position) })
+	gauge("switchyard_db_version", "The database's version, which 'switchyard db upgrade' raises.", db.store.Version)
 	flag("switchyard_db_serving", "Whether the replica passes its health check.", func() bool { return db.unhealthy() == "" })
 	flag("switchyard_db_disputed", "Whether the replica is tied or outvoted.", func() bool { return db.Status().Disputed })
 	return registry

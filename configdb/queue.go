@@ -95,7 +95,7 @@ func (q queue) enter(ctx context.Context, lease int64, suffix string, value []by
 		if len(seen.Kvs) > 0 { // A key that has been deleted must not come back, for an unlock of it may be on its way.
 			key = seen.Kvs[0].Key
 			unchanged = append(unchanged, createdAt(key, seen.Kvs[0].CreateRevision))
-		} else if suffix == "" && (q.db.store.HasTakes() || q.db.replica.AllKnow(takeVersion)) {
+		} else if suffix == "" {
 			// It makes the key that a recipe would, so it must count as a take: see [DB.take]. That has no stamp, and so names no revision.
 			start, unchanged[0] = appendNumbers([]byte{byte(opTake)}, neverLate, 0), createdAt(key, 0)
 		}

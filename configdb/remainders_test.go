@@ -9,16 +9,21 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
+	"github.com/switchyard-log/switchyard/configdb"
 )
 
-// The transaction takes its key as a recipe does, but its read of a revision needs a stamp, so it is no take.
+// The transaction takes its key as a recipe does, and also reads a revision.
 func TestALateLockThatAlsoNamesARevisionLeavesTheLockFree(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "recipe-lock-nobody-holds") {
-		return
-	}
-	f := newFlight(t)
+	t.Run("as a take", func(t *testing.T) { lockLateWithARevision(t, newFlight(t)) })
+	t.Run("as a stamped take", func(t *testing.T) {
+		f := newFlight(t)
+		require.NoError(t, configdb.Upgrade(testContext(t), f.log))
+		lockLateWithARevision(t, f)
+	})
+}
+
+func lockLateWithARevision(t *testing.T, f *flight) {
 	lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
 	revision := must(f.quick.Put(testContext(t), "key", ""))(t).Header.Revision
 	key := fmt.Sprintf("door/%x", lease)
@@ -40,7 +45,7 @@ func TestALateLockThatAlsoNamesARevisionLeavesTheLockFree(t *testing.T) {
 	require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "nobody holds the lock")
 }
 
-// These are the three kinds that go as attempts, but a replica that would stop on one has reported.
+// These are the three kinds that go as attempts, even though a replica that knows none has reported.
 func TestASkipTurnsNoTransactionThatWasOnItsWayDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	for name, send := range map[string]func(f *flight, revision int64) (skip func()){
@@ -75,9 +80,6 @@ func TestASkipTurnsNoTransactionThatWasOnItsWayDuringAnUpgrade(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if knownbug.Open(t, "skip-rejudges-locks") {
-				return
-			}
 			f := newFlight(t)
 			must(f.log.Append(testContext(t), []byte("\xffSR\x03"+`{"Name": "older"}`)))(t)
 			f.requireUnchangedBy(send(f, must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision))

@@ -40,6 +40,7 @@ func TestNoWriteBehindASkippedOneTakesARevisionThatWasGivenOut(t *testing.T) {
 	before := must(c.Get(ctx, "", clientv3.WithPrefix()))(t)
 
 	// The second skip reaches back before the first, so the same writes move again.
+	consentToAll(t, log)
 	givenOut := before.Header.Revision
 	for i := range skips {
 		must(replica.Skip(ctx, log, skips[1-i][0], skips[1-i][1]))(t)
@@ -81,6 +82,7 @@ func TestKeysThatMoveTwiceLeaveRoomForTheNextCorrection(t *testing.T) {
 			return err == nil && resp.Count == 0
 		}, testTimeout, time.Millisecond)
 	}
+	consentToAll(t, log)
 	fromA, toA, _ := put("a")
 	fromB, toB, _ := put("b")
 	put("later")

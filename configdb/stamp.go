@@ -21,7 +21,7 @@ import (
 //
 // So its proposer stamps it with its own place in the log, and with each such comparison's verdict there. In that
 // replay, and only there, a key that was written before the place gets that verdict. One that was written later is
-// newer than any revision that a client had seen. The stamp is a field that etcd's request lacks, so 0.1.0 passes over it:
+// newer than any revision that a client had seen. The stamp is a field that etcd's request lacks:
 //
 //	opTxn | stampTag | length | position (8 bytes) | revision (8 bytes) | the verdicts | the transaction
 //
@@ -114,12 +114,7 @@ func (db *DB) submitTxn(ctx context.Context, command []byte, req *pb.TxnRequest)
 		if err != nil {
 			return result{}, err
 		}
-		if first == 0 && (s.suffices(cs) || !db.replica.AllKnow(attemptVersion)) {
-			for i, v := range s.verdicts {
-				if v.More { // Here the hashes must be those of all the failing keys, or of none.
-					s.verdicts[i].Failing = nil
-				}
-			}
+		if first == 0 && s.suffices(cs) {
 			return db.send(ctx, s.between(command[:1], command[1:]))
 		}
 		r, err := db.send(ctx, s.between(appendNumbers([]byte{byte(opAttempt)}, first), command[1:]))
@@ -175,15 +170,23 @@ func cutStamp(body []byte) (s stamp, rest []byte) {
 }
 
 func (m *machine) txn(req *pb.TxnRequest, s stamp, answer bool) (response, error) {
+	if err := m.heedStamp(req, s); err != nil {
+		return nil, err
+	}
+	return m.writes.Txn(req, answer)
+}
+
+// heedStamp gives a displaced transaction the verdicts of its stamp. It fails if the transaction must have no effect.
+func (m *machine) heedStamp(req *pb.TxnRequest, s stamp) error {
 	switch {
 	case s.verdicts == nil:
 	case s.Position < m.store.LastCorrection().Position:
 		// A later skip may have that correction move other keys. This verdict is the only one that it cannot change.
-		return nil, errTryAnother
+		return errTryAnother
 	case m.settled != 0:
 		var cs conditions
 		if cs.gather(req); cs.count() != len(s.verdicts) {
-			return nil, errMalformed
+			return errMalformed
 		}
 		m.writes.End()
 		now := m.course.revisionAt(s.Position, min(s.Revision, m.settled))
@@ -196,7 +199,7 @@ func (m *machine) txn(req *pb.TxnRequest, s stamp, answer bool) (response, error
 			}
 		}
 	}
-	return m.writes.Txn(req, answer)
+	return nil
 }
 
 // decide makes a comparison come out one way. No key's version is negative.

@@ -26,7 +26,6 @@ import (
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -49,6 +48,7 @@ func doAll(t *testing.T, c *clientv3.Client, ops []clientv3.Op) {
 
 // shiftLater runs a shift's commands, and returns a function that skips its entry and waits for the replay.
 func shiftLater(t *testing.T, log *client.Log, c *clientv3.Client, shift [3][]clientv3.Op) (skip func()) {
+	consentToAll(t, log)
 	doAll(t, c, shift[0])
 	from := must(log.Tail(testContext(t)))(t)
 	doAll(t, c, shift[1])
@@ -186,6 +186,7 @@ func TestALossOfOtherKeysChangesNoComparisonOfRevisions(t *testing.T) {
 				_, err := log.AcceptLoss(t.Context(), lost.Number, 0)
 				return err == nil
 			}, testTimeout, 10*time.Millisecond)
+			consentToAll(t, log)
 			c = connect(t, serve(t, log, config))
 			require.Equal(t, before, contents(t, c))
 			require.Equal(t, name == "up", must(c.Get(testContext(t), "shift0"))(t).Count == 1, "the entry is left out")
@@ -290,15 +291,12 @@ func TestAComparisonProposedJustAfterARestoreSurvivesASkip(t *testing.T) {
 	require.NoError(t, db.Err())
 }
 
-// 0.1.0 proposed a transaction as it came.
-func TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed(t *testing.T) {
+// 0.1.0 proposed a transaction as it came, so a replay without an earlier write would undo it.
+func TestASkipBeforeAComparisonWithoutAStampWaitsForTheOperator(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "skip-rejudges-locks") {
-		return
-	}
 	log := newLog(t, startCluster(t))
 	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
-	skip := shiftLater(t, log, c, shifts["down"])
+	from, to := positionsOf(t, log, c, clientv3.OpPut("shift0", ""))
 	revision := must(c.Put(testContext(t), "key", "first"))(t).Header.Revision
 	swap := must(proto.Marshal(&pb.TxnRequest{
 		Compare: []*pb.Compare{{Key: []byte("key"), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}},
@@ -306,16 +304,14 @@ func TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed(t *testing
 	}))(t)
 	must(log.Append(testContext(t), slices.Concat([]byte("\xffSR\x01"), make([]byte, 16), []byte{3}, swap)))(t)
 	before := contents(t, c)
-	skip()
+	must(replica.Skip(testContext(t), log, from, to))(t)
+	takeBack(t, log, requireAsked(t, log, c, fmt.Sprintf(`if mod("key") = %d then put "key" else nothing`, revision)))
 	require.Equal(t, before, contents(t, c))
 }
 
 // The transaction has its stamp, but the correction of 0.1.0 is not dated, so the replay does not read it.
-func TestASkipThatTheLastReleaseMakesUndoesNoComparisonOfOtherKeys(t *testing.T) {
+func TestAnUndatedSkipWaitsForTheOperator(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "skip-rejudges-locks") {
-		return
-	}
 	ctx, log := testContext(t), newLog(t, startCluster(t))
 	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
 	from := must(log.Tail(ctx))(t)
@@ -326,9 +322,6 @@ func TestASkipThatTheLastReleaseMakesUndoesNoComparisonOfOtherKeys(t *testing.T)
 	require.True(t, must(swap.Commit())(t).Succeeded)
 
 	must(log.Append(ctx, fmt.Appendf(nil, "\xffSR\x05"+`{"Omit":[{"From":%d,"To":%d}],"MadeAt":%d}`, from, to, must(log.Tail(ctx))(t))))(t)
-	require.Eventually(t, func() bool {
-		resp, err := c.Get(t.Context(), "shift0")
-		return err == nil && resp.Count == 0
-	}, testTimeout, time.Millisecond)
+	takeBack(t, log, requireAsked(t, log, c, fmt.Sprintf(`if mod("key") = %d then put "key" else nothing`, revision)))
 	require.Equal(t, []string{"key=second, version 2"}, contents(t, c))
 }

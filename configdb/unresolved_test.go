@@ -12,19 +12,19 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-func TestAnOutvotedReplicaServesNothing(t *testing.T) {
-	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
+// newDatabase returns a function that starts one more replica of it.
+func newDatabase(ctx context.Context, t *testing.T) func() (*DB, *clientv3.Client) {
 	cluster := switchyardtest.Start(t).Client()
 	require.NoError(t, cluster.CreateLog(ctx, "config", nil))
-	start := func() (*DB, *clientv3.Client) {
+	return func() (*DB, *clientv3.Client) {
 		db, err := Start(ctx, Config{Replica: replica.Config{Log: cluster.Log("config"), ReportInterval: 50 * time.Millisecond, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}})
 		require.NoError(t, err)
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -36,17 +36,62 @@ func TestAnOutvotedReplicaServesNothing(t *testing.T) {
 		t.Cleanup(func() { c.Close(); server.Stop(); db.Close() })
 		return db, c
 	}
+}
+
+// flipABit makes one replica's state wrong.
+func flipABit(t *testing.T, db *DB) {
+	run := db.store.NewRun()
+	_, err := run.Put(&pb.PutRequest{Key: []byte("k"), Value: []byte("a flipped bit")}, false)
+	run.End()
+	require.NoError(t, err)
+}
+
+func TestTwoReplicasThatDisagreeServeNothingUntilAThirdComes(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	start := newDatabase(ctx, t)
+	rightDB, right := start()
+	wrongDB, wrong := start()
+	watch := wrong.Watch(ctx, "other", clientv3.WithCreatedNotify())
+	<-watch
+	flipABit(t, wrongDB)
+	_, err := replica.Submit(ctx, rightDB.config.Replica.Log, expiryOf(nil)) // Any command calls for a check.
+	require.NoError(t, err)
+
+	resp := <-watch
+	require.ErrorIs(t, resp.Err(), rpctypes.ErrCompacted, "the watcher must list again, for it may have been sent wrong events")
+	for db, c := range map[*DB]*clientv3.Client{rightDB: right, wrongDB: wrong} {
+		require.Eventually(t, func() bool { return db.unhealthy() == replica.ErrTied.Error() }, time.Minute, time.Millisecond)
+		kv := pb.NewKVClient(c.ActiveConnection())
+		for _, serializable := range []bool{false, true} {
+			_, err = kv.Range(ctx, &pb.RangeRequest{Key: []byte("k"), Serializable: serializable})
+			require.Equal(t, codes.Unavailable, status.Code(err))
+		}
+		_, err = kv.Put(ctx, &pb.PutRequest{Key: []byte("k")})
+		require.Equal(t, codes.Unavailable, status.Code(err))
+	}
+
+	start()
+	require.Eventually(t, func() bool { return rightDB.unhealthy() == "" && wrongDB.unhealthy() == replica.ErrDiverged.Error() }, time.Minute, time.Millisecond)
+	found, err := right.Get(ctx, "k")
+	require.NoError(t, err)
+	require.Empty(t, found.Kvs)
+}
+
+func TestAnOutvotedReplicaServesNothing(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	start := newDatabase(ctx, t)
 	_, right := start()
 	start()
 	db, wrong := start()
 	watch := wrong.Watch(ctx, "other", clientv3.WithCreatedNotify())
 	<-watch
 
-	run := db.store.NewRun()
-	_, err := run.Put(&pb.PutRequest{Key: []byte("k"), Value: []byte("a flipped bit")}, false)
-	run.End()
-	require.NoError(t, err)
-	_, err = right.Put(ctx, "later", "v")
+	flipABit(t, db)
+	_, err := right.Put(ctx, "later", "v")
 	require.NoError(t, err)
 
 	resp := <-watch

@@ -190,7 +190,7 @@ func (ss *session) notify(all bool) error {
 // its watches are canceled as if compacted, which makes it list again.
 func (ss *session) reasonToEnd() error {
 	why := context.Cause(ss.trust)
-	if errors.Is(why, replica.ErrDiverged) {
+	if errors.Is(why, replica.ErrDiverged) || errors.Is(why, replica.ErrTied) && !ss.db.winsTie(ss.client.Context()) {
 		revision := ss.db.store.Stats().Revision
 		for id := range ss.watches {
 			resp := &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: revision}, WatchId: id, Canceled: true, CompactRevision: revision}

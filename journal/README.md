@@ -124,6 +124,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [A replica that may be wrong](outvoting.md) | Replicas vote through the log, and a snapshot is confirmed before it is written |
 | [State on disk](state-on-disk.md) | A state machine saves its position with each batch, and its snapshots share pieces with the one before last |
 | [Corrections](corrections.md) | One kind of entry takes a database past a bad entry, and past a loss |
+| [Verdicts](verdicts.md) | Replicas list the commands that a loss or a skip could turn, and wait for the operator |
 | [The config database](configdb.md) | Applying 150,000 puts a second on one goroutine |
 | [Standing in for etcd](standing-in.md) | Large requests and imports go through the log in parts, and members are only a directory |
 | [Calls that leave](calls-that-leave.md) | A replica that is cut off refuses calls so that etcd's client takes them elsewhere |
@@ -258,9 +259,9 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Under a partial cut `status` says that a log does not serve, while it does](bugs/status-false-outage.md) | REC7, a wrong answer | Fixed |
 | [With a few locks contended at once, no waiter on that replica is granted its lock again](bugs/lock-deadlock.md) | DB1, a hang | Fixed |
 | [A lock has two holders after a cut mends](bugs/lock-two-holders.md) | DB5, a wrong answer | Fixed |
-| [A lock of etcd's client recipes has two holders after a cut mends](bugs/client-recipe-frees-lock.md) | Found beside DB5, a wrong answer | **Partly fixed** |
+| [A lock of etcd's client recipes has two holders after a cut mends](bugs/client-recipe-frees-lock.md) | Found beside DB5, a wrong answer | Fixed |
 | [After two `Lock` calls were given up at a cut-off replica, nobody can get the lock](bugs/lock-nobody-holds.md) | Found later, a hang | Fixed |
-| [A client recipe's lock comes back after its unlock, and nobody holds it](bugs/recipe-lock-nobody-holds.md) | Found by a tester of the clients, a hang | **Partly fixed** |
+| [A client recipe's lock comes back after its unlock, and nobody holds it](bugs/recipe-lock-nobody-holds.md) | Found by a tester of the clients, a hang | Fixed |
 | [A policy that limits cursors trims a database's log past its newest snapshot](bugs/trim-passes-snapshot.md) | DB8, a loss | Fixed |
 | [A rehearsal's snapshot stops the live database, or silently replaces it](bugs/rehearsal-snapshots.md) | DB2, a loss, a wrong answer and a crash | Fixed |
 | [A database passes over its snapshots if a restore's backup is older than the restore before](bugs/lost-clusters-snapshots.md) | Found in a review, a loss | **Open** |
@@ -278,7 +279,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [After a network outage a lease ends before its holder's replica has connected again](bugs/lease-ends-before-reconnection.md) | Found later, a broken promise | Fixed |
 | [A lease ends while full disks keep its holder from renewing](bugs/lease-expires-beside-renewal.md) | DB17, a wrong answer | Fixed |
 | [An observer at a replica that is cut off keeps the old leader](bugs/observer-keeps-old-leader.md) | DB13, a wrong answer | Fixed |
-| [Revisions are reused after a loss that takes the import, and a request for progress gets no answer](bugs/revisions-reused.md) | DB16, a wrong answer and a broken promise | **Partly fixed** |
+| [Revisions are reused after a loss that takes the import, and a request for progress gets no answer](bugs/revisions-reused.md) | DB16, a wrong answer and a broken promise | Fixed |
 | [After a loss or a skip, later writes take revisions that were given out](bugs/displaced-writes-reuse-revisions.md) | Found by a tester of the clients, a wrong answer | Fixed |
 | [One unreadable snapshot makes the whole store useless](bugs/unreadable-snapshot.md) | DB14, a hang | Fixed |
 | [A damaged snapshot beyond a gap keeps new replicas from starting](bugs/damaged-snapshot-beyond-gap.md) | DB15, a hang | Fixed |
@@ -359,7 +360,9 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A batch is said to be `OUT_OF_SEQUENCE`, though an earlier attempt can still land](bugs/out-of-sequence-not-final.md) | Found in a review, a wrong answer | Fixed |
 | [After a loss, a replica gives up what another of the same name holds](bugs/replicas-share-a-name.md) | Found in a review, a loss | Fixed |
 | [After a forced skip the older snapshot is useless, and a skip can stop every replica](bugs/skip-spoils-fallback.md) | Found by a tester of the clients, an outage | **Partly fixed** |
-| [A skip or a loss of other keys undoes compare-and-swaps and unlocks](bugs/skip-rejudges-locks.md) | Found later, a loss | **Partly fixed** |
+| [A skip or a loss of other keys undoes compare-and-swaps and unlocks](bugs/skip-rejudges-locks.md) | Found later, a loss | Fixed |
+| [An accepted loss turns transactions that the log still has](bugs/loss-turns-transactions.md) | Found later, a loss | Fixed |
+| [Two database replicas that disagree both keep answering](bugs/tied-replicas-answer.md) | Found later, a wrong answer | Fixed |
 | [A snapshot that lands late, without its files, takes the place of a whole one](bugs/overtaken-snapshot-lacks-files.md) | Found in a review, leading to a loss | Fixed |
 | [A read of the last entries before a position fails at an earlier gap](bugs/last-meets-earlier-gap.md) | Found by a tester, a broken promise | Fixed |
 | [Writes that are on their way together take the config database past its quota](bugs/quota-in-flight.md) | A3.4, a broken promise | **Partly fixed** |

@@ -2,7 +2,7 @@
 
 - **Question.** How does a database get past an entry that it cannot apply, or entries that the log has lost, with all replicas alike?
 - **Answer.** One kind of entry, a correction, names positions that are left out. The state is what the log gives without them, and a replica that has applied any goes back and replays.
-- **Status.** It stands.
+- **Status.** It stands. Replicas now [ask before they obey a correction that could change a verdict](verdicts.md).
 - **Commits.** `389782d`.
 
 ## The problem

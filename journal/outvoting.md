@@ -2,7 +2,7 @@
 
 - **Question.** With no list of members, how does a replica learn that it is the wrong one, and what keeps its state out of the snapshots?
 - **Answer.** Replicas report their checksums at agreed positions of the log and count the reports. A snapshot is confirmed that way before a byte of it is written.
-- **Status.** It stands.
+- **Status.** It stands. [A tie now silences both sides](bugs/tied-replicas-answer.md).
 - **Commits.** `389782d`.
 
 ## The problem

@@ -59,6 +59,8 @@ func (r *Replica[R]) overcome(obstacle error) error {
 		step = func() error { return r.afterFailure(failure) }
 	case errors.Is(obstacle, errUnplanned):
 		step = r.obeyCorrection
+	case errors.Is(obstacle, errDoubted):
+		step = r.settleDoubt
 	case errors.Is(obstacle, client.ErrLost):
 		step = r.crossGap
 	case errors.Is(obstacle, client.ErrTrimmed):

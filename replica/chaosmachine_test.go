@@ -82,6 +82,9 @@ func (l *chaosMachine) Apply(batch *replica.Batch[answer]) error {
 	return nil
 }
 
+// Condition is empty, since every command is recorded whatever the state.
+func (l *chaosMachine) Condition([]byte) string { return "" }
+
 func (l *chaosMachine) Digest() replica.Digest { return replica.Digest{Sum: l.Sum + l.Epoch} }
 
 func (l *chaosMachine) Snapshot() (replica.Image, error) {

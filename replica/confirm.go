@@ -97,7 +97,7 @@ func (cs checks) mayWrite(trust context.Context) error {
 	case dispute.outvoted():
 		return ErrDiverged
 	case dispute != nil:
-		return fmt.Errorf("%w: as many replicas contradict it as agree, at position %d; start another replica to break the tie", ErrUnconfirmed, dispute.Position)
+		return ErrTied
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -59,6 +60,16 @@ func (p plan) omits(position uint64) bool {
 	return ok
 }
 
+func (p plan) firstOmitted() uint64 {
+	first := uint64(math.MaxUint64)
+	for _, c := range p {
+		for _, s := range c.Omit {
+			first = min(first, s.From)
+		}
+	}
+	return first
+}
+
 // displaces is [Batch.Displaced] for the entry at a position.
 func (p plan) displaces(position uint64) bool {
 	return slices.ContainsFunc(p, func(c correction) bool {
@@ -106,6 +117,41 @@ type lookahead struct {
 	afterCorrection uint64
 	corrections     []correction
 	gaps            []span
+	// reported is the furthest position from which a replica has reported.
+	reported uint64
+	// consents has the position of each of the operator's answers.
+	consents map[consent]uint64
+}
+
+// answers reports whether the operator has answered a question, or some replica has gone on and made it moot.
+func (s *lookahead) answers(q question) bool {
+	return s.consents[q.consent()] > 0 || s.reported > q.Correction
+}
+
+// settled returns a position before which no correction needs the operator's consent to judge commands again.
+func (s *lookahead) settled() uint64 {
+	settled := s.reported
+	for c := range s.consents {
+		settled = max(settled, c.Correction+1)
+	}
+	return settled
+}
+
+// noteAnswer takes in an entry that may answer a question. An entry can speak only of what lies before it.
+func (s *lookahead) noteAnswer(position uint64, k kind, body []byte) {
+	switch k {
+	case kindReport:
+		if other, ok := parseMessage[report](body); ok && other.Position <= position {
+			s.reported = max(s.reported, other.Position)
+		}
+	case kindSaved:
+		if other, ok := parseMessage[saved](body); ok && other.Consent != nil && other.Consent.Correction < position {
+			if s.consents == nil {
+				s.consents = map[consent]uint64{}
+			}
+			s.consents[*other.Consent] = position
+		}
+	}
 }
 
 // extend reads on to the tail. It passes the other messages to hear, unless that is nil.
@@ -123,7 +169,7 @@ func (s *lookahead) extend(ctx context.Context, log *client.Log, hear func(posit
 				s.corrections = append(s.corrections, c)
 			}
 			s.afterCorrection = s.next
-		} else if hear != nil {
+		} else if s.noteAnswer(e.Position, k, body); hear != nil {
 			hear(e.Position, k, body)
 		}
 	}
@@ -146,13 +192,18 @@ func (r *Replica[R]) newLookahead() *lookahead {
 	return &lookahead{next: r.Position, afterCorrection: r.AfterCorrection}
 }
 
-// adopt makes the state obey a plan, and reports whether the plan held anything new.
-func (r *Replica[R]) adopt(p plan) (changed bool, err error) {
-	added := p.without(r.Plan)
-	if len(added) == 0 {
+// adopt makes the state obey the corrections ahead, once any [question] about them is answered. It reports whether any was new.
+func (r *Replica[R]) adopt(ahead *lookahead) (changed bool, err error) {
+	if len(ahead.plan().without(r.Plan)) == 0 {
 		return false, nil
 	}
-	withdrawn := len(r.Plan.without(p)) > 0
+	if err := r.awaitConsent(ahead); errors.Is(err, client.ErrTrimmed) && r.corrupt != nil {
+		return true, r.rebuild(0)
+	} else if err != nil {
+		return true, unlessTrimmed(err)
+	}
+	p := ahead.plan()
+	added, withdrawn := p.without(r.Plan), len(r.Plan.without(p)) > 0
 	r.mu.Lock()
 	r.Plan = p
 	r.mu.Unlock()
@@ -175,6 +226,8 @@ func (r *Replica[R]) passCorrection(body []byte, hash uint64, at time.Time) erro
 	planned := r.Plan.has(c)
 	if valid && !planned && !r.Plan.omits(c.Position) {
 		return errUnplanned
+	} else if planned && r.doubt() != "" {
+		return errDoubted
 	}
 	r.Position, r.LastEntry, r.AfterCorrection = c.Position+1, hash, c.Position+1
 	if !planned && valid && c.Dated {
@@ -202,7 +255,7 @@ func (r *Replica[R]) obeyCorrection() error {
 	if err := ahead.extend(r.ctx, r.config.Log, nil); err != nil {
 		return unlessTrimmed(err)
 	}
-	_, err := r.adopt(ahead.plan())
+	_, err := r.adopt(ahead)
 	return err
 }
 
@@ -262,7 +315,7 @@ func (r *Replica[R]) lookForSkip(failure *EntryError) error {
 			return errors.Join(failure, err)
 		}
 	}
-	_, err := r.adopt(p)
+	_, err := r.adopt(ahead)
 	return err
 }
 

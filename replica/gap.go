@@ -28,6 +28,7 @@ import (
 //  3. After RecoveryDelay with nothing to wait for, a stuck replica appends a
 //     correction that leaves out what is lost after the newest snapshot. If any replica
 //     may hold some of that (see [holders]), it waits for [Vouch] instead.
+//  4. Before any replica obeys that correction, it may have a [question] for the operator.
 //
 // The delay decides only how much is saved. The first correction in the log binds
 // every replica, whoever was slow. If a snapshot reaches beyond the gap, the stuck
@@ -58,9 +59,12 @@ type saved struct {
 	versions
 	// Intended says that nobody has begun it, though there are replicas to confirm it.
 	Intended bool `json:",omitempty"`
-	// Part and Vouched come alone. They have no kinds of their own, on which an older version would stop.
-	Part    *part  `json:",omitempty"`
-	Vouched string `json:",omitempty"`
+	// The rest come alone. They have no kinds of their own, on which an older version would stop.
+	Part     *part     `json:",omitempty"`
+	Vouched  string    `json:",omitempty"`
+	Listing  *listing  `json:",omitempty"`
+	Question *question `json:",omitempty"`
+	Consent  *consent  `json:",omitempty"`
 }
 
 type announcement struct {
@@ -172,7 +176,7 @@ func (r *Replica[R]) crossGap() error {
 	defer writing.Wait()
 	defer cancel()
 	for round := 1; ; round++ {
-		if moved, err := r.adopt(c.ahead.plan()); moved {
+		if moved, err := r.adopt(c.ahead); moved {
 			return err
 		}
 		if moved, err := c.applyPassed(); moved {

@@ -25,7 +25,7 @@ func newFragileWithStore(t *testing.T) *fragile {
 }
 
 // startLater starts a replica that will wait at a gap. The function that it returns waits until that serves.
-func (db *fragile) startLater(name string, d *disk) func() member {
+func (db *database) startLater(name string, d *disk) func() member {
 	var m member
 	var err error
 	var starting sync.WaitGroup
@@ -195,16 +195,23 @@ func TestReplicasThatWereTiedBeforeALossCanBeVouchedFor(t *testing.T) {
 			d := &disk{tally: new(tally)}
 			right, wrong := db.startDisk("right", d), db.startAs("wrong", fullAt(2))
 			db.expose()
-			right.addLarge()
-			right.add(2)
+			count := 0
+			add := func(n int, data string) { // A tied replica takes no proposals.
+				for range n {
+					position := db.append(command(data))
+					db.await("it is applied", func() bool { return right.Status().Position > position })
+					count++
+				}
+			}
+			add(1, string(make([]byte, 64<<10)))
+			add(2, "add")
 			db.await("they are tied", func() bool { return right.Status().Disputed && wrong.Status().Disputed })
-			right.add(1)
+			add(1, "add")
 			if beyond {
 				db.secure()
-				right.add(1)
+				add(1, "add")
 				wrong.Close()
 			}
-			count := right.count()
 			right.Close()
 			db.lose()
 			db.nodes.Restart("n1", "n2", "n3")

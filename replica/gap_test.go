@@ -98,7 +98,7 @@ func (db *fragile) lose() (lost [][2]uint64) {
 }
 
 // awaitServing waits out the recovery of replicas that ran through a loss.
-func (db *fragile) awaitServing(members ...member) {
+func (db *database) awaitServing(members ...member) {
 	for _, m := range members {
 		db.await("the replica serves", func() bool { return m.Sync(db.ctx) == nil })
 	}

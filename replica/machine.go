@@ -51,6 +51,22 @@ type Durable interface {
 	AppliedPosition() ([]byte, error)
 }
 
+// A Conditional state machine says which of its commands have a verdict that depends on the state, such as a
+// compare-and-swap or a transfer. If earlier entries are lost or skipped, the replicas list those commands and wait for the
+// operator: see [Question]. For any other machine they list every command.
+type Conditional interface {
+	// Condition describes a command in one line, for the operator. It returns "" if the command has the same effect
+	// in every state, as a plain put does. It must not use the state, and must bear any bytes.
+	Condition(command []byte) string
+}
+
+// A Doubter is a state machine that may need something from the operator before it can go on after a correction.
+type Doubter interface {
+	// Doubt is called before each batch that has a [Batch.Correction]. Unless it returns "", the replica puts
+	// those words in a [Question], and waits for the answer.
+	Doubt() string
+}
+
 // A Digest summarizes a state.
 type Digest struct {
 	// Version names the way in which Sum is computed. Only sums of one version are

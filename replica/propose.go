@@ -31,9 +31,10 @@ func (r *Replica[R]) Propose(ctx context.Context, command []byte) (result R, err
 	if err := r.Err(); err != nil {
 		return result, err
 	}
-	if err := r.distrust(); err != nil {
+	if err := r.outlastTie(ctx); err != nil {
 		return result, fmt.Errorf("%w: %w", client.ErrRefused, err)
 	}
+	sameState := r.snapshotTrust.context()
 	sequence, p := r.proposals.add()
 	buffer := scratch.Get().(*[]byte)
 	*buffer = appendCommand((*buffer)[:0], r.proposals.proposer, sequence, command)
@@ -45,7 +46,10 @@ func (r *Replica[R]) Propose(ctx context.Context, command []byte) (result R, err
 	if err == nil {
 		select {
 		case <-p.done:
-			return p.result, p.err
+			if p.err == nil || errors.Is(p.err, ErrTied) && r.outlastTie(ctx) == nil && sameState.Err() == nil {
+				return p.result, nil
+			}
+			return result, p.err
 		case <-ctx.Done():
 			err = fmt.Errorf("%w: %w", client.ErrUnknown, ctx.Err())
 		case <-r.ctx.Done():
@@ -115,6 +119,7 @@ func (ps *proposals[R]) finish(sequence uint64, result R, uncertainty error) {
 	switch p := ps.take(sequence); {
 	case p == nil:
 	case uncertainty != nil:
+		p.result = result // It holds after all if the replica is only tied, and wins.
 		p.fail(fmt.Errorf("%w: %w", ErrResultLost, uncertainty))
 	default:
 		p.result = result

@@ -15,7 +15,10 @@ func (r *Replica[R]) Read(ctx context.Context, read func()) error {
 	if err := r.Sync(ctx); err != nil {
 		return err
 	}
-	return r.ReadStale(read)
+	if err := r.ReadStale(read); err != ErrTied {
+		return err
+	}
+	return r.Read(ctx, read) // The tie has only just begun, and Sync waits for its end.
 }
 
 // ReadStale runs read on the state as it is. That needs no network, so it works
@@ -44,7 +47,7 @@ func (r *Replica[R]) Sync(ctx context.Context) error {
 	if err := r.reachTail(ctx); err != nil {
 		return err
 	}
-	return r.distrust()
+	return r.outlastTie(ctx)
 }
 
 func (r *Replica[R]) reachTail(ctx context.Context) error {

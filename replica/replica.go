@@ -96,7 +96,8 @@ type Replica[R any] struct {
 	writer, messages *client.Writer
 	proposals        proposals[R]
 	progress         progress
-	trust            atomic.Pointer[trust]
+	// trust is for answers. snapshotTrust outlasts a tie, since a snapshot can wait for the reports that break one.
+	trust, snapshotTrust trust
 	// startTail is the log's tail when the replica started.
 	startTail uint64
 	named     bool // See [report].
@@ -152,6 +153,10 @@ type Replica[R any] struct {
 	singly span
 	// crossedAt is how far the replica had read the log when it last left a gap.
 	crossedAt uint64
+	// doubtsSettled is the position after the last correction about which the machine has had a doubt that is now answered.
+	doubtsSettled uint64
+	// silentUntil is the position of that answer. The commands that came with it lie just before.
+	silentUntil uint64
 }
 
 // Start brings machine up to the log's tail, and then keeps it there. Unless it is
@@ -246,7 +251,7 @@ type Status struct {
 	// with the first position at which it did.
 	Diverged map[string]uint64
 	// Disputed says that at least as many replicas have contradicted this one as have
-	// agreed with it. It then writes no snapshot and trims nothing.
+	// agreed with it. It then answers nothing, writes no snapshot and trims nothing.
 	Disputed bool
 	// Restores counts the snapshots that the replica has restored.
 	Restores int

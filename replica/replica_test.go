@@ -61,6 +61,14 @@ func (m *tally) Apply(batch *replica.Batch[uint64]) error {
 	return nil
 }
 
+// Condition makes a command conditional if it begins with "if".
+func (m *tally) Condition(command []byte) string {
+	if strings.HasPrefix(string(command), "if") {
+		return string(command)
+	}
+	return ""
+}
+
 func (m *tally) Snapshot() (replica.Image, error) {
 	count := m.count
 	if m.forgetful {

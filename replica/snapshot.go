@@ -86,10 +86,11 @@ func (r *Replica[R]) snapshot(ctx context.Context, wanted func() bool) (position
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
-	if err := r.Sync(ctx); err != nil {
+	err = r.reachTail(ctx)
+	trust := r.snapshotTrust.context()
+	if err = cmp.Or(err, context.Cause(trust)); err != nil {
 		return 0, err
 	}
-	trust := r.Trust()
 	a, err := r.claim(ctx, wanted)
 	if err != nil {
 		return 0, err

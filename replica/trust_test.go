@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
@@ -72,15 +73,17 @@ func TestAnOutvotedReplicaSaysNothing(t *testing.T) {
 	wrong = db.startAs("wrong", fullAt(5))
 	requireSilent(wrong)
 
-	// It and its twin, who are known to be wrong, cannot silence a replica that is right.
-	// The twin's report ties each check until b's lands, and a snapshot waits only a ReportInterval for that.
-	db.startAs("twin", fullAt(5))
+	// It is known to be wrong, and so cannot silence a replica that is right.
 	patient := *db
 	patient.config.ReportInterval = replica.DefaultReportInterval
 	a = patient.startAs("a", new(tally))
+	trust := a.Trust()
 	a.awaitRounds()
 	require.Equal(t, 22, a.count())
+	require.NoError(t, trust.Err())
 
+	// A twin with the same fault has not been outvoted. Its report ties each check until b's lands, and a snapshot waits only a ReportInterval for that.
+	require.Error(t, db.startAs("twin", fullAt(5)).ReadStale(func() {}))
 	db.startAs("b", new(tally))
 	db.await("a is in the majority", func() bool { return !a.Status().Disputed })
 	a.snapshot()
@@ -101,7 +104,7 @@ func TestAWrongReplicaThatNobodyHasNoticedWritesNoSnapshot(t *testing.T) {
 	require.Zero(t, db.snapshotCount())
 }
 
-func TestInATieNobodySnapshotsUntilAnotherReplicaBreaksIt(t *testing.T) {
+func TestInATieNobodyAnswersOrSnapshotsUntilAnotherReplicaBreaksIt(t *testing.T) {
 	t.Parallel()
 	for side := 1; side <= 2; side++ {
 		t.Run(fmt.Sprint(side, " against ", side), func(t *testing.T) {
@@ -122,11 +125,18 @@ func TestInATieNobodySnapshotsUntilAnotherReplicaBreaksIt(t *testing.T) {
 			for _, m := range []member{wrong[0], right[0]} {
 				_, err := m.Snapshot(db.ctx)
 				require.Error(t, err)
-				db.await("a tie", func() bool { return m.Status().Disputed && m.Trust().Err() == nil })
+				db.await("a tie", func() bool { return m.Status().Disputed && context.Cause(m.Trust()) == replica.ErrTied })
 			}
 			// Reports land one by one, and a replica that has heard two opponents and not yet its ally must be silent.
 			db.await("its ally has reported", func() bool { return right[0].Supporters() == side })
-			require.Equal(t, 20, right[0].count())
+			for _, m := range []member{wrong[0], right[0]} {
+				ran := func() { t.Error("a tied replica has run a read") }
+				db.await("it has counted all reports", func() bool { return m.Supporters() == side && errors.Is(m.Sync(db.ctx), replica.ErrTied) })
+				require.ErrorIs(t, m.Read(db.ctx, ran), replica.ErrTied)
+				require.ErrorIs(t, m.ReadStale(ran), replica.ErrTied)
+				_, err := m.Propose(db.ctx, []byte("add"))
+				require.ErrorIs(t, err, client.ErrRefused)
+			}
 			for _, m := range wrong {
 				m.Close()
 			}
@@ -136,6 +146,7 @@ func TestInATieNobodySnapshotsUntilAnotherReplicaBreaksIt(t *testing.T) {
 
 			db.start(new(tally))
 			db.await("the tie is broken", func() bool { return !right[0].Status().Disputed })
+			require.Equal(t, 20, right[0].count())
 			db.await("a snapshot", func() bool {
 				soon, cancel := context.WithTimeout(db.ctx, time.Second)
 				defer cancel()
@@ -230,4 +241,23 @@ func TestASnapshotThatRestoresToAnotherDigestIsPassedOver(t *testing.T) {
 	m.tally.forgetful = true
 	m.snapshot()
 	require.Equal(t, 6, db.start(new(tally)).count())
+}
+
+func TestCallsOutlastATieThatTheNextReportBreaks(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{ReportInterval: time.Hour})
+	m := db.start(new(tally))
+	position, checksum := db.append(replica.CheckEntry())+1, m.Status().Checksum
+	db.reportAs(fmt.Sprintf(`{"Name": "wrong", "Position": %d, "Checksum": %d}`, position, checksum+1))
+	db.await("a tie", func() bool { return errors.Is(m.ReadStale(func() {}), replica.ErrTied) })
+
+	var calls errgroup.Group
+	calls.Go(func() error { return m.Read(db.ctx, func() {}) })
+	calls.Go(func() error {
+		_, err := m.Propose(db.ctx, []byte("add"))
+		return err
+	})
+	db.reportAs(fmt.Sprintf(`{"Name": "right", "Position": %d, "Checksum": %d}`, position, checksum))
+	require.NoError(t, calls.Wait())
+	require.Equal(t, 1, m.count())
 }

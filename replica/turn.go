@@ -79,8 +79,8 @@ func (r *Replica[R]) takeTurns() {
 		urgent := false
 		due := func() bool {
 			urgent = r.turn.urgent
-			wanted := r.turn.due(&r.config, r.SnapshotSize, r.anyBehind()) && r.Checks.mayWrite(r.Trust()) == nil
-			return r.turn.began == began && (wanted || r.vouched.Load() && r.distrust() == nil)
+			wanted := r.turn.due(&r.config, r.SnapshotSize, r.anyBehind()) && r.Checks.mayWrite(r.snapshotTrust.context()) == nil
+			return r.turn.began == began && (wanted || r.vouched.Load() && r.snapshotTrust.context().Err() == nil)
 		}
 		if !r.awaitHeadStart(began, due) {
 			continue
@@ -118,7 +118,7 @@ func (r *Replica[R]) awaitHeadStart(began uint64, due func() bool) bool {
 		if !still || rounds == 0 {
 			return still
 		}
-		if !sleep.For(r.ctx, min(r.config.ReportInterval, time.Second)/headStartRounds) || r.Sync(r.ctx) != nil {
+		if !sleep.For(r.ctx, min(r.config.ReportInterval, time.Second)/headStartRounds) || r.reachTail(r.ctx) != nil {
 			return false
 		}
 	}

@@ -129,6 +129,9 @@ func (s *store) Apply(commands *replica.Batch[[]byte]) error {
 	return err
 }
 
+// Condition is empty, since a put or a delete has the same effect in every state. So replicas go on by themselves after a loss or a skip.
+func (s *store) Condition([]byte) string { return "" }
+
 func (s *store) AppliedPosition() ([]byte, error) { return get(s.db, appliedPositionKey) }
 
 func (s *store) Digest() replica.Digest { return replica.Digest{Version: 1, Sum: s.digest} }

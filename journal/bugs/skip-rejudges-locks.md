@@ -1,6 +1,6 @@
 # A skip or a loss of other keys undoes compare-and-swaps and unlocks
 
-Found by testers of the fixes and of the clients, a loss. **Partly fixed.** It stays for what an older build has proposed or skipped.
+Found by testers of the fixes and of the clients, a loss. **Fixed.**
 
 - **How it showed.** After `db skip --force` of an unrelated delete, acknowledged unlocks were undone. After two skips a lock that was held was gone, and a second client got it.
   After an accepted loss of one put, with the replicas restarted, all 90 acknowledged compare-and-swaps behind it were gone, on other keys. That is how Kubernetes updates an object.
@@ -16,10 +16,11 @@ Found by testers of the fixes and of the clients, a loss. **Partly fixed.** It s
   Over 254 keys of a range failed its comparison, and all of them were deleted. Or it named a revision that did not exist yet. Those two succeeded, and the replay undid them.
 - **Second fix.** Those three kinds, and no others, go as a new command, an [attempt](../../configdb/attempt.go). It is void if a replay could not tell its outcome, which only positions and the keys that it compares decide, and its proposer then makes another.
   If a skip takes the very write that made an attempt void, that attempt runs and the later ones do not. A compaction to a future revision is refused before it is proposed, so a replay knows how far history had been compacted.
-- **Attack.** A transaction that takes a lock as the recipes do went without a stamp, even if one nested in it compared a revision. Such a one is now stamped, and so [is no take](recipe-lock-nobody-holds.md).
-- **What is open.** A correction that 0.1.0 makes is replayed as 0.1.0 would, without stamps. A command of 0.1.0, or of any build before this fix, has no stamp, and the log does not say what its verdict was. For entries that are lost nothing can, so no fix is possible.
-  The three kinds are covered only once every replica knows attempts. And a transaction still depends on its own entries: those of the keys that it compares, and a compaction that passed its read. If one of those is left out, it is judged without.
-- **Tests.** All of `configdb/stamp_test.go`, `attempt_test.go` and `lock_skip_test.go`, the three `TestASkip…` of `in_flight_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. `TestASkipOfOtherKeysUndoesNoComparisonThatTheLastReleaseProposed` is marked, and so are `TestASkipThatTheLastReleaseMakesUndoesNoComparisonOfOtherKeys` and, for the three kinds, `TestASkipTurnsNoTransactionThatWasOnItsWayDuringAnUpgrade`.
+- **Attack.** A transaction that takes a lock as the recipes do went without a stamp, even if one nested in it compared a revision. Such a transaction is now [a stamped take](recipe-lock-nobody-holds.md).
+- **What stamps cannot cover.** A correction that 0.1.0 makes is replayed as 0.1.0 would, without stamps. A command of 0.1.0 has no stamp, and the three kinds were not attempts while a replica of 0.1.0 ran.
+  A take that names a revision has no stamp until the database is at version 4, and is never an attempt. And any transaction still depends on the entries of the keys that it compares.
+- **Third fix.** The replicas [list every conditional command behind the entries left out, and wait for the operator](../verdicts.md). Stamps now only limit the damage once the operator has consented. Attempts are always sent.
+- **Tests.** All of `configdb/stamp_test.go`, `attempt_test.go` and `lock_skip_test.go`, the three `TestASkip…` of `in_flight_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. For older builds, `TestASkipBeforeAComparisonWithoutAStampWaitsForTheOperator`, `TestAnUndatedSkipWaitsForTheOperator` and, for the three kinds, `TestASkipTurnsNoTransactionThatWasOnItsWayDuringAnUpgrade`.
 - **Cost.** Such a transaction has about 21 bytes more, and its proposer makes its comparisons once more. If it names a revision that the replica has not reached, it takes a tail check. The takes of the last 262,144 entries are kept, in at most 4 MiB, in snapshots too.
   An attempt has 8 bytes more again, counts as a take, and may need several round trips if others write its keys: at most one for each revision up to the one that it names. A compaction has a stamp too.
   A tester found that one of 1.2 MB, which compares a busy key with a revision just ahead, is tried until that has passed, and logged each time.

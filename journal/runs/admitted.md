@@ -78,7 +78,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | A lead | `db skip --force` names a position from which no replica can replay | Not a loss: the replicas stop and say so, the log and the snapshots stay as they are, and that skip [can be skipped](../../docs/replica.md#an-entry-that-no-replica-can-apply) |
 | A lead | `Last(n)` with a `To` before the last gap | [A bug](../bugs/last-meets-earlier-gap.md) |
 | A lead | A replica is paused just before its snapshot is renamed | [A bug](../bugs/overtaken-snapshot-lacks-files.md) |
-| A lead | An import whose revision is beyond the microseconds is lost | [An open bug](../bugs/revisions-reused.md) |
+| A lead | An import whose revision is beyond the microseconds is lost | [A bug](../bugs/revisions-reused.md) |
 | A lead | With an own etcd, a node that was not restored reads the store before it has been filled | [A bug](../bugs/new-disk-reads-unfilled-store.md) |
 | A lead | Unrelated clusters are not told apart once a node's ancestors are unknown | [A bug](../bugs/unknown-ancestor-merges-clusters.md) |
 | A lead | With an own etcd, a node that had missed a restore made another exit as unrelated, until that was started after the rest | Not a bug: the order matters only if the two name no common ancestor, and a third node names one of each. Until that has spoken they are just like [two clusters](../bugs/emptied-nodes-pass-for-intact.md). The refusal adds nothing to the ancestors, and the next start succeeds: `TestANodeThatIsRefusedAsUnrelatedJoinsOnceAnotherHasShownTheRelation`. Why that node knew so few was not traced |

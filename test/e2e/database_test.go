@@ -113,6 +113,7 @@ func TestADatabaseStartsAgainAfterARestore(t *testing.T) {
 	start().Close()
 	log := c.client.Log("config")
 	must(log.Append(bounded(t), []byte("an entry")))(t)
+	must(replica.Submit(bounded(t), log, []byte("\x01\x0a\x01k")))(t) // This puts a key. An empty database would ask whether the gap held an import.
 
 	cmd.ok("metadata", "backup", file)
 	c.restore(t, c.Nodes()[:3], file) // Without n4 and n5 the log cannot go on by itself.

@@ -84,6 +84,14 @@ func (s *Store) Leap(base, revision int64) {
 	s.compacted, s.leapt = s.revision, s.revision
 }
 
+// Bump stands in for an import that was left out. It is a [Store.Leap] from that import's revision, and later leaps count from there too.
+func (s *Store) Bump(imported, revision int64) {
+	s.mu.Lock()
+	s.imported, s.position = max(s.imported, imported), s.applying
+	s.mu.Unlock()
+	s.Leap(0, revision)
+}
+
 // CompactionFor reports whether history is over its budget in bytes, and to which
 // revision to compact it. That leaves a tenth free, so that it is not due again at once.
 func (s *Store) CompactionFor(budget int64) (revision int64, due bool) {

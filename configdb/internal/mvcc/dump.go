@@ -77,6 +77,13 @@ func (s *Store) Empty() bool {
 	return s.revision == 1 && len(s.leases.byID) == 0
 }
 
+// Imported reports whether the store began with an import.
+func (s *Store) Imported() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.imported != 0
+}
+
 // Import fills an empty store from what [Dump.Encode] wrote, or fails and changes
 // nothing. No other write may run meanwhile.
 func (s *Store) Import(from io.Reader, at time.Time) error {
@@ -91,6 +98,7 @@ func (s *Store) Import(from io.Reader, at time.Time) error {
 		l.began = at.UnixMilli()
 	}
 	imported.imported, imported.position, imported.takes = imported.revision, s.applying, s.takes
+	imported.version = s.Version()
 	imported.setMembers(s.Members())
 	s.replace(imported)
 	return nil

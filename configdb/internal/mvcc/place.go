@@ -162,13 +162,6 @@ type take struct {
 	after uint64
 }
 
-// HasTakes reports whether there has ever been a take. The newest is never forgotten.
-func (s *Store) HasTakes() bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return len(s.takes) > 0
-}
-
 // Take runs a transaction that creates a key unless it is there. If the key is absent, and may have been there at a
 // position or been taken since, the transaction is void. Nothing but the key's own entries has a say in that.
 func (r *Run) Take(req *pb.TxnRequest, key []byte, since uint64, wasThere, answer bool) (resp *pb.TxnResponse, void bool, err error) {

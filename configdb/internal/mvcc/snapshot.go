@@ -13,6 +13,7 @@ import (
 // A snapshot is signed varints, and strings that follow their length:
 //
 //	format revision compacted imported
+//	the database's version
 //	the last correction's position and revision
 //	number of takes,    each: the key's hash, after
 //	number of members,  each: id name url
@@ -23,8 +24,10 @@ import (
 // First come the versions that were live just before the compacted revision, in
 // key order, and then history.
 const (
-	snapshotFormat = 4
-	// placelessFormat lacks the correction and the takes.
+	snapshotFormat = 5
+	// unversionedFormat lacks the database's version. It is written for as long as that is [FirstVersion], so that older replicas can read it.
+	unversionedFormat = 4
+	// placelessFormat lacks the correction and the takes too.
 	placelessFormat = 3
 	// undatedFormat lacks began too. An import has no use for those.
 	undatedFormat = 2
@@ -35,7 +38,7 @@ const LongestValue = 16 << 20
 
 // An image is the content of a snapshot.
 type image struct {
-	format                        int64
+	format, version               int64
 	revision, compacted, imported int64
 	corrected                     Place
 	takes                         []take
@@ -68,7 +71,10 @@ func (s *Store) capture() (im *image, gather, release func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	im = &image{format: snapshotFormat, revision: s.revision, compacted: s.compacted, imported: s.imported, members: s.members, pending: s.pending, leases: make([]lease, 0, len(s.leases.byID))}
-	im.corrected, im.takes = s.corrected, s.takes
+	im.corrected, im.takes, im.version = s.corrected, s.takes, s.version
+	if s.version == FirstVersion {
+		im.format = unversionedFormat
+	}
 	for _, l := range s.leases.byID {
 		im.leases = append(im.leases, lease{Term: l.Term, ttl: l.ttl, began: l.began})
 	}
@@ -93,6 +99,9 @@ func (im *image) write(to io.Writer) error {
 		w.Write(data)
 	}
 	numbers(im.format, im.revision, im.compacted, im.imported)
+	if im.format > unversionedFormat {
+		numbers(im.version)
+	}
 	if im.format > placelessFormat {
 		numbers(int64(im.corrected.Position), im.corrected.Revision, int64(len(im.takes)))
 		for _, t := range im.takes {
@@ -162,6 +171,11 @@ func readState(d *decoder) (state, error) {
 	}
 	s.revision, s.compacted, s.imported = d.number(), d.number(), d.number()
 	s.pruned = max(0, s.compacted-1)
+	if format > unversionedFormat {
+		if s.version = d.number(); s.version > NewestVersion {
+			return s, fmt.Errorf("the database's version is %d, and this replica knows only up to %d", s.version, NewestVersion)
+		}
+	}
 	if format > placelessFormat {
 		s.corrected = Place{uint64(d.number()), d.number()}
 		for n := d.number(); n > 0 && d.err == nil; n-- {

@@ -70,6 +70,8 @@ type state struct {
 	membersHash uint64
 	// imported is the revision that an import brought, or zero.
 	imported int64
+	// version is the database's. See [Store.Version].
+	version int64
 
 	liveKeys, liveBytes int64
 	liveHash            uint64 // the sum over the live versions
@@ -102,6 +104,7 @@ func newState() state {
 	return state{
 		revision:  1,
 		compacted: -1,
+		version:   FirstVersion,
 		records:   map[string]*record{},
 		ordered:   new(btree.Map[string, *record]),
 		leases:    newLeases(),

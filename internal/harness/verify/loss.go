@@ -278,6 +278,9 @@ func (m *positions) Apply(b *replica.Batch[uint64]) error {
 	return nil
 }
 
+// Condition is empty, since every command is recorded whatever the state.
+func (m *positions) Condition([]byte) string { return "" }
+
 func (m *positions) Digest() replica.Digest { return replica.Digest{Sum: m.sum} }
 
 func (m *positions) Snapshot() (replica.Image, error) { return replica.Image{}, errors.ErrUnsupported }

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
+)
+
+// Running calls a check, and returns the [Config.CommandVersion] of each replica, by name, that is heard in the next three seconds.
+// Replicas that wait at a gap or for a [Question] are heard too. Those that are stopped, cut off or far behind are not.
+func Running(ctx context.Context, log *client.Log) (map[string]uint64, error) {
+	position, err := log.Append(ctx, encodeMessage(kindCheck, struct{}{}))
+	if err != nil {
+		return nil, err
+	}
+	versions, s := map[string]uint64{}, lookahead{next: position}
+	hear := func(_ uint64, k kind, body []byte) {
+		switch k {
+		case kindReport, kindStuck:
+			if other, ok := parseMessage[report](body); ok {
+				versions[other.Name] = other.Commands
+			}
+		case kindSaved:
+			if other, _ := parseMessage[saved](body); other.Question != nil {
+				versions[other.Question.Asker.Name] = other.Question.Asker.Commands
+			}
+		}
+	}
+	for began := time.Now(); err == nil && time.Since(began) < vouchPatience && sleep.For(ctx, pollInterval); {
+		err = s.extend(ctx, log, hear)
+	}
+	return versions, cmp.Or(err, ctx.Err())
+}
+
+// Submit appends a command for a program that runs no replica, and so gets no result. It returns the command's position.
+func Submit(ctx context.Context, log *client.Log, command []byte) (uint64, error) {
+	return log.Append(ctx, appendCommand(nil, 0, 0, command))
+}

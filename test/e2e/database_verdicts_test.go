@@ -1,0 +1,117 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/replica"
+)
+
+// eventually repeats a command until it succeeds, and returns what it printed.
+func (c command) eventually(args ...string) (stdout string) {
+	await(c.t, strings.Join(args, " "), func() bool {
+		var exitCode int
+		stdout, _, exitCode = c.run(args)
+		return exitCode == 0
+	})
+	return stdout
+}
+
+// The log loses the database's first put. One transaction had failed because of that put, and another had succeeded.
+func TestReplicasStopAndListTheTransactionsWhoseInputsWereLost(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3})
+	c.createLog(t, "config", nil)
+	run, archive, endpoint := c.command(t), t.TempDir(), fmt.Sprint("127.0.0.1:", localtest.Ports(t))
+	args := []string{"db", "--log", "config", "--dir", t.TempDir(), "--listen", endpoint, "--recovery-delay", "500ms"}
+	db := run.start(args...)
+	conn := must(grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+	defer conn.Close()
+	kv, everything := pb.NewKVClient(conn), &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Serializable: true}
+	must(kv.Put(bounded(t), &pb.PutRequest{Key: []byte("frozen")}, grpc.WaitForReady(true)))(t)
+	for _, dir := range []string{"primary", "mirror"} {
+		require.NoError(t, os.Mkdir(filepath.Join(archive, dir), 0o700))
+	}
+	run.finishes("archive", "config", "--to", "file://"+archive+"/primary", "--mirror", "file://"+archive+"/mirror")
+	for version, key := range []string{"told-failed", "told-succeeded"} {
+		resp := must(kv.Txn(bounded(t), &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: []byte("frozen"), TargetUnion: &pb.Compare_Version{Version: int64(version)}}},
+			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key)}}}},
+		}))(t)
+		require.Equal(t, version == 1, resp.Succeeded)
+	}
+	require.Contains(t, run.fails("db", "rejudge", "config"), "no replica is waiting")
+	db.interrupt()
+
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	parts := must(filepath.Glob(filepath.Join(archive, "*", "*", "*.000000")))(t)
+	require.NotEmpty(t, parts)
+	for _, part := range parts {
+		require.NoError(t, os.Remove(part))
+	}
+	c.restart(t, c.Nodes()...)
+	_, advice, _ := strings.Cut(run.eventually("log", "accept-loss", "config", "--from", "0"), "  switchyard ")
+	run.ok(strings.Fields(advice)...)
+
+	run.start(args...)
+	list, advice, _ := strings.Cut(run.eventually("db", "rejudge", "config"), "  switchyard ")
+	require.Contains(t, list, `if version("frozen") = 0 then put "told-failed"`)
+	require.Contains(t, list, `if version("frozen") = 1 then put "told-succeeded"`)
+	require.Contains(t, run.fails("db", "rejudge", "config", "--yes"), "--correction")
+	require.Contains(t, run.fails("db", "rejudge", "config", "--correction", "1", "--yes"), "not 1;")
+	const imported = 1 << 55
+	bump := []string{"db", "bump-revision", "config", "--imported", fmt.Sprint(imported)}
+	require.Contains(t, run.fails(append(bump, "--yes")...), "db rejudge")
+	_, err := kv.Range(bounded(t), everything)
+	require.Error(t, err, "the replica answers before the operator has decided")
+
+	// The database is then empty before the gap, which may have held an import.
+	run.ok(strings.Fields(advice)...)
+	require.Contains(t, run.eventually(bump...), "nothing has changed")
+	require.Contains(t, run.fails("db", "rejudge", "config"), "db bump-revision")
+	run.ok(append(bump, "--yes")...)
+	resp := must(kv.Range(bounded(t), everything, grpc.WaitForReady(true)))(t)
+	require.Greater(t, resp.Header.Revision, int64(imported))
+	require.Len(t, resp.Kvs, 1)
+	require.Equal(t, "told-failed", string(resp.Kvs[0].Key))
+}
+
+func TestADatabasesVersionRisesOnlyWhenTheOperatorConfirms(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3})
+	log, run := c.createLog(t, "config", nil), c.command(t)
+	upgrades := func() int {
+		return strings.Count(strings.Join(readAll(t, log), ""), "\xffSR\x01"+strings.Repeat("\x00", 16)+"\x11")
+	}
+	require.Contains(t, run.fails("db", "upgrade", "config", "--yes"), "no replica")
+
+	older := must(replica.Start(bounded(t), olderMachine{}, replica.Config{Log: log, Name: "older", CommandVersion: 3}))(t)
+	defer older.Close()
+	await(t, "the older replica is named", func() bool {
+		return strings.Contains(run.fails("db", "upgrade", "config", "--yes"), "older does not know")
+	})
+	older.Close()
+
+	run.start("db", "--log", "config", "--dir", t.TempDir(), "--listen", fmt.Sprint("127.0.0.1:", localtest.Ports(t)))
+	require.Contains(t, run.eventually("db", "upgrade", "config"), "nothing has changed")
+	require.Zero(t, upgrades())
+	run.eventually("db", "upgrade", "config", "--yes")
+	require.NotZero(t, upgrades())
+}
+
+// An olderMachine only reports. It meets no command, and has no store for snapshots.
+type olderMachine struct{ replica.StateMachine[bool] }
+
+func (olderMachine) Digest() replica.Digest { return replica.Digest{} }
