@@ -34,6 +34,7 @@ type machine struct {
 // New adapts an FSM, which must be in its initial state. The FSM gets each command
 // as a [raft.LogCommand] in term 1, whose index is its position plus one. Indexes rise,
 // with gaps. A [raft.BatchingFSM] gets batches. To stop the replica, an FSM panics.
+// An FSM may also be a [replica.Conditional].
 //
 // An FSM has no digest, so the caller gives one: see [replica.StateMachine]. With a nil
 // digest the replicas confirm only that they have applied the same commands, and a
@@ -50,7 +51,15 @@ func New(fsm raft.FSM, digest func() replica.Digest) (replica.StateMachine[any],
 		return nil, fmt.Errorf("take a snapshot of the initial state: %w", err)
 	}
 	m.initial = initial.Bytes()
+	if conditional, ok := fsm.(replica.Conditional); ok {
+		return conditionalMachine{m, conditional}, nil
+	}
 	return m, nil
+}
+
+type conditionalMachine struct {
+	*machine
+	replica.Conditional
 }
 
 // logOf copies the data, which an FSM is free to keep.

@@ -3,6 +3,7 @@ package raftfsm_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -116,4 +117,36 @@ func TestAnFSMIsReplicated(t *testing.T) {
 	_, err = replica.Skip(ctx, log, 0, tail)
 	require.NoError(t, err)
 	require.NoError(t, replicas[0].Read(ctx, func() { require.Empty(t, plain.items) }))
+}
+
+type conditionalList struct{ *list }
+
+func (conditionalList) Condition(command []byte) string { return "add " + string(command) }
+
+func TestAnFSMDescribesTheCommandsBehindASkip(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cluster := switchyardtest.Start(t).Client()
+	require.NoError(t, cluster.CreateLog(ctx, "list", nil))
+	log, l := cluster.Log("list"), new(list)
+	machine, err := raftfsm.New(conditionalList{l}, l.digest)
+	require.NoError(t, err)
+	r, err := replica.Start(ctx, machine, replica.Config{Log: log})
+	require.NoError(t, err)
+	defer r.Close()
+	mistake, err := replica.Submit(ctx, log, []byte("mistake"))
+	require.NoError(t, err)
+	behind, err := replica.Submit(ctx, log, []byte("milk"))
+	require.NoError(t, err)
+	_, err = replica.Skip(ctx, log, mistake, mistake+1)
+	require.NoError(t, err)
+
+	q, err := replica.Asked(ctx, log)
+	for errors.Is(err, replica.ErrNoQuestion) {
+		q, err = replica.Asked(ctx, log)
+	}
+	require.NoError(t, err)
+	require.Equal(t, []replica.ListedCommand{{Position: behind, Description: "add milk"}}, q.Commands)
+	require.NoError(t, q.Accept(ctx))
+	require.NoError(t, r.Read(ctx, func() { require.Equal(t, [][]byte{[]byte("milk")}, l.items) }))
 }
