@@ -41,7 +41,7 @@ func Asked(ctx context.Context, log *client.Log) (*Question, error) {
 	}
 	log = log.Only(bounds.LogId)
 	var asked []question
-	end := lookahead{next: max(bounds.TrimPoint, bounds.Tail-min(bounds.Tail, lately))}
+	end := lookAtEnd(bounds.TrimPoint, bounds.Tail)
 	for began := time.Now(); ; {
 		err := end.extend(ctx, log, eachSaved(func(message saved) {
 			if message.Question != nil {

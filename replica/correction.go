@@ -262,10 +262,15 @@ func (r *Replica[R]) obeyCorrection() error {
 // lately is how many entries at the log's end a replica looks at before it applies any.
 const lately = 256
 
+// lookAtEnd returns a lookahead for the last of the entries in [from, tail).
+func lookAtEnd(from, tail uint64) *lookahead {
+	return &lookahead{next: max(from, tail-min(tail, lately))}
+}
+
 // skippedLately returns errUnplanned if the log ends with a correction that the replica has yet to pass. An entry
 // that makes Apply hang, or run out of memory, gives the replica no failure after which to look for one.
 func (r *Replica[R]) skippedLately() error {
-	end := lookahead{next: max(r.Position, r.startTail-min(r.startTail, lately))}
+	end := lookAtEnd(r.Position, r.startTail)
 	if end.next < r.startTail && end.extend(r.ctx, r.config.Log, nil) == nil && len(end.corrections) > 0 {
 		return errUnplanned
 	}

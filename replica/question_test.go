@@ -157,3 +157,15 @@ func TestACommandThatLandsBehindALostEndNeedsNoOperator(t *testing.T) {
 	db.append(command("if late"))
 	require.Equal(t, 2, db.start(new(tally)).count())
 }
+
+func TestAskingWhoRunsAppendsNothingToALogThatIsNoDatabase(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
+	last := db.append([]byte("an order"))
+	running, err := replica.Running(db.ctx, db.config.Log)
+	require.NoError(t, err)
+	require.Empty(t, running)
+	tail, err := db.config.Log.Tail(db.ctx)
+	require.NoError(t, err)
+	require.Equal(t, last+1, tail)
+}

@@ -11,7 +11,19 @@ import (
 
 // Running calls a check, and returns the [Config.CommandVersion] of each replica, by name, that is heard in the next three seconds.
 // Replicas that wait at a gap or for a [Question] are heard too. Those that are stopped, cut off or far behind are not.
+//
+// If none of the log's last entries comes from a replica, the log may not be a database's. Then Running appends nothing, and hears nobody.
 func Running(ctx context.Context, log *client.Log) (map[string]uint64, error) {
+	bounds, err := log.Bounds(ctx)
+	if err != nil {
+		return nil, err
+	}
+	log = log.Only(bounds.LogId)
+	inUse := false
+	err = lookAtEnd(bounds.TrimPoint, bounds.Tail).extend(ctx, log, func(_ uint64, k kind, _ []byte) { inUse = inUse || k != kindForeign })
+	if err != nil || !inUse {
+		return nil, err
+	}
 	position, err := log.Append(ctx, encodeMessage(kindCheck, struct{}{}))
 	if err != nil {
 		return nil, err

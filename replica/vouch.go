@@ -22,7 +22,7 @@ func Vouch(ctx context.Context, log *client.Log, name string) error {
 	}
 	log = log.Only(bounds.LogId)
 	var last stuck
-	end := lookahead{next: max(bounds.TrimPoint, bounds.Tail-min(bounds.Tail, lately))}
+	end := lookAtEnd(bounds.TrimPoint, bounds.Tail)
 	for began := time.Now(); ; {
 		err := end.extend(ctx, log, func(_ uint64, k kind, body []byte) {
 			if k != kindStuck && k != kindReport {
