@@ -6,6 +6,7 @@ package replicatest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -145,11 +146,19 @@ func (d *database[R]) digest(m *member[R]) (digest replica.Digest, err error) {
 func (d *database[R]) agree(a, b *member[R], complaint string) error {
 	want, err := d.digest(a)
 	if err != nil {
-		return err
+		return explainDispute(err, complaint)
 	}
 	got, err := d.digest(b)
 	if err == nil && got != want {
 		err = fmt.Errorf("%s: the digest is %v, and should be %v", complaint, got, want)
+	}
+	return explainDispute(err, complaint)
+}
+
+// explainDispute adds the complaint to an error that comes from the replicas having noticed the difference themselves.
+func explainDispute(err error, complaint string) error {
+	if errors.Is(err, replica.ErrTied) || errors.Is(err, replica.ErrDiverged) {
+		return fmt.Errorf("%s: %w", complaint, err)
 	}
 	return err
 }

@@ -37,10 +37,11 @@ func (d *database[R]) stateDependsOnlyOnCommands() error {
 	if err != nil {
 		return err
 	}
+	const complaint = "the same commands in other batches gave another state"
 	if err := d.propose(live, 200, 16); err != nil {
-		return err
+		return explainDispute(err, complaint)
 	}
-	return d.agree(live, late, "the same commands in other batches gave another state")
+	return d.agree(live, late, complaint)
 }
 
 func (d *database[R]) resetReturnsToInitialState() error {
