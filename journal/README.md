@@ -363,6 +363,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A skip or a loss of other keys undoes compare-and-swaps and unlocks](bugs/skip-rejudges-locks.md) | Found later, a loss | Fixed |
 | [An accepted loss turns transactions that the log still has](bugs/loss-turns-transactions.md) | Found later, a loss | Fixed |
 | [Two database replicas that disagree both keep answering](bugs/tied-replicas-answer.md) | Found later, a wrong answer | Fixed |
+| [No snapshot follows a correction if the second replica starts late](bugs/snapshot-after-correction-dropped.md) | Found by a test, a broken promise | Fixed |
 | [A snapshot that lands late, without its files, takes the place of a whole one](bugs/overtaken-snapshot-lacks-files.md) | Found in a review, leading to a loss | Fixed |
 | [A read of the last entries before a position fails at an earlier gap](bugs/last-meets-earlier-gap.md) | Found by a tester, a broken promise | Fixed |
 | [Writes that are on their way together take the config database past its quota](bugs/quota-in-flight.md) | A3.4, a broken promise | **Partly fixed** |

@@ -105,6 +105,11 @@ func (cs checks) forgetClosed(reported map[string]uint64) {
 	}
 }
 
+// confirmedAfter reports whether another replica has agreed at any check beyond a position.
+func (cs checks) confirmedAfter(position uint64) bool {
+	return slices.ContainsFunc(cs, func(c *check) bool { return c.Position > position && c.For > 1 })
+}
+
 // turnout is the most replicas that any open check has counted.
 func (cs checks) turnout() (most int) {
 	for _, c := range cs {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
@@ -71,6 +72,8 @@ func (r *Replica[R]) hearClaim(c claim) {
 }
 
 func (r *Replica[R]) takeTurns() {
+	// unconfirmed is the turn in which nobody confirmed an urgent snapshot. That is due again once another replica agrees with this one.
+	unconfirmed := uint64(math.MaxUint64)
 	for sleep.For(r.ctx, pollInterval) {
 		r.mu.RLock()
 		began := r.turn.began
@@ -78,8 +81,8 @@ func (r *Replica[R]) takeTurns() {
 		// A later turn does not count, since it has a head start of its own.
 		urgent := false
 		due := func() bool {
-			urgent = r.turn.urgent
-			wanted := r.turn.due(&r.config, r.SnapshotSize, r.anyBehind()) && r.Checks.mayWrite(r.snapshotTrust.context()) == nil
+			urgent = r.turn.urgent || began == unconfirmed && r.Checks.confirmedAfter(began)
+			wanted := (urgent || r.turn.due(&r.config, r.SnapshotSize, r.anyBehind())) && r.Checks.mayWrite(r.snapshotTrust.context()) == nil
 			return r.turn.began == began && (wanted || r.vouched.Load() && r.snapshotTrust.context().Err() == nil)
 		}
 		if !r.awaitHeadStart(began, due) {
@@ -89,11 +92,13 @@ func (r *Replica[R]) takeTurns() {
 		if err != nil && !errors.Is(err, errNotMyTurn) && r.ctx.Err() == nil {
 			r.config.Logger.Error("cannot take a snapshot; the log grows until one succeeds", "error", err)
 			sleep.For(r.ctx, time.Second)
-			if urgent && !errors.Is(err, ErrUnconfirmed) {
-				r.mu.Lock()
+			r.mu.Lock()
+			if urgent && errors.Is(err, ErrUnconfirmed) {
+				unconfirmed = r.turn.began
+			} else if urgent {
 				r.turn.urgent = true
-				r.mu.Unlock()
 			}
+			r.mu.Unlock()
 		}
 	}
 }

@@ -1,0 +1,29 @@
+package replica_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+// The second replica starts behind the first one's claim, and so never reports on it.
+func TestTheSnapshotAfterACorrectionIsTakenOnceASecondReplicaComes(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir())})
+	mistake := db.append(command("add"))
+	db.skip(mistake, mistake+1)
+	db.start(new(tally))
+	for e, err := range db.config.Log.Read(db.ctx, client.Follow()) {
+		if require.NoError(t, err); bytes.HasPrefix(e.Data, []byte("\xffSR\x04")) {
+			break
+		}
+	}
+	db.start(new(tally))
+	db.await("a snapshot", func() bool { return db.snapshotCount() > 0 })
+}
