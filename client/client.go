@@ -24,7 +24,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
 // A Client is a handle on one cluster. Share it: its logs, writers and readers
@@ -45,7 +44,7 @@ type Client struct {
 type Option func(*options)
 
 type options struct {
-	dial     func(ctx context.Context, endpoint string) (net.Conn, error)
+	dial     func(ctx context.Context, endpoint string) (net.Conn, error) // nil for the client's own
 	grpc     []grpc.DialOption
 	onlyGRPC bool
 	inOrder  bool
@@ -56,7 +55,8 @@ type options struct {
 	caller    credentials.PerRPCCredentials // nil without an access token
 }
 
-// WithDialer makes every connection with dial, instead of a plain [net.Dialer].
+// WithDialer makes every connection with dial, which is given the endpoint unresolved, and half a second at first.
+// The client's own dialer copes with slow lookups and with names that have several addresses, and uses no proxy.
 func WithDialer(dial func(ctx context.Context, endpoint string) (net.Conn, error)) Option {
 	return func(o *options) { o.dial = dial }
 }
@@ -114,7 +114,7 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 			return nil, api.Errorf(api.Error_INVALID, "endpoint %q is not a host:port", endpoint)
 		}
 	}
-	o := options{dial: tcp.Dial, transport: insecure.NewCredentials()}
+	o := options{transport: insecure.NewCredentials()}
 	for _, opt := range opts {
 		opt(&o)
 	}

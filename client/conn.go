@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/transport/dial"
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
@@ -29,6 +31,8 @@ type conn struct {
 	wanted  context.Context
 	abandon context.CancelFunc
 	direct  direct.Client
+	// session keeps all the connections at one node, if the endpoint's name stands for several.
+	session dial.Session
 
 	// greeting is set while the router's attempt is under way, which covers whatever that dials.
 	greeting     atomic.Bool
@@ -108,9 +112,13 @@ func (c *conn) dial(ctx context.Context, endpoint string) (net.Conn, error) {
 		ctx, cancel = context.WithTimeoutCause(ctx, dialTimeout, errSilent)
 		defer cancel()
 	}
-	socket, err := c.nodes.dial(ctx, endpoint)
+	connect := c.session.TCP
+	if c.nodes.dial != nil {
+		connect = c.nodes.dial
+	}
+	socket, err := connect(ctx, endpoint)
 	if err != nil {
-		return nil, reason(ctx, err)
+		return nil, cmp.Or(dial.LookupFailure(endpoint), reason(ctx, err))
 	}
 	return socket, nil
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/transport/dial"
 )
 
 // The reasons for which a client leaves a node, beside a call's own error.
@@ -164,6 +165,9 @@ func (ns *nodes) blame(n *node, why error) {
 }
 
 func (ns *nodes) noteFailure(n *node, why error) {
+	if why == errSilent { // Without an address, the node has not even been asked.
+		why = cmp.Or(dial.LookupFailure(n.endpoint), why)
+	}
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
 	ns.failure, ns.failed = fmt.Sprintf("%s: %v", n.endpoint, api.AsError(why)), time.Now()

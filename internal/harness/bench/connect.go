@@ -16,7 +16,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/transport/tcp"
+	"github.com/switchyard-log/switchyard/internal/transport/dial"
 )
 
 // tokenLife is how long the clients' own access tokens outlast the load's planned end, or its start if it has none.
@@ -162,7 +162,7 @@ func (l *Load) makeTokens(ctx context.Context, admin *client.Client) ([]string, 
 
 // dialerOf returns the option that makes a writer's connections.
 func (l *Load) dialerOf(writer int) client.Option {
-	dial := tcp.Dial
+	dial := dial.TCP
 	if sources := l.config.Sources; len(sources) > 0 {
 		dial = from(sources[writer%len(sources)])
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
+	"github.com/switchyard-log/switchyard/internal/transport/dial"
 )
 
 const (
@@ -95,7 +97,8 @@ func probeHTTP(ctx context.Context, url string, secure *tls.Config) error {
 		return err
 	}
 	// It ignores proxy settings, and leaves no connection open.
-	prober := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: secure}}
+	connect := func(_ context.Context, _, address string) (net.Conn, error) { return dial.TCP(ctx, address) }
+	prober := http.Client{Transport: &http.Transport{DialContext: connect, DisableKeepAlives: true, TLSClientConfig: secure}}
 	response, err := prober.Do(request)
 	if err != nil {
 		return err

@@ -5,7 +5,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/switchyard-log/switchyard/internal/transport/tcp"
+	"github.com/switchyard-log/switchyard/internal/transport/dial"
 )
 
 // ClientLinks lets a process cut its own clients off from a node that the other nodes still reach.
@@ -40,7 +40,7 @@ func (l *ClientLinks) Cut(endpoint string, onlyAnswers bool) (heal func()) {
 
 // Dial makes a connection that the cuts apply to.
 func (l *ClientLinks) Dial(ctx context.Context, endpoint string) (net.Conn, error) {
-	conn, err := tcp.Dial(ctx, endpoint)
+	conn, err := dial.TCP(ctx, endpoint)
 	if err != nil {
 		return nil, err
 	}

@@ -43,11 +43,12 @@ func (m *Member) suspectLeader() {
 
 // settleSuspicions runs until the member closes.
 func (m *Member) settleSuspicions() {
-	transport := &http.Transport{DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+	connect := func(ctx context.Context, _, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
 		return m.config.Identity.DialNode(ctx, address)
-	}}
+	}
+	transport := &http.Transport{DialContext: connect, DialTLSContext: connect}
 	defer transport.CloseIdleConnections()
 	for {
 		select {

@@ -58,6 +58,7 @@ type Member struct {
 	log     *timedLog
 	backlog *backlog
 	peers   *http.Server
+	streams streamCalls
 
 	// stopping ends when Close begins. users counts what must leave the server
 	// before its files close, and grows only under mu and before stopping ends.
@@ -152,11 +153,6 @@ func StartMember(config MemberConfig) (*Member, error) {
 		}
 	})
 	return m, nil
-}
-
-// PeerLags reports whether a new member failed to start because the one that it asked had other memberships than it was given.
-func PeerLags(err error) bool {
-	return err != nil && strings.Contains(err.Error(), "error validating peerURLs")
 }
 
 var errStopped = errors.New("the member has stopped; it may have been removed from its cluster")

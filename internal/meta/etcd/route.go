@@ -16,6 +16,8 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/switchyard-log/switchyard/internal/transport/dial"
 )
 
 // A route is one way into the cluster: the local member, or a connection to another.
@@ -49,10 +51,13 @@ func hostOf(url string) string {
 	return strings.TrimPrefix(strings.TrimPrefix(url, "http://"), "https://")
 }
 
-// dial connects at once and stays connected, so that a failover finds the way open.
-func dial(endpoint string, secure Dialer) (*route, error) {
+// remoteRoute connects at once and stays connected, so that a failover finds the way open.
+func remoteRoute(endpoint string, secure Dialer) (*route, error) {
 	if secure == nil && strings.HasPrefix(endpoint, "https://") {
 		return nil, fmt.Errorf("etcd endpoint %q needs a certificate, and none was given", endpoint)
+	}
+	if secure == nil {
+		secure = dial.TCP
 	}
 	conn, err := grpc.NewClient("passthrough:///"+hostOf(endpoint),
 		grpc.WithContextDialer(secure),

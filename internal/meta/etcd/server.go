@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -25,12 +26,21 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 		return nil, nil, err
 	}
 	var (
-		peers types.URLsMap
-		token string
-		err   error
+		peers  types.URLsMap
+		token  string
+		joined map[types.ID]*membership.Member
+		err    error
 	)
 	if !wal.Exist(datadir.ToWALDir(c.Dir)) {
 		if peers, token, err = c.PeerURLsMapAndToken("etcd"); err != nil {
+			return nil, nil, err
+		}
+		if c.IsNewCluster() {
+			err = checkFirstStart(c, peers, token)
+		} else {
+			joined, err = prepareToJoin(c, peers)
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -38,7 +48,7 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 	defer close(gated)
 	server, err := etcdserver.NewServer(config.ServerConfig{
 		Name: c.Name, DataDir: c.Dir, ClientURLs: c.AdvertiseClientUrls, PeerURLs: c.AdvertisePeerUrls, PeerTLSInfo: c.PeerTLSInfo,
-		InitialPeerURLsMap: peers, InitialClusterToken: token, NewCluster: c.IsNewCluster(),
+		InitialPeerURLsMap: peers, InitialClusterToken: token, NewCluster: c.IsNewCluster(), BootstrapTimeout: noTimeToAsk,
 		StrictReconfigCheck: c.StrictReconfigCheck, MaxLearners: c.MaxLearners,
 
 		TickMs: c.TickMs, ElectionTicks: c.ElectionTicks(), InitialElectionTickAdvance: c.InitialElectionTickAdvance, PreVote: c.PreVote,
@@ -58,6 +68,10 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 	})
 	if err != nil {
 		return nil, nil, err
+	}
+	takeOverCalls(server, &m.streams)
+	if joined != nil {
+		introduce(server, joined)
 	}
 	log := raftField[storage.Storage](server, "storage")
 	m.log = &timedLog{Storage: *log, slowdown: m.config.Slowdown}

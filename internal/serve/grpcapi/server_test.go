@@ -19,8 +19,8 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/transport/dial"
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
-	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -62,7 +62,7 @@ func byEither(t *testing.T, test func(*testing.T, *bareConn)) {
 type directStreams struct{ *grpc.ClientConn }
 
 func (c directStreams) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
-	lines := &direct.Client{Endpoint: c.Target(), Dial: tcp.Dial, Transport: insecure.NewCredentials(), Codec: encoding.GetCodecV2("proto")}
+	lines := &direct.Client{Endpoint: c.Target(), Dial: dial.TCP, Transport: insecure.NewCredentials(), Codec: encoding.GetCodecV2("proto")}
 	context.AfterFunc(ctx, lines.Close)
 	return lines.NewStream(ctx, desc, method)
 }
@@ -414,7 +414,7 @@ func TestANamedWriterOpensNoGRPCConnection(t *testing.T) {
 	d := start(t)
 	var dials atomic.Int64
 	c, err := client.Dial(d.cluster.Endpoints()[:1], client.WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
-		conn, err := tcp.Dial(ctx, endpoint)
+		conn, err := dial.TCP(ctx, endpoint)
 		return &greetingSpy{Conn: conn, notDirect: &dials}, err
 	}))
 	require.NoError(t, err)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/transport/tcp"
+	"github.com/switchyard-log/switchyard/internal/transport/dial"
 )
 
 type countedConn struct {
@@ -34,7 +34,7 @@ type dialer struct {
 }
 
 func (d *dialer) dial(ctx context.Context, endpoint string) (net.Conn, error) {
-	conn, err := tcp.Dial(ctx, endpoint)
+	conn, err := dial.TCP(ctx, endpoint)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/switchyard-log/switchyard/internal/transport/tcp"
+	"github.com/switchyard-log/switchyard/internal/transport/dial"
 )
 
 // DialNode connects to a port that only nodes may use, and makes sure that a node answers.
@@ -24,7 +24,7 @@ func (id *Identity) Dial(ctx context.Context, address string) (net.Conn, error) 
 }
 
 func (id *Identity) dial(ctx context.Context, address string, adjust func(*tls.Config)) (net.Conn, error) {
-	raw, err := tcp.Dial(ctx, address)
+	raw, err := dial.TCP(ctx, address)
 	if err != nil || id == nil {
 		return raw, err
 	}

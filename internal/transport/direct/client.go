@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	spb "google.golang.org/genproto/googleapis/rpc/status"
@@ -46,6 +47,9 @@ type Client struct {
 	// Caller, if set, gives each call its headers.
 	Caller credentials.PerRPCCredentials
 	Codec  encoding.CodecV2
+
+	// answered is set once the server has shown that it takes direct connections.
+	answered atomic.Bool
 
 	mu      sync.Mutex
 	all     []*clientConn
@@ -211,13 +215,18 @@ func (l *clientConn) greet(raw net.Conn) error {
 		return err
 	}
 	l.framedConn = newFramedConn(conn, l.client.Codec)
-	if _, err := io.WriteString(conn, preface); err != nil {
-		return err
+	answered := false
+	if _, err = io.WriteString(conn, preface); err == nil {
+		answered, err = l.readPreface()
 	}
-	if ok, err := l.readPreface(); ok || err != nil {
-		return err
+	// HAProxy hangs up without a byte on whatever is not HTTP/2. So does a node that is dying, and then gRPC fails too.
+	hungUp := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+	if answered {
+		l.client.answered.Store(true)
+	} else if err == nil || hungUp && !l.client.answered.Load() {
+		return ErrNoConn
 	}
-	return ErrNoConn
+	return err
 }
 
 // Invoke makes a unary call.

@@ -8,11 +8,12 @@ package tcp
 import (
 	"context"
 	"net"
+	"net/netip"
 )
 
-// Dial connects to a host:port.
-func Dial(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{Control: hasten}).DialContext(ctx, "tcp", address)
+// Connect connects to one address. Package dial does so by name.
+func Connect(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+	return (&net.Dialer{Control: hasten}).DialContext(ctx, "tcp", address.String())
 }
 
 // Listen listens on a host:port.
