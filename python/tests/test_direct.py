@@ -10,7 +10,7 @@ import grpc
 import pytest
 from conftest import Cluster
 
-from switchyard import _direct, aio, errors
+from switchyard import _dial, _direct, aio, errors
 from switchyard._failures import from_status
 from switchyard.v1 import log_pb2
 
@@ -67,7 +67,7 @@ def test_vector(vector: dict[str, Any]) -> None:
     async def call() -> None:
         async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
             shared: Any = Shared()
-            channel = _direct.Channel(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", None, shared)
+            channel = _direct.Channel(_dial.Session(f"127.0.0.1:{server.sockets[0].getsockname()[1]}"), None, shared)
             try:
                 for each in calls:
                     await make(channel, each)

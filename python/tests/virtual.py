@@ -258,6 +258,7 @@ def run(size: int, scenario: Callable[[Cluster], Awaitable[None]]) -> None:
         asyncio.get_running_loop().set_exception_handler(lambda _, context: crashes.append(context))
         cluster = Cluster(size)
         patch.setattr("asyncio.open_connection", cluster.open_connection)
+        patch.setattr("switchyard._dial._is_address", lambda _: True)  # There are no lookups here.
         patch.setattr("grpc.aio.insecure_channel", lambda endpoint, _: _Shared(cluster, endpoint))
         await scenario(cluster)
         for client in cluster.clients:

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import grpc
 
-from switchyard import _direct, errors
+from switchyard import _dial, _direct, errors
 from switchyard._failures import Left, Stalled, from_status
 from switchyard._timeouts import DIAL_TIMEOUT, LONG_OUTAGE, RECONNECT_TIMEOUT, SILENCE, STALL, Outage, now
 from switchyard.v1 import admin_pb2_grpc, log_pb2, log_pb2_grpc
@@ -29,7 +29,8 @@ class Connection:
 
     def __init__(self, router: "Router", endpoint: str, watched: str) -> None:
         self._router, self._nodes, self.endpoint = router, router.nodes, endpoint
-        self.channel = self._nodes.credentials.dial(endpoint)
+        self.session = _dial.Session(endpoint)
+        self.channel = self._nodes.credentials.dial(self.session)
         self.log: LogAsyncStub = log_pb2_grpc.LogStub(self.channel)
         self.admin: AdminAsyncStub = admin_pb2_grpc.AdminStub(self.channel)
         self.name = ""
@@ -50,6 +51,11 @@ class Connection:
 
     async def greet(self) -> log_pb2.WatchNodeResponse | None:
         """Connects. Returns None if the node has answered with an error, which other calls will get for themselves."""
+        if not isinstance(self.channel, _direct.Channel):  # That one finds the address with its first connection.
+            try:
+                await self.session.choose()
+            except OSError as error:
+                raise errors.Unknown(f"connection error: {error}") from None
         self.ask()
         self._watch = self.log.WatchNode(self._requests(), metadata=self._nodes.credentials.metadata())
         self._answers = aiter(self._watch)

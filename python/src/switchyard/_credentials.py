@@ -7,16 +7,9 @@ from typing import cast
 
 import grpc
 
-from switchyard import _direct, errors
+from switchyard import _dial, _direct, _grpc, errors
 
 StrPath = str | os.PathLike[str]
-
-_CHANNEL_OPTIONS = (
-    ("grpc.enable_retries", 0),
-    ("grpc.max_receive_message_length", _direct.MAX_MESSAGE),
-    # A new channel must dial afresh, not share a failed connection and its backoff.
-    ("grpc.use_local_subchannel_pool", 1),
-)
 
 
 class Credentials:
@@ -39,15 +32,12 @@ class Credentials:
                 raise errors.Invalid(f"{ca} holds no certificate: {error}") from None
             self._direct_tls.set_alpn_protocols(["h2"])
 
-    def dial(self, endpoint: str) -> grpc.aio.Channel:
+    def dial(self, session: _dial.Session) -> grpc.aio.Channel:
         """Neither transport connects until a call needs it."""
-        if self._tls is None:
-            shared = grpc.aio.insecure_channel(endpoint, _CHANNEL_OPTIONS)
-        else:
-            shared = grpc.aio.secure_channel(endpoint, self._tls, _CHANNEL_OPTIONS)
+        shared = cast(grpc.aio.Channel, _grpc.Channel(session, self._tls))
         if self._only_grpc:
             return shared
-        return cast(grpc.aio.Channel, _direct.Channel(endpoint, self._direct_tls, shared))
+        return cast(grpc.aio.Channel, _direct.Channel(session, self._direct_tls, shared))
 
     def metadata(self) -> tuple[tuple[str, str], ...]:
         if self._file:

@@ -15,6 +15,8 @@ import grpc
 from google.protobuf.message import DecodeError
 from google.rpc.status_pb2 import Status
 
+from switchyard import _dial
+
 PREFACE = b"switchyard direct 1\r\n\r\n\n"
 MAX_MESSAGE = (4 << 20) + (256 << 10)
 MAX_CONNECTIONS = 8  # More calls than this at once do better to share one gRPC connection.
@@ -83,11 +85,12 @@ class _Link:
 class Channel:
     """The way to one node. A call goes by the direct transport if it can, and otherwise by the gRPC channel."""
 
-    def __init__(self, endpoint: str, tls: ssl.SSLContext | None, shared: grpc.aio.Channel) -> None:
-        self.endpoint, self.tls = endpoint, tls
+    def __init__(self, session: _dial.Session, tls: ssl.SSLContext | None, shared: grpc.aio.Channel) -> None:
+        self._session, self.tls = session, tls
         self.links: set[_Link] = set()
         self.idle: list[_Link] = []
         self.refused = False  # the other end did not answer with the preface
+        self._answered = False  # it has, on some connection
         self.before_call: Callable[[], Awaitable[None]] | None = None
         # This runs each attempt to connect, which it may delay or bound.
         self.attempt: Callable[[Callable[[], Awaitable[None]]], Awaitable[None]] = lambda connect: connect()
@@ -125,7 +128,7 @@ class Channel:
         try:
             await self.attempt(self._connect)
         except (OSError, EOFError) as error:
-            self.announce(str(error) or type(error).__name__)
+            self.announce(str(error) or self._session.lookup_failure() or type(error).__name__)
         else:
             self.announce(None)  # Calls that were woken before the attempt had ended may need another.
         finally:
@@ -135,26 +138,32 @@ class Channel:
         link = _Link(self, *await self._open())
         try:
             self.refused = not await link.greet()
+        except (EOFError, ConnectionError):
+            # HAProxy hangs up without a byte on whatever is not HTTP/2. So does a dying node, and then gRPC fails too.
+            link.hang_up()
+            if self._answered or not self._may_dial:
+                raise
+            self.refused = True
+            return
         except BaseException:
             link.hang_up()
             raise
         if self.refused:
             link.hang_up()
         else:
+            self._answered = True
             link.rest(FIRST_CALL_LIMIT)
 
     async def _open(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
-        host, _, port = self.endpoint.rpartition(":")
-        host = host.strip("[]")
-        if self.dial_timeout is None:
-            return await asyncio.open_connection(host, int(port), ssl=self.tls, limit=1 << 20)
         async with asyncio.timeout(self.dial_timeout):
-            reader, writer = await asyncio.open_connection(host, int(port), limit=1 << 20)
+            reader, writer = await self._session.open()
         if self.tls is None:
             return reader, writer
         socket = writer.get_extra_info("socket").dup()  # The handshake takes the node, and has the rest of the time.
         writer.transport.abort()
-        return await asyncio.open_connection(sock=socket, ssl=self.tls, server_hostname=host, limit=1 << 20)
+        return await asyncio.open_connection(
+            sock=socket, ssl=self.tls, server_hostname=self._session.host, limit=_dial.STREAM_LIMIT
+        )
 
     def stop_dialing(self) -> None:
         self._may_dial = False

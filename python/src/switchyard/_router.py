@@ -254,7 +254,7 @@ class Router:
                 if response is not None and connection is self._spare:
                     self._told(connection, response)
         except TimeoutError:
-            self._watch_failed(connection, errors.Unknown(SILENT))
+            self._watch_failed(connection, errors.Unknown(connection.session.lookup_failure() or SILENT))
         except errors.Error as error:
             self._watch_failed(connection, error)
 
