@@ -30,6 +30,9 @@ const (
 	groupBytes = 1 << 20
 )
 
+// httpClient ignores HTTP_PROXY, which a node may have been given for its archive.
+var httpClient = &http.Client{Transport: &http.Transport{IdleConnTimeout: time.Minute}}
+
 // A Loglet is one node's client of the group.
 type Loglet struct {
 	loop    *loop.Loop
@@ -71,7 +74,7 @@ func post(ctx context.Context, server string, body []byte) (r result, _ error) {
 	if err != nil {
 		return r, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return r, err
 	}

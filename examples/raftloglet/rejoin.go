@@ -88,7 +88,7 @@ func ask(ctx context.Context, address string) (answer standing, _ error) {
 	if err != nil {
 		return answer, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return answer, err
 	}
