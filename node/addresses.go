@@ -3,11 +3,14 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"sync/atomic"
 
+	"github.com/switchyard-log/switchyard/internal/transport/dial"
 	"github.com/switchyard-log/switchyard/internal/transport/mesh"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -101,4 +104,17 @@ func (r *incarnation) addressProblems() []string {
 			"if other nodes have moved too, give each --join with the new addresses", c.Name, was, c.Advertise)}
 	}
 	return nil
+}
+
+// lookupProblems names the nodes whose host names this one cannot resolve.
+func (r *incarnation) lookupProblems() (problems []string) {
+	for _, p := range r.engine.Peers.All() {
+		err := dial.LookupFailure(r.addressOf(p.Name))
+		// A machine's name often goes with the machine. That is a fault of its own only if the node still runs.
+		failure, _ := errors.AsType[*net.DNSError](err)
+		if gone := failure != nil && failure.IsNotFound && !p.Up && len(r.engine.Peers.HeardBy(p.Name)) == 0; err != nil && !gone && p.Name != r.config.Name {
+			problems = append(problems, fmt.Sprintf("node %s cannot find the address of node %s (%v): check its name servers, and that host name", r.config.Name, p.Name, err))
+		}
+	}
+	return problems
 }

@@ -40,6 +40,7 @@ func (r *incarnation) dialMetadata() (err error) {
 // startMembers starts this node's part in the embedded metadata store.
 func (r *incarnation) startMembers() error {
 	c, self := &r.config, r.dataDir.get()
+	r.loop.Post(func() { r.engine.AddProblems(engine.Cause, r.lookupProblems) })
 	if len(self.Metadata) > 0 {
 		return nil
 	}

@@ -83,5 +83,5 @@ func (h *Host) confirmVoting(t *loop.Task, _ string, _ *rpc.Nothing) (*uint64, e
 		return nil, cmp.Or(damage, err)
 	}
 	_, err := loop.Block(t, changeTimeout, member.Synced)
-	return new(member.ID()), err
+	return new(member.ID()), cmp.Or(err, h.checkCalls(0))
 }

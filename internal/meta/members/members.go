@@ -206,7 +206,9 @@ func (h *Host) Problems() []string {
 			h.Kind.Member, h.Witness.Name, h.scrubber.Damage)}
 	}
 	why := cmp.Or(h.held, h.doubt)
-	if why == "" {
+	if err := h.checkCalls(muteAfter); why == "" && err != nil {
+		return []string{err.Error()}
+	} else if why == "" {
 		return nil
 	}
 	return []string{fmt.Sprintf("the %s on %s is held back: %s", h.Kind.Member, h.Witness.Name, why)}

@@ -1,6 +1,7 @@
 package members
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -84,4 +85,24 @@ func (h *Host) replaceMute(places []place) {
 			places[i].unwanted = "it does not answer at its ports"
 		}
 	}
+}
+
+// checkCalls fails if, for at least so long, this node's member has been unable to call any other voter whose node is up.
+// Such a member still votes over the connections that the others make, so a rolling restart could spread the fault to all unnoticed.
+func (h *Host) checkCalls(lasting time.Duration) (err error) {
+	if h.member == nil {
+		return nil
+	}
+	for _, s := range h.member.Memberships() {
+		if s.ID == h.member.ID() || s.Learner || !h.Peers.Get(s.Name).Up {
+			continue
+		}
+		failure, failed := h.member.CallFailure(s)
+		if !failed || min(time.Since(failure.Since), h.loop.Since(h.Peers.Get(s.Name).Since)) < lasting {
+			return nil
+		}
+		err = fmt.Errorf("the %s on %s can call no other member (%s: %w): check its name servers, its certificate and the network",
+			h.Kind.Member, h.Witness.Name, s.Name, failure.Err)
+	}
+	return err
 }
