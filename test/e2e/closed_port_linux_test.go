@@ -24,7 +24,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
-// inOwnNetwork reports whether the test is running in a network namespace of its own. If not, it runs the test there.
+// inOwnNetwork reports whether the test is running with a network and mounts of its own. If not, it runs the test there.
 func inOwnNetwork(t *testing.T) bool {
 	const marker = "SWITCHYARD_TEST_OWN_NETWORK"
 	if os.Getenv(marker) != "" {
@@ -41,7 +41,7 @@ func inOwnNetwork(t *testing.T) bool {
 	var output strings.Builder
 	cmd := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$", "-test.v")
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), marker+"=1"), &output, &output
-	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS}
 	if os.Getuid() != 0 {
 		cmd.SysProcAttr.Cloneflags |= syscall.CLONE_NEWUSER
 		cmd.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}
