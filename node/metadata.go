@@ -21,7 +21,7 @@ func peerOf(address string) string { return shift(address, metadataPeerPort) }
 
 func endpointOf(peer string) string { return shift(peer, metadataClientPort-metadataPeerPort) }
 
-// dialMetadata does not wait for an answer.
+// dialMetadata waits for an answer only from an operator's own etcd.
 func (r *incarnation) dialMetadata() (err error) {
 	self := r.dataDir.get()
 	endpoints := slices.Concat(self.Metadata, members.Endpoints(self.Members.Memberships, endpointOf))
@@ -34,14 +34,18 @@ func (r *incarnation) dialMetadata() (err error) {
 		r.kv.Client().Slowdown = &r.slowdown
 		r.onClose(r.kv.Close)
 	}
+	if err == nil && len(self.Metadata) > 0 {
+		err = r.checkOwnEtcd()
+	}
 	return err
 }
 
-// startMembers starts this node's part in the embedded metadata store.
+// startMembers starts this node's part in the embedded metadata store, or its watch on an operator's own.
 func (r *incarnation) startMembers() error {
 	c, self := &r.config, r.dataDir.get()
 	r.loop.Post(func() { r.engine.AddProblems(engine.Cause, r.lookupProblems) })
 	if len(self.Metadata) > 0 {
+		r.loop.Post(func() { r.loop.Go(r.watchOwnEtcd) })
 		return nil
 	}
 	initialMembers := map[string]string{}

@@ -50,6 +50,8 @@ func (e *Engine) diagnose(t *loop.Task, s *ClusterStatus, down []*health.Peer, s
 	}
 	causes, faults, symptoms := s.found[Cause], s.found[Fault], s.found[Symptom]
 	switch {
+	case !storeAnswers && e.Store.Refusal() != nil: // Before 3.5, a full etcd refuses reads too. The refusal is among the causes.
+		s.Problems, s.Consequences = slices.Concat(causes, outages, faults), symptoms
 	case !storeAnswers && e.lacksMajority(down):
 		var names []string
 		for _, p := range down {

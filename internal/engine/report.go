@@ -69,6 +69,9 @@ func (e *Engine) serveReport(t *loop.Task, _ string, _ *rpc.Nothing) (*nodeRepor
 			own.Found.add(Symptom, problem)
 		}
 	}
+	if err := e.Store.Refusal(); err != nil {
+		own.Found.say(Cause, "%v, so no log can be changed: if it is an etcd of your own, see \"Your own etcd\" in docs/production.md", err)
+	}
 	if !e.joined {
 		own.Found.say(Symptom, "node %s is starting, and has not yet joined the cluster: wait for it, or see its log", e.Name)
 	}

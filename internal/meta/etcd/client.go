@@ -35,6 +35,8 @@ type Client struct {
 	// check and prefixes are from [Client.CheckWith].
 	check    Check
 	prefixes bool
+	// keyPrefix begins the key that probes read. An operator's own etcd may allow the nodes no other keys.
+	keyPrefix string
 	// pace says how long a small read may take before it is worth asking elsewhere.
 	pace pace
 

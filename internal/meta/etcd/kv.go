@@ -34,6 +34,7 @@ type KV struct {
 	client   *Client
 	prefix   string
 	requests atomic.Uint64
+	refusal  atomic.Pointer[metastore.Refusal]
 }
 
 var _ metastore.KV = (*KV)(nil)
@@ -53,6 +54,7 @@ func NewKVOf(identity *Identity, local *Member, endpoints []string, prefix strin
 	if err != nil {
 		return nil, err
 	}
+	client.keyPrefix = prefix
 	client.CheckWith(CheckMetadata, false)
 	return &KV{client: client, prefix: prefix}, nil
 }
@@ -76,7 +78,7 @@ func (kv *KV) Range(t *loop.Task, prefix string, since metastore.Revision) ([]me
 		return kv.readAll(ctx, kv.prefix+prefix, int64(since))
 	})
 	if err != nil {
-		return nil, 0, fmt.Errorf("reading the metadata store: %w", err)
+		return nil, 0, fmt.Errorf("reading the metadata store: %w", kv.explain(t, err))
 	}
 	var pairs []metastore.Pair
 	for _, found := range all.Kvs {
@@ -137,7 +139,7 @@ func (kv *KV) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, error
 		return kv.client.Write(ctx, request)
 	})
 	if err != nil {
-		return 0, fmt.Errorf("writing to the metadata store: %w", err)
+		return 0, fmt.Errorf("writing to the metadata store: %w", kv.explain(t, err))
 	}
 	if !response.Succeeded && len(txn.If) == 0 {
 		return 0, fmt.Errorf("writing to the metadata store: %w", errUnexpected)
@@ -146,6 +148,7 @@ func (kv *KV) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, error
 	}
 	for _, pair := range txn.Then {
 		if pair.Value != nil {
+			kv.refusal.Store(nil) // A deletion would prove nothing: a full etcd takes those.
 			guard.saw(Mark{Key: pair.Key, Revision: response.Header.Revision})
 		}
 	}

@@ -137,7 +137,9 @@ func (c *Client) read(ctx context.Context, routes []*route, read *pb.RangeReques
 
 // probe finds the first of routes that is in touch with a majority.
 func (c *Client) probe(ctx context.Context, routes []*route) outcome[*pb.RangeResponse] {
-	return c.read(ctx, routes, probeRequest(), 0)
+	read := probeRequest()
+	read.Key = append([]byte(c.keyPrefix), read.Key...)
+	return c.read(ctx, routes, read, 0)
 }
 
 // Write sends txn once. After an error it may have been applied, or be later still.

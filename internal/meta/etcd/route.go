@@ -32,6 +32,10 @@ type route struct {
 	// One of these is set.
 	member *Member
 	conn   *grpc.ClientConn
+
+	// dial makes the connections of conn, with TLS if secure is set.
+	dial   Dialer
+	secure bool
 }
 
 func localRoute(m *Member) *route {
@@ -56,11 +60,12 @@ func remoteRoute(endpoint string, secure Dialer) (*route, error) {
 	if secure == nil && strings.HasPrefix(endpoint, "https://") {
 		return nil, fmt.Errorf("etcd endpoint %q needs a certificate, and none was given", endpoint)
 	}
-	if secure == nil {
-		secure = dial.TCP
+	connect := secure
+	if connect == nil {
+		connect = dial.TCP
 	}
 	conn, err := grpc.NewClient("passthrough:///"+hostOf(endpoint),
-		grpc.WithContextDialer(secure),
+		grpc.WithContextDialer(connect),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
 		grpc.WithIdleTimeout(0),
@@ -77,6 +82,7 @@ func remoteRoute(endpoint string, secure Dialer) (*route, error) {
 	conn.Connect()
 	return &route{
 		endpoint: endpoint, kv: pb.NewKVClient(conn), watch: pb.NewWatchClient(conn), cluster: pb.NewClusterClient(conn), conn: conn,
+		dial: connect, secure: secure != nil,
 	}, nil
 }
 

@@ -220,7 +220,12 @@ func (s *Store) Refresh(t *loop.Task, name string) (*chain.Chain, error) {
 // ErrUnreachable means that the store did not answer.
 var ErrUnreachable = errors.New("the metadata store does not answer")
 
-func unreachable(err error) error { return fmt.Errorf("%w: %w", ErrUnreachable, err) }
+func unreachable(err error) error {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return refusal
+	}
+	return fmt.Errorf("%w: %w", ErrUnreachable, err)
+}
 
 // Persist repeats an attempt until the store answers it.
 func Persist(t *loop.Task, attempt func() error) error {

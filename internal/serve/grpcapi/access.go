@@ -73,7 +73,7 @@ func (s *Server) CreateAccessToken(ctx context.Context, req *api.CreateAccessTok
 			return nil, api.Errorf(api.Error_INVALID, "an access token's time to live must be above zero")
 		}
 	}
-	return call(ctx, s, func(t *loop.Task) (*api.CreateAccessTokenResponse, error) {
+	return write(ctx, s, func(t *loop.Task) (*api.CreateAccessTokenResponse, error) {
 		revision, err := s.Engine.Store.PutAccessToken(t, token)
 		if err == nil {
 			err = s.Engine.Store.SaveMarks(t)
@@ -113,7 +113,7 @@ func (s *Server) RevokeAccessToken(ctx context.Context, req *api.RevokeAccessTok
 		if len(found) == 0 {
 			return nil, api.Errorf(api.Error_INVALID, "no access token has that ID; one that expires or is revoked is deleted a minute later")
 		}
-		response, err := call(ctx, s, func(t *loop.Task) (*api.RevokeAccessTokenResponse, error) {
+		response, err := write(ctx, s, func(t *loop.Task) (*api.RevokeAccessTokenResponse, error) {
 			if token := found[0]; token.Revoked.IsZero() {
 				token.Revoked = s.Engine.Peers.Now().UTC()
 				_, err := store.PutAccessToken(t, token)

@@ -16,9 +16,14 @@ func (s *Server) GetRevision(ctx context.Context, _ *api.GetRevisionRequest) (*a
 	})
 }
 
-// change is [call] for a change to the log or the node with a name, which does nothing if it comes late.
+// write is [call] for what writes to the metadata store. If the store refuses that, the caller is told why.
+func write[T any](ctx context.Context, s *Server, f func(*loop.Task) (T, error)) (T, error) {
+	return call(ctx, s, func(t *loop.Task) (T, error) { return metastore.UnlessRefused(t, s.Engine.Store, f) })
+}
+
+// change is [write] for a change to the log or the node with a name, which does nothing if it comes late.
 func change[T any](ctx context.Context, s *Server, kind metastore.ChangeKind, name string, a *api.Attempt, f func(*loop.Task) (T, error)) (T, error) {
-	return call(ctx, s, func(t *loop.Task) (response T, err error) {
+	return write(ctx, s, func(t *loop.Task) (response T, err error) {
 		attempt := metastore.Attempt{Kind: kind, Name: name, Since: s.Engine.Store.FromClient(a.GetRevision()), First: a.GetFirst()}
 		err = s.Engine.Store.Attempt(t, attempt, func() error {
 			response, err = f(t)
