@@ -56,7 +56,9 @@ const (
 	Error_EXPIRED Error_Code = 14
 	// The node is overloaded, or the log has no room to remember the answer. This
 	// attempt did not land. Try again. At the end of an AppendStream, value is 1
-	// if it was the oldest unanswered batch that the log had no room for.
+	// if it was the oldest unanswered batch that the log had no room for. A read or
+	// a tail check gets a value if a restored log waits for a machine or an operator:
+	// the log can then be read up to the position that is one less than the value.
 	Error_REFUSED Error_Code = 15
 	// The node cannot tell what happened. Try again, with the same token.
 	Error_UNKNOWN Error_Code = 16

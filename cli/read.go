@@ -43,7 +43,7 @@ or "2026-03-01 09:30", or how long ago, such as 90m or 2d.`,
 	follow := cmd.Flags().BoolP("follow", "f", false, "wait at the tail for more, until interrupted")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		options := []client.ReadOption{client.Borrow()}
+		options := []client.ReadOption{client.Borrow(), client.StopIfReadOnly()}
 		for flag, option := range map[string]client.ReadOption{
 			"from": client.From(*from), "since": client.Since(since.Time), "last": client.Last(*last), "to": client.To(*to), "limit": client.Limit(*limit),
 		} {

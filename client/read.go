@@ -118,6 +118,7 @@ type reader struct {
 	response readResponse
 	retry    retrier
 	patience patience
+	readOnly *readOnly     // nil without [StopIfReadOnly]
 	tail     atomic.Uint64 // the highest that a check has shown
 }
 
@@ -134,7 +135,9 @@ func (r *reader) run(ctx context.Context) error {
 		if err == errSwitch {
 			err = r.readStripes(ctx, from.node, *r.response.stripes)
 		}
-		switch {
+		switch refusal := r.noteReadOnly(err); {
+		case refusal != nil:
+			return refusal
 		case err == nil:
 			return nil
 		case err == errMoving, err == errSwitch:

@@ -212,8 +212,8 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 }
 
 func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to batch.Position, err error) {
-	if err := log.Chain.Readable(); err != nil {
-		return 0, 0, err
+	if log.Chain.Readable() != nil {
+		return 0, 0, log.Chain.ReadRefusal()
 	}
 	to = math.MaxUint64
 	if r.To != nil {

@@ -15,6 +15,10 @@ import (
 // maxTailChecks bounds those that wait for one log. A check stays here even if its caller has left.
 const maxTailChecks = 1 << 16
 
+// recoveryWait is how long a check waits for a restored log to get a sequencer. It is then told why there
+// is none, well before its client would call the node silent.
+const recoveryWait = 250 * time.Millisecond
+
 // tails lets the tail checks that are waiting share questions to the sequencer, of
 // which several may be out. A check shares only a question that is asked after it arrived.
 type tails struct {
@@ -89,6 +93,10 @@ func (c *tails) ask(t *loop.Task) {
 				c.log.Progress()
 			}
 			c.answer(sharing, tail, nil)
+			break
+		}
+		if refusal := c.log.Chain.ReadRefusal(); refusal != nil && t.Since(c.progress) > recoveryWait {
+			c.answer(c.arrived(), nil, refusal)
 			break
 		}
 		if t.Since(c.progress) > timeouts.GiveUp {

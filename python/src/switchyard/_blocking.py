@@ -127,8 +127,11 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        stop_if_read_only: bool = False,
     ) -> Generator[Entry]:
-        chunks = self.read_chunks(start, stop, follow=follow, since=since, last=last, limit=limit)
+        chunks = self.read_chunks(
+            start, stop, follow=follow, since=since, last=last, limit=limit, stop_if_read_only=stop_if_read_only
+        )
         with contextlib.closing(chunks):
             for chunk in chunks:
                 yield from chunk
@@ -142,9 +145,12 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        stop_if_read_only: bool = False,
     ) -> Generator[list[Entry]]:
         # Once this is dropped, the event loop closes the stream: waiting for that here could block a finalizer.
-        chunks = self._log.read_chunks(start, stop, follow=follow, since=since, last=last, limit=limit)
+        chunks = self._log.read_chunks(
+            start, stop, follow=follow, since=since, last=last, limit=limit, stop_if_read_only=stop_if_read_only
+        )
 
         async def next_chunk() -> list[Entry] | None:
             return await anext(chunks, None)

@@ -176,6 +176,7 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        stop_if_read_only: bool = False,
     ) -> AsyncGenerator[Entry]:
         """Yields entries in order, each once and without gaps, from `start` or the trim point to before `stop`.
 
@@ -184,8 +185,13 @@ class Log:
 
         Instead of at `start`, it may begin at the first entry whose time is `since` or later, or with the `last` so
         many before the tail or `stop`. Either leaves out what has been trimmed. It ends after `limit` entries.
+
+        A restored log has no tail while it is read-only, so the read waits. With `stop_if_read_only` it yields the
+        entries that can be read instead, and then raises `Refused` with the reason.
         """
-        chunks = self.read_chunks(start, stop, follow=follow, since=since, last=last, limit=limit)
+        chunks = self.read_chunks(
+            start, stop, follow=follow, since=since, last=last, limit=limit, stop_if_read_only=stop_if_read_only
+        )
         async with contextlib.aclosing(chunks):
             async for chunk in chunks:
                 for entry in chunk:
@@ -200,10 +206,11 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        stop_if_read_only: bool = False,
     ) -> AsyncGenerator[list[Entry]]:
         """`read`, in the chunks that arrive. Their bounds have nothing to do with those of batches."""
         reader = Reader(self._router, self.name, start, stop, follow=follow, since=since, last=last, limit=limit)
-        return reader.chunks()
+        return reader.chunks(stop_if_read_only=stop_if_read_only and not follow)
 
     async def tail(self) -> int:
         """The first unwritten position. It covers every append that was acknowledged, to anyone, before the call."""

@@ -16,6 +16,7 @@ from switchyard._timeouts import SILENCE, now, stretch
 from switchyard.v1 import log_pb2
 
 _NO_END = 2**64 - 1
+_READ_ONLY_PATIENCE = 2.0  # It lets a rebuild hear from nodes that have only just been started.
 
 
 class Entry(NamedTuple):
@@ -70,8 +71,10 @@ class Reader:
         self._retry = Retrier(router, f"read {log}")
         self._tail = 0  # the highest that a check has shown
         self._progress = 0.0  # when the client's timeout last began to run
+        self._read_only_since: float | None = None
+        self._cut_short: errors.Refused | None = None  # why, once the read has been limited to what can be read
 
-    async def chunks(self) -> AsyncGenerator[list[Entry]]:
+    async def chunks(self, *, stop_if_read_only: bool) -> AsyncGenerator[list[Entry]]:
         nodes, self._progress = self._nodes, now()
         while True:
             async with nodes.deadline(self._progress):
@@ -83,12 +86,27 @@ class Reader:
                             self._made_progress()  # The caller may take no more.
                             yield chunk
                             self._progress = now()
-                return
+                break
             except GaveUp:  # The caller's timeout is no evidence against the node.
                 raise
             except RETRYABLE as error:
+                if stop_if_read_only and isinstance(error, errors.Refused) and error.value:
+                    self._note_read_only(error)
                 async with nodes.deadline(self._progress):
                     await self._retry.failed(connection, error)
+        if self._cut_short and self._stop == self._cut_short.value - 1:  # Or else the read has reached its limit.
+            raise self._cut_short
+
+    def _note_read_only(self, refusal: errors.Refused) -> None:
+        """Once such refusals have lasted, limits the read to what can be read. Raises the refusal if nothing can."""
+        if self._read_only_since is None:
+            self._read_only_since = now()
+        if now() - self._read_only_since < _READ_ONLY_PATIENCE:
+            return
+        end = refusal.value - 1
+        if self._cut_short or end <= (self._next or 0):
+            raise refusal
+        self._stop, self._cut_short = min(end, _NO_END if self._stop is None else self._stop), refusal
 
     async def _stream(self, connection: Connection) -> AsyncGenerator[list[Entry]]:
         """Reads from one node, and ends only when the read is over."""
