@@ -73,6 +73,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 |---|---|
 | [Many connections](many-connections.md) | What is harmless for twelve clients and ruins 60,000 |
 | [The direct transport](direct-transport.md) | The busiest calls skip HTTP/2, and a few epoll loops serve thousands of writers |
+| [Dialling](dialling.md) | A lookup outlives the attempt that starts it, a name's addresses are raced, and nothing goes to a proxy |
 | [Streams that wait their turn](queued-streams.md) | Under an overload requests stay in their sockets, and a node admits what it answers in 200 ms |
 | [Overload](overload.md) | A node's memory is bounded whatever its clients do, and retries have a budget |
 | [The admission gate](admission.md) | Every call takes a token from its principal's share |
@@ -99,6 +100,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Its members](metadata-members.md) | A first start takes every initial member, and the cluster then keeps five voters by itself |
 | [After an I/O error](member-retry.md) | A wedged etcd server is silenced, and another starts on copies of its files |
 | [New addresses](new-addresses.md) | A member belongs to its node's name, and is called wherever that node is now |
+| [An operator's own etcd](own-etcd.md) | The operator compacts it, and the nodes check its limits and watch its size |
 | [Long chains](long-chains.md) | A change costs the same with 10,000 segments, and an idle node wakes on shared beats |
 | [Cursors and access tokens](cursors.md) | Plain keys with a limit and a floor, after a compacting log inside etcd cost more than it bought |
 
@@ -376,6 +378,11 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A stranger takes a database replica to 4 GiB by large frames or a padded ClientHello](bugs/strangers-large-frames.md) | Found by attacking SEC1 and SEC7, a crash | Fixed |
 | [A config file's setting means something other than what was typed](bugs/settings-misread.md) | Found in a review, a wrong answer | Fixed |
 | [Free space is overstated 256 times on virtiofs](bugs/free-space-overstated.md) | Found in a review, an outage | Fixed |
+| [One silent name server locks clients and restarted nodes out](bugs/silent-name-server.md) | Found in a review, an outage | Fixed |
+| [`HTTPS_PROXY` stops the metadata store](bugs/proxy-variable-stops-metadata.md) | Found in a review, an outage | Fixed |
+| [Clients cannot connect through HAProxy's gRPC mode](bugs/proxy-that-hangs-up.md) | Found in a review, a broken promise | Fixed |
+| [An operator's own etcd fills while `status` says healthy](bugs/own-etcd-fills-unnoticed.md) | Found in a review, an outage | Fixed |
+| [Reading a restored, read-only log waits 30 s and fails](bugs/read-only-log-called-silent.md) | Found in a review, a hang and a misleading error | Fixed |
 | [An append of 6 MB by gRPC is retried for ever](bugs/oversized-request-retried.md) | Found in a review, a hang | Fixed |
 | [A log's ID does not survive jq, nor a binary entry the command line](bugs/ids-and-entries-do-not-round-trip.md) | Found in a review, misleading answers | Fixed |
 | [A modest client loses its connection along with the greedy ones](bugs/modest-client-evicted.md) | Found later, a broken promise | Fixed |
