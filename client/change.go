@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/api"
 )
@@ -30,7 +28,7 @@ func changeCluster[T any](ctx context.Context, c *Client, call func(context.Cont
 		value, err := change(ctx, c, func(ctx context.Context, to *conn) (none T, _ error) {
 			if sent == 0 {
 				response, err := api.NewLogClient(to).GetRevision(ctx, &api.GetRevisionRequest{})
-				if err != nil && status.Code(err) != codes.Unimplemented { // A node may have yet to be upgraded.
+				if err != nil {
 					return none, err
 				}
 				revision = response.GetRevision()

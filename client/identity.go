@@ -82,9 +82,6 @@ func (w *Writer) nextSequence(identity *api.Writer) (uint64, error) {
 	response, err := query(w.calls, w.log.client, func(ctx context.Context, to *conn) (*api.AppendResponse, error) {
 		return api.NewLogClient(to).Append(ctx, request)
 	})
-	if e := api.AsError(err); e.GetCode() == api.Error_OUT_OF_SEQUENCE { // The node is of 0.1.0.
-		return e.Value, nil
-	}
 	return response.GetPosition(), err
 }
 

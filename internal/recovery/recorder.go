@@ -451,7 +451,7 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 		Trim: c.Trim, LostTo: c.LostTo, Resumes: c.Resumes(), Layout: c.Layout, Policy: c.Policy, Migration: c.Migration, Restores: c.Restores,
 		Forerunners: c.Forerunners,
 	}
-	record.Announced = c.Layout.Replicas == 1 && b.logs.Store.OneVersion() // An older node may announce nothing.
+	record.Announced = c.Layout.Replicas == 1
 	if c.Layout.Replicas == 1 && open.Number == 0 {
 		record.FirstOn = open.Placement.Nodes()
 	}

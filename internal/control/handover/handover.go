@@ -113,9 +113,6 @@ func (d *Driver) Run(t *loop.Task, log *virtuallog.Log, plan Plan) error {
 	}
 	next := *log.Chain.Successor
 	next.Origin = plan.Origin
-	if plan.Next != nil {
-		next.Guards = plan.Next.Guards // A node of an older version may have rewritten the chain without them.
-	}
 
 	if err := h.endOld(t, next); err != nil {
 		return err

@@ -152,33 +152,6 @@ func TestAnArchiveGetsAMirrorLaterAndLeavesOneThatIsGone(t *testing.T) {
 	})
 }
 
-func TestArchivingThatWaitsForAnUpgradeLeavesTheClusterHealthy(t *testing.T) {
-	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
-		r.older = "n4"
-		r.create(chain.Layout{}, "n1", "n2", "n3")
-		to := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}
-		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Archive: to}))
-		r.grow(1, 1, "n1", "n2", "n3")
-		archived := func() bool { return to.Holds(r.sealed()[0].Placement) }
-		warnings := func() (all []string) {
-			for _, n := range r.nodes {
-				all = append(all, n.Repairer.Warnings()...)
-			}
-			return slices.Compact(all)
-		}
-
-		r.Sleep(time.Minute)
-		require.False(t, archived())
-		require.Empty(t, r.home().Problems(r.Task))
-		require.Equal(t, []string{"archiving waits for the upgrade of older nodes"}, warnings())
-
-		r.older = ""
-		r.await("the segment is archived", archived)
-		r.Sleep(time.Minute)
-		require.Empty(t, warnings())
-	})
-}
-
 func TestAMoveThatIsCalledOffWhileItCopiesLeavesTheSegmentWhereItWas(t *testing.T) {
 	scenario(t, repair.Options{Rate: 256 << 10}, nodes(3), func(r *rig) {
 		right := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}

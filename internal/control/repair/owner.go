@@ -124,13 +124,10 @@ func (k *Repairer) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 	}), err
 }
 
-// Warnings says if this node leaves garbage in an archive because another cluster owns it, or cannot archive yet.
+// Warnings says if this node leaves garbage in an archive because another cluster owns it.
 func (k *Repairer) Warnings() (warnings []string) {
 	if k.notOwned != nil {
 		warnings = append(warnings, fmt.Sprintf("segments that were trimmed or deleted stay in %s, because cluster %s owns them: %s", k.notOwned.Location, k.notOwned.Owner, ownerAdvice(k.notOwned)))
-	}
-	if k.awaitsUpgrade() {
-		warnings = append(warnings, errOlderNode.Error())
 	}
 	return warnings
 }

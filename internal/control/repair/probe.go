@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -33,9 +32,6 @@ type probe struct {
 
 var probeMethod = rpc.Method[probe, rpc.Nothing]{Name: "repair.probe"}
 
-// errOlderNode is no fault: every segment keeps its copies meanwhile, and a rolling upgrade must be able to go on.
-var errOlderNode = errors.New("archiving waits for the upgrade of older nodes")
-
 // proveShared fails if a placement is in an archive that some node does not see.
 func (k *Repairer) proveShared(t *loop.Task, site loglet.Placement) error {
 	maps.DeleteFunc(k.probed, func(_ string, p proof) bool { return t.Since(p.at) > proofLasts || p.changes != k.view.changes })
@@ -49,9 +45,7 @@ func (k *Repairer) proveShared(t *loop.Task, site loglet.Placement) error {
 	}
 	err := archive.Probe(t, site, func(id uint64) error {
 		return loop.Each(t, others, func(t *loop.Task, _ int, name string) error {
-			if _, err := probeMethod.Call(t, k.Endpoint, name, &probe{site, id}, verifyTimeout); rpc.Unknown(err) {
-				return fmt.Errorf("%w, such as %s", errOlderNode, name)
-			} else if err != nil {
+			if _, err := probeMethod.Call(t, k.Endpoint, name, &probe{site, id}, verifyTimeout); err != nil {
 				return fmt.Errorf("%s does not see what %s writes to %s: %w", name, k.Name, site.Location, err)
 			}
 			return nil
@@ -79,17 +73,6 @@ func (k *Repairer) allRead(t *loop.Task, w *logState, s *chain.Segment, site log
 		}
 		return nil
 	})
-}
-
-func (k *Repairer) awaitsUpgrade() bool {
-	for _, w := range k.allLogStates() {
-		for _, number := range slices.Sorted(maps.Keys(w.retryStates)) {
-			if s, b := w.Chain.Segment(number), w.retryStates[number]; s != nil && s.Version == b.version && errors.Is(b.err, errOlderNode) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (k *Repairer) serveProbe(t *loop.Task, _ string, p *probe) (*rpc.Nothing, error) {

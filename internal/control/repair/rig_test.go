@@ -62,8 +62,6 @@ type rig struct {
 	lost string
 	// delayed is one whose requests take half a second.
 	delayed string
-	// older names a node whose version has no probe of archives.
-	older string
 	// format4 is set if the nodes archive as they do before an upgrade is confirmed.
 	format4 bool
 	// givenUp is what accepted losses have written to files.
@@ -188,9 +186,6 @@ func (p *port) Send(to string, f rpc.Frame) {
 	p.incarnation.After(delay, func() {
 		if _, _, method, _ := f.Parse(); p.lost != "" && string(method) == p.lost {
 			return
-		}
-		if to == p.older {
-			f.Head = bytes.Replace(f.Head, []byte("repair.probe"), []byte("repair.later"), 1)
 		}
 		if n, isolated := p.nodes[to], strings.Fields(p.isolated); n.Engine != nil && slices.Contains(isolated, to) == slices.Contains(isolated, p.from) {
 			n.Receive(p.from, f)

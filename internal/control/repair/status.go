@@ -237,7 +237,7 @@ func (k *Repairer) problems(about topic) []string {
 		for _, number := range slices.Sorted(maps.Keys(w.retryStates)) {
 			s, b := w.Chain.Segment(number), w.retryStates[number]
 			if s == nil || s.Version != b.version || b.err == nil || b.failures < maxStrikes ||
-				!about.covers(w.Chain, s) || k.nextAction(w, s) == rest || about == (topic{}) && errors.Is(b.err, errOlderNode) {
+				!about.covers(w.Chain, s) || k.nextAction(w, s) == rest {
 				continue
 			}
 			problem := fmt.Sprintf("%s cannot copy positions %d to %d of log %q: %v", k.Name, s.Start, s.End.Position, w.Name(), b.err)
@@ -249,7 +249,7 @@ func (k *Repairer) problems(about topic) []string {
 				problem += "; trim a log, free some space or add a node"
 			} else if other, ok := errors.AsType[*chain.NotOwnerError](b.err); ok {
 				problem += "; " + ownerAdvice(other)
-			} else if !errors.Is(b.err, errOlderNode) {
+			} else {
 				problem += "; check the disks or the archive that they are copied to"
 			}
 			problems = append(problems, strings.ReplaceAll(problem, "\n", "; "))

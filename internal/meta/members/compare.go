@@ -33,13 +33,6 @@ func (k Kind) logMethod() rpc.Method[logQuestion, LogReport] {
 
 var errBusy = errors.New("the node is starting, or its member is stopping")
 
-// Prepare must be called before a node takes messages. Until its hosts start, it would pass for an earlier build.
-func Prepare(e *rpc.Endpoint) {
-	for _, k := range []Kind{MetadataStore, EtcdProtocol} {
-		k.logMethod().Handle(e, func(_ string, _ *logQuestion, reply func(*LogReport, error)) { reply(nil, errBusy) })
-	}
-}
-
 // Abstain is for a node that starts no host of a kind, because it knows of no such cluster.
 func (k Kind) Abstain(e *rpc.Endpoint) {
 	k.logMethod().Handle(e, func(_ string, _ *logQuestion, reply func(*LogReport, error)) { reply(&LogReport{Empty: true}, nil) })
@@ -116,9 +109,6 @@ func (h *Host) compare(t *loop.Task) {
 }
 
 func (h *Host) hear(name string, report *LogReport, err error) {
-	if rpc.Unknown(err) { // A rolling upgrade could not begin otherwise.
-		report, err = &LogReport{Empty: true}, nil
-	}
 	if err == nil && h.comparing {
 		h.comparison.Reports[name] = *report
 		h.review()

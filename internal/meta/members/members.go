@@ -232,7 +232,7 @@ func (h *Host) Shortfall() []string {
 	if h == nil || h.member == nil || h.diskFailed() {
 		return nil
 	}
-	if h.scrubber.Unsummed && h.Store.OneVersion() {
+	if h.scrubber.Unsummed {
 		return []string{"metadata that 0.1.0 wrote is being given checksums: wait for that, and bring back any node that is down"}
 	}
 	shortfall := h.shortfall(h.listMemberships(h.member.Memberships()), h.member.Leads())

@@ -152,17 +152,9 @@ func (h *Host) tellState(t *loop.Task, _ string, _ *rpc.Nothing) (*State, error)
 	return new(h.State), nil
 }
 
-// askState returns what another node remembers. That is nothing if its build is earlier, which promotes nobody without all four.
+// askState returns what another node remembers.
 func (h *Host) askState(t *loop.Task, name string) (*State, error) {
-	// A node that is starting lacks the method too. Every build has this one, from the same moment.
-	if _, err := h.Kind.hurryMethod().Call(t, h.Witness.Endpoint, name, new([]uint64), changeTimeout); err != nil {
-		return nil, err
-	}
-	state, err := h.Kind.stateMethod().Call(t, h.Witness.Endpoint, name, &rpc.Nothing{}, changeTimeout)
-	if rpc.Unknown(err) {
-		return new(State), nil
-	}
-	return state, err
+	return h.Kind.stateMethod().Call(t, h.Witness.Endpoint, name, &rpc.Nothing{}, changeTimeout)
 }
 
 // verdictOnAFifth follows a good [Host.verdict]. It covers the voters that were promoted while this node was away.

@@ -71,9 +71,8 @@ func (h *Host) scrub(t *loop.Task) {
 	}
 }
 
-// addChecksums waits for the last node's upgrade, since 0.1.0 would take a rewritten access token for one that it had revoked.
 func (h *Host) addChecksums(t *loop.Task) {
-	if h.Store.Loaded() && h.Store.OneVersion() && h.Store.AddChecksums(t) == nil {
+	if h.Store.Loaded() && h.Store.AddChecksums(t) == nil {
 		h.scrubber.Unsummed = false
 		h.scrubber.wanted.Broadcast() // The member may have differed from the others.
 	}
@@ -153,8 +152,6 @@ func (h *Host) tellScrubbed(t *loop.Task, _ string, _ *rpc.Nothing) (*bool, erro
 func (h *Host) checkLearner(t *loop.Task, name string) error {
 	intact, err := h.Kind.scrubbedMethod().Call(t, h.Witness.Endpoint, name, &rpc.Nothing{}, changeTimeout)
 	switch {
-	case rpc.Unknown(err):
-		return nil
 	case err != nil:
 		return err
 	case !*intact && slices.ContainsFunc(h.State.Memberships, func(s etcd.Membership) bool { return !s.Learner && !h.damaged(s) }):

@@ -58,9 +58,6 @@ func (s *Store) hearFrom(t *loop.Task, node string) (sure bool, _ error) {
 			s.heardSums[node] = reply.Sum
 		}
 	}
-	if rpc.Unknown(err) { // 0.1.0 keeps no list.
-		return true, nil
-	}
 	return sure && err == nil, err
 }
 

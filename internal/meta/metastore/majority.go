@@ -103,7 +103,7 @@ func (s *Store) askMajority(t *loop.Task, request *marksRequest) error {
 		)
 		for _, name := range nodes {
 			marksMethod.Go(s.endpoint, name, request, majorityTimeout, func(_ *rpc.Nothing, err error) {
-				if err == nil || rpc.Unknown(err) { // A node of 0.1.0 keeps no marks, and must not stop its own upgrade.
+				if err == nil {
 					agreed++
 				} else {
 					failures = append(failures, err.Error())

@@ -78,9 +78,3 @@ func (s *Store) rewrite(t *loop.Task, pairs []Pair, companion string) error {
 	}
 	return nil
 }
-
-// OneVersion reports whether every node runs the version that this one does.
-func (s *Store) OneVersion() bool {
-	self := s.nodes[s.endpoint.Name]
-	return !slices.ContainsFunc(s.Nodes(), func(n Node) bool { return n.Swept != 0 && n.Version != self.Version })
-}

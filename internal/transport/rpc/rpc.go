@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -162,9 +161,6 @@ func (e *Endpoint) Broken(node string) {
 		}
 	}
 }
-
-// Unknown reports whether a call failed because the other node's version has no such method.
-func Unknown(err error) bool { return err != nil && strings.Contains(err.Error(), `: no method "`) }
 
 func (e *Endpoint) send(to string, f Frame) {
 	e.Sent += uint64(f.Size())

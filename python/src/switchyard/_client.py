@@ -335,9 +335,4 @@ async def _change(
 
 
 async def _revision(node: Connection, metadata: tuple[tuple[str, str], ...]) -> int:
-    try:
-        return (await node.log.GetRevision(log_pb2.GetRevisionRequest(), metadata=metadata)).revision
-    except grpc.aio.AioRpcError as error:
-        if error.code() == grpc.StatusCode.UNIMPLEMENTED:  # The node has yet to be upgraded.
-            return 0
-        raise
+    return (await node.log.GetRevision(log_pb2.GetRevisionRequest(), metadata=metadata)).revision

@@ -102,7 +102,4 @@ class Identity:
         """Asks the log how many tokens a named writer has used, by sending one that is out of sequence."""
         batch = log_pb2.Batch(sequence=LAST_SEQUENCE)
         request = log_pb2.AppendRequest(log=self.log, writer=writer, batch=batch, next_as_position=True)
-        try:
-            return (await call(self._router, lambda node: node.log.Append, request)).position
-        except errors.OutOfSequence as error:  # The node is of 0.1.0.
-            return error.value
+        return (await call(self._router, lambda node: node.log.Append, request)).position
