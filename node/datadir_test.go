@@ -13,7 +13,7 @@ import (
 
 // A build would take the batches of another format for damage.
 func TestADataDirOfAnotherFormatIsRefused(t *testing.T) {
-	for format, known := range map[int]bool{5: false, 6: false, 7: true, 8: false} {
+	for format, known := range map[int]bool{5: false, 6: false, 7: true, 8: true, 9: false} {
 		dir := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(dir, memoryFile), fmt.Appendf(nil, `{"format": %d, "node": "a"}`, format), 0o600))
 		f, err := openDataDir(dir, "a", "")
@@ -25,7 +25,7 @@ func TestADataDirOfAnotherFormatIsRefused(t *testing.T) {
 		f.close()
 		saved, err := os.ReadFile(filepath.Join(dir, memoryFile))
 		require.NoError(t, err)
-		require.Contains(t, string(saved), `"format": 7`)
+		require.Contains(t, string(saved), fmt.Sprint(`"format": `, format))
 	}
 }
 
