@@ -19,6 +19,10 @@ type command struct {
 	t         *testing.T
 	endpoints []string
 	stdin     string
+	// binary is by default this tree's.
+	binary string
+	// unbounded lets the command run until the test ends.
+	unbounded bool
 }
 
 func (c *cluster) command(t *testing.T) command { return command{t: t, endpoints: c.Endpoints()} }
@@ -28,8 +32,26 @@ func (c command) with(stdin string) command {
 	return c
 }
 
+// of returns the command of another build.
+func (c command) of(binary string) command {
+	c.binary = binary
+	return c
+}
+
+func (c command) lasting() command {
+	c.unbounded = true
+	return c
+}
+
 func (c command) prepare(args []string) *exec.Cmd {
-	cmd := exec.CommandContext(bounded(c.t), localtest.Binary(c.t), args...)
+	if c.binary == "" {
+		c.binary = localtest.Binary(c.t)
+	}
+	ctx := c.t.Context()
+	if !c.unbounded {
+		ctx = bounded(c.t)
+	}
+	cmd := exec.CommandContext(ctx, c.binary, args...)
 	// A binary with the race detector would otherwise sleep for a second as it exits.
 	cmd.Env = append(os.Environ(), "SWITCHYARD_ENDPOINTS="+strings.Join(c.endpoints, ","), "GORACE=atexit_sleep_ms=0")
 	return cmd

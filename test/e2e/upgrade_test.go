@@ -12,11 +12,11 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
-var upgradeFrom = flag.String("upgrade-from", "", "the path of an earlier build, for TestARollingUpgradeUnderLoad")
+var upgradeFrom = flag.String("upgrade-from", "", "the path of an earlier build, for the tests of upgrades")
 
 // The nodes go over to this build one at a time. At each mix of old and new, the log swaps
 // through every protocol, loses its sequencer in each, and has its history migrated.
-// Until there is a release to come from, the old build is this tree's, which tests only the procedure.
+// Without -upgrade-from, the old build is this tree's, which tests only the procedure.
 func TestARollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := start(t, localcluster.Config{Binary: cmp.Or(*upgradeFrom, localtest.PlainBinary(t)), Nodes: 5})

@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+)
+
+// confirmUpgrade raises the cluster version, which must not have risen by itself.
+func (c *cluster) confirmUpgrade(t *testing.T) {
+	t.Helper()
+	c.awaitAllHealthy(t)
+	require.EqualValues(t, version.V1, must(c.client.Status(bounded(t)))(t).ClusterVersion)
+	require.EqualValues(t, version.Newest, c.command(t).json("upgrade", "confirm", "--yes")["cluster_version"])
+}
+
+// opensToOlderBuilds reports whether a data directory has the only format that builds up to 110b5a70 take.
+func opensToOlderBuilds(p *localcluster.Process) bool {
+	return fileHas(filepath.Join(p.Dir, "node.json"), `"format": 7,`)
+}
+
+func TestTheClusterVersionRisesOnlyWhenConfirmedWithEveryNodeUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "1"}})
+	run, absent := c.command(t), c.Node("n3")
+	c.awaitAllHealthy(t)
+	require.Contains(t, run.ok("status"), "switchyard upgrade confirm")
+	require.Contains(t, run.fails("upgrade", "confirm"), "--yes")
+	absent.Kill()
+	require.Contains(t, run.fails("upgrade", "confirm", "--yes"), "n3")
+	c.restart(t, absent)
+	for _, p := range c.Nodes() {
+		require.True(t, opensToOlderBuilds(p), p.Name)
+	}
+
+	c.confirmUpgrade(t)
+	c.Kill()
+	for _, p := range c.Nodes() {
+		require.False(t, opensToOlderBuilds(p), p.Name)
+	}
+	c.restart(t, c.Nodes()...)
+	newcomer := c.Join(c.Node("n1"))
+	c.restart(t, newcomer)
+	require.False(t, opensToOlderBuilds(newcomer))
+	for _, p := range c.Nodes() {
+		require.EqualValues(t, version.Newest, must(at(t, p).Status(bounded(t)))(t).ClusterVersion, p.Name)
+	}
+	run.ok("upgrade", "confirm")
+}
+
+func TestANewClusterShutsOlderBuildsOut(t *testing.T) {
+	t.Parallel()
+	for _, p := range start(t, small).Nodes() {
+		require.False(t, opensToOlderBuilds(p), p.Name)
+		require.EqualValues(t, version.Newest, must(at(t, p).Status(bounded(t)))(t).ClusterVersion, p.Name)
+	}
+}

@@ -1,0 +1,212 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+)
+
+// earlierBuild returns the path of the binary from which a test upgrades.
+func earlierBuild(t *testing.T) string {
+	if *upgradeFrom == "" {
+		t.Skip("it needs an earlier build: run 'make upgrade-check'")
+	}
+	return *upgradeFrom
+}
+
+func (c *cluster) install(binary string) {
+	for _, p := range c.Nodes() {
+		p.Command[0] = binary
+	}
+}
+
+// requireEnds starts a node with a build that must give up, and say why.
+func requireEnds(t *testing.T, p *localcluster.Process, binary, why string) {
+	t.Helper()
+	p.Command[0] = binary
+	require.NoError(t, p.Start())
+	require.ErrorContains(t, p.WaitReady(bounded(t)), why)
+	require.False(t, p.Running())
+}
+
+func TestAColdUpgradeKeepsEverything(t *testing.T) {
+	t.Parallel()
+	old, current := earlierBuild(t), localtest.Binary(t)
+	c := start(t, localcluster.Config{Binary: old, Nodes: 5})
+	s, replicas := storeEverything(t, c, c.command(t).of(old))
+	replicas.kill()
+	c.Kill()
+
+	c.install(current)
+	c.restart(t, c.Nodes()...)
+	replicas.start(t, current)
+	run := c.command(t).of(current)
+	s.check(run, replicas)
+	c.confirmUpgrade(t)
+	c.Kill()
+	for _, p := range c.Nodes() {
+		requireEnds(t, p, old, "it has format 8")
+	}
+	c.install(current)
+	s.checkAfterRestore(c, run, replicas)
+}
+
+// startPipe has one 'switchyard append' fill an empty log while one 'switchyard read' follows it.
+// The result stops them, and checks what they were told against the log.
+func startPipe(run command, log string) (finish func()) {
+	t, writer, follower := run.t, run.lasting().start("append", log, "--timeout", "1m"), run.lasting().start("read", log, "--follow")
+	running, stop := context.WithCancel(t.Context())
+	var (
+		sent, positions, followed []string
+		working                   sync.WaitGroup
+	)
+	working.Go(func() {
+		for ; running.Err() == nil; time.Sleep(poll) {
+			for range 10 {
+				sent = append(sent, fmt.Sprintf("%s/%0100d", log, len(sent)))
+			}
+			fmt.Fprintln(writer.stdin, strings.Join(sent[len(sent)-10:], "\n"))
+		}
+		sent = append(sent, "last")
+		fmt.Fprintln(writer.stdin, "last")
+		writer.stdin.Close()
+	})
+	working.Go(func() {
+		for writer.stdout.Scan() {
+			positions = append(positions, writer.stdout.Text())
+		}
+	})
+	working.Go(func() {
+		for follower.stdout.Text() != "last" && follower.stdout.Scan() {
+			followed = append(followed, follower.stdout.Text())
+		}
+	})
+	return func() {
+		stop()
+		defer time.AfterFunc(testTimeout, func() { _, _ = writer.cmd.Process.Kill(), follower.cmd.Process.Kill() }).Stop()
+		working.Wait()
+		require.Zero(t, writer.wait(), "%s", &writer.stderr)
+		require.Equal(t, len(sent), len(positions), "the number of answers")
+		for i, position := range positions {
+			require.Equal(t, fmt.Sprint(i), position)
+		}
+		requireEntries(t, sent, followed, "the follower of "+log)
+		requireEntries(t, sent, strings.Fields(run.ok("read", log)), "a reader of "+log)
+		t.Log(len(sent), "appends to", log)
+	}
+}
+
+// Clients of the earlier build work throughout. The nodes go to this build, back, and forth again, one at a time.
+func TestAnUpgradeCanBeUndoneUnderLoadUntilItIsConfirmed(t *testing.T) {
+	t.Parallel()
+	old, current := earlierBuild(t), localtest.Binary(t)
+	c := start(t, localcluster.Config{Binary: old, Nodes: 5})
+	run := c.command(t).of(old)
+	s, replicas := storeEverything(t, c, run)
+	run.ok("log", "create", "busy-archived", "--segment-bytes", "256KiB")
+	run.ok("log", "policy", "busy-archived", "--archive-to", archiveIn(c), "--archive-after", "2s", "--yes")
+	pipes := []func(){startPipe(run, "busy-archived")}
+	for _, protocol := range storedProtocols {
+		run.ok("log", "create", "busy-"+protocol, "--protocol", protocol, "--segment-bytes", "4MiB")
+		pipes = append(pipes, startPipe(run, "busy-"+protocol))
+	}
+
+	for round, binary := range []string{current, old, current} {
+		finish := s.Database.startLoad(t, replicas)
+		for _, p := range c.Nodes() {
+			p.Stop()
+			p.Command[0] = binary
+			c.restart(t, p)
+			c.awaitAllHealthy(t)
+			run.ok("swap", "busy-quorum", "--to", "quorum")
+			if slices.ContainsFunc(c.Nodes(), func(p *localcluster.Process) bool { return p.Command[0] == old }) {
+				require.Contains(t, c.command(t).fails("upgrade", "confirm", "--yes"), "older build")
+			}
+		}
+		finish()
+		s.check(run, replicas)
+		// The build of the next round must read what this one has archived.
+		run.ok("swap", "archived", "--to", "quorum")
+		archiveBefore(c, c.command(t), s.Tails["archived"], "--yes")
+		backup := filepath.Join(c.Dir(), fmt.Sprint("backup", round))
+		run.ok("metadata", "backup", backup)
+		run.ok("metadata", "restore", backup, "--name", "n1", "--dir", t.TempDir())
+	}
+
+	finish := s.Database.startLoad(t, replicas)
+	c.confirmUpgrade(t)
+	for i, r := range replicas {
+		r.Stop()
+		replicas[i:i+1].start(t, current)
+		run.ok("swap", "busy-quorum", "--to", "quorum")
+	}
+	finish()
+	for _, finish := range pipes {
+		finish()
+	}
+	s.check(run, replicas)
+	s.check(c.command(t), replicas)
+}
+
+func TestAnOlderBuildIsRefusedOnceTheUpgradeIsConfirmed(t *testing.T) {
+	t.Parallel()
+	old, current := earlierBuild(t), localtest.Binary(t)
+	c := start(t, localcluster.Config{Binary: old, Nodes: 5, NodeArgs: []string{"--repair-after", "1h"}})
+	run, p := c.command(t), c.Node("n5")
+	run.of(old).ok("log", "create", "orders")
+	run.of(old).with("first\n").ok("append", "orders")
+	c.Kill()
+	rollBack := must(p.Snapshot())(t)
+	c.install(current)
+	c.restart(t, c.Nodes()...)
+	c.confirmUpgrade(t)
+
+	run.ok("metadata", "backup", backupIn(c))
+	require.Contains(t, run.of(old).fails("metadata", "restore", backupIn(c), "--name", "n1", "--dir", t.TempDir()), "format")
+	p.Kill()
+	requireEnds(t, p, old, "it has format 8")
+
+	// A copy of the disk from before the upgrade lets the older build start. Its peers refuse it.
+	require.NoError(t, rollBack())
+	require.NoError(t, p.Start())
+	for _, peer := range c.Nodes()[:4] {
+		await(t, peer.Name+" refuses the older build", func() bool { return fileHas(peer.Log, "refused a peer whose build is too old") })
+	}
+	requireAppend(t, c.client.Log("orders"), "second", 1)
+	for _, args := range [][]string{{"tail", "orders"}, {"append", "orders"}, {"log", "create", "other"}} {
+		run.of(old).with("stray\n").fails(append(args, "--endpoints", p.Endpoint, "--timeout", "2s")...)
+	}
+
+	p.Kill()
+	c.install(current)
+	c.restart(t, p)
+	c.awaitAllHealthy(t)
+	c.requireAgreement(t, "orders", []string{"first", "second"})
+	require.NotContains(t, run.ok("log", "list"), "other")
+}
+
+// The earlier build must be 0.1.0.
+func TestThisBuildDoesNotJoinTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Binary: earlierBuild(t), Nodes: 5})
+	run, p := c.command(t).of(earlierBuild(t)), c.Node("n5")
+	run.ok("log", "create", "orders")
+	run.with("first\n").ok("append", "orders")
+	p.Kill()
+	requireEnds(t, p, localtest.Binary(t), "cannot serve beside 0.1.0")
+	run.with("second\n").ok("append", "orders")
+	c.Kill()
+	c.install(localtest.Binary(t))
+	c.restart(t, c.Nodes()...)
+	c.requireAgreement(t, "orders", []string{"first", "second"})
+}
