@@ -327,6 +327,9 @@ func (n *fakeNode) routing(told **api.Routing) *api.Routing {
 
 func (n *fakeNode) Append(_ context.Context, request *api.AppendRequest) (*api.AppendResponse, error) {
 	outcome := n.cluster.append(request.Writer.Name, request.Batch.Sequence, request.Batch)
+	if request.NextAsPosition && outcome.Error.GetCode() == api.Error_OUT_OF_SEQUENCE {
+		return &api.AppendResponse{Position: outcome.Error.Value}, nil
+	}
 	if outcome.Error != nil {
 		return nil, outcome.Error
 	}
@@ -508,6 +511,10 @@ func (n *fakeNode) Tail(_ context.Context, request *api.TailRequest) (*api.TailR
 		n.onTail()
 	}
 	return response, nil
+}
+
+func (n *fakeNode) GetRevision(context.Context, *api.GetRevisionRequest) (*api.GetRevisionResponse, error) {
+	return &api.GetRevisionResponse{Revision: 1}, nil
 }
 
 func (n *fakeNode) Swap(context.Context, *api.SwapRequest) (*api.SwapResponse, error) {
