@@ -37,7 +37,7 @@ func claimStoredDir(t *testing.T) {
 	require.NoError(t, os.Mkdir(storedDir, 0o700))
 }
 
-func storedBy(build string) string { return filepath.Join("testdata", "stored-by-"+build+".tar.gz") }
+func storedBy(build string) string { return filepath.Join("testdata", "stored-by-"+build+".tar.xz") }
 
 func runTar(t *testing.T, args ...string) {
 	output, err := exec.Command("tar", args...).CombinedOutput()
@@ -51,7 +51,7 @@ func TestWhatEarlierBuildsStoredOpensWhole(t *testing.T) {
 	for _, build := range []string{"66ff66f", "5228412", "110b5a70"} {
 		t.Run(build, func(t *testing.T) {
 			claimStoredDir(t)
-			runTar(t, "-xzf", storedBy(build), "-C", storedDir)
+			runTar(t, "-xJf", storedBy(build), "-C", storedDir)
 			var s stored
 			require.NoError(t, json.Unmarshal(must(os.ReadFile(storedFile))(t), &s))
 			binary := localtest.PlainBinary(t)
@@ -74,5 +74,5 @@ func TestStoreDirectories(t *testing.T) {
 	replicas.kill()
 	c.Kill()
 	require.NoError(t, os.WriteFile(storedFile, must(json.Marshal(s))(t), 0o600))
-	runTar(t, "-czSf", storedBy(*storeAs), "-C", storedDir, "--exclude", "./n?.log", "--exclude", "./db?.log", "--exclude", "./"+localcluster.ManifestFile, ".")
+	runTar(t, "-cJSf", storedBy(*storeAs), "-C", storedDir, "--exclude", "./n?.log", "--exclude", "./db?.log", "--exclude", "./"+localcluster.ManifestFile, ".")
 }
