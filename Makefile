@@ -75,25 +75,17 @@ computing:
 
 tools: ## Install what 'make test' needs. With INSTALL=no, system packages are only listed.
 	@echo "The checks build pinned Go tools into Go's cache (etcd, buf, staticcheck and a rule checker), and put Python packages in python/.venv."
-	@tools/install.sh gcc libc6-dev chromium curl jq iproute2 nftables spin python3 python3-venv
+	@tools/install.sh gcc libc6-dev chromium curl jq iproute2 nftables spin python3 python3-venv xz-utils
 	@for tool in etcdctl etcdutl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
 	@go -C tools/alerts tool -n alerts >/dev/null
 	@go -C tools/diskrig mod download
-
-# The API may not break what the latest release had.
-RELEASED ?= $(shell git describe --tags --abbrev=0 --match 'v*' 2>/dev/null)
 
 lint: ## Check the format of the code, vet it, and check the .proto files against the latest release's.
 	@unformatted=$$($(TOOL) gofumpt -l .) && test -z "$$unformatted" || { echo "run gofumpt on: $$unformatted"; exit 1; }
 	go vet ./... && go -C test vet ./...
 	$(TOOL) staticcheck ./... && cd test && $(TOOL) staticcheck ./...
 	$(TOOL) buf lint api
-ifeq ($(RELEASED),)
-	@echo "buf breaking: there is no release to compare with yet"
-else
-	rm -rf bin/released && mkdir -p bin/released && git archive $(RELEASED) api | tar -x -C bin/released --exclude '*.go'
-	$(TOOL) buf breaking api --against bin/released/api
-endif
+	$(TOOL) buf breaking api --against api/released.binpb
 
 unit: ## Test the packages, with the race detector.
 	@status=0; for module in . $(MODULES); do go -C $$module $(RACE) ./... || status=1; done; exit $$status
@@ -108,6 +100,18 @@ e2e: ## Test the binary from outside, with the race detector.
 
 e2e-plain: ## Run the tests from outside that bound waits and memory, without the race detector.
 	JOBS=$${JOBS:-$$(( $(PACKAGES) + $(PACKAGES) / 2 ))} test/e2e/plain.sh
+
+# An earlier build gets no name, like the one that the tests make, since nothing may tell builds apart by their names.
+bin/switchyard-%:
+	rm -rf $@.src && mkdir -p $@.src && git archive $* | tar -x -C $@.src
+	cd $@.src && $(BUILD) -buildvcs=false -o $(CURDIR)/$@ ./cmd/switchyard
+	rm -r $@.src
+
+upgrade-from = go -C test test ./e2e -v -count 1 -parallel $(PARALLEL) -timeout 45m -upgrade-from $(CURDIR)/bin/switchyard-$(1) -run 'AColdUpgrade|AnOlderBuildIsRefused|$(2)'
+
+upgrade-check: bin/switchyard-66ff66f bin/switchyard-110b5a70 ## Upgrade from the earlier releases, which it builds from git: cold, and from the latest also under load and back.
+	$(call upgrade-from,66ff66f,DoesNotJoinTheFirstRelease)
+	$(call upgrade-from,110b5a70,AnUpgradeCanBeUndone|ARollingUpgrade)
 
 # A simulated cluster runs one goroutine at a time, so the race detector can find only what clusters share, which the
 # sweep shows. The simulator's other tests run without it: with it they take over eight minutes and 20 GB.
