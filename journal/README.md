@@ -133,6 +133,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 
 | Operating | |
 |---|---|
+| [The cluster version](cluster-version.md) | New formats wait for one number, which rises when the operator confirms an upgrade |
 | [Security](security.md) | Certificates for nodes and tokens for clients, checked from memory |
 | [Operators' mistakes](slips.md) | The node refuses what would destroy entries, and says what would be lost |
 | [One status](truth.md) | `status`, `/healthz` and the metrics show the same answers from every node |
@@ -182,6 +183,8 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 |---|---|---|
 | [One node on an older copy of its directory loses acknowledged entries, and forks Raft](bugs/older-disk-decides.md) | LIM1, a loss | Fixed |
 | [A machine that was replaced starts again, and ends or refutes its replacement](bugs/replaced-machine-returns.md) | Found by a tester, an outage | **Partly fixed** |
+| [0.1.0 opens a later build's directories, and refuses a true retry](bugs/old-build-opens-new-directories.md) | Found in a review, a wrong answer | Fixed |
+| [Two builds that are both called "unknown" pass for one](bugs/unnamed-builds-pass-for-one.md) | Found in a review, a wrong answer | Fixed |
 | [After 64 restarts of a replica, four of five nodes wait for an operator](bugs/restarts-forget-witnesses.md) | Found later, a hang | Fixed |
 | [One of two voters is gone, and `status` names no way out](bugs/status-names-no-restore.md) | Found later, a broken promise | Fixed |
 | [A replica whose disk loses its last moments cuts acknowledged entries off the log](bugs/disk-loses-last-writes.md) | LIM2, a loss | Fixed |
