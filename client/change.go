@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 
-
 	"github.com/switchyard-log/switchyard/api"
 )
 
