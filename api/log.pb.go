@@ -1349,7 +1349,9 @@ type TailResponse struct {
 	// The clusters that this one was restored from, directly or not. An empty ID stands for any that are not known.
 	AncestorIds []string `protobuf:"bytes,20,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
 	// The end of the last gap that an accepted loss has left, as far as this node has heard.
-	LostTo        uint64 `protobuf:"varint,21,opt,name=lost_to,json=lostTo,proto3" json:"lost_to,omitempty"`
+	LostTo uint64 `protobuf:"varint,21,opt,name=lost_to,json=lostTo,proto3" json:"lost_to,omitempty"`
+	// The clusters that those restores were told to leave out, such as rehearsals.
+	IgnoredIds    []string `protobuf:"bytes,30,rep,name=ignored_ids,json=ignoredIds,proto3" json:"ignored_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1452,6 +1454,13 @@ func (x *TailResponse) GetLostTo() uint64 {
 		return x.LostTo
 	}
 	return 0
+}
+
+func (x *TailResponse) GetIgnoredIds() []string {
+	if x != nil {
+		return x.IgnoredIds
+	}
+	return nil
 }
 
 type ResetFenceRequest struct {
@@ -2321,7 +2330,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"batch_size\x18\x06 \x01(\rR\tbatchSize\"\x1f\n" +
 	"\vTailRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"\xa7\x02\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\"\xc8\x02\n" +
 	"\fTailResponse\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x1d\n" +
 	"\n" +
@@ -2336,7 +2345,9 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\b \x01(\tR\tclusterId\x12!\n" +
 	"\fancestor_ids\x18\x14 \x03(\tR\vancestorIds\x12\x17\n" +
-	"\alost_to\x18\x15 \x01(\x04R\x06lostTo\"r\n" +
+	"\alost_to\x18\x15 \x01(\x04R\x06lostTo\x12\x1f\n" +
+	"\vignored_ids\x18\x1e \x03(\tR\n" +
+	"ignoredIds\"r\n" +
 	"\x11ResetFenceRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1e\n" +
 	"\n" +

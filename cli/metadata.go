@@ -89,6 +89,10 @@ log got, so it waits for 'switchyard log accept-loss'. A log that may have been 
 for 'switchyard log confirm', and so does trimming. The backup's access tokens wait for
 'switchyard access confirm'.
 
+A restore goes on from one history, normally the cluster that all its disks last served. If the
+disks, the backup or an archive show another, such as a rehearsal, it waits and names both.
+Run it again with --from or --ignore. Nothing of the other history is deleted.
+
 With --store-lost, the logs that 'backup --store-lost' found working go on without the nodes
 that are gone. You thereby give your word that the old store has not had a majority since.`,
 		Example: `  switchyard metadata restore today.json.gz --name a --dir /var/lib/switchyard
@@ -102,6 +106,9 @@ that are gone. You thereby give your word that the old store has not had a major
 	// operator can know that the store has not come back since. Turn it on only then. See journal/restore.md.
 	cmd.Flags().BoolVar(&options.StoreLost, "store-lost", false, "the old store has not had a majority since the backup")
 	cmd.Flags().StringArrayVar(&options.Archives, "archive", nil, "take in every log that has segments at this `URL`, if no node remembers it; may be repeated")
+	cmd.Flags().StringArrayVar(&options.WithoutArchives, "without-archive", nil, "do not wait for the archive at this `URL`, which is gone for good; may be repeated")
+	cmd.Flags().StringArrayVar(&options.From, "from", nil, "go on from the history with this `ID`; repeat it for an ancestor of that which the restore asks about")
+	cmd.Flags().StringArrayVar(&options.Ignore, "ignore", nil, "leave out the history with this `ID`, such as a rehearsal's; may be repeated")
 	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

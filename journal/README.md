@@ -115,6 +115,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 |---|---|
 | [Restoring](restore.md) | A restored log goes on beyond any position that it can have given out |
 | [Rebuilding](rebuild.md) | Segments describe themselves, so the chains can be made again without a backup |
+| [A restore names its parent](restore-parent.md) | Where its inputs show two histories, a restore asks, and never takes the newest |
 | [A restore with one machine missing](one-missing-machine.md) | A committed successor is on two machines, so one cannot hide it |
 | [The failing seeds of restores](restore-seeds.md) | A seed that passes again proves nothing: three of six were still bugs |
 | [Archives' owners](archive-owners.md) | A rehearsal of a restore cannot write or delete in the live archive |
@@ -258,7 +259,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A restore forgets a log that was made in the cluster's first moments](bugs/restore-forgets-first-log.md) | LIM9, a loss | Fixed |
 | [A rehearsal can become an archive's owner, and a deletion can land after a takeover](bugs/archive-ownership.md) | A1.22, a loss | Fixed |
 | [Some restores with one machine missing wait until an operator gives entries up](bugs/repeated-restores-wait.md) | A2.9, a loss | Fixed |
-| [Two restores that each accept a loss go on at the same position](bugs/two-restores-one-position.md) | Found later, a wrong answer | **Partly fixed** |
+| [Two restores that each accept a loss go on at the same position](bugs/two-restores-one-position.md) | Found later, a wrong answer | Fixed |
 | [After an accepted loss, a plain `Append` could get `EXPIRED` at once](bugs/expired-after-loss.md) | SUITE4, a wrong answer | Fixed |
 | [`status --wait` passes a restarted node that has lost its copies](bugs/status-before-audit.md) | STOR13, a wrong answer | Fixed |
 | [Under a partial cut `status` says that a log does not serve, while it does](bugs/status-false-outage.md) | REC7, a wrong answer | Fixed |
@@ -406,10 +407,11 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A restore admits a node that only one other had recorded](bugs/restore-admits-unrecorded-node.md) | Found later, a loss | Fixed |
 | [A restore forgets the accepted loss of a sealed segment](bugs/restore-forgets-loss.md) | Found later, a loss | Fixed |
 | [A restore takes a rehearsal's archived segment for the end of the live log](bugs/rehearsal-replaces-live-log.md) | Found by a tester, a loss | Fixed |
-| [A restore of older disks leaves out what was archived since](bugs/older-disks-drop-archive.md) | Found in a review, a loss | **Partly fixed** |
+| [A restore of older disks leaves out what was archived since](bugs/older-disks-drop-archive.md) | Found in a review, a loss | Fixed |
+| [Older disks miss an archive that was first used after they were copied](bugs/older-disks-miss-archive.md) | Found in a review, a loss | Fixed |
 | [After a restore, `accept-loss` gives up what an archive or a running `etcd` member has](bugs/loss-before-places-are-listed.md) | Found by a tester, a loss | Fixed |
 | [A restore with every disk brings an older policy back](bugs/restore-takes-stale-policy.md) | Found in a review and by a tester, a wrong answer | Fixed |
-| [A machine of a restore that was lost brings its history back in the place of the log's](bugs/abandoned-restore-returns.md) | Found by a tester, a loss | **Partly fixed** |
+| [A machine of a restore that was lost brings its history back in the place of the log's](bugs/abandoned-restore-returns.md) | Found by a tester, a loss | Fixed |
 | [After a restore, `accept-loss` keeps an entry that may never have been in the log](bugs/remnant-believes-dropped-successor.md) | Found by the simulator, a wrong answer | Fixed |
 | [After `accept-loss` of an open segment, readers still wait at its hole](bugs/repair-overtakes-fillers.md) | Found by the simulator, a hang | Fixed |
 | [With an own etcd, a second restore goes on from the keys that it was to replace](bugs/second-restore-takes-old-keys.md) | Found by a tester, a loss | Fixed |
@@ -443,7 +445,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A node that stops after the dry run of `accept-loss` adds to the loss](bugs/loss-grows-inside-range.md) | Found in a review and by a tester, a loss | Fixed |
 | [`accept-loss` gives up a part of an archive that can still be read](bugs/loss-gives-up-readable-holes.md) | Found by a tester and in a review, a loss | Fixed |
 | [One damaged object in an archive stops every restored log that shares it](bugs/bad-object-stops-restore.md) | Found by a tester, an outage | Fixed |
-| [An archive that a log no longer uses stops its restore](bugs/unused-archive-stops-restore.md) | Found by a tester, an outage | **Open** |
+| [An archive that a log no longer uses stops its restore](bugs/unused-archive-stops-restore.md) | Found by a tester, a loss | Fixed |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |
 | [A full deduplication table does not fit a frame between nodes](bugs/checkpoint-exceeds-frame.md) | Found later, a hang | Fixed |
 | [After a disk fails during a scrub, the node's next member never gets its vote](bugs/scrub-outlives-member.md) | Found later, a hang | Fixed |

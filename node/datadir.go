@@ -22,6 +22,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 )
@@ -89,6 +90,8 @@ type memory struct {
 	// Served is the cluster that the directory was of before its last restore, and that one's ancestors. A restore
 	// that is repeated starts from these, since the backup that it replaces may have been the wrong one.
 	Served []string `json:"served,omitempty"`
+	// Left is the history that the directory was in before its last restore.
+	Left lineage.Input `json:"left,omitzero"`
 	// Marks are the latest writes to the metadata store that the node has seen.
 	Marks etcd.Marks `json:"marks,omitempty"`
 	// Etcd is about the etcd protocol's cluster. It outlives a restore, as the segments do.
@@ -101,7 +104,9 @@ type charter struct {
 	// Backup is the ID of the one that its store began as, if any. A directory that has
 	// been restored has this before it has a cluster.
 	Backup string `json:"backup,omitempty"`
-	// Ancestors are the clusters that the backup and the restored directories were of, and their ancestors.
+	// Descent says which history it was restored from, unless an earlier version restored it. See history.go.
+	Descent *lineage.Descent `json:"descent,omitempty"`
+	// Ancestors are the clusters that it was restored from, directly or not.
 	Ancestors []string `json:"ancestors,omitempty"`
 	// Tickets are those of the directories that founded it.
 	Tickets map[string]uint64 `json:"tickets,omitempty"`

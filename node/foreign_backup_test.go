@@ -38,7 +38,7 @@ func TestANodeDoesNotFallBackIntoAClusterThatBeganAsTheSameBackup(t *testing.T) 
 
 	r := &incarnation{dataDir: f}
 	require.False(t, r.suits(nodeInfo{charter: charter{Cluster: "left", Backup: backup}}))
-	require.True(t, r.suits(nodeInfo{charter: charter{Cluster: "next", Backup: backup}}))
+	require.True(t, r.suits(nodeInfo{charter: charter{Cluster: "next", Backup: backup, Descent: f.get().Descent}}))
 }
 
 func TestARestoreThatIsRepeatedStillKnowsThatTheLogsHaveGoneOn(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
@@ -54,7 +55,8 @@ type nodeInfo struct {
 	Heard map[string][]vouch.Counter `json:"heard,omitempty"`
 }
 
-func (r *incarnation) serveNodeInfo(w http.ResponseWriter, _ *http.Request) {
+func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request) {
+	r.hearOfHistory(request)
 	self := r.dataDir.get()
 	w.Header().Set("Content-Type", "application/json")
 	c := nodeInfo{self.Node, self.Ticket, r.dataDir.process, r.config.Advertise, self.Retired, self.charter, self.Members.Size, self.Members.Memberships, nil, false, false, nil}
@@ -74,6 +76,7 @@ func (r *incarnation) fetchNodeInfo(ctx context.Context, address string) (c node
 		return c, err
 	}
 	request.Host = "localhost" // The node need not know the name that led to it.
+	r.announceHistory(request)
 	// TLS, if there is any, comes with the connection.
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, nodeInfoTimeout)
@@ -97,6 +100,9 @@ func (r *incarnation) fetchNodeInfo(ctx context.Context, address string) (c node
 // meet ties the data directory to a cluster, and makes sure that no other process has this node's name.
 func (r *incarnation) meet() error {
 	c := &r.config
+	if self := r.dataDir.get(); self.Cluster == "" && self.Backup != "" && self.Descent == nil {
+		return fmt.Errorf("an earlier version has restored the data directory %s: run 'switchyard metadata restore' again with this one", c.Dir)
+	}
 	if r.dataDir.get().Cluster == "" && len(c.Metadata) == 0 {
 		if err := r.findCluster(); err != nil {
 			return err
@@ -138,32 +144,38 @@ func (r *incarnation) meet() error {
 // disk, and nor can a majority of them: one may have lost its disk and the other
 // have never been started. So it takes every initial member to found a cluster.
 func (r *incarnation) findCluster() error {
-	c, seeds, backup, own := &r.config, r.config.seeds(), r.dataDir.get().Backup, r.dataDir.get().Ancestors
+	c, seeds, backup := &r.config, r.config.seeds(), r.dataDir.get().Backup
 	complained, pause := time.Now(), meetPause
 	for {
 		nodeInfos, errs := r.gatherNodeInfos(seeds)
 		if i := slices.IndexFunc(nodeInfos, r.suits); i >= 0 {
 			return r.adopt(nodeInfos[i])
 		}
-		var silent, ancestors, retired []string
+		var (
+			silent, retired []string
+			descent         lineage.Descent
+		)
 		tickets := map[string]uint64{}
 		for i, nodeInfo := range nodeInfos {
-			if errs[i] != nil {
+			switch {
+			case errs[i] != nil:
 				silent = append(silent, seeds[i])
-			} else if nodeInfo.Backup != backup {
-				errs[i] = fmt.Errorf("%s and this node were not restored alike: give both the same backup, or none, and the same flags", nodeInfo.Node)
-			} else if metastore.Unrelated(nodeInfo.Ancestors, own) || metastore.Unrelated(nodeInfo.Ancestors, ancestors) {
-				errs[i] = fmt.Errorf("%s cannot join this node or another: %w", nodeInfo.Node, metastore.ErrUnrelated)
-			} else if nodeInfo.Cluster != "" {
-				errs[i] = fmt.Errorf("%s is still of the cluster that this node has left: stop every node, and restore them all", nodeInfo.Node)
-			} else {
-				tickets[nodeInfo.Node], ancestors = nodeInfo.Ticket, append(ancestors, nodeInfo.Ancestors...)
-				retired = append(retired, nodeInfo.Retired...)
+			case nodeInfo.Cluster != "":
+				_, errs[i] = r.enter(nodeInfo)
+			case nodeInfo.Backup != backup || backup != "" && nodeInfo.Descent == nil:
+				errs[i] = errNotAlike(nodeInfo.Node)
+			case backup != "":
+				descent, errs[i] = descent.With(*nodeInfo.Descent)
+			}
+			if errs[i] == nil {
+				tickets[nodeInfo.Node], retired = nodeInfo.Ticket, append(retired, nodeInfo.Retired...)
 			}
 		}
 		if _, initialMember := c.InitialMembers[c.Name]; initialMember && len(tickets) == len(c.InitialMembers) {
 			founded := found(c.InitialMembers, tickets, backup)
-			founded.Ancestors, founded.Retired = slices.Compact(slices.Sorted(slices.Values(ancestors))), retired
+			if founded.Retired = retired; backup != "" {
+				founded.descend(descent)
+			}
 			return r.adopt(founded)
 		}
 		if time.Since(complained) > complainEvery {
@@ -177,11 +189,10 @@ func (r *incarnation) findCluster() error {
 	}
 }
 
-// suits reports whether the info names a cluster that this node may join. One that has
-// been restored must not fall back into the cluster that it has left, or join the restore of another.
+// suits reports whether the info names a cluster that this node may join.
 func (r *incarnation) suits(c nodeInfo) bool {
-	self := r.dataDir.get()
-	return c.Cluster != "" && (self.Backup == "" || self.Backup == c.Backup && !slices.Contains(self.Ancestors, c.Cluster) && !metastore.Unrelated(self.Ancestors, c.Ancestors))
+	_, err := r.enter(c)
+	return c.Cluster != "" && err == nil
 }
 
 // gatherNodeInfos asks all the addresses at once, and stops at the first answer that suits.
@@ -224,8 +235,12 @@ func found(initialMembers map[string]string, tickets map[string]uint64, backup s
 // adopt makes the cluster in a [nodeInfo] this node's. Only the very directory that helped to
 // found it may start one of the first members.
 func (r *incarnation) adopt(c nodeInfo) error {
+	entered, err := r.enter(c)
+	if err != nil {
+		return err
+	}
 	return r.dataDir.update(func(m *memory) {
-		m.charter, m.Retired = c.charter, r.withRetired(m.Retired, c.Retired) // A restored store may know of no retirement.
+		m.charter, m.Retired = entered, r.withRetired(m.Retired, c.Retired) // A restored store may know of no retirement.
 		m.Members = members.State{Size: c.Size, Memberships: c.Memberships, Founding: c.Tickets[m.Node] == m.Ticket}
 	})
 }
@@ -250,6 +265,9 @@ func (r *incarnation) readCharter() error {
 	if self := r.dataDir.get(); self.Cluster == "" && slices.Contains(self.Ancestors, cluster) {
 		return fmt.Errorf("the data directory %s has been restored, and etcd still holds the cluster %s that it has left: "+
 			"stop every node, restore those that have not been, and delete etcd's keys under %s", r.config.Dir, cluster, storePrefix)
+	}
+	if err := r.joinOwnStore(cluster); err != nil {
+		return err
 	}
 	if err := r.dataDir.update(func(m *memory) { m.Cluster = cluster }); err != nil { // Before any mark of that cluster.
 		return err

@@ -17,6 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/recovery"
@@ -42,6 +43,11 @@ type RestoreOptions struct {
 	StoreLost bool
 	// Archives are URLs at which to look for segments, besides those that the nodes remember.
 	Archives []string
+	// WithoutArchives are URLs of archives that are gone for good. The logs do not wait for them.
+	WithoutArchives []string
+	// From names the history to go on from, and then any of its ancestors that the restore cannot tell as such. Ignore names histories to
+	// leave out. Both are needed only if the disks, the backup and the archives show more than one. See docs/restore.md.
+	From, Ignore []string
 }
 
 // Restore takes the data directory of a stopped node, or a new one, out of its cluster. At its
@@ -58,9 +64,15 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 		}
 	}
 	backup.Archives = slices.Compact(slices.Sorted(slices.Values(o.Archives)))
-	for _, url := range backup.Archives {
+	backup.Without = slices.Compact(slices.Sorted(slices.Values(o.WithoutArchives)))
+	for _, url := range slices.Concat(backup.Archives, backup.Without) {
 		if err := blob.Check(url); err != nil {
 			return err
+		}
+	}
+	for _, url := range backup.Without {
+		if slices.ContainsFunc(backup.Archives, func(other string) bool { return blob.Same(url, other) }) {
+			return fmt.Errorf("%s is given both to --archive and to --without-archive", url)
 		}
 	}
 	trusted := false
@@ -89,7 +101,16 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 		return fmt.Errorf("the data directory %s has served another cluster than the backup's, where its logs may have gone on: "+
 			"take a new backup, or leave out --store-lost", dir)
 	}
-	if manifest, blank := f.blankFor(backup); blank {
+	manifest, blank := f.blankFor(backup)
+	var left lineage.Input
+	if !blank {
+		left = f.history()
+	}
+	descent, err := lineage.Begin(o.From, o.Ignore, left, backup.History())
+	if err != nil {
+		return err
+	}
+	if blank {
 		file, _ := f.manifest()
 		if err := file.Save(manifest.Disclaimed()); err != nil {
 			return err
@@ -97,13 +118,8 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 		if err := f.update(func(m *memory) { m.Served = nil }); err != nil {
 			return err
 		}
-	} else if !f.has(backupFile) { // Or else the last restore has not ended, and the directory has served no cluster since.
-		err := f.update(func(m *memory) {
-			if m.Cluster != "" {
-				m.Served = slices.Concat(m.ancestry(), []string{m.Cluster})
-			}
-		})
-		if err != nil {
+	} else if f.wentOn() {
+		if err := f.update(func(m *memory) { m.Served = slices.Concat(m.ancestry(), []string{m.Cluster}) }); err != nil {
 			return err
 		}
 	}
@@ -121,12 +137,16 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 	return f.update(func(m *memory) {
 		m.require(version.Newest) // A restored cluster starts at that version.
 		m.Ticket, m.Members, m.Marks = newID(), members.State{}, nil
-		ancestors := m.Served
-		if backup.Cluster != "" {
-			ancestors = slices.Concat(ancestors, backup.Ancestors, []string{backup.Cluster})
-		}
-		m.charter = charter{Backup: backupID(backup), Admitted: []string{name}, Ancestors: slices.Compact(slices.Sorted(slices.Values(ancestors)))}
+		m.charter, m.Left = charter{Backup: backupID(backup), Admitted: []string{name}}, left
+		m.descend(descent)
 	})
+}
+
+// wentOn reports whether the directory has served the cluster that it is in. It has not if the restore
+// that made the cluster was cut short, or waited for an operator until it was stopped.
+func (f *dataDir) wentOn() bool {
+	self := f.get()
+	return self.Cluster != "" && !f.has(backupFile) && (self.Descent == nil || slices.Contains(f.wentOnIn(), self.Cluster))
 }
 
 // blankFor reports whether the data directory has no log, and is of a cluster that may not be the one which is restored.
@@ -160,7 +180,7 @@ func (f *dataDir) served() []string {
 // unrelatedTo reports whether the data directory and the backup are known to have no ancestor in common.
 func (f *dataDir) unrelatedTo(b *metastore.Backup) bool {
 	served, backedUp := f.served(), slices.Concat(b.Ancestors, []string{b.Cluster})
-	return !slices.Contains(served, "") && !slices.Contains(backedUp, "") && metastore.Unrelated(served, backedUp)
+	return !slices.Contains(served, "") && !slices.Contains(backedUp, "") && len(served) > 0 && !lineage.Related(served, backedUp)
 }
 
 // isOf reports whether the data directory is of the backup's cluster, or of one that that was restored from.
@@ -169,10 +189,10 @@ func (f *dataDir) isOf(b *metastore.Backup) bool {
 }
 
 // servedBeyond reports whether the data directory has served a cluster other than the backup's,
-// as it has if that was restored before. A staged backup goes before the node serves.
+// as it has if that was restored before.
 func (f *dataDir) servedBeyond(b *metastore.Backup) bool {
 	self := f.get()
-	if self.Cluster != "" && !f.has(backupFile) {
+	if f.wentOn() {
 		return self.Cluster != b.Cluster
 	}
 	return len(self.Served) > 0 && self.Served[len(self.Served)-1] != b.Cluster
@@ -201,6 +221,9 @@ func (f *dataDir) foreignTo(b *metastore.Backup) bool {
 func backupID(b *metastore.Backup) string {
 	sum := sha256.New()
 	fmt.Fprintln(sum, b.Taken.UTC(), b.Archives)
+	for _, url := range b.Without {
+		fmt.Fprintln(sum, "without", url)
+	}
 	for _, log := range b.Logs {
 		fmt.Fprintln(sum, log.Chain.ID, log.Chain.Version, log.Last)
 	}
@@ -256,29 +279,40 @@ func (r *incarnation) checkOldCluster() error {
 
 // finishRestore waits until a store that began as a backup holds all of it.
 func (r *incarnation) finishRestore() error {
-	id := r.dataDir.get().Backup
-	if id == "" {
+	self := r.dataDir.get()
+	if self.Backup == "" {
 		return r.awaitOthersRestore()
 	}
-	backup, err := r.dataDir.stagedBackup()
-	if err != nil {
-		return err
+	err := r.fillStore(self.Cluster)
+	if err == nil {
+		err = r.recordOutsiders()
 	}
-	if backup != nil && backupID(backup) != id {
-		return fmt.Errorf("a restore of the data directory %s was interrupted: repeat it", r.config.Dir)
+	if err == nil {
+		err = r.loop.Do(r.ctx, func(*loop.Task) error { r.kv.shut = false; return nil })
 	}
-	err = r.loop.Do(r.ctx, func(t *loop.Task) error {
-		err := metastore.Restore(t, r.kv.KV, id, backup)
-		if err == nil {
-			err = r.shareAncestors(t) // The manifest must not follow a store that this node may not join.
-		}
-		r.kv.shut = err != nil
-		return err
-	})
 	if err != nil {
 		return err
 	}
 	return os.RemoveAll(r.dataDir.path(backupFile))
+}
+
+// fillStore writes the staged backup and this node's descent to the store of a cluster, or waits for another node to write the backup.
+func (r *incarnation) fillStore(cluster string) error {
+	self := r.dataDir.get()
+	backup, err := r.dataDir.stagedBackup()
+	if err != nil {
+		return err
+	} else if backup != nil {
+		if backup.Into = cluster; backupID(backup) != self.Backup {
+			return fmt.Errorf("a restore of the data directory %s was interrupted: repeat it", r.config.Dir)
+		}
+	}
+	return r.loop.Do(r.ctx, func(t *loop.Task) error {
+		if err := metastore.Restore(t, r.kv.KV, self.Backup, backup); err != nil || backup == nil || self.Descent == nil {
+			return err
+		}
+		return metastore.JoinRestoration(t, r.kv.KV, *self.Descent)
+	})
 }
 
 // awaitOthersRestore keeps a node that was not restored, such as one with a new disk, from an operator's own
@@ -297,44 +331,6 @@ func (r *incarnation) awaitOthersRestore() error {
 		})
 		r.kv.shut = err != nil
 		return err
-	})
-}
-
-// shareAncestors tells the other nodes of an operator's own store which clusters this one was restored
-// from, and learns that of them. With the embedded store they come with the charter.
-func (r *incarnation) shareAncestors(t *loop.Task) error {
-	self := r.dataDir.get()
-	if len(self.Metadata) == 0 {
-		return nil
-	}
-	ancestors, backup, err := metastore.ShareAncestors(t, r.kv.KV, self.Ancestors)
-	if errors.Is(err, metastore.ErrUnrelated) {
-		return fmt.Errorf("this node cannot join the others: %w, with etcd's keys under %s deleted", err, storePrefix)
-	} else if err == nil && backup != "" && (backup != self.Backup || !slices.Equal(ancestors, self.Ancestors)) {
-		r.remember(t, func(m *memory) { m.Backup, m.Ancestors = backup, ancestors })
-	}
-	return err
-}
-
-// followAncestors looks again whenever the nodes change, since each shares its own before it registers.
-func (r *incarnation) followAncestors() error {
-	return r.loop.Do(r.ctx, func(t *loop.Task) error {
-		var (
-			stale   bool
-			changed loop.Signal
-		)
-		r.engine.Store.OnNodes(func() { stale = true; changed.Broadcast() })
-		r.loop.Go(func(t *loop.Task) {
-			for {
-				for !stale {
-					changed.Wait(t)
-				}
-				if stale = false; r.engine.Store.Restoration().ID != 0 {
-					_ = r.shareAncestors(t) // The next change brings another attempt.
-				}
-			}
-		})
-		return r.shareAncestors(t)
 	})
 }
 

@@ -146,12 +146,15 @@ func (e *Engine) AcceptLossKeeping(t *loop.Task, ref Ref, number uint64, giveUp 
 		}
 		if log.Chain.Recovery == nil {
 			return lost, nil // All of it has been found.
+		} else if len(log.Chain.Recovery.SilentArchives) > 0 && log.Chain.Recovering() {
+			return lost, log.Chain.Refusal() // The nodes may have all of it.
 		}
 	}
 	sealed := number < log.Chain.Open().Number
 	works := number == log.Chain.Open().Number && (!log.Chain.Recovering() && e.works(t, log) || decided(log.Chain))
 	if s := log.Chain.Segment(number); s != nil && !works {
 		if lost, err = e.Repairer.AcceptLoss(t, log, s, giveUp, keep); err == nil && giveUp != nil && s.End == nil {
+			e.Recorder.PublishTimelines(t)
 			e.works(t, log) // It may need more nodes first, which is for status to say.
 			e.fillHoles(t, log, number, giveUp, lost.Kept)
 		}

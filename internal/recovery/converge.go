@@ -31,6 +31,7 @@ func (w *walk) heardLess(next *chain.Chain) bool {
 	}
 	silentHere := len(now.Unanswered)
 	now.Unanswered = slices.DeleteFunc(now.Unanswered, func(name string) bool { return !slices.Contains(was.Unanswered, name) })
+	now.SilentArchives = slices.DeleteFunc(now.SilentArchives, func(place chain.Destination) bool { return !slices.Contains(now.Unanswered, PlaceName(place)) })
 	return len(now.Unanswered) == len(was.Unanswered) && silentHere > len(was.Unanswered) && !later(next.Open(), w.old.Open())
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -19,6 +20,9 @@ import (
 type evidence struct {
 	// restore is the ID of the one that is under way.
 	restore uint64
+	// descent says which history it goes on from. The line has the IDs under which that and its ancestors have written, and zero.
+	descent lineage.Descent
+	line    map[uint64]bool
 	// answered has the nodes that have listed their copies, and spares names those of them that take new ones.
 	answered map[string]*inventory
 	spares   []string
@@ -56,10 +60,11 @@ type logEvidence struct {
 	known, old *chain.Chain
 	// described are its segments that have a description somewhere.
 	described []*traces
-	// disownedTo is the highest start of those that have been left out as a rehearsal's.
-	disownedTo batch.Position
-	// withheld is set if some of those named no restore, and may be the log's own.
-	withheld bool
+	// leftOut are the segments that are not on the parent's line, and leftOutTo is the highest position that is known of such a history.
+	leftOut   []*traces
+	leftOutTo batch.Position
+	// timelines are what its archives say of its histories.
+	timelines []lineage.Timeline
 	// archives are the places that only this log is known to have used.
 	archives []chain.Destination
 	// records are oldest first.
@@ -282,9 +287,14 @@ func (e *evidence) addCopies(t *loop.Task, node string, copies []copyReport) {
 	}
 }
 
-func (e *evidence) addPlace(place chain.Destination, all []stored, complete bool) {
+func (e *evidence) addPlace(place chain.Destination, all listing, complete bool) {
 	e.listed[place] = complete
-	for _, found := range all {
+	for _, timeline := range all.timelines {
+		l := e.log(timeline.Log)
+		timeline.History.Source = PlaceName(place)
+		l.timelines = append(l.timelines, timeline)
+	}
+	for _, found := range all.segments {
 		if found.description == nil {
 			s := e.segment(found.remnantOf)
 			s.remnants = append(s.remnants, found.Placement)
@@ -314,8 +324,8 @@ func (l *logEvidence) findArchives(t *loop.Task) (places []chain.Destination) {
 	if newest != nil && (len(l.records) == 0 || l.records[len(l.records)-1].Open.Number < newest.Segment.Number) {
 		places = withArchive(withArchive(places, newest.Policy.Archive), newest.Migration.Destination)
 	}
-	if l.known != nil && (len(l.records) == 0 || l.records[len(l.records)-1].Open.Number < l.known.Open().Number) {
-		for _, place := range archivesOf(t, l.known) {
+	if l.known != nil && (len(l.records) == 0 || l.records[len(l.records)-1].Open.Number <= l.known.Open().Number) {
+		for _, place := range slices.Concat(archivesOf(t, l.known), l.known.Recovery.SilentArchives) {
 			places = withArchive(places, place)
 		}
 	}
@@ -371,17 +381,12 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 	byName := map[string][]*logEvidence{}
 	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
 		l := e.logs[id]
-		l.disown()
-		e.dropAbandoned(l)
-		l.withhold()
-		// Another cluster's log in a shared archive must not come under this one's control by accident.
-		invited := slices.ContainsFunc(l.described, func(s *traces) bool {
-			return slices.ContainsFunc(s.stored, func(p stored) bool { return slices.Contains(store.Restoration().Archives, p.Location) })
-		})
+		e.disown(l)
+		e.dropSuperseded(l)
 		// A deletion that was only asked for may not have happened, and the log's segments may be anywhere that has not answered.
 		allAnswered := len(e.silent) == 0 && !slices.ContainsFunc(slices.Concat(e.anyLog, l.archives), e.silentPlace)
-		vanished := len(l.described) == 0 && !l.withheld && l.known == nil && (len(l.records) == 0 || l.deleted() && allAnswered)
-		if l.wanted(store) && (l.ours || invited) && !vanished {
+		vanished := len(l.described) == 0 && l.known == nil && (len(l.records) == 0 || l.deleted() && allAnswered)
+		if l.wanted(store) && (l.ours || l.invited(store)) && !vanished {
 			byName[l.name] = append(byName[l.name], l)
 		}
 	}
@@ -395,6 +400,14 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 		l.old, chosen = store.Chain(name), append(chosen, l)
 	}
 	return chosen
+}
+
+// invited reports whether the log has segments in an archive that the operator has named. Another cluster's log in a shared
+// archive must not come under this one's control by accident.
+func (l *logEvidence) invited(store *metastore.Store) bool {
+	return slices.ContainsFunc(l.described, func(s *traces) bool {
+		return slices.ContainsFunc(s.stored, func(p stored) bool { return slices.Contains(store.Restoration().Archives, p.Location) })
+	})
 }
 
 func (l *logEvidence) confirmed() bool { return l.known != nil && l.known.Recovery.Confirmed }

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -212,9 +214,30 @@ type stored struct {
 // listAtOnce is how many placements of one place are looked at together.
 const listAtOnce = 16
 
-// list returns the segments at a place, even if it fails on some of them. It takes over what
-// an earlier listing had found out.
-func (r *Rebuilder) list(t *loop.Task, place chain.Destination, earlier []stored) ([]stored, error) {
+// A listing is all that a place holds.
+type listing struct {
+	segments  []stored
+	timelines []lineage.Timeline
+}
+
+// list returns what a place holds, even if it fails on some of that. An archive that is gone, by the operator's word, holds nothing.
+func (r *Rebuilder) list(t *loop.Task, place chain.Destination, earlier listing) (listing, error) {
+	if place.Protocol == api.ArchiveProtocol && slices.ContainsFunc(r.logs.Store.Restoration().Without, at(place.Location)) {
+		return listing{}, nil
+	}
+	segments, failure := r.listSegments(t, place, earlier.segments)
+	found := listing{segments, earlier.timelines}
+	if archive, ok := r.logs.Protocols[place.Protocol].(lineage.Archive); ok && (failure == nil || len(segments) > 0) {
+		timelines, err := archive.Timelines(t, place.Location)
+		if failure = cmp.Or(failure, err); err == nil {
+			found.timelines = timelines
+		}
+	}
+	return found, failure
+}
+
+// listSegments takes over what an earlier listing had found out.
+func (r *Rebuilder) listSegments(t *loop.Task, place chain.Destination, earlier []stored) ([]stored, error) {
 	store := r.logs.Protocols[place.Protocol]
 	lister, ok := store.(loglet.Lister)
 	if !ok {

@@ -6,130 +6,159 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
-// A rehearsal is restored from a backup of the live cluster, so it has the same logs, and may move its own segments of them to an archive
-// that the live cluster lists. Those may look later than any other. But each names the restore that it followed, which no live node has heard of.
+// Once the operator has chosen, all that is not on the parent's line is left out of the rebuild. That is whatever another history has
+// written, and whatever an ancestor wrote after it had been restored from. A link still finds a segment that has been left out.
 
-// restores lists those that the log has come through, by the word of anything but an archive.
+// restores lists those that the log has come through, by the nodes' records and the chain in the store.
 func (l *logEvidence) restores() (ids []uint64) {
 	if l.known != nil {
-		ids = l.known.Restores
+		ids = slices.Clone(l.known.Restores)
 	}
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(ids, l.attested()))))
-}
-
-// attested lists those of them that the nodes have a trace of.
-func (l *logEvidence) attested() (ids []uint64) {
 	for _, record := range l.records {
 		ids = append(ids, record.Restores...)
-	}
-	for _, s := range l.described {
-		if !s.onlyArchived() && s.description.Restore != 0 {
-			ids = append(ids, s.description.Restore)
-		}
 	}
 	return ids
 }
 
-// disown leaves out the archived segments, and the archived copies with fillers, that followed some other restore. If no node remembers
-// the log, that may have been a real restore whose machines are all gone, so they stay.
-func (l *logEvidence) disown() {
-	if len(l.records) == 0 {
-		return
+// pastRestores adds those that only its segments and its timelines name, and leaves out the one that is under way.
+func (e *evidence) pastRestores(l *logEvidence) []uint64 {
+	ids := l.restores()
+	for _, s := range l.described {
+		if s.description.Salvages == 0 {
+			ids = append(ids, s.description.Restore)
+		}
 	}
-	own := slices.Concat(l.restores(), l.revived())
-	foreign := func(d *chain.Description) bool { return d.Restore != 0 && !slices.Contains(own, d.Restore) }
+	for _, timeline := range l.timelines {
+		for _, id := range timeline.History.Written {
+			ids = append(ids, lineage.Number(id))
+		}
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(id uint64) bool { return id == 0 || id == e.restore || !e.line[id] })
+}
+
+// leaveOut takes some segments from those of the log. It must never give out their positions after an accepted loss.
+func (l *logEvidence) leaveOut(unwanted func(*traces) bool) {
 	l.described = slices.DeleteFunc(l.described, func(s *traces) bool {
-		s.stored = slices.DeleteFunc(s.stored, func(p stored) bool { return p.Protocol == api.ArchiveProtocol && foreign(p.description) })
-		if foreign(s.description) && len(s.stored) > 0 {
-			s.description = s.stored[0].description
+		out := unwanted(s)
+		if out {
+			l.leftOut, l.leftOutTo = append(l.leftOut, s), max(l.leftOutTo, s.description.Segment.Start)
 		}
-		if foreign(s.description) {
-			l.disownedTo = max(l.disownedTo, s.description.Segment.Start)
-		}
-		return foreign(s.description)
+		return out
 	})
 }
 
-// A restored cluster may be lost too, and the next restore may share no machine with it. If one of its machines returns, the log seems to have two histories, and the
-// numbers of their segments say nothing. But a later restore goes on at higher positions. So whatever lies below the furthest history, and followed a restore which that
-// has not come through, is neither its past nor its future.
-
-// dropAbandoned leaves out the segments, the records and the chain of such a history. A link still finds a segment that has been left out.
-func (e *evidence) dropAbandoned(l *logEvidence) {
-	var furthest LogRecord
-	if len(l.records) > 0 {
-		furthest = l.records[len(l.records)-1]
+// disown leaves out the segments, and the copies with fillers, of the histories that have been turned down.
+func (e *evidence) disown(l *logEvidence) {
+	var unnamed []*traces
+	if !slices.Contains(e.descent.From, lineage.Unnamed) {
+		unnamed = l.unnamed()
 	}
-	var past []uint64 // the restores of the chain in the store, before this one
-	if c := l.known; c != nil {
-		past = slices.DeleteFunc(slices.Clone(c.Restores), func(id uint64) bool { return id == e.restore })
-		if c.Recovery.Disabled == "" && c.Open().Restored.Position > furthest.Open.End.Position {
-			furthest = LogRecord{Open: chain.Link{ID: c.Open().ID, End: *c.Open().Restored}, Restores: past}
+	l.leaveOut(func(s *traces) bool {
+		s.stored = slices.DeleteFunc(s.stored, func(p stored) bool { return !e.line[p.description.Restore] })
+		if !e.line[s.description.Restore] && len(s.stored) > 0 {
+			s.description = s.stored[0].description
 		}
-	}
-	// A later restore may have gone on with the furthest segment itself, and know less of how far that has got.
-	abandoned := func(segment uint64, p batch.Position, restores ...uint64) bool {
-		return len(furthest.Restores) > 0 && segment != furthest.Open.ID && p < furthest.Open.End.Position &&
-			len(restores) > 0 && restores[len(restores)-1] != 0 && !slices.Contains(furthest.Restores, restores[len(restores)-1])
-	}
-	describesOne := func(d *chain.Description) bool {
-		return d != nil && abandoned(d.Segment.ID, d.Segment.Start, d.Restore)
-	}
-	l.described = slices.DeleteFunc(l.described, func(s *traces) bool { return describesOne(s.description) })
-	l.records = slices.DeleteFunc(l.records, func(r LogRecord) bool { return abandoned(r.Open.ID, r.Open.End.Position, r.Restores...) })
-	if slices.ContainsFunc(past, func(id uint64) bool {
-		return abandoned(l.known.Open().ID, l.known.Open().Start, id) && !slices.ContainsFunc(l.records, func(r LogRecord) bool { return slices.Contains(r.Restores, id) })
-	}) {
-		l.known = nil
-	}
+		return !e.line[s.description.Restore] || slices.Contains(unnamed, s)
+	})
 }
 
-// A rehearsal by version 0.1.0 named no restore. But a segment is only in an archive once it has been sealed, and its copies have been deleted.
-// Whoever deleted one had first recorded a later segment. So if the nodes that could have held it have answered, and none has got beyond
-// it, it is not the log's. Until then it may be either, and no chain must have it: an entry that has been shown cannot be taken back.
-
-// withhold leaves out the archived segments that name no restore, and that no node or chain has got as far as.
-// It does not if an operator has just said that they are the log's own.
-func (l *logEvidence) withhold() {
+// unnamed lists the archived segments that do not say whose they are, and that no node or chain has got as far as. Version 0.1.0
+// wrote such segments, both in a rehearsal and in a live cluster of which the disks here are older copies.
+func (l *logEvidence) unnamed() []*traces {
 	var seen []*chain.Segment
 	for _, record := range l.records {
 		if record.Open.ID != 0 {
-			seen = append(seen, &chain.Segment{Number: record.Open.Number, ID: record.Open.ID, Start: record.Open.End.Position})
+			seen = append(seen, record.open())
 		}
 	}
-	if len(seen) == 0 || l.known != nil && l.known.Recovery.Withheld && l.known.Recovery.Disabled == "" {
-		return
+	if len(seen) == 0 {
+		return nil
 	}
 	if l.known != nil {
 		seen = append(seen, l.known.Open())
 	}
+	named := func(s *traces) bool { // A later version names no restore only in the history that made the log, or after one by 0.1.0.
+		return s.description.Restore != 0 || s.description.Lineage && slices.ContainsFunc(s.stored, func(p stored) bool { return !p.foreign })
+	}
 	for _, s := range l.described {
-		if !s.onlyArchived() || s.description.Restore != 0 || l.provesOwn(s) {
+		if !s.onlyArchived() || named(s) && s.description.Restore == 0 {
 			seen = append(seen, &s.description.Segment)
 		}
 	}
-	furthest, ids := slices.MaxFunc(seen, compareNumbers), map[uint64]bool{}
-	for _, s := range seen {
-		ids[s.ID] = true
-	}
-	l.described = slices.DeleteFunc(l.described, func(s *traces) bool {
+	furthest := slices.MaxFunc(seen, compareNumbers)
+	return slices.DeleteFunc(slices.Clone(l.described), func(s *traces) bool {
 		own := &s.description.Segment
-		if ids[own.ID] || compareNumbers(own, furthest) < 0 {
-			return false
-		}
-		l.withheld, l.disownedTo = true, max(l.disownedTo, own.Start)
-		return true
+		return named(s) || compareNumbers(own, furthest) < 0 || slices.ContainsFunc(seen, func(other *chain.Segment) bool { return other.ID == own.ID })
 	})
 }
 
-// provesOwn reports whether an archived segment that names no restore is the log's, whatever the nodes remember. Their disks may all be older copies.
-func (l *logEvidence) provesOwn(s *traces) bool {
-	restored := slices.ContainsFunc(l.records, func(r LogRecord) bool { return len(r.Restores) > 0 })
-	return s.description.Lineage && !restored && slices.ContainsFunc(s.stored, func(p stored) bool { return !p.foreign })
+// open returns as much of the open segment as orders it among the others.
+func (n LogRecord) open() *chain.Segment {
+	return &chain.Segment{Number: n.Open.Number, ID: n.Open.ID, Start: n.Open.End.Position}
+}
+
+// latestHistory returns the last restored history on the parent's line in which the log has gone on, or zero.
+func (e *evidence) latestHistory(l *logEvidence) (latest uint64) {
+	if parent := lineage.Number(e.descent.Parent()); slices.Contains(e.pastRestores(l), parent) {
+		return parent
+	}
+	longest := 0
+	for _, record := range l.records {
+		if n := len(record.Restores); n > 0 && n >= longest {
+			latest, longest = record.Restores[n-1], n
+		}
+	}
+	return latest
+}
+
+// dropSuperseded leaves out what the ancestors of the log's latest history say of the time after that began.
+// An ancestor's disks, backups and archives have such a time if it kept running, as a live cluster does beside its rehearsal.
+func (e *evidence) dropSuperseded(l *logEvidence) {
+	latest := e.latestHistory(l)
+	if latest == 0 {
+		return
+	}
+	current := slices.DeleteFunc(slices.Clone(l.records), func(record LogRecord) bool { return !slices.Contains(record.Restores, latest) })
+	var first *chain.Segment // the earliest segment that the latest history is known to have opened
+	for _, s := range l.described {
+		if d := s.description; d.Restore == latest && d.Salvages == 0 && (first == nil || later(first, &d.Segment)) {
+			first = &d.Segment
+		}
+	}
+	var trim batch.Position
+	for _, record := range current {
+		trim = max(trim, record.Trim)
+	}
+	l.leaveOut(func(s *traces) bool {
+		switch d := s.description; {
+		case d.Restore == latest || d.Restore == e.restore || d.Restore == 0 && !d.Lineage:
+			return false
+		case first != nil:
+			return later(&d.Segment, first)
+		case len(current) == 0 || current[len(current)-1].Open.ID == 0:
+			return false
+		default: // The latest history may have stopped in an ancestor's segment, whose successor is then on the nodes.
+			open := current[len(current)-1].open()
+			return d.Segment.ID != open.ID && compareNumbers(&d.Segment, open) >= 0 && (s.onlyArchived() || e.segment(open.ID).description == nil)
+		}
+	})
+	if len(current) > 0 {
+		for _, record := range l.records {
+			l.leftOutTo = max(l.leftOutTo, record.Resumes, record.Open.End.Position)
+		}
+		l.records = current
+	}
+	if c := l.known; c != nil && !slices.Contains(c.Restores, latest) {
+		outran := first != nil && (compareNumbers(c.Open(), first) >= 0 || c.Open().Restored.Position > first.Start)
+		if outran || len(current) > 0 && c.Trim > trim {
+			l.known, l.leftOutTo = nil, max(l.leftOutTo, c.Open().Restored.Position, c.Recovery.Beyond)
+		}
+	}
 }
 
 // compareNumbers orders two segments of a log as [later] does, but for their attempts.
@@ -140,13 +169,6 @@ func compareNumbers(a, b *chain.Segment) int {
 // heardAll reports whether every node has answered from the disk that it had, and every place has.
 func (w *walk) heardAll() bool {
 	return w.e.remembers && len(w.e.missing()) == 0 && len(w.silentPlaces()) == 0
-}
-
-// askAboutWithheld disables the log if the segments that have been withheld may be its own, since an accepted loss would give them up.
-func (w *walk) askAboutWithheld() {
-	if w.withheld && w.recovery.Undecided != "" && !w.recovery.Sealable && !w.heardAll() {
-		w.recovery.Withheld, w.recovery.Disabled = true, cmp.Or(w.recovery.Disabled, "an archive has later segments of it than any node that has answered remembers")
-	}
 }
 
 // disownArchived leaves out the archived copies of a segment that can have had no successor. Only a sealed segment is archived. So a rehearsal on copies

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
@@ -57,6 +58,15 @@ type Manifest struct {
 func (m Manifest) Disclaimed() []byte {
 	m.Disk, m.Complete = 0, false
 	return m.encode()
+}
+
+// Written is for [lineage.Input.Written].
+func (m Manifest) Written() []string {
+	var ids []uint64
+	for _, record := range m.Logs {
+		ids = append(append(ids, record.Store), record.Restores...)
+	}
+	return lineage.IDs(ids)
 }
 
 // unrecordedEpoch returns the highest epoch in which a restore may have chosen a begin without recording that.

@@ -9,9 +9,10 @@
 //	inventory.go              what a node's disk, an archive or the etcd protocol holds
 //	compare.go                whether an inventory may be that of an older copy of a disk
 //	evidence.go               all the answers, sorted by log and by segment
-//	lineage.go                which archived segments are a rehearsal's, or may be
-//	attest.go                 whether a backup may be a rehearsal's
-//	fork.go                   whether a log has two histories, of which only an operator can choose
+//	timeline.go               what a history writes down in its archives
+//	histories.go              whether the evidence shows a history that the operator has yet to choose or turn down
+//	lineage.go                what is left out, since it is not of the chosen history
+//	clones.go                 whether one history has two pasts
 //	assemble.go               the best placement for a segment, from the copies that were found
 //	rivals.go                 which of a segment's copies in two archives is kept
 //	walk.go                   the chain
@@ -70,7 +71,7 @@ type Rebuilder struct {
 
 	// What the nodes and the places have said is kept between rounds, since a recovering log's copies do not change.
 	nodes  map[string]*source[*inventory]
-	places map[chain.Destination]*source[[]stored]
+	places map[chain.Destination]*source[listing]
 	// readBack has the answers of [walk.readsBack].
 	readBack map[site]bool
 	// lastAnswer is when a node or a place last answered for the first time.
@@ -115,7 +116,7 @@ type Witness interface {
 func Start(recorder *Recorder, copies *disk.Store, witness Witness) *Rebuilder {
 	r := &Rebuilder{
 		Recorder: recorder, copies: copies, witness: witness,
-		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[[]stored]{}, weighed: map[uint64]uint64{},
+		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[listing]{}, weighed: map[uint64]uint64{},
 		readBack: map[site]bool{},
 	}
 	accountMethod.Serve(r.Endpoint, r.serveAccount)
@@ -177,7 +178,7 @@ func (r *Rebuilder) LookAgain(t *loop.Task) {
 			s.stale = true
 		}
 		awaitRound(t)
-		for slices.ContainsFunc(slices.Collect(maps.Values(r.places)), func(s *source[[]stored]) bool { return s.asking.Running() }) {
+		for slices.ContainsFunc(slices.Collect(maps.Values(r.places)), func(s *source[listing]) bool { return s.asking.Running() }) {
 			t.Sleep(minPause / 5)
 		}
 		awaitRound(t)
@@ -225,6 +226,9 @@ func (r *Rebuilder) round(t *loop.Task) error {
 	if !e.remembers && slices.ContainsFunc(store.Nodes(), unknown) {
 		return metastore.ErrChanged
 	}
+	if err := r.checkHistories(t, e); err != nil {
+		return err
+	}
 	logs := e.candidates(store)
 	if r.awaitsLateNode(e) {
 		return nil
@@ -242,7 +246,7 @@ func (r *Rebuilder) round(t *loop.Task) error {
 	// Nothing else names the logs in such an archive, and a directory looks empty until it is mounted.
 	for _, url := range store.Restoration().Archives {
 		s := r.places[chain.Destination{Protocol: api.ArchiveProtocol, Location: url}]
-		if !e.remembers && store.Inventoried() != nil && len(s.answer) == 0 {
+		if !e.remembers && store.Inventoried() != nil && len(s.answer.segments) == 0 {
 			s.stale, failures = true, append(failures, fmt.Errorf("no segment was found in the archive %s: see that every node can read it, or restore again without it", url))
 		}
 	}
@@ -317,10 +321,10 @@ func (r *Rebuilder) askPlaces(t *loop.Task, e *evidence) {
 	for places := e.unasked(t, r.logs.Store); len(places) > 0; places = e.unasked(t, r.logs.Store) {
 		for _, place := range places {
 			if r.places[place] == nil {
-				r.places[place] = new(source[[]stored])
+				r.places[place] = new(source[listing])
 			}
 			s := r.places[place]
-			ask(r, s, func(t *loop.Task) ([]stored, error) { return r.list(t, place, s.answer) })
+			ask(r, s, func(t *loop.Task) (listing, error) { return r.list(t, place, s.answer) })
 		}
 		awaitFirstAnswers(t, r, r.places)
 		for _, place := range places {

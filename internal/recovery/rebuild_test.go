@@ -19,6 +19,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore/metastoretest"
 	"github.com/switchyard-log/switchyard/internal/recovery"
@@ -37,6 +38,7 @@ import (
 const (
 	here, there = "file:///here", "file:///there"
 	gap         = 2_000_000_000_000
+	settle      = 12 * time.Second
 )
 
 // A shelf is one placement.
@@ -58,6 +60,7 @@ type archive struct {
 	shelves map[uint64][]*shelf
 	// down is a location that does not answer, and foreign one that a rehearsal owns.
 	down, foreign string
+	timelines     []lineage.Timeline
 }
 
 func (a *archive) find(p loglet.Placement) *shelf {
@@ -116,8 +119,8 @@ type scenario struct {
 	archive  archive
 	manifest recovery.Manifest
 	engine   *engine.Engine
-	// urls are the archives that the operator names.
-	urls []string
+	// These are the archives and the histories that the operator names.
+	urls, without, from, ignore []string
 	// backedUp are the logs of the backup.
 	backedUp []metastore.BackedUpLog
 	// unheard is set while the node's witnesses have not answered.
@@ -173,8 +176,9 @@ func (s segment) next(entries int) chain.Description {
 func (s *scenario) restore() {
 	kv := &metastoretest.Client{Store: new(metastoretest.Store)}
 	backup := metastore.NoBackup()
-	backup.Archives, backup.Logs = s.urls, s.backedUp
+	backup.Archives, backup.Without, backup.Logs = s.urls, s.without, s.backedUp
 	require.NoError(s.t, metastore.Restore(s.Task, kv, "none", backup))
+	require.NoError(s.t, metastore.JoinRestoration(s.Task, kv, lineage.Descent{From: s.from, Ignore: s.ignore}))
 	copies, err := disk.Open(s.Loop, memfs.New(), memfs.SmallOptions())
 	require.NoError(s.t, err)
 	manifest, err := json.Marshal(s.manifest)
@@ -193,7 +197,7 @@ func (s *scenario) restore() {
 // expect waits for the chain to settle, and compares its ranges, of which a missing one has a question mark, and why it is recovering.
 func (s *scenario) expect(ranges, why string) *chain.Chain {
 	s.t.Helper()
-	s.Sleep(12 * time.Second)
+	s.Sleep(settle)
 	c := s.engine.Store.Chain("log")
 	require.NotNil(s.t, c)
 	var got []string
@@ -329,6 +333,8 @@ func (s *scenario) rehearse(restore uint64) {
 func TestARehearsalsSegmentInTheArchiveIsNoPartOfTheLog(t *testing.T) {
 	tell(t, func(s *scenario) {
 		s.rehearse(7)
+		s.expectQuestion(seventh)
+		s.ignore = []string{seventh}
 		s.restore()
 		c := s.expect("0-6", "")
 		require.Equal(t, s.engine.Store.Restoration().ID, c.Describe(c.Open()).Restore)
@@ -348,6 +354,8 @@ func TestTheSegmentsThatFollowedAnEarlierRestoreAreTheLogsOwn(t *testing.T) {
 func TestARehearsalByAnOlderVersionIsNoPartOfTheLog(t *testing.T) {
 	tell(t, func(s *scenario) {
 		s.rehearse(0)
+		s.expectQuestion(lineage.Unnamed)
+		s.ignore = []string{lineage.Unnamed}
 		s.restore()
 		s.expect("0-6", "")
 		require.Len(t, s.archive.shelves, 2)
@@ -362,10 +370,9 @@ func TestARehearsalThatWentOnFromTheLiveLogsEndIsNoPartOfIt(t *testing.T) {
 		next := live.next(4)
 		next.Trim = 2
 		s.write(next, 5)
-		s.unheard = true
+		s.expectQuestion(lineage.Unnamed)
+		s.ignore = []string{lineage.Unnamed}
 		s.restore()
-		require.Error(t, s.expect("0-5", "is disabled, because an archive has later segments").Readable())
-		s.unheard = false
 		require.Zero(t, s.expect("0-6", "").Trim)
 		require.Len(t, s.archive.shelves, 2)
 	})
@@ -378,24 +385,16 @@ func TestArchivedSegmentsThatNoNodeRemembersAreTheLogsOwnIfAnOperatorSaysSo(t *t
 		first := s.write(chain.Description{}, 6)
 		s.manifest.Logs[0].Open = chain.Link{ID: first.description.Segment.ID, End: first.batches[3].End()}
 		s.write(first.next(6), 5).commit = 6
+		s.expectQuestion(lineage.Unnamed)
+		s.from = []string{lineage.Unnamed}
 		s.restore()
-		s.expect("0-5", "switchyard log confirm log")
-
-		ref := engine.Ref{Name: "log"}
-		require.NoError(t, s.engine.ConfirmLog(s.Task, ref))
-		_, err := s.engine.AcceptLoss(s.Task, ref, 0, new(batch.Position))
-		require.ErrorContains(t, err, "is being rebuilt")
 		require.True(t, s.expect("0-6 6-11", "b may hold a later part").TrimPaused)
 	})
 }
 
 // archiveBeyondTheNodes makes a log whose second segment no node remembers, and which says that it followed no restore.
 func (s *scenario) archiveBeyondTheNodes() {
-	first := s.write(chain.Description{Lineage: true}, 6)
-	s.manifest.Logs[0].Open = chain.Link{ID: first.description.Segment.ID, End: first.batches[3].End()}
-	next := first.next(6)
-	next.Lineage = true
-	s.write(next, 5).commit = 6
+	s.archiveBeyond(func(d *chain.Description) { d.Lineage = true })
 }
 
 // Every disk is last night's copy, so none refutes another.
@@ -416,15 +415,6 @@ func TestASegmentThatFollowedNoRestoreIsNoPartOfALogThatHasHadOne(t *testing.T) 
 	tell(t, func(s *scenario) {
 		s.archiveBeyondTheNodes()
 		s.manifest.Logs[0].Restores = []uint64{7}
-		s.restore()
-		s.expect("0-6", "")
-	})
-}
-
-func TestARehearsalByAnOlderVersionIsNoPartOfTheLogThoughItWasUpgraded(t *testing.T) {
-	tell(t, func(s *scenario) {
-		s.archiveBeyondTheNodes()
-		s.archive.foreign = here
 		s.restore()
 		s.expect("0-6", "")
 	})
@@ -769,6 +759,7 @@ func TestARehearsalsFillersDoNotTakeThePlaceOfEntries(t *testing.T) {
 					first := s.write(chain.Description{}, 6)
 					s.write(first.next(6), 2)
 					s.salvage(first, 2, lost, 7)
+					s.ignore = []string{seventh}
 					delete(s.archive.shelves, first.description.Segment.ID)
 					id := map[string]uint64{"first": 1, "last": 3}[liveCopy]
 					if id == 0 {
@@ -851,18 +842,6 @@ func TestASegmentHasTheStartOfTheCopiesThatCount(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestARestoreFromAnArchiveAloneRemembersTheRestoresOfItsSegments(t *testing.T) {
-	tell(t, func(s *scenario) {
-		s.manifest.Logs, s.urls = nil, []string{here}
-		next := s.write(chain.Description{}, 6).next(6)
-		next.Restore = 7
-		s.write(next, 2)
-		s.restore()
-		c := s.expect("0-6 6-7", "is disabled")
-		require.Equal(t, []uint64{7, s.engine.Store.Restoration().ID}, c.Restores)
-	})
 }
 
 func TestAnArchiveThatIsMountedLateIsListedAgain(t *testing.T) {

@@ -13,7 +13,9 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -80,6 +82,8 @@ type Recorder struct {
 	recordingTook            time.Duration // the last round
 	// recordedCursors is the revision as of which two manifests are known to have the cursors.
 	recordedCursors metastore.Revision
+	// published has the [lineage.Timeline.Resumed] that each archive is known to have.
+	published map[logSite]batch.Position
 	// err says why the last save failed.
 	err error
 
@@ -133,7 +137,9 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 			b.rollIfAbandoned(d)
 		}
 	}
+	b.published = map[logSite]batch.Position{}
 	e.Go(b.keep)
+	e.Go(b.keepTimelines)
 	return b
 }
 
@@ -442,6 +448,16 @@ func withLosses(t *loop.Task, record LogRecord, c *chain.Chain) LogRecord {
 		record.LostTo, record.Relinks = max(record.LostTo, c.LostTo), withRelinks(record.Relinks, relinksOf(t, c))
 	}
 	return record
+}
+
+// mayBeAnotherHistory reports whether a recovering chain and a record have come through different restores, or the chain has gone on beyond a gap that the record
+// has not crossed. What that chain has given up must not get into the record, since the operator may yet restore again from the record's history.
+func mayBeAnotherHistory(c *chain.Chain, record LogRecord) bool {
+	reached, past := record.Open.End.Position, c.Restores
+	if c.Recovery.By != "" && len(past) > 0 {
+		past = past[:len(past)-1]
+	}
+	return !slices.Equal(lineage.IDs(past), lineage.IDs(record.Restores)) || c.Resumed() > reached || chain.EraOf(c.LostTo) > chain.EraOf(reached)
 }
 
 func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRecord {

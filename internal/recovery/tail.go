@@ -55,6 +55,9 @@ func (w *walk) ruleOutSuccessor() {
 	}
 	if names := w.unanswered(); len(names) > 0 {
 		w.recovery.Unanswered = names
+		w.recovery.SilentArchives = slices.DeleteFunc(uniquePlaces(slices.Concat(w.e.anyLog, w.archives)), func(place chain.Destination) bool {
+			return place.Protocol != api.ArchiveProtocol || place.Location == "" || !w.e.silentPlace(place)
+		})
 		w.leaveUnresolved("%s may hold a later part of it, and has not answered (a node must be restored and started)", strings.Join(names, " or "))
 	}
 	if !w.e.remembers {
@@ -79,7 +82,7 @@ func (w *walk) endLast(last *chain.Segment) {
 	w.segments = []*chain.Segment{last}
 	known, found := w.inKnown(last.Number, last.ID), w.e.segment(last.ID)
 	w.reopening = w.reopening && w.canReopen(found)
-	if known != nil && known.End == nil && known.ID == w.recovery.Last && !w.deleted() && !w.withheld {
+	if known != nil && known.End == nil && known.ID == w.recovery.Last && !w.deleted() && w.recovery.Undecided == "" {
 		w.reopening = false
 		last.Restored = nil // By the operator's word it is as the lost store had it, and an ordinary seal ends it.
 		return
@@ -389,8 +392,6 @@ func (w *walk) judge() {
 	unwritten := last.Restored != nil && w.neverWritten(last)
 	switch {
 	case w.recovery.Confirmed || last.Restored == nil:
-	case w.mayBeRehearsed():
-		w.recovery.Disabled = chain.Unattested
 	case w.deleted():
 		w.recovery.Disabled = "its deletion had been asked for"
 	case !w.ours || w.known != nil && w.known.Recovery.Disabled == onlyArchived:
@@ -420,7 +421,7 @@ func (w *walk) judge() {
 		}
 	}
 	opened := cmp.Or(last.Origin.Time, w.Now())
-	w.recovery.Beyond = max(w.recovery.Beyond, chain.ByTheClock(w.Now()), chain.Beyond(max(last.Restored.Position, w.reached(), w.disownedTo), w.Since(opened)))
+	w.recovery.Beyond = max(w.recovery.Beyond, chain.ByTheClock(w.Now()), chain.Beyond(max(last.Restored.Position, w.reached(), w.leftOutTo, w.resumed()), w.Since(opened)))
 	for _, record := range w.records {
 		w.recovery.Beyond = max(w.recovery.Beyond, record.Resumes)
 	}

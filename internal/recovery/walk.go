@@ -39,6 +39,8 @@ func (r *Rebuilder) walkLog(t *loop.Task, e *evidence, l *logEvidence, reopening
 	w := &walk{Rebuilder: r, logEvidence: l, e: e, t: t, reopening: reopening, showing: map[string]bool{}}
 	last := w.findLast()
 	w.makeHead(last)
+	w.ruleOutLostHistory()
+	w.ruleOutResumption(last)
 	if !w.endInRemnant(last) {
 		w.endLast(last)
 		w.setAsideUnproven()
@@ -47,20 +49,7 @@ func (r *Rebuilder) walkLog(t *loop.Task, e *evidence, l *logEvidence, reopening
 	w.judge()
 	w.recordUnproven()
 	w.recordInherited()
-	w.recordRestores()
 	return w
-}
-
-// recordRestores adds those that the segments of a log name which no node remembers, or the next restore would take its archived ones for a rehearsal's.
-func (w *walk) recordRestores() {
-	if len(w.records) > 0 {
-		return
-	}
-	for _, s := range w.segments {
-		if d := w.e.segment(s.ID).description; d != nil && d.Restore != 0 && !slices.Contains(w.head.Restores, d.Restore) {
-			w.head.Restores = slices.Insert(w.head.Restores, 0, d.Restore)
-		}
-	}
 }
 
 // recordInherited names the log's archives in its head, since its segments there may be trimmed from this chain and live on in another.
@@ -81,9 +70,6 @@ func (w *walk) recordInherited() {
 
 // rebuild stores the best chain that the evidence allows, if that is better than the one in the store.
 func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
-	if l.mayBeRehearsed() && !l.known.Recovery.Inventoried {
-		return r.leaveAsBackedUp(t, l.known)
-	}
 	w, choosing := r.walkLog(t, e, l, true), false
 	if w.reopening {
 		// A log that is recovering for another reason stays unresolved too, since the missing machine may return meanwhile.
@@ -100,7 +86,6 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 			w.reopen()
 		}
 	}
-	w.askAboutWithheld()
 	next, err := w.chain()
 	if err != nil { // The other logs must not wait for this one.
 		w.segments, w.recovery.Undecided = w.segments[:1], "its segments do not fit together ("+err.Error()+")"
@@ -207,9 +192,7 @@ func (w *walk) makeHead(last *chain.Segment) {
 	if w.known != nil {
 		*h = w.known.Head
 		w.recovery = chain.Recovery{Confirmed: h.Recovery.Confirmed, Last: h.Recovery.Last, Beyond: h.Recovery.Beyond, Chosen: h.Recovery.Chosen}
-		w.recovery.Tentative, w.recovery.Unattested = h.Recovery.Tentative, w.unattested()
 	}
-	w.recovery.Untouched = w.known == nil || !h.Recovery.Inventoried || h.Recovery.Untouched
 	current := w.inKnown(last.Number, last.ID) != nil
 	if d != nil && !current {
 		h.Layout, h.Policy, h.Migration = d.Layout, d.Policy, d.Migration
@@ -230,8 +213,7 @@ func (w *walk) makeHead(last *chain.Segment) {
 			h.Forerunners = record.Forerunners
 		}
 	}
-	restore := w.logs.Store.Restoration().ID
-	h.Restores = append(slices.DeleteFunc(w.withRevived(w.restores()), func(id uint64) bool { return id == restore }), restore)
+	h.Restores = append(w.e.pastRestores(w.logEvidence), w.e.restore)
 	h.ID, h.TrimTarget, h.TrimAsked, h.Overrule = w.id, h.Trim, 0, 0
 	if w.known == nil || !w.known.Recovery.Inventoried {
 		h.Swap, h.TrimPaused = nil, true
@@ -552,7 +534,7 @@ func (w *walk) chain() (*chain.Chain, error) {
 	if w.segments[0].Restored != nil {
 		change.Head.Successor = nil
 	}
-	for _, s := range w.described {
+	for _, s := range slices.Concat(w.described, w.leftOut) {
 		change.Head.Attempts = max(change.Head.Attempts, s.description.Segment.Attempt)
 	}
 	for i, s := range change.Segments {

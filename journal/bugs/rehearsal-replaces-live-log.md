@@ -11,10 +11,11 @@ Found by a tester of the tools, a loss. **Fixed.**
   So a rebuild withholds each archived segment that names no restore, [unless a later version wrote it](older-disks-drop-archive.md), and that no manifest, copy or chain has got as far as. With every node, or all but one, that proves it foreign, and the log goes on.
   With fewer it may be either. The log is then disabled, and shows none of it, until more nodes answer or an operator confirms that no rehearsal wrote there.
   If live segments are missing too, and such a rehearsal wrote others with their numbers, nothing can say whose those are.
+- **Since then** a restore no longer decides either case by itself. It [asks the operator](../restore-parent.md) about any such segment.
 - **Tests.** In `internal/recovery`: `TestARehearsalsSegmentInTheArchiveIsNoPartOfTheLog`, `TestTheSegmentsThatFollowedAnEarlierRestoreAreTheLogsOwn`, `TestARehearsalByAnOlderVersionIsNoPartOfTheLog`,
   `TestARehearsalThatWentOnFromTheLiveLogsEndIsNoPartOfIt` and `TestArchivedSegmentsThatNoNodeRemembersAreTheLogsOwnIfAnOperatorSaysSo`.
 - **Attack.** A tester found that a rehearsal's copy of a *live* segment kept the live description, in two ways. Both are fixed.
   One with fillers took the place of the intact copy, and 9 of 45 entries gave `LOST`. Such a copy now names the restore of the cluster that wrote the fillers, and each archived copy is judged by itself: `TestARehearsalsFillersDoNotTakeThePlaceOfEntries`.
   One of the open segment made a restore without one machine take that for moved, and give up its last entry. A segment that had no successor was never archived, so that copy is left out, unless it has more than the nodes do and a manifest shows that they may have deleted theirs:
   `TestARehearsalsCopyOfTheOpenSegmentDoesNotStopARestoreWithoutOneMachine` and `TestARehearsalsCopyThatIsLongerThanEveryNodesDoesNotStopARestore`, in `test/sim`.
-- **Cost.** An optional field in descriptions, chains and manifests. After a disaster that leaves only nodes which had been away, a log that 0.1.0 has archived since needs `log confirm`.
+- **Cost.** An optional field in descriptions, chains and manifests. After a disaster that leaves only nodes which had been away, a log that 0.1.0 has archived since needs `--from unnamed`.

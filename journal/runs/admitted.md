@@ -81,7 +81,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | A lead | An import whose revision is beyond the microseconds is lost | [A bug](../bugs/revisions-reused.md) |
 | A lead | With an own etcd, a node that was not restored reads the store before it has been filled | [A bug](../bugs/new-disk-reads-unfilled-store.md) |
 | A lead | Unrelated clusters are not told apart once a node's ancestors are unknown | [A bug](../bugs/unknown-ancestor-merges-clusters.md) |
-| A lead | With an own etcd, a node that had missed a restore made another exit as unrelated, until that was started after the rest | Not a bug: the order matters only if the two name no common ancestor, and a third node names one of each. Until that has spoken they are just like [two clusters](../bugs/emptied-nodes-pass-for-intact.md). The refusal adds nothing to the ancestors, and the next start succeeds: `TestANodeThatIsRefusedAsUnrelatedJoinsOnceAnotherHasShownTheRelation`. Why that node knew so few was not traced |
+| A lead | With an own etcd, a node that had missed a restore made another exit as unrelated, until that was started after the rest | Not a bug: the order matters only if the two name no common ancestor, and a third node names one of each. Until that has spoken they are just like [two clusters](../bugs/emptied-nodes-pass-for-intact.md). The refusal adds nothing to the ancestors, and the next start succeeds: `TestWhichInputsMakeOneLine`. Why that node knew so few was not traced |
 | A lead | Of a segment that is whole in two archives, a backup from before its move keeps the old one | [A bug](../bugs/restore-keeps-damaged-archive.md) if that one is damaged. Otherwise the chain names an intact copy, and the move goes on if a manifest or a later segment tells of it |
 | A lead | One empty archive among two `--archive` holds up the logs of the other | Not a bug: a directory [looks empty until it is mounted](../bugs/restore-from-unmounted-archive.md), and may have later segments of those very logs. `status` says to mount it or leave it out. `TestARestoreFromTwoArchivesAloneWaitsForBoth` |
 | A lead | `take-archives` missed an archive that the log was not using at that moment | [A bug](../bugs/take-archives-misses-destination.md) if segments had already been sent there, and otherwise as in 2.3. Which of the two was seen is not known |

@@ -1,22 +1,16 @@
 package e2e
 
 import (
-	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
-func TestARestoreWithEveryDiskDoesNotWaitForAnArchiveThatIsNoLongerUsed(t *testing.T) {
+func TestARestoreWithoutAnArchiveThatIsNoLongerUsedLosesNothing(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "unused-archive-stops-restore") {
-		return
-	}
 	c := start(t, tolerantCluster(3))
 	dir, cmd := filepath.Join(t.TempDir(), "archive"), c.command(t)
 	require.NoError(t, os.Mkdir(dir, 0o700))
@@ -28,13 +22,17 @@ func TestARestoreWithEveryDiskDoesNotWaitForAnArchiveThatIsNoLongerUsed(t *testi
 	cmd.ok("trim", "orders", "--before", "2")
 	await(t, "the archived segment has left the chain", func() bool { return chain(t, log)[0].Start > 0 })
 	c.awaitAllHealthy(t)
+	requireAppend(t, log, "last", 3)
 	c.Kill()
 	require.NoError(t, os.RemoveAll(dir))
 	require.NoError(t, os.WriteFile(dir, nil, 0o600))
 
 	c.restore(t, c.Nodes())
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	_, err := log.Append(ctx, []byte("restored"))
-	require.NoError(t, err)
+	c.awaitProblem(t, "--without-archive file://"+dir)
+	require.NotContains(t, strings.Join(c.status(t).Problems, "\n"), "accept-loss")
+	require.Contains(t, cmd.fails("log", "accept-loss", "orders", "--from", "2"), "--without-archive")
+
+	c.restore(t, c.Nodes(), "--without-archive", "file://"+dir)
+	requireAppend(t, log, "restored", 4)
+	require.Equal(t, "kept\nlast\nrestored\n", cmd.ok("read", "orders", "--from", "2"))
 }

@@ -20,7 +20,7 @@ import (
 // code takes time, randomness and I/O from the loop, and does nothing beside it.
 var onTheLoop = []string{
 	"internal/engine", "internal/control", "internal/recovery", "internal/log", "internal/cluster", "internal/flow", "internal/storage",
-	"internal/loglets/quorum", "internal/loglets/striped", "internal/meta/chain", "internal/meta/metastore", "internal/transport/rpc", "loglet",
+	"internal/loglets/quorum", "internal/loglets/striped", "internal/meta/chain", "internal/meta/lineage", "internal/meta/metastore", "internal/transport/rpc", "loglet",
 }
 
 // offTheLoop are the files among that code which may use more, and why that is safe.

@@ -17,6 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/recovery"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -132,6 +133,9 @@ func (w *world) backUpMetadata(t *loop.Task) *metastore.Backup {
 	if err != nil {
 		return nil
 	}
+	if backup.Cluster = w.store.history; w.store.descent != nil {
+		backup.Ancestors = w.store.descent.Ancestors()
+	}
 	var file bytes.Buffer
 	must(backup.Write(&file))
 	backup, err = metastore.ReadBackup(&file)
@@ -166,7 +170,10 @@ func (w *world) restoreMetadata(restored *store, pair []*machine) (late []*machi
 // beforehand, because package node shows a node nothing of a store until it is whole.
 func (w *world) fillStore(t *loop.Task, backup *metastore.Backup) *store {
 	restored := &store{w: w, observe: func([]metastore.Pair) {}}
-	must(metastore.Restore(t, omniscient{restored}, "backup", cmp.Or(backup, metastore.NoBackup())))
+	staged := *cmp.Or(backup, metastore.NoBackup())
+	staged.Into = lineage.ID(w.Uint64() | 2)
+	restored.charter, restored.backup = charter{staged.Into, new(lineage.Descent)}, staged.History()
+	must(metastore.Restore(t, omniscient{restored}, "backup", &staged))
 	return restored
 }
 
@@ -186,6 +193,7 @@ func (w *world) replaceStore(restored *store) {
 		}
 		m.retiredForGood = m.retiredForGood || m.leaving && !slices.ContainsFunc(w.staying(), unaware)
 	}
+	w.chooseParent(restored)
 	w.audit.loseStore()
 	w.audit.older = nil
 	w.store, restored.began = restored, w.now

@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -33,33 +34,51 @@ func (s *scenario) allBut(some ...*machine) []*machine {
 	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return slices.Contains(some, m) })
 }
 
-// expectTwoHistories requires a restore to show and give up nothing, and to say where the history is that it would otherwise have taken.
-func (s *scenario) expectTwoHistories(furthest string) {
-	s.wait(rebuildLimit)
-	problems, err := ask(s.task, s.n2, forever, func(t *loop.Task, n *node) ([]string, error) { return n.engine.Problems(t), nil })
-	s.succeed(err)
-	s.expect(strings.Contains(fmt.Sprint(problems), "has two histories: the one in "+furthest), "the status says %q", problems)
-	if c := s.audit.truth.Chain(s.name); c != nil {
-		s.operate(func(t *loop.Task, e *engine.Engine) error {
-			_ = e.ConfirmLog(t, engine.Ref{Name: s.name})
-			if _, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, c.Open().Number, new(batch.Position)); err == nil {
-				return errors.New("the loss of one history is accepted")
-			}
-			return nil
-		})
-		s.expect(s.chain().Readable() != nil, "one history can be read")
+// restoreFrom loses the store, and starts only some machines, in order. The operator names a parent, unless that is empty.
+func (s *scenario) restoreFrom(parent string, backup *metastore.Backup, present ...*machine) {
+	s.record.Restored(s.now, forever)
+	s.replaceStore(s.fillStore(s.task, backup))
+	s.store.from = strings.Fields(parent)
+	for _, m := range s.machines {
+		m.absent = true
 	}
+	s.bringBack(present)
+}
+
+// restoreAlone restores one old machine and two new ones, and accepts the loss of the log's end.
+func (s *scenario) restoreAlone(old *machine, backup *metastore.Backup) {
+	s.restoreFrom("", backup, old)
+	s.addMachine().start()
+	s.addMachine().start()
+	s.wait(15 * time.Second)
+	s.client.acceptLoss(s.task)
+}
+
+// expectTwoHistories requires a restore to show and give up nothing, and one of its machines to name a history that has been left out.
+func (s *scenario) expectTwoHistories(at *machine, other string) {
+	s.wait(rebuildLimit)
+	_, err := ask(s.task, at, forever, func(t *loop.Task, n *node) (any, error) {
+		if problems := fmt.Sprint(n.engine.Problems(t)); !strings.Contains(problems, "two histories") || !strings.Contains(problems, other) {
+			return nil, fmt.Errorf("the status says %s", problems)
+		}
+		c := s.audit.truth.Chain(s.name)
+		if c == nil {
+			return nil, nil
+		}
+		_ = n.engine.ConfirmLog(t, engine.Ref{Name: s.name})
+		if _, err := n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, c.Open().Number, new(c.Open().Restored.Position)); err == nil || s.chain().Readable() == nil {
+			return nil, errors.New("one history can be read or given up")
+		}
+		return nil, nil
+	})
+	s.succeed(err)
 }
 
 func returnFromALostRestore(t *testing.T, kind string, losses int) {
 	tell(t, setting{}, func(s *scenario) {
 		backup := s.backUpMetadata(s.task)
 		goOn := func(old *machine, swaps int) (last batch.Position) {
-			s.restore(backup, s.allBut(old)...)
-			s.addMachine().start()
-			s.addMachine().start()
-			s.wait(15 * time.Second)
-			s.client.acceptLoss(s.task)
+			s.restoreAlone(old, backup)
 			for range swaps {
 				s.goOnAfterLoss(s.task)
 				s.succeed(s.swap(s.task, old, chain.SwapRequest{}, forever))
@@ -71,58 +90,85 @@ func returnFromALostRestore(t *testing.T, kind string, losses int) {
 			goOn(s.n1, 6)
 		}
 		last := goOn(s.n2, 1)
-		live := s.chain().Holding(last).ID
-		present := append(slices.Clone(s.machines[len(s.machines)-2:]), s.n1, s.n2)
+		segment, live, lost := s.chain().Holding(last).ID, s.n2.history, s.n1.history
+		present := append(slices.Clone(s.machines[len(s.machines)-2:]), s.n2, s.n1)
 		var fresh *metastore.Backup
 		if kind == "it rejoins" {
 			s.bringBack([]*machine{s.n1, s.n3})
 			s.wait(30 * time.Second)
+			s.expect(s.n1.leftOut != nil && s.n3.ready(), "n1 has joined, or n3 has not")
 			present = append(present, s.n3)
 		}
 		for fresh == nil && kind != "it comes to the next restore" && kind != "it answers first" {
 			fresh = s.backUpMetadata(s.task)
 		}
-		if losses > 1 {
-			s.replaceStore(s.fillStore(s.task, fresh))
-			for _, m := range s.machines {
-				m.absent = true
-			}
-			if kind == "it answers first" {
-				s.bringBack([]*machine{s.n1, s.addMachine(), s.addMachine()})
-				s.soon(rebuildLimit, "its chain is stored", func() bool { return s.audit.truth.Chain(s.name) != nil })
-			}
+		switch {
+		case kind == "it answers first":
+			s.restoreFrom("", nil, s.n1, s.addMachine(), s.addMachine())
+			s.soon(rebuildLimit, "its chain is stored", func() bool { return s.audit.truth.Chain(s.name) != nil })
 			s.bringBack(present)
-			s.expectTwoHistories(s.n1.name)
-			present = slices.DeleteFunc(present, func(m *machine) bool { return m == s.n1 })
+			s.expectTwoHistories(s.n1, live)
+			s.restoreFrom(live, nil, slices.DeleteFunc(present, func(m *machine) bool { return m == s.n1 })...)
+		case fresh == nil:
+			s.restoreFrom("", nil, present...)
+			s.expectTwoHistories(s.n2, lost)
+			s.restoreFrom("", nil)
+			s.store.ignore = []string{lost}
+			s.bringBack(present)
+		default: // The backup does not fit n1, so the command fails there.
+			s.restoreFrom("", fresh, present...)
 		}
-		s.restore(fresh, s.allBut(present...)...)
 		s.wait(15 * time.Second)
-		s.expect(s.chain().Holding(last).ID == live, "position %d is not in the log, whose last segment starts at %d", last, s.chain().Open().Start)
+		s.expect(s.n1.node == nil, "n1 has joined")
+		s.expect(s.chain().Holding(last).ID == segment, "position %d is not in the log, whose last segment starts at %d", last, s.chain().Open().Start)
 		s.expect(s.chain().LostTo <= last, "the log has the other history's gap, which ends at %d", s.chain().LostTo)
 		s.record.GaveUp(0)
 		s.over = true
 	})
 }
 
-// The rehearsal ran on copies of the disks, and trimmed the log. Its backup is given to the live nodes by mistake.
-func TestARehearsalsBackupDoesNotTrimTheLiveLog(t *testing.T) {
-	tell(t, setting{}, func(s *scenario) {
-		first := s.write(s.n1).position()
-		s.swapTo("quorum")
-		s.write(s.n1)
-		backup := s.backUpMetadata(s.task)
-		rehearsed := backup.Logs[0].Chain
-		rehearsed.Restores, rehearsed.Trim = []uint64{7}, first+1
-		s.wait(2 * time.Minute)
-		s.write(s.n1)
-		s.swapTo("quorum")
-		s.wait(15 * time.Second)
+// asRehearsed makes a backup look as if a rehearsal had taken it, after it had gone on with the first log.
+func asRehearsed(backup *metastore.Backup) *chain.Chain {
+	backup.Cluster, backup.Ancestors = lineage.ID(7), []string{backup.Cluster}
+	backup.Logs[0].Chain.Restores = []uint64{7}
+	return backup.Logs[0].Chain
+}
 
-		s.restore(backup)
-		s.expectTwoHistories("the backup")
-		s.restoreWithout()
-		s.expect(s.chain().Trim == 0, "the log is trimmed to %d", s.chain().Trim)
-	})
+// The rehearsal ran on copies of the disks, trimmed the log and gave up a part of it. Its backup is given to the live nodes by mistake.
+func TestARehearsalsBackupDoesNotTrimTheLiveLog(t *testing.T) {
+	for _, kind := range []string{"the log is idle", "the log is written afterwards", "the operator names the rehearsal, and takes that back"} {
+		t.Run(kind, func(t *testing.T) {
+			tell(t, setting{}, func(s *scenario) {
+				first := s.write(s.n1).position()
+				s.swapTo("quorum")
+				s.write(s.n1)
+				backup := s.backUpMetadata(s.task)
+				rehearsed := asRehearsed(backup)
+				rehearsed.Trim, rehearsed.LostTo = first+1, first+1
+				if kind == "the log is written afterwards" {
+					s.wait(2 * time.Minute)
+					s.write(s.n1)
+					s.swapTo("quorum")
+					s.wait(15 * time.Second)
+				}
+
+				s.restoreFrom("", backup, s.machines...)
+				for _, m := range s.machines {
+					s.expect(strings.Contains(fmt.Sprint(m.leftOut), "the backup is of "+backup.Cluster), "%s says %v", m.name, m.leftOut)
+				}
+				if strings.HasPrefix(kind, "the operator") {
+					rehearsed.Trim = 0 // The auditor allows no restore to trim, whatever the operator has chosen.
+					s.restoreFrom(backup.Cluster, backup, s.machines...)
+					s.wait(rebuildLimit)
+					s.expect(s.chain().Recovering(), "the log has gone on without any disk of its history")
+				}
+				s.restoreFrom("", nil, s.machines...)
+				s.soon(rebuildLimit, "the log is found", func() bool { return s.audit.truth.Chain(s.name) != nil })
+				s.awaitGoingOn()
+				s.expect(s.chain().Trim == 0 && s.chain().LostTo == 0, "the log is trimmed to %d, and has lost up to %d", s.chain().Trim, s.chain().LostTo)
+			})
+		})
+	}
 }
 
 // The first restore had rebuilt the log without the machines that knew most, when a backup was taken and it was begun again.
@@ -132,64 +178,13 @@ func TestABackupOfARestoreThatNeverWentOnIsNoRehearsals(t *testing.T) {
 		s.swapTo("quorum")
 		s.write(s.n1)
 		backup := s.backUpMetadata(s.task)
-		rebuilt := backup.Logs[0].Chain
-		rebuilt.Restores, rebuilt.Recovery = []uint64{7}, &chain.Recovery{By: "n1", Inventoried: true, Undecided: "n2 has not answered"}
+		asRehearsed(backup).Recovery = &chain.Recovery{By: "n1", Inventoried: true, Undecided: "n2 has not answered"}
 		s.wait(2 * time.Minute)
 		s.write(s.n1)
 		s.swapTo("quorum")
 		s.wait(15 * time.Second)
 
-		s.restore(backup)
+		s.restoreFrom(backup.Cluster, backup, s.machines...)
 		s.awaitGoingOn()
-	})
-}
-
-// The rehearsal had gone on with this log and trimmed it, and had only rebuilt the other. The live cluster has since written only the other.
-func TestARehearsalThatHadOnlyRebuiltOneLogDoesNotTrimAnother(t *testing.T) {
-	tell(t, setting{}, func(s *scenario) {
-		other := &scenario{client: s.newClient("other"), task: s.task}
-		s.succeed(other.create(s.task, s.n1, chain.SwapRequest{ID: 2, Layout: chain.Layout{Replicas: 3}}))
-		first := s.write(s.n1).position()
-		s.swapTo("quorum")
-		s.write(s.n1)
-		other.write(s.n1)
-		backup := s.backUpMetadata(s.task)
-		rehearsed, rebuilt := backup.Logs[0].Chain, backup.Logs[1].Chain
-		rehearsed.Restores, rehearsed.Trim = []uint64{7}, first+1
-		rebuilt.Restores, rebuilt.Recovery = []uint64{7}, &chain.Recovery{By: "n1", Inventoried: true, Undecided: "n2 has not answered"}
-		s.wait(2 * time.Minute)
-		other.write(s.n1)
-		s.wait(15 * time.Second)
-
-		other.record.Restored(s.now, forever)
-		s.restore(backup)
-		s.expectTwoHistories("the backup")
-		s.restoreWithout()
-		s.expect(s.chain().Trim == 0, "the log is trimmed to %d", s.chain().Trim)
-		other.finish(s.task, s.machines, nil)
-	})
-}
-
-// The rehearsal trimmed the log and gave up a part of it, and nothing has been written since. None of that may outlast the mistake.
-func TestNothingOfARehearsalsBackupReachesTheNextRestore(t *testing.T) {
-	tell(t, setting{}, func(s *scenario) {
-		first := s.write(s.n1).position()
-		s.swapTo("quorum")
-		s.write(s.n1)
-		backup := s.backUpMetadata(s.task)
-		rehearsed := backup.Logs[0].Chain
-		rehearsed.Restores, rehearsed.Trim, rehearsed.LostTo = []uint64{7}, first+1, first+1
-
-		s.restore(backup)
-		s.wait(rebuildLimit)
-		s.expect(strings.Contains(fmt.Sprint(s.chain().Readable()), chain.Unattested), "the log is not disabled: %v", s.chain().Refusal())
-		s.operate(func(t *loop.Task, e *engine.Engine) error {
-			if _, err := e.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Open().Number, new(s.tail)); err == nil {
-				return errors.New("a loss is accepted")
-			}
-			return nil
-		})
-		s.restoreWithout()
-		s.expect(s.chain().Trim == 0 && s.chain().LostTo == 0, "the log is trimmed to %d, and has lost up to %d", s.chain().Trim, s.chain().LostTo)
 	})
 }

@@ -12,12 +12,13 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// This is [TestARestoreGoesOnBeyondALostClusterThatHadAcceptedTwoLosses], with followers that come while the log is recovering, and afterwards.
+// The last restore shares no machine with the first two, has the backup from before them, and has no archive. Nothing that is left knows how far
+// they got, so it goes on below their positions. Their followers come while the log is recovering, and afterwards.
 func TestAFollowerOfALostClusterThatHadAcceptedTwoLossesIsTold(t *testing.T) {
 	tell(t, setting{}, func(s *scenario) {
 		backup := s.backUpMetadata(s.task)
 		restore := func(old *machine) {
-			s.restore(backup, s.allBut(old)...)
+			s.restoreFrom("", backup, old)
 			s.addMachine().start()
 			s.addMachine().start()
 			s.wait(15 * time.Second)
@@ -57,6 +58,7 @@ func TestAFollowerOfALostClusterThatHadAcceptedTwoLossesIsTold(t *testing.T) {
 		restore(s.n2)
 		got, early := follow(given + 1)
 		last := goOn()
+		s.expect(last < given, "the log goes on at %d, beyond %d", last, given)
 		expectTold(got, early)
 		expectTold(follow(given + 1))
 

@@ -9,17 +9,20 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A rehearsal's n3 stands in for the live one, as in [TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost]. Once it has
-// been taken away, the next restore needs no loss to be accepted.
-func TestTheLiveDisksGoOnOnceARehearsalsMachineHasBeenTakenAway(t *testing.T) {
+// Copies of the disks are started without a restore, so they keep the cluster's ID. Their n3 then stands in for the live one in a restore.
+// Once it has been taken away, the next restore needs no loss to be accepted.
+func TestTheLiveDisksGoOnOnceAClonesMachineHasBeenTakenAway(t *testing.T) {
 	for _, kind := range []string{"the live log is idle", "a new machine hears both", "a later machine gives it a new identity first"} {
 		t.Run(kind, func(t *testing.T) {
-			rehearsed := map[uint64]dataDir{}
+			cloned := map[uint64]dataDir{}
 			tell(t, setting{}, func(s *scenario) {
-				s.restoreWithout()
+				for _, m := range s.machines {
+					m.kill()
+				}
+				s.bringBack(s.machines)
 				s.wait(15 * time.Second)
 				s.n3.kill()
-				rehearsed[s.n3.disk] = s.n3.dataDir
+				cloned[s.n3.disk] = s.n3.dataDir
 				s.record.GaveUp(0)
 				s.over = true
 			})
@@ -33,7 +36,7 @@ func TestTheLiveDisksGoOnOnceARehearsalsMachineHasBeenTakenAway(t *testing.T) {
 				s.record.Restored(s.now, forever)
 				s.replaceStore(s.fillStore(s.task, backup))
 				copied := s.n3.disk
-				s.n3.dataDir, s.n3.lossy = rehearsed[copied], true
+				s.n3.dataDir, s.n3.lossy = cloned[copied], true
 				release := func() {}
 				if kind != "the live log is idle" {
 					release = s.hold(func(m *message) bool {

@@ -78,7 +78,7 @@ type world struct {
 
 func newWorld(p plan, random *rand.Rand, trace tracer) *world {
 	w := &world{dice: dice{random}, tracer: trace, plan: p, unproven: map[string][]byte{}, result: Result{Reached: map[RareEvent]int{}}}
-	w.net, w.store, w.central = newNetwork(w), &store{w: w}, newCentral(w)
+	w.net, w.store, w.central = newNetwork(w), &store{w: w, charter: charter{history: firstHistory}}, newCentral(w)
 	w.outside = w.newProcess("outside")
 	w.audit = newAuditor(w)
 	for range p.Nodes {

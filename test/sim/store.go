@@ -24,6 +24,9 @@ type store struct {
 	w *world
 	// began is when it took the place of a lost one, if it did.
 	began time.Duration
+	// charter has its history, and restoreCommand says how each machine comes to join that.
+	charter
+	restoreCommand
 	// full counts the faults under which it answers reads, and refuses writes.
 	full int
 	// waiting are the watches that wait for the next transaction.

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// A restore is rehearsed on copies of the disks, and one of those machines is later given to a real restore. It has heard counts from the
+// Copies of the disks are started without a restore, so they keep the cluster's ID. One of those machines is later given to a restore. It has heard counts from the
 // other copies that the live disks lack, and the live nodes have heard counts that it lacks. One disk that has gone back cannot cause that,
 // since it has heard only what the others hold. So two disks that refute each other are rivals: they are of two histories, and only an
 // operator knows which is wanted.

@@ -27,7 +27,7 @@ type Verdict struct {
 // back to when C stopped. A and C then hold the same bytes as after a power cut of all three, and only B knows better.
 func (l *State) Verdict(g Group) Verdict {
 	if rival := l.Rival(); rival != "" {
-		return Verdict{Refuted: true, Why: "its data directory and that of " + rival + " are of two histories, as after a rehearsal on copies of the disks. " +
+		return Verdict{Refuted: true, Why: "its data directory and that of " + rival + " are of two histories, as when copies of the disks have been started elsewhere. " +
 			"Stop every node, move away any data directory that has the history which you do not want, and run 'switchyard metadata restore' again"}
 	} else if l.refutedBy != "" {
 		return Verdict{Refuted: true, Why: l.refutedBy + " has heard more from this disk than it holds"}

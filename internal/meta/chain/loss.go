@@ -30,10 +30,7 @@ func (c *Chain) Cut(s *Segment, end batch.Boundary) *Change {
 
 // lose records that something has been given up, below a position.
 func (h *Head) lose(to batch.Position) {
-	if h.LostTo = max(h.LostTo, to); h.Recovery != nil {
-		h.Recovery = new(*h.Recovery)
-		h.Recovery.Untouched = false
-	}
+	h.LostTo = max(h.LostTo, to)
 }
 
 // A Salvager is the process that copies what is left of a segment.

@@ -3,7 +3,7 @@ package chain
 import (
 	"cmp"
 	"fmt"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -31,20 +31,16 @@ type Recovery struct {
 	// Disabled says why the log may have been deleted. It cannot even be read until an operator has Confirmed it.
 	Disabled  string `json:"disabled,omitempty"`
 	Confirmed bool   `json:"confirmed,omitempty"`
-	// Withheld is set if the chain lacks archived segments that may be a rehearsal's. The log is disabled then, and a rebuild adds them once it is confirmed.
-	Withheld bool `json:"withheld,omitempty"`
-	// Unattested are the restores that a backup says the log has come through, and of which no node has shown a trace. See attest.go in package recovery.
-	Unattested []uint64 `json:"unattested,omitempty"`
-	// Tentative are those that had only rebuilt it when a backup was taken. They are not among [Head.Restores].
-	Tentative []uint64 `json:"tentative,omitempty"`
-	// Untouched is set by a rebuild, until some loss is accepted in its restore.
-	Untouched bool `json:"untouched,omitempty"`
-	// Forked is set if this log or another has been found to have two histories, and says what to do. Only another restore clears it.
+	// Unchosen is set while the restore waits for an operator to choose among histories, and says how. See package lineage.
+	Unchosen string `json:"unchosen,omitempty"`
+	// Forked is set if one history has been found to have two pasts, and says what to do. Only another restore clears it.
 	Forked string `json:"forked,omitempty"`
 	// Undecided says why the tail cannot be decided, if it cannot. Unanswered names the nodes and
 	// archives that may hold more of the log, and have told no node whether they do.
 	Undecided  string   `json:"undecided,omitempty"`
 	Unanswered []string `json:"unanswered,omitempty"`
+	// SilentArchives are the archives among those.
+	SilentArchives []Destination `json:"silent_archives,omitempty"`
 	// Missing is the start of the first sealed segment that has not been found whole.
 	Missing *batch.Position `json:"missing,omitempty"`
 	// Misfit is set if the chain has only the last segment, because those that were found did not fit together.
@@ -59,9 +55,6 @@ type Recovery struct {
 	// Beyond is above every position that the log can have given out.
 	Beyond batch.Position `json:"beyond,omitempty"`
 }
-
-// Unattested is the [Recovery.Disabled] of a log whose chain may be a rehearsal's.
-const Unattested = "the backup has come through a restore that no node remembers"
 
 // A Choice names the segment that has some number in a log, of several whose begins may have been written.
 type Choice struct {
@@ -115,15 +108,19 @@ func (c *Chain) Restored(commitPoint batch.Boundary, last bool) *Chain {
 	restored.Recovery = &Recovery{Beyond: c.Resumes()}
 	if c.Recovery != nil {
 		restored.Recovery.Beyond, restored.Recovery.Misfit = max(c.Resumes(), c.Recovery.Beyond), c.Recovery.Misfit
-		restored.Recovery.Tentative = c.Recovery.Tentative
-		if n := len(c.Restores); n > 0 && c.Recovering() && c.Recovery.By != "" && (c.Recovery.Untouched || c.LostTo == 0) {
-			restored.Restores, restored.Recovery.Tentative = c.Restores[:n-1], slices.Concat(c.Recovery.Tentative, c.Restores[n-1:])
-		}
 	} else if last {
 		restored.Recovery.Last = open.ID
 	}
-	restored.Recovery.Unattested = restored.Restores
+	restored.Restores = c.WentOnIn()
 	return &restored
+}
+
+// WentOnIn lists the restored histories in which the log may have taken appends. A restore that has only rebuilt its chain is not among them.
+func (c *Chain) WentOnIn() []uint64 {
+	if n := len(c.Restores); n > 0 && c.Recovering() && c.Recovery.By != "" {
+		return c.Restores[:n-1]
+	}
+	return c.Restores
 }
 
 // Recovering reports whether the log waits for a rebuild or an operator.
@@ -166,7 +163,7 @@ func (c *Chain) Confirm() *Change {
 
 // Readable fails if the log may have been deleted, or the chain may be of another history.
 func (c *Chain) Readable() error {
-	if c.Recovery != nil && (c.Recovery.Disabled != "" || c.Recovery.Withheld || c.Recovery.Forked != "" || !c.Recovery.Inventoried) {
+	if c.Recovery != nil && (c.Recovery.Disabled != "" || c.Recovery.Unchosen != "" || c.Recovery.Forked != "" || !c.Recovery.Inventoried) {
 		return c.Refusal()
 	}
 	return nil
@@ -179,18 +176,20 @@ func (c *Chain) Refusal() error {
 	}
 	var text string
 	switch h, open := c.Recovery, c.Open(); {
-	case h.Forked != "":
-		text = "is not rebuilt, because " + h.Forked
-	case h.Disabled == Unattested:
-		text = fmt.Sprintf("is disabled, because %s: restore and start any node that is missing. If it is a rehearsal's backup, restore again with another or with none. "+
-			"Only if that restore was real, and all its disks are gone or older copies, run 'switchyard log confirm %s'", h.Disabled, c.Name)
-	case !h.Inventoried, h.Withheld && h.Disabled == "":
+	case h.Forked != "", h.Unchosen != "":
+		text = "is not rebuilt, because " + cmp.Or(h.Forked, h.Unchosen)
+	case !h.Inventoried:
 		text = "is being rebuilt from its copies"
-	case h.Withheld:
-		text = fmt.Sprintf("is disabled, because %s: restore and start the other nodes. If they are gone for good, "+
-			"and no rehearsal has written to the log's archive, run 'switchyard log confirm %s'", h.Disabled, c.Name)
 	case h.Disabled != "":
 		text = fmt.Sprintf("is disabled, because %s: if you still want it, run 'switchyard log confirm %s', and otherwise delete it", h.Disabled, c.Name)
+	case len(h.SilentArchives) > 0:
+		why := strings.Join(h.Unanswered, " or ") + " may hold a later part of it, and has not answered"
+		if h.Misfit {
+			why += ", and " + h.Undecided
+		}
+		text = fmt.Sprintf("was restored, and is read-only up to position %d, because %s: see that every node can read the archive. "+
+			"If it is gone for good, or no longer has any of the log, stop every node and run 'switchyard metadata restore' again with --without-archive %s",
+			open.Restored.Position, why, h.SilentArchives[0].Location)
 	case h.Sealable && h.Missing != nil:
 		text = fmt.Sprintf("was restored without one machine, and is read-only, because no copy was found of some entries from position %d on: "+
 			"if neither that machine nor an archive can bring them back, see 'switchyard log accept-loss %s --from %[1]d'", *h.Missing, c.Name)

@@ -1,58 +1,119 @@
 package metastore
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// ancestorsKey has the clusters that this one was restored from, in a store that is an operator's own.
-const ancestorsKey = "ancestors"
+const (
+	// ancestorsKey has the clusters that this one was restored from, if an earlier version restored it into an operator's own store.
+	ancestorsKey = "ancestors"
+	// maxOthers bounds what the machines that could not join add to [Restoration.Others].
+	maxOthers = 64
+)
 
-// ErrUnrelated means that a restore has been given the data directories of two clusters. Logs of one name would replace each other.
-var ErrUnrelated = errors.New("they were restored from unrelated clusters, as when nodes that had lost their disks have founded a new one: " +
-	"stop every node, move away the data directories of the cluster that you do not want, and restore again " +
-	"(if one only missed a restore by version 0.1.0 or from an archive, give them all a backup of the other instead)")
+// ErrLeftOut means that an input does not fit the history which the restore goes on from.
+var ErrLeftOut = errors.New("the inputs of the restore do not fit together")
 
-// Unrelated reports whether two lists of ancestors each name some, and name none in common.
-// One that is not known may be in the other list, but may as well not be, so it relates nothing.
-func Unrelated(a, b []string) bool {
-	named := func(id string) bool { return id != "" }
-	return slices.ContainsFunc(a, named) && slices.ContainsFunc(b, named) && !slices.ContainsFunc(a, func(id string) bool { return named(id) && slices.Contains(b, id) })
+// JoinRestoration adds some inputs and choices to those of a restored store. It fails with [ErrLeftOut] unless they make one line.
+// The first disk to arrive may still decide on the parent, but not once the logs have been rebuilt without it.
+func JoinRestoration(t *loop.Task, kv KV, own lineage.Descent) error {
+	var refusal error
+	err := editRestoration(t, kv, func(r *Restoration) {
+		if r.Stage == Inventorying {
+			r.Descent, refusal = r.Descent.With(own)
+		} else {
+			r.Descent, refusal = r.Descent.WithLate(own)
+		}
+	})
+	if err == nil && refusal != nil {
+		return fmt.Errorf("%w: %w", ErrLeftOut, refusal)
+	}
+	return err
 }
 
-// ShareAncestors adds some ancestors to those in a store, unless they are unrelated. It returns them all, and the ID of the backup that the store began as, if any.
-func ShareAncestors(t *loop.Task, kv KV, own []string) (all []string, backup string, err error) {
-	read := func(key string, value any) (Pair, error) {
-		pairs, _, err := kv.Range(t, key, 0)
-		if err != nil {
-			return Pair{}, unreachable(err)
-		} else if len(pairs) == 0 {
-			return Pair{Key: key}, nil
-		}
-		return Pair{Key: key, Revision: pairs[0].Revision}, decode(pairs[0], value)
-	}
-	var state filling
-	err = Persist(t, func() error {
-		if _, err := read(restoreKey, &state); err != nil || state.Backup == "" {
-			return err
-		}
-		for {
-			var stored []string
-			unchanged, err := read(ancestorsKey, &stored)
-			if err != nil {
-				return err
-			} else if Unrelated(stored, own) {
-				return ErrUnrelated
+// NoteHistories records that a restore has come across some histories, unless its logs have all gone on. See [Restoration.Others].
+func NoteHistories(t *loop.Task, kv KV, seen ...lineage.Input) error {
+	return editRestoration(t, kv, func(r *Restoration) {
+		for _, in := range seen {
+			if !r.HasNoted(in) && in.ID != lineage.ID(r.ID) && (!in.Disk || in.ID != r.Descent.Parent() && len(r.Others) < maxOthers) && r.Stage < Done {
+				r.Others = append(r.Others, in)
 			}
-			if all = slices.Compact(slices.Sorted(slices.Values(slices.Concat(stored, own)))); len(all) == len(stored) {
+		}
+	})
+}
+
+// HasNoted reports whether [Restoration.Others] has an input of the same kind and history.
+func (r Restoration) HasNoted(in lineage.Input) bool {
+	return slices.ContainsFunc(r.Others, func(old lineage.Input) bool { return old.ID == in.ID && old.Disk == in.Disk })
+}
+
+// JoinRestoration is the function of that name. The mirror has the result when it returns.
+func (s *Store) JoinRestoration(t *loop.Task, own lineage.Descent) error {
+	if err := JoinRestoration(t, s.kv, own); err != nil {
+		return err
+	}
+	return s.Sync(t)
+}
+
+// NoteHistories is the function of that name. The mirror has the result when it returns.
+func (s *Store) NoteHistories(t *loop.Task, seen ...lineage.Input) error {
+	if err := NoteHistories(t, s.kv, seen...); err != nil {
+		return err
+	}
+	return s.Sync(t)
+}
+
+func editRestoration(t *loop.Task, kv KV, edit func(*Restoration)) error {
+	return Persist(t, func() error {
+		for {
+			var r Restoration
+			unchanged, err := readKey(t, kv, restorationKey, &r)
+			if err != nil || r.ID == 0 {
+				return err
+			}
+			before := encode(r)
+			if edit(&r); bytes.Equal(encode(r), before) {
 				return nil
 			}
-			if _, err := kv.Commit(t, Txn{If: []Pair{unchanged}, Then: []Pair{{Key: ancestorsKey, Value: encode(all)}}}); err != nil {
+			if _, err := kv.Commit(t, Txn{If: []Pair{unchanged}, Then: []Pair{{Key: restorationKey, Value: encode(r)}}}); err != nil {
 				return unreachable(err)
 			}
 		}
 	})
-	return all, state.Backup, err
+}
+
+// ReadOrigin returns the ID of the backup that a store began as, if any, and the cluster's ancestors.
+func ReadOrigin(t *loop.Task, kv KV) (backup string, ancestors []string, err error) {
+	var (
+		state filling
+		r     Restoration
+	)
+	err = Persist(t, func() error {
+		_, err := readKey(t, kv, restoreKey, &state)
+		if err == nil {
+			_, err = readKey(t, kv, ancestorsKey, &ancestors)
+		}
+		if err == nil {
+			_, err = readKey(t, kv, restorationKey, &r)
+		}
+		return err
+	})
+	return state.Backup, lineage.Union(ancestors, r.Descent.Ancestors()), err
+}
+
+// readKey decodes a key, if it exists. It returns the condition that the key is still as it was.
+func readKey(t *loop.Task, kv KV, key string, value any) (Pair, error) {
+	pairs, _, err := kv.Range(t, key, 0)
+	if err != nil {
+		return Pair{}, unreachable(err)
+	} else if len(pairs) == 0 {
+		return Pair{Key: key}, nil
+	}
+	return Pair{Key: key, Revision: pairs[0].Revision}, decode(pairs[0], value)
 }

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -30,8 +32,22 @@ type Backup struct {
 	Logs         []BackedUpLog `json:"logs"`
 	// Ancestors are the clusters that Cluster was restored from, directly or not. An empty ID stands for any that are not known.
 	Ancestors []string `json:"ancestors,omitempty"`
-	// Archives are added by whoever restores it. See [Restoration].
+	// Ignored are the histories that those restores turned down.
+	Ignored []string `json:"ignored,omitempty"`
+	// Archives and Without are added by whoever restores it. See [Restoration].
 	Archives []string `json:"archives,omitempty"`
+	Without  []string `json:"without,omitempty"`
+	// Into is the ID of the cluster that it is being restored into. If it is empty, the restore draws one.
+	Into string `json:"-"`
+}
+
+// History says which one the backup is of. It has no ID if there is no backup.
+func (b *Backup) History() lineage.Input {
+	var written []uint64
+	for _, log := range b.Logs {
+		written = append(written, log.Chain.WentOnIn()...)
+	}
+	return lineage.Input{Source: "the backup", ID: b.Cluster, Ancestors: b.Ancestors, Ignored: b.Ignored, Written: lineage.IDs(written)}
 }
 
 // NoBackup returns what a restore starts from when there is none.
@@ -53,6 +69,7 @@ type BackedUpLog struct {
 // Backup returns the mirror as it is, with no commit points, and without what [Store.AddCursorsAndAccessTokens] adds.
 func (s *Store) Backup() *Backup {
 	b := &Backup{Format: formatAt(s.ClusterVersion()), Taken: s.endpoint.Now()}
+	b.Ignored = s.restoration.Descent.Ignored()
 	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
 		b.Nodes = append(b.Nodes, s.nodes[name])
 	}
@@ -112,7 +129,7 @@ func ReadBackup(r io.Reader) (*Backup, error) {
 // pairs are the keys of a restored store. Every log is recovering, so that it cannot go on
 // by itself: see [chain.Chain.Restored].
 func (b *Backup) pairs(id uint64) []Pair {
-	pairs := []Pair{{Key: restorationKey, Value: encode(Restoration{ID: id, Archives: b.Archives})}}
+	pairs := []Pair{{Key: restorationKey, Value: encode(Restoration{ID: id, Archives: b.Archives, Without: b.Without})}}
 	// Disks and archives may hold newer formats than the backup knows of, so only the newest version is sure to cover them.
 	pairs = append(pairs, Pair{Key: clusterVersionKey, Value: encode(version.Newest)})
 	for _, n := range b.Nodes {
@@ -168,7 +185,7 @@ func Restore(t *loop.Task, kv KV, id string, b *Backup) error {
 			// The next round finds out what became of it, here and in fill.
 			_, _ = kv.Commit(t, Txn{If: []Pair{{Key: restoreKey}}, Then: []Pair{{Key: restoreKey, Value: encode(filling{Backup: id})}}})
 		default:
-			_ = fill(t, kv, found[at], append(b.pairs(t.NewID()), Pair{Key: restoreKey, Value: encode(filling{id, true})}))
+			_ = fill(t, kv, found[at], append(b.pairs(cmp.Or(lineage.Number(b.Into), t.NewID())), Pair{Key: restoreKey, Value: encode(filling{id, true})}))
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore/metastoretest"
 	"github.com/switchyard-log/switchyard/loop"
@@ -25,21 +26,21 @@ func (p *pausingKV) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision,
 	return p.KV.Commit(t, txn)
 }
 
-// Each node of a restore brings the ancestors that its directory knows.
-func TestANodeThatIsRefusedAsUnrelatedJoinsOnceAnotherHasShownTheRelation(t *testing.T) {
+// With an operator's own store, a new machine may be the first to start.
+func TestTheFirstDiskDecidesOnTheParentOfARestore(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		kv := &metastoretest.Client{Store: new(metastoretest.Store)}
 		require.NoError(t, metastore.Restore(task, kv, "none", metastore.NoBackup()))
-		share := func(ancestors ...string) error {
-			_, _, err := metastore.ShareAncestors(task, kv, ancestors)
-			return err
+		join := func(disks ...lineage.Input) error {
+			return metastore.JoinRestoration(task, kv, lineage.Descent{Inputs: disks})
 		}
-		require.NoError(t, share("", "first"))
-		require.NoError(t, share(), "a new disk")
-		require.ErrorIs(t, share("second"), metastore.ErrUnrelated)
-		require.ErrorIs(t, share("", "second"), metastore.ErrUnrelated)
-		require.NoError(t, share("first", "second"))
-		require.NoError(t, share("second"))
+		require.NoError(t, join())
+		require.NoError(t, join(lineage.Input{ID: "first", Disk: true}))
+		require.NoError(t, join())
+		require.ErrorIs(t, join(lineage.Input{ID: "second", Ancestors: []string{"first"}, Disk: true}), metastore.ErrLeftOut)
+		_, ancestors, err := metastore.ReadOrigin(task, kv)
+		require.NoError(t, err)
+		require.Equal(t, []string{"first"}, ancestors)
 	})
 }
 
@@ -53,7 +54,7 @@ func TestAnEmptyStoreGoesEitherToARestoreOrToANewCluster(t *testing.T) {
 		kv = &metastoretest.Client{Store: new(metastoretest.Store)}
 		restore := func() { require.NoError(t, metastore.Restore(task, kv, "backup", metastore.NoBackup())) }
 		require.NoError(t, metastore.AwaitFilled(task, &pausingKV{kv, restore}, func() {}))
-		_, backup, err := metastore.ShareAncestors(task, kv, nil)
+		backup, _, err := metastore.ReadOrigin(task, kv)
 		require.NoError(t, err)
 		require.Equal(t, "backup", backup)
 	})

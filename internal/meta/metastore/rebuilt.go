@@ -8,6 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -17,11 +18,17 @@ const restorationKey = livePrefix + "restore"
 // A Restoration says how far the logs have been rebuilt, in a store that took the place of
 // a lost one. It is zero in any other store.
 type Restoration struct {
-	// ID is random, and tells this restore from any other of the same cluster.
+	// ID is the number of the history that the restore has begun: see [lineage.Number]. Earlier versions drew it at random.
 	ID uint64 `json:"id"`
 	// Archives are URLs at which an operator has said to look for segments.
 	Archives []string `json:"archives,omitempty"`
-	Stage    Stage    `json:"stage"`
+	// Without are URLs of archives that are gone, by an operator's word. The restore does not wait for them.
+	Without []string `json:"without,omitempty"`
+	// Descent says which history the restore goes on from, and why.
+	Descent lineage.Descent `json:"descent,omitzero"`
+	// Others are the histories that an archive has shown, or a machine that could not join. No log is rebuilt until the descent accounts for them all.
+	Others []lineage.Input `json:"others,omitempty"`
+	Stage  Stage           `json:"stage"`
 	// Settled is set once no log has been recovering at the stage [Partial]. Unheard
 	// then names the nodes of the old cluster that have yet to answer from an intact disk.
 	Settled bool     `json:"settled,omitempty"`

@@ -71,6 +71,7 @@ func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest)
 		case len(owners) == 1:
 			if err = s.Engine.Store.MarkAttempt(t); err == nil {
 				_, err = s.Engine.Repairer.ClaimArchives(t, owners[0])
+				s.Engine.Recorder.PublishTimelines(t)
 			}
 		}
 		return &api.TakeArchivesResponse{}, err

@@ -666,6 +666,7 @@ class TailResponse(_message.Message):
     CLUSTER_ID_FIELD_NUMBER: _builtins.int
     ANCESTOR_IDS_FIELD_NUMBER: _builtins.int
     LOST_TO_FIELD_NUMBER: _builtins.int
+    IGNORED_IDS_FIELD_NUMBER: _builtins.int
     tail: _builtins.int
     trim_point: _builtins.int
     """The first readable position, as far as this node has heard."""
@@ -688,6 +689,10 @@ class TailResponse(_message.Message):
     def ancestor_ids(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The clusters that this one was restored from, directly or not. An empty ID stands for any that are not known."""
 
+    @_builtins.property
+    def ignored_ids(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The clusters that those restores were told to leave out, such as rehearsals."""
+
     def __init__(
         self,
         *,
@@ -701,10 +706,11 @@ class TailResponse(_message.Message):
         cluster_id: _builtins.str = ...,
         ancestor_ids: _abc.Iterable[_builtins.str] | None = ...,
         lost_to: _builtins.int = ...,
+        ignored_ids: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ancestor_ids", b"ancestor_ids", "cluster_id", b"cluster_id", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "log_id", b"log_id", "lost_to", b"lost_to", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ancestor_ids", b"ancestor_ids", "cluster_id", b"cluster_id", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "ignored_ids", b"ignored_ids", "log_id", b"log_id", "lost_to", b"lost_to", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
