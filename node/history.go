@@ -62,6 +62,11 @@ func (r *incarnation) enter(c nodeInfo) (charter, error) {
 		return charter{}, fmt.Errorf("%s is still of the cluster that this node has left: stop every node, and restore them all", c.Node)
 	case c.Descent != nil:
 		descent, err := c.Descent.WithLate(*self.Descent)
+		if err == nil && c.Starting && c.Tickets[self.Node] != self.Ticket {
+			// A machine that is left over from a rehearsal looks like a restore that this node is late for, but its store never comes up.
+			err = fmt.Errorf("%s is of history %s, which began without this data directory and has no metadata store so far: "+
+				"if %[1]s is left over from a rehearsal or an earlier attempt, stop every node and restore them all", c.Node, c.Cluster)
+		}
 		c.descend(descent)
 		return c.charter, err
 	case self.Left.ID != "" && !slices.Contains(c.Ancestors, self.Left.ID): // An earlier version has restored the others.

@@ -53,13 +53,18 @@ type nodeInfo struct {
 	Lacking bool `json:"lacking,omitempty"`
 	// Heard has the counters that it keeps as a witness, by node.
 	Heard map[string][]vouch.Counter `json:"heard,omitempty"`
+	// Starting is set until the node has reached its cluster's metadata store.
+	Starting bool `json:"starting,omitempty"`
 }
 
 func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request) {
 	r.hearOfHistory(request)
 	self := r.dataDir.get()
 	w.Header().Set("Content-Type", "application/json")
-	c := nodeInfo{self.Node, self.Ticket, r.dataDir.process, r.config.Advertise, self.Retired, self.charter, self.Members.Size, self.Members.Memberships, nil, false, false, nil}
+	c := nodeInfo{
+		Node: self.Node, Ticket: self.Ticket, Process: r.dataDir.process, Address: r.config.Advertise, Retired: self.Retired,
+		charter: self.charter, Size: self.Members.Size, Memberships: self.Members.Memberships, Starting: !r.isReady(),
+	}
 	if recorded, err := vouch.Parse(*r.dataDir.lastCounter.Load()); err == nil {
 		c.Heard = recorded.Counters()
 	}

@@ -11,6 +11,9 @@ Found by a tester of [another fix](abandoned-restore-returns.md), leading to a l
   Each still made the live disks count as older copies, and `accept-loss` then took 1 to 3 acknowledged entries. One that came late could give an intact disk a new identity.
 - **Attack.** A tester put each of three disks back in turn, and the last was taken for a rival: the others still showed the older disks that they had brought to the restore. A node now forgets that disk once it has met all the others.
 - **Fix.** A directory joins a restore only if it is of [the restore's parent](../restore-parent.md), and that is checked before its witness speaks. Rivals are now found only among copies that were started without a restore, or after a wrong `--from`.
+- **A machine that was not restored** still did the harm after that fix. The restored live disks took its cluster for their own restore, which has the same parent, and joined it.
+  A restored directory now joins a cluster that it did not help to found only through a node that has reached the metadata store, which a leftover machine never does.
+  If most of a rehearsal's members are started as they are, that is the rehearsal running, and a restored live disk joins it as a late machine.
 - **Tests.** `TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost`, with a case for each of those, and `TestTheLiveDisksGoOnOnceAClonesMachineHasBeenTakenAway`, in `test/sim`.
-  `TestARehearsalsMachineLeavesTheLiveDisksAsTheyAre` and `TestARehearsalsMachineIsKeptOutOfARestoreIntoAnOwnEtcd`, in `test/e2e`. `rivals_test.go`, in `internal/cluster/vouch`.
+  `TestARehearsalsMachineLeavesTheLiveDisksAsTheyAre`, `TestRestoredDisksDoNotJoinARehearsalsMachineThatWasNotRestored` and `TestARehearsalsMachineIsKeptOutOfARestoreIntoAnOwnEtcd`, in `test/e2e`. `rivals_test.go`, in `internal/cluster/vouch`.
 - **Cost.** Optional fields in the counter's file and in a witness's messages. A rival that joins late stops the whole cluster until it is taken away and the nodes start again.

@@ -107,6 +107,29 @@ func TestARehearsalsMachineLeavesTheLiveDisksAsTheyAre(t *testing.T) {
 	}
 }
 
+// The rehearsal's n3 starts as it is, beside the restored live disks. To those it looks like their own restore, which has begun without them.
+func TestRestoredDisksDoNotJoinARehearsalsMachineThatWasNotRestored(t *testing.T) {
+	t.Parallel()
+	c := start(t, tolerantCluster(3))
+	c.createLog(t, "orders", on(), "first")
+	rehearsal, rehearsed := c.rehearse(t, func() { c.restore(t, c.Nodes()) })
+	n3 := c.Node("n3")
+	c.prepareRestore(t, c.Nodes())
+	rehearsed(n3)
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Start())
+	}
+	for _, p := range c.Nodes()[:2] {
+		awaitComplaint(t, p, "n3 is of history "+rehearsal+", which began without this data directory")
+	}
+
+	c.Kill()
+	require.NoError(t, n3.Wipe())
+	c.restore(t, c.Nodes())
+	c.requireAgreement(t, "orders", []string{"first"})
+	requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "second", 1)
+}
+
 // The nodes of an operator's own etcd do not meet before they join it.
 func TestARehearsalsMachineIsKeptOutOfARestoreIntoAnOwnEtcd(t *testing.T) {
 	t.Parallel()
