@@ -169,7 +169,7 @@ func TestAMachineThatMissedARestoreMakesTheNextWaitForItsParent(t *testing.T) {
 	c.Kill()
 	c.prepareRestore(t, c.Nodes())
 	require.NoError(t, n5.Start())
-	c.restart(t, c.Nodes()[:3]...)
+	c.startReady(t, c.Nodes()[:3])
 	c.awaitProblem(t, "and the other disks are of "+parent)
 
 	c.restore(t, c.Nodes(), "--from", parent)

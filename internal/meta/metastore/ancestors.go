@@ -38,9 +38,13 @@ func JoinRestoration(t *loop.Task, kv KV, own lineage.Descent) error {
 }
 
 // NoteHistories records that a restore has come across some histories, unless its logs have all gone on. See [Restoration.Others].
+// A restore that began on empty directories, and has rebuilt nothing, takes the first disk's history for its parent.
 func NoteHistories(t *loop.Task, kv KV, seen ...lineage.Input) error {
 	return editRestoration(t, kv, func(r *Restoration) {
 		for _, in := range seen {
+			if in.Disk && r.Stage == Inventorying && r.Descent.Parent() == "" {
+				r.Descent, _ = r.Descent.With(lineage.Descent{Inputs: []lineage.Input{in}}) // This fails if the history is to be ignored.
+			}
 			if !r.HasNoted(in) && in.ID != lineage.ID(r.ID) && (!in.Disk || in.ID != r.Descent.Parent() && len(r.Others) < maxOthers) && r.Stage < Done {
 				r.Others = append(r.Others, in)
 			}
