@@ -169,9 +169,9 @@ func (e *evidence) question(noted []lineage.Input) string {
 	for _, in := range noted {
 		switch {
 		case e.answers(in):
-		case in.Disk && e.line[lineage.Number(in.ID)]:
+		case in.Disk && e.line[lineage.Number(in.ID)]: // The other disks have joined this restore, so they now go by its ID.
 			return fmt.Sprintf("the restore has been given two histories: %s is of %s, and the other disks are of %s, which was restored from that, for real or in a rehearsal. "+
-				"%s, with --from and the ID of the history that you want", in.Source, in.ID, parent, lineage.Again)
+				"%s, with --from %s to go on from the other disks, or with --from %[2]s to go back to that one", in.Source, in.ID, parent, lineage.Again, lineage.ID(e.restore))
 		case len(in.Ancestors) == 1 && in.Ancestors[0] != "":
 			others = append(others, fmt.Sprintf("%s is of history %s, which was restored from %s", in.Source, in.ID, in.Ancestors[0]))
 		default:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -172,7 +173,10 @@ func TestAMachineThatMissedARestoreMakesTheNextWaitForItsParent(t *testing.T) {
 	c.startReady(t, c.Nodes()[:3])
 	c.awaitProblem(t, "and the other disks are of "+parent)
 
-	c.restore(t, c.Nodes(), "--from", parent)
+	advice := regexp.MustCompile(`--from (\w+) to go on from the other disks`).FindStringSubmatch(fmt.Sprint(c.status(t).Problems))
+	require.NotNil(t, advice)
+	c.restore(t, c.Nodes(), "--from", advice[1])
+	require.Contains(t, c.history(t).AncestorIds, parent)
 	c.requireAgreement(t, "orders", []string{"first", "second"})
 }
 

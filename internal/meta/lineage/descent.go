@@ -180,7 +180,7 @@ func (d Descent) admit(in, head Input) error {
 	case !in.Chosen:
 		return ask(in, head)
 	case slices.Contains(in.line(), head.ID):
-		return fmt.Errorf("%s is of history %s, which was restored from %s and has left it: %s. If %[2]s was only an earlier attempt at this restore, give --from %[2]s",
+		return fmt.Errorf("%s is of history %s, which was restored from %s and has left it. If %[2]s was an earlier attempt at this restore, give --from %[2]s. Otherwise %[4]s",
 			in.Source, in.ID, head.ID, in.remedy())
 	case len(head.Ancestors) == 0: // The operator's word says that the parent follows them all, so they must be on one line.
 		for _, other := range d.Inputs {
