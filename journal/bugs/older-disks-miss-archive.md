@@ -1,6 +1,6 @@
 # Older disks miss an archive that was first used after they were copied
 
-Found in a review, a loss. **Fixed** wherever the backup or the operator names the archive. Otherwise it is [a documented limit](../../docs/restore.md#a-restore-without-all-the-disks).
+Found in a review, a loss. **Fixed.** That holds wherever the backup or the operator names the archive. Otherwise it is [a documented limit](../../docs/restore.md#a-restore-without-all-the-disks).
 
 - **How it showed.** Every disk was put back to when a log had 2 entries and no archive. The restore kept those 2 of 30, was healthy, and gave position 2 again. With `--archive` it found all 30.
 - **Cause.** Nothing on those disks names the archive. A backup that did name it was overlooked too, if the log had opened no segment between the copying and the backup.

@@ -1,6 +1,6 @@
 # Two restores that each accept a loss go on at the same position
 
-Found by a tester of the tools, a wrong answer. **Fixed** wherever a disk, a backup or an archive knows of the first. Otherwise it is [a documented limit](../../docs/restore.md#a-restore-without-all-the-disks).
+Found by a tester of the tools, a wrong answer. **Fixed.** That holds wherever a disk, a backup or an archive knows of the first. Otherwise it is [a documented limit](../../docs/restore.md#a-restore-without-all-the-disks).
 
 - **How it showed.** A cluster was restored on one old machine, accepted the loss of a log's end, and was itself lost before its next backup. The same backup was restored on another old machine.
   Both acknowledged an entry at 2,000,000,000,000, and a reader of the first went on in the second's history with no `LOST`.
