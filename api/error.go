@@ -130,4 +130,5 @@ var grpcCodes = map[Error_Code]codes.Code{
 	Error_STOPPED:          codes.Aborted,
 	Error_STALE:            codes.Aborted,
 	Error_LOST:             codes.DataLoss,
+	Error_FORKED:           codes.DataLoss,
 }

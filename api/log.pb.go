@@ -79,6 +79,9 @@ const (
 	// by an earlier attempt. A new revision would make the change twice, if an earlier attempt
 	// had no answer or the value is 1. Otherwise send it with one.
 	Error_STALE Error_Code = 22
+	// The log does not have the entry that the reader last got: it was restored without that entry, and gives
+	// its position to another. The reader's entries before value are the log's too. Value is 0 if nothing shows that any are.
+	Error_FORKED Error_Code = 40
 )
 
 // Enum value maps for Error_Code.
@@ -108,6 +111,7 @@ var (
 		30: "UNCONFIRMED",
 		21: "STOPPED",
 		22: "STALE",
+		40: "FORKED",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED": 0,
@@ -134,6 +138,7 @@ var (
 		"UNCONFIRMED":      30,
 		"STOPPED":          21,
 		"STALE":            22,
+		"FORKED":           40,
 	}
 )
 
@@ -926,9 +931,12 @@ type ReadRequest struct {
 	// End after this many entries, even when following.
 	Limit *uint64 `protobuf:"varint,8,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	// The read is one stripe of a larger one: see Stripes. It must follow, and have from, to and log_id.
-	Stripe        bool `protobuf:"varint,9,opt,name=stripe,proto3" json:"stripe,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stripe bool `protobuf:"varint,9,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	// To resume a read, the segment_id that came with the entry before `from`. The read fails with FORKED
+	// unless this log has that very entry. Zero checks nothing, and only asks for segment_id in the responses.
+	AfterSegmentId *uint64 `protobuf:"varint,20,opt,name=after_segment_id,json=afterSegmentId,proto3,oneof" json:"after_segment_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -1024,6 +1032,13 @@ func (x *ReadRequest) GetStripe() bool {
 	return false
 }
 
+func (x *ReadRequest) GetAfterSegmentId() uint64 {
+	if x != nil && x.AfterSegmentId != nil {
+		return *x.AfterSegmentId
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in the first response, which comes at once and says where reading
@@ -1040,6 +1055,10 @@ type ReadResponse struct {
 	Spans []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	// Sent now and then to a read that is fast or far behind, and in the first response of a stripe.
 	Stripes *Stripes `protobuf:"bytes,6,opt,name=stripes,proto3" json:"stripes,omitempty"`
+	// The ID of the segment that has these entries, if the request had after_segment_id. An empty
+	// response may have that of the entry before its position. A position and this ID name one entry for
+	// ever, even if a restore gives the position out again.
+	SegmentId uint64 `protobuf:"varint,20,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
 	// Sent when it changes. A read that does not follow has it only while it is kept waiting.
 	Routing       *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1116,6 +1135,13 @@ func (x *ReadResponse) GetStripes() *Stripes {
 		return x.Stripes
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetSegmentId() uint64 {
+	if x != nil {
+		return x.SegmentId
+	}
+	return 0
 }
 
 func (x *ReadResponse) GetRouting() *Routing {
@@ -1957,10 +1983,12 @@ type SetCursorRequest struct {
 	// The first position that the cursor's owner still needs.
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// See Identify.
-	LogId         uint64   `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogId   uint64   `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Attempt *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// As in ReadRequest, for the entry before the position.
+	AfterSegmentId uint64 `protobuf:"varint,21,opt,name=after_segment_id,json=afterSegmentId,proto3" json:"after_segment_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetCursorRequest) Reset() {
@@ -2026,6 +2054,13 @@ func (x *SetCursorRequest) GetAttempt() *Attempt {
 		return x.Attempt
 	}
 	return nil
+}
+
+func (x *SetCursorRequest) GetAfterSegmentId() uint64 {
+	if x != nil {
+		return x.AfterSegmentId
+	}
+	return 0
 }
 
 type SetCursorResponse struct {
@@ -2290,7 +2325,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\bin_touch\x18\a \x01(\bR\ainTouch\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
-	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x9d\x02\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\xe1\x02\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -2300,18 +2335,22 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x17\n" +
 	"\x04last\x18\a \x01(\x04H\x02R\x04last\x88\x01\x01\x12\x19\n" +
 	"\x05limit\x18\b \x01(\x04H\x03R\x05limit\x88\x01\x01\x12\x16\n" +
-	"\x06stripe\x18\t \x01(\bR\x06stripeB\a\n" +
+	"\x06stripe\x18\t \x01(\bR\x06stripe\x12-\n" +
+	"\x10after_segment_id\x18\x14 \x01(\x04H\x04R\x0eafterSegmentId\x88\x01\x01B\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\a\n" +
 	"\x05_lastB\b\n" +
-	"\x06_limit\"\x89\x02\n" +
+	"\x06_limitB\x13\n" +
+	"\x11_after_segment_id\"\xa8\x02\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x15\n" +
 	"\x03end\x18\x04 \x01(\x04H\x00R\x03end\x88\x01\x01\x12)\n" +
 	"\x05spans\x18\x05 \x03(\v2\x13.switchyard.v1.SpanR\x05spans\x120\n" +
-	"\astripes\x18\x06 \x01(\v2\x16.switchyard.v1.StripesR\astripes\x120\n" +
+	"\astripes\x18\x06 \x01(\v2\x16.switchyard.v1.StripesR\astripes\x12\x1d\n" +
+	"\n" +
+	"segment_id\x18\x14 \x01(\x04R\tsegmentId\x120\n" +
 	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\aroutingB\x06\n" +
 	"\x04_end\"h\n" +
 	"\aStripes\x12\x18\n" +
@@ -2380,24 +2419,25 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"-\n" +
 	"\fTrimResponse\x12\x1d\n" +
 	"\n" +
-	"trim_point\x18\x01 \x01(\x04R\ttrimPoint\"\x9d\x01\n" +
+	"trim_point\x18\x01 \x01(\x04R\ttrimPoint\"\xc7\x01\n" +
 	"\x10SetCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x15\n" +
 	"\x06log_id\x18\x04 \x01(\x04R\x05logId\x120\n" +
-	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x13\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\x12(\n" +
+	"\x10after_segment_id\x18\x15 \x01(\x04R\x0eafterSegmentId\"\x13\n" +
 	"\x11SetCursorResponse\"\x84\x01\n" +
 	"\x13DeleteCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x16\n" +
-	"\x14DeleteCursorResponse\"\xeb\x03\n" +
+	"\x14DeleteCursorResponse\"\xf7\x03\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.switchyard.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\x04R\x05value\"\x82\x03\n" +
+	"\x05value\x18\x03 \x01(\x04R\x05value\"\x8e\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\r\n" +
@@ -2427,7 +2467,9 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x04LOST\x10\x13\x12\x0f\n" +
 	"\vUNCONFIRMED\x10\x1e\x12\v\n" +
 	"\aSTOPPED\x10\x15\x12\t\n" +
-	"\x05STALE\x10\x162\xe1\x06\n" +
+	"\x05STALE\x10\x16\x12\n" +
+	"\n" +
+	"\x06FORKED\x10(2\xe1\x06\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n" +
 	"\fAppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x010\x01\x12R\n" +

@@ -41,11 +41,13 @@ or "2026-03-01 09:30", or how long ago, such as 90m or 2d.`,
 	verbose := cmd.Flags().BoolP("verbose", "v", false, "print each entry's position, time, fence and atomic batch before it, separated by tabs")
 	to := cmd.Flags().Uint64("to", 0, "stop before this `position`, or without --follow at the tail if that comes first")
 	follow := cmd.Flags().BoolP("follow", "f", false, "wait at the tail for more, until interrupted")
+	after := cmd.Flags().Uint64("after-segment", 0, "fail unless the entry before --from has this segment_id, which --json then shows; an `ID` of 0 only shows it")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		options := []client.ReadOption{client.Borrow(), client.StopIfReadOnly()}
 		for flag, option := range map[string]client.ReadOption{
 			"from": client.From(*from), "since": client.Since(since.Time), "last": client.Last(*last), "to": client.To(*to), "limit": client.Limit(*limit),
+			"after-segment": client.AfterSegment(*after),
 		} {
 			if cmd.Flags().Changed(flag) {
 				options = append(options, option)
@@ -82,6 +84,9 @@ or "2026-03-01 09:30", or how long ago, such as 90m or 2d.`,
 				return flags.explain(ctx, err)
 			}
 			timeout.Stop()
+			if !cmd.Flags().Changed("after-segment") {
+				chunk.SegmentID = 0
+			}
 			if err := printChunk(out, chunk, flags.json, *verbose); err != nil {
 				return err
 			}
@@ -111,6 +116,7 @@ func printChunk(out *bufio.Writer, chunk client.Chunk, asJSON, verbose bool) err
 		if asJSON {
 			_ = encoder.Encode(apijson.Entry{
 				Position: e.Position, Time: apijson.NewTime(e.Time), Fence: e.Fence, Generation: e.Generation, BatchStart: e.BatchStart, BatchEnd: e.BatchEnd,
+				SegmentID: e.SegmentID,
 			}.With(e.Data))
 			continue
 		}

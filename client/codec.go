@@ -44,6 +44,7 @@ const (
 	batchEntriesEach, responseSpans                                           = 6, 5
 	responseStripes                                                           = 6
 	responseRouting                                                           = 16
+	responseSegment                                                           = 20
 )
 
 func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
@@ -127,6 +128,7 @@ type readResponse struct {
 	stripes    *stripe.Advice // of the last message
 	borrow     bool           // each message overwrites the last
 	lent       mem.Buffer
+	after      uint64 // in a stripe, the segment of the entry before these
 }
 
 // free gives back the memory of borrowed entries.
@@ -177,6 +179,8 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			r.Position, n = protowire.ConsumeVarint(rest)
 		case field == responseLogID && kind == protowire.VarintType:
 			r.logID, n = protowire.ConsumeVarint(rest)
+		case field == responseSegment && kind == protowire.VarintType:
+			r.SegmentID, n = protowire.ConsumeVarint(rest)
 		case field == responseEnd && kind == protowire.VarintType:
 			r.end, n = protowire.ConsumeVarint(rest)
 		case field == responseStripes && kind == protowire.BytesType:

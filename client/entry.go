@@ -18,13 +18,16 @@ type Entry struct {
 	Fence, Generation uint64
 	// The entry's atomic batch, which is one call of Append or Send, is from BatchStart to before BatchEnd.
 	BatchStart, BatchEnd uint64
+	// SegmentID tells the entry from any other that a restore may put at its position. See [AfterSegment].
+	SegmentID uint64
 }
 
 // A Chunk is one or more consecutive entries that arrived together. Its bounds
 // have nothing to do with those of batches.
 type Chunk struct {
-	Position uint64 // of the first entry
-	Entries  [][]byte
+	Position  uint64 // of the first entry
+	Entries   [][]byte
+	SegmentID uint64 // of every entry
 
 	spans []span
 }
@@ -36,7 +39,7 @@ func (c Chunk) All() iter.Seq[Entry] {
 		for _, s := range c.spans {
 			e := Entry{
 				Time: time.Unix(int64(s.seconds), int64(s.nanos)).UTC(), Fence: s.fence, Generation: s.generation,
-				BatchStart: s.batchStart, BatchEnd: s.batchStart + s.batchSize,
+				BatchStart: s.batchStart, BatchEnd: s.batchStart + s.batchSize, SegmentID: c.SegmentID,
 			}
 			for _, data := range entries[:s.count] {
 				e.Position, e.Data = position, data

@@ -29,6 +29,9 @@ var (
 	ErrTrimmed error = api.Errorf(api.Error_TRIMMED, "position is trimmed")
 	// ErrLost means that an operator has accepted the loss of a position. The log goes on at the Value.
 	ErrLost error = api.Errorf(api.Error_LOST, "position is lost")
+	// ErrForked means that the log was restored without the entry that the reader last got. The
+	// reader's entries before the Value are still the log's, and any later ones may not be.
+	ErrForked error = api.Errorf(api.Error_FORKED, "the reader is beyond a fork")
 	// ErrPastTail means that a position is beyond the tail, which is the Value.
 	ErrPastTail error = api.Errorf(api.Error_PAST_TAIL, "position is past the tail")
 	// ErrWrongTail means that the tail, which is the Value, was not the one expected.

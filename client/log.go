@@ -75,8 +75,14 @@ func (l *Log) ResetFence(ctx context.Context, generation, fence uint64) (uint64,
 
 // SetCursor creates or moves a named cursor. No trim passes it.
 func (l *Log) SetCursor(ctx context.Context, name string, position uint64) error {
+	return l.SetCursorAfterSegment(ctx, name, position, 0)
+}
+
+// SetCursorAfterSegment is [Log.SetCursor] with the check of [AfterSegment]. So a
+// reader that is beyond a fork cannot release entries that it has never read.
+func (l *Log) SetCursorAfterSegment(ctx context.Context, name string, position, segmentID uint64) error {
 	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.SetCursorResponse, error) {
-		return api.NewLogClient(to).SetCursor(ctx, &api.SetCursorRequest{Log: l.name, LogId: id, Attempt: a, Name: name, Position: position})
+		return api.NewLogClient(to).SetCursor(ctx, &api.SetCursorRequest{Log: l.name, LogId: id, Attempt: a, Name: name, Position: position, AfterSegmentId: segmentID})
 	})
 	return err
 }

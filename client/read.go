@@ -24,6 +24,12 @@ func From(position uint64) ReadOption {
 	return func(r *reader) { r.next, r.placed = position, true }
 }
 
+// AfterSegment makes a read fail with [ErrForked] unless the entry before [From] has this [Entry.SegmentID]. Save that with
+// your position, and give both when you go on reading. A read that resumes on another node does so by itself. Zero checks nothing.
+func AfterSegment(id uint64) ReadOption {
+	return func(r *reader) { r.after = id }
+}
+
 // Since starts the read at the first entry whose time is t or later. If some such
 // entries have been trimmed, it starts at the trim point. A read has at most one of From, Since and Last.
 func Since(t time.Time) ReadOption {
@@ -114,7 +120,8 @@ type reader struct {
 	last, limit *uint64
 
 	next     uint64
-	placed   bool // whether next is known
+	placed   bool   // whether next is known
+	after    uint64 // the segment of the entry before next, if it is known
 	response readResponse
 	retry    retrier
 	patience patience
@@ -161,7 +168,7 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 	defer dog.stop()
 
 	request := &api.ReadRequest{Log: r.log.name, Follow: r.follow, LogId: r.response.logID, Since: r.since, Last: r.last, Limit: r.limit}
-	if r.placed {
+	if request.AfterSegmentId = new(r.after); r.placed {
 		request.From = new(r.next)
 	}
 	if r.to != math.MaxUint64 {
@@ -203,6 +210,9 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 			return errors.New("the node sent spans that do not describe its entries")
 		}
 		r.next = chunk.Position + uint64(len(chunk.Entries))
+		if len(chunk.Entries) > 0 || chunk.SegmentID != 0 {
+			r.after = chunk.SegmentID
+		}
 		if len(chunk.Entries) > 0 || r.last != nil {
 			r.place(chunk.Position)
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +57,10 @@ func (r *reader) readStripes(ctx context.Context, home *node, advice stripe.Advi
 			s.start(ctx, request)
 		}
 		if response, ok := s.schedule.Next(); ok {
-			r.next += uint64(len(response.Entries))
+			if response.after != r.after && response.after != 0 && r.after != 0 {
+				return errSwitch // The stripe may be of another history, which the single stream finds out.
+			}
+			r.next, r.after = r.next+uint64(len(response.Entries)), response.SegmentID
 			if more := r.yield(response.Chunk, nil); !more || r.next >= r.to {
 				return nil
 			}
@@ -136,11 +140,12 @@ func (s *stripedRead) connect(endpoint string) *conn {
 // fetch reads one stripe. It has no watchdog, since the schedule notices a silent node by the others' progress.
 func (s *stripedRead) fetch(ctx context.Context, from *conn, request *stripe.Request, deliver func(arrival)) error {
 	stream, err := api.NewLogClient(from).Read(ctx, &api.ReadRequest{
-		Log: s.log.name, LogId: s.response.logID, From: &request.From, To: &request.To, Follow: true, Stripe: true,
+		Log: s.log.name, LogId: s.response.logID, From: &request.From, To: &request.To, Follow: true, Stripe: true, AfterSegmentId: new(uint64),
 	})
 	if err != nil {
 		return err
 	}
+	var after uint64
 	for next := request.From; next < request.To; {
 		response, _ := s.used.Get().(*readResponse)
 		if response == nil {
@@ -149,6 +154,8 @@ func (s *stripedRead) fetch(ctx context.Context, from *conn, request *stripe.Req
 		if err := stream.RecvMsg(response); err != nil {
 			return err
 		}
+		// A stripe that began beyond the tail was not told what precedes it. That is its own segment, except at a handover.
+		response.after, after = cmp.Or(after, response.SegmentID), cmp.Or(response.SegmentID, after)
 		count := uint64(len(response.Entries))
 		if response.Position != next || count > request.To-next || !response.described() {
 			return fmt.Errorf("the node sent a malformed chunk at position %d of a stripe", next)

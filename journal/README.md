@@ -120,6 +120,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The failing seeds of restores](restore-seeds.md) | A seed that passes again proves nothing: three of six were still bugs |
 | [Archives' owners](archive-owners.md) | A rehearsal of a restore cannot write or delete in the live archive |
 | [An accepted loss deletes nothing](given-up.md) | Copies are set aside until a purge, and a lost end begins a new generation of the fence |
+| [Readers beyond a fork](forks.md) | A reader names the segment of its last entry, so the node needs no record of the history that it missed |
 
 | The replica library and the config database | |
 |---|---|

@@ -100,7 +100,10 @@ func (r *Replica[R]) checkOrigin(ctx context.Context, p point, refusal error) er
 	}
 	for e, err := range r.config.Log.Read(ctx, client.From(p.Position-1), client.To(p.Position)) {
 		switch {
-		case errors.Is(err, client.ErrTrimmed), errors.Is(err, client.ErrLost), err == nil && xxhash.Sum64(e.Data) == p.LastEntry:
+		case errors.Is(err, client.ErrTrimmed), errors.Is(err, client.ErrLost):
+			return nil
+		case err == nil && xxhash.Sum64(e.Data) == p.LastEntry:
+			r.lastRead.CompareAndSwap(nil, &readPoint{p.Position, e.SegmentID}) // An idle log may give it no other entry.
 			return nil
 		case err != nil && !errors.Is(err, client.ErrPastTail):
 			return err

@@ -92,8 +92,9 @@ func (r *Replica[R]) overcome(obstacle error) error {
 }
 
 func (r *Replica[R]) replay() error {
-	for chunk, err := range r.config.Log.ReadChunks(r.ctx, client.From(r.Position), client.Follow(), client.Borrow()) {
+	for chunk, err := range r.config.Log.ReadChunks(r.ctx, client.From(r.Position), client.AfterSegment(r.segmentBefore(r.Position)), client.Follow(), client.Borrow()) {
 		if err == nil {
+			r.lastRead.Store(&readPoint{chunk.Position + uint64(len(chunk.Entries)), chunk.SegmentID})
 			err = r.applyAll(chunk)
 		}
 		if err != nil {

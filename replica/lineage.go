@@ -38,6 +38,11 @@ func (r *Replica[R]) bounds(ctx context.Context) (*api.TailResponse, error) {
 		r.stop(fmt.Errorf("%w: %w: the log has been deleted, and another has its name", ErrStopped, client.ErrNoSuchLog))
 		return nil, r.Err()
 	}
+	if bounds.ClusterId != r.lineage.Load().id {
+		if err := r.checkFork(ctx); err != nil {
+			return nil, err
+		}
+	}
 	r.learnLineage(bounds)
 	return bounds, nil
 }

@@ -103,6 +103,7 @@ type Replica[R any] struct {
 	named     bool // See [report].
 	logID     uint64
 	lineage   atomic.Pointer[lineage]
+	lastRead  atomic.Pointer[readPoint]
 	// saved is the position of the newest snapshot that the replica knows its store to
 	// have, or that it is writing.
 	saved atomic.Uint64

@@ -143,6 +143,18 @@ func (e *Engine) CancelTrim(t *loop.Task, ref Ref) (batch.Position, error) {
 	return log.Chain.Trim, err
 }
 
+// CheckPast is [gateway.Gateway.CheckPast] for a caller that needs only the verdict.
+func (e *Engine) CheckPast(t *loop.Task, ref Ref, p batch.Position, claimed uint64) error {
+	if claimed == 0 {
+		return nil
+	}
+	log, err := e.latest(t, ref)
+	if err == nil {
+		_, err = e.Gateway.CheckPast(t, log, p, claimed)
+	}
+	return err
+}
+
 // reached fails if a position is past the tail.
 func (e *Engine) reached(t *loop.Task, log *virtuallog.Log, p batch.Position) error {
 	if p <= log.CommitPoint().Position {

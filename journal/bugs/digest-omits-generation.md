@@ -1,6 +1,6 @@
 # A raise of the fence is acknowledged and not made
 
-Found in a review, a wrong answer. **Fixed** once the upgrade is confirmed.
+Found in a review, a wrong answer. **Fixed.**
 
 - **How it showed.** After `reset-fence`, a token that had been used with `--fence 5` was sent again with `--fence 5 --generation 1`. It was acknowledged, but raised nothing, and fence 2 then appended.
 - **Cause.** A token's digest left the generation out, so the second append passed for a retry of the first.

@@ -28,6 +28,8 @@ type Range struct {
 	Follow bool
 	// Stripe is set for one stripe of a larger read, which follows. See package stripe.
 	Stripe bool
+	// After, if set, asks for [Chunk.Segment]. Unless it is zero, it is that of the entry before From. See [Gateway.CheckPast].
+	After *uint64
 	// Client names the reader to operators. It is also a [quota.Client].
 	Client string
 	// Evict, if set, ends the read. It is called if the client has stalled over a chunk whose memory other readers need.
@@ -41,6 +43,8 @@ type Chunk struct {
 	Spans    batch.Spans
 	Count    int
 	Bytes    int
+	// Segment is the ID of the segment that has the entries. An empty chunk may have that of the entry before its position.
+	Segment uint64
 	// LogID is set in the first chunk of a read, and so is End unless the read follows.
 	LogID uint64
 	End   *batch.Position
@@ -83,13 +87,29 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 		log.Poll() // The advice has the commit point, which a node that only serves history would never ask for.
 		first.Stripes = g.stripes(log, from)
 	}
+	// A follower that is ahead of this node gets its first chunk before the check, which may take as long as a failover.
+	checks := r.After != nil && (r.From != nil || r.Last != nil)
+	ahead := r.Follow && from > log.CommitPoint().Position
+	if checks && !ahead {
+		if first.Segment, err = g.CheckPast(t, log, from, *r.After); err != nil {
+			return err
+		}
+	}
 	from, more, err := startRead(t, log, r, first, from, to, yield)
 	to = r.limited(from, to)
 	if !more || from >= to {
 		return err
 	}
+	if checks && ahead && !r.Stripe {
+		if more, err := g.announcePast(t, log, from, *r.After, yield); !more {
+			return err
+		}
+	}
 	taken := sample{since: t.Now()}
 	deliver := func(c Chunk) bool {
+		if r.After != nil {
+			c.Segment = log.Chain.Holding(c.Position).ID
+		}
 		if c.Bytes >= pacedBytes {
 			g.pace(t, log, r, c)
 		}
@@ -247,6 +267,8 @@ func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to 
 		return 0, 0, api.Errorf(api.Error_INVALID, "the range from %d to %d runs backwards", from, to)
 	case r.Follow:
 		return from, to, nil
+	case r.From != nil && from > tail && r.After != nil && *r.After != 0:
+		return 0, 0, forked(t, log.Chain, from, *r.After)
 	case r.From != nil && from > tail:
 		return 0, 0, PastTail(log, from, tail)
 	}

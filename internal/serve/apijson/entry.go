@@ -20,6 +20,8 @@ type Entry struct {
 	// Its atomic batch is from BatchStart to before BatchEnd.
 	BatchStart uint64 `json:"batch_start"`
 	BatchEnd   uint64 `json:"batch_end"`
+	// SegmentID is given only to a reader that asks for it. It is a string, since it uses all 64 bits.
+	SegmentID uint64 `json:"segment_id,omitempty,string"`
 }
 
 // With returns the entry with its content.

@@ -67,6 +67,7 @@ const (
 	responseStripes  = 6
 	responseRouting  = 16
 	responseSpans    = 5
+	responseSegment  = 20
 
 	spanCount, spanTime, spanFence, spanGeneration, spanBatchStart, spanBatchSize = 1, 2, 3, 4, 5, 6
 	timestampSeconds, timestampNanos                                              = 1, 2
@@ -101,6 +102,9 @@ func (r *readResponse) encode() mem.BufferSlice {
 	numbers := appendNumber((*trailer)[:0], responsePosition, uint64(c.Position))
 	if c.LogID != 0 {
 		numbers = appendNumber(numbers, responseLogID, c.LogID)
+	}
+	if c.Segment != 0 {
+		numbers = appendNumber(numbers, responseSegment, c.Segment)
 	}
 	if c.End != nil {
 		numbers = appendNumber(numbers, responseEnd, uint64(*c.End))

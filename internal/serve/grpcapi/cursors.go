@@ -29,6 +29,9 @@ func (s *Server) SetCursor(ctx context.Context, req *api.SetCursorRequest) (*api
 		return nil, err
 	}
 	return change(ctx, s, metastore.CursorChange, req.Log, req.Attempt, func(t *loop.Task) (*api.SetCursorResponse, error) {
+		if err := s.Engine.CheckPast(t, ref(req), batch.Position(req.Position), req.AfterSegmentId); err != nil {
+			return nil, err
+		}
 		return &api.SetCursorResponse{}, s.Engine.SetCursor(t, ref(req), req.Name, batch.Position(req.Position))
 	})
 }

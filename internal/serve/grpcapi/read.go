@@ -137,6 +137,9 @@ func newRange(req *api.ReadRequest) (gateway.Range, error) {
 	if req.Stripe && (!req.Follow || req.From == nil || req.To == nil || req.LogId == 0) {
 		return r, api.Errorf(api.Error_INVALID, "a stripe must follow, and have from, to and log_id")
 	}
+	if r.After = req.AfterSegmentId; req.GetAfterSegmentId() != 0 && (req.GetFrom() == 0 || req.Stripe) {
+		return r, api.Errorf(api.Error_INVALID, "after_segment_id names the entry before from, so it needs a from above 0, and does not go with stripe")
+	}
 	if req.Since != nil {
 		if !req.Since.IsValid() {
 			return r, api.Errorf(api.Error_INVALID, "since is not a time between the years 1 and 9999")

@@ -77,7 +77,7 @@ func operations(s apijson.Schemas) []operation {
 	key := []object{parameter("header", "Idempotency-Key", object{"type": "string", "description": "A retry with the same key gets the first answer, or EXPIRED if that is forgotten, and never lands a second time."})}
 	logID := []object{change[0], parameter("query", "log_id", s.Field(new(api.DeleteCursorRequest).ProtoReflect().Descriptor(), "log_id"))}
 	var read []object
-	for _, name := range []protoreflect.Name{"from", "since", "last", "to", "limit", "follow", "log_id"} {
+	for _, name := range []protoreflect.Name{"from", "since", "last", "to", "limit", "follow", "log_id", "after_segment_id"} {
 		read = append(read, parameter("query", string(name), s.Field(new(api.ReadRequest).ProtoReflect().Descriptor(), name)))
 	}
 	return []operation{
@@ -93,7 +93,7 @@ func operations(s apijson.Schemas) []operation {
 		{"GET /v1/logs/{log}/tail", "getTail", "Check the tail, which covers every append that has been acknowledged", nil, nil, answer(&api.TailResponse{})},
 		{"POST /v1/logs/{log}/reset-fence", "resetFence", "Begin a new generation of the fence", nil, body(&api.ResetFenceRequest{}, "generation", "fence", "log_id"), answer(&api.ResetFenceResponse{})},
 		{"POST /v1/logs/{log}/trim", "trim", "Discard the entries before a position, as far as cursors allow", change, body(&api.TrimRequest{}, "before", "log_id"), answer(&api.TrimResponse{})},
-		{"PUT /v1/logs/{log}/cursors/{cursor}", "setCursor", "Create or move a cursor, which holds trimming back", change, body(&api.SetCursorRequest{}, "position", "log_id"), answer(&api.SetCursorResponse{})},
+		{"PUT /v1/logs/{log}/cursors/{cursor}", "setCursor", "Create or move a cursor, which holds trimming back", change, body(&api.SetCursorRequest{}, "position", "log_id", "after_segment_id"), answer(&api.SetCursorResponse{})},
 		{"DELETE /v1/logs/{log}/cursors/{cursor}", "deleteCursor", "Delete a cursor, if it exists", logID, nil, answer(&api.DeleteCursorResponse{})},
 		{"POST /v1/nodes/{node}/retire", "retireNode", "Have everything moved off a node, and the node removed", change, nil, answer(&api.RetireNodeResponse{})},
 		{"DELETE /v1/nodes/{node}/retire", "cancelRetirement", "Put a node that is still retiring back into service", change, nil, answer(&api.RetireNodeResponse{})},
@@ -134,6 +134,7 @@ func handwrittenSchemas() apijson.Schemas {
 		"time":  text("date-time", "When it was given its position. It never falls along the log, and is never ahead of the clocks of a majority of the nodes."),
 		"fence": number("The fence that it was appended with."), "generation": number("That fence's generation."),
 		"batch_start": number("The position at which its atomic batch starts."), "batch_end": number("The position before which that batch ends."),
+		"segment_id": object{"type": "string", "description": "The after_segment_id with which to resume behind this entry. Only a read with that parameter gets it."},
 	}}
 	code := text("", "See Error.Code in log.proto.")
 	code["enum"] = slices.Sorted(maps.Keys(api.Error_Code_value))

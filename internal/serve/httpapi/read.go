@@ -78,7 +78,7 @@ func encodeChunk(encoder *json.Encoder, chunk *gateway.Chunk) error {
 		for data := range piece.All() {
 			if span.Count == 0 {
 				span, spans = spans[0], spans[1:]
-				described = apijson.Entry{Time: apijson.NewTime(span.Time.UTC()), Fence: span.Fence, Generation: span.Generation}
+				described = apijson.Entry{Time: apijson.NewTime(span.Time.UTC()), Fence: span.Fence, Generation: span.Generation, SegmentID: chunk.Segment}
 			}
 			start, end := span.Batch(position)
 			described.Position, described.BatchStart, described.BatchEnd = uint64(position), uint64(start), uint64(end)
@@ -114,6 +114,8 @@ func readRequest(r *http.Request) (*api.ReadRequest, error) {
 			req.Limit = &number
 		case "log_id":
 			req.LogId = number
+		case "after_segment_id":
+			req.AfterSegmentId = &number
 		case "since":
 			// The plus of a time zone becomes a space unless it is escaped, and no time has a space of its own.
 			var since time.Time

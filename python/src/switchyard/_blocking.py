@@ -127,10 +127,18 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        after_segment: int = 0,
         stop_if_read_only: bool = False,
     ) -> Generator[Entry]:
         chunks = self.read_chunks(
-            start, stop, follow=follow, since=since, last=last, limit=limit, stop_if_read_only=stop_if_read_only
+            start,
+            stop,
+            follow=follow,
+            since=since,
+            last=last,
+            limit=limit,
+            after_segment=after_segment,
+            stop_if_read_only=stop_if_read_only,
         )
         with contextlib.closing(chunks):
             for chunk in chunks:
@@ -145,11 +153,19 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        after_segment: int = 0,
         stop_if_read_only: bool = False,
     ) -> Generator[list[Entry]]:
         # Once this is dropped, the event loop closes the stream: waiting for that here could block a finalizer.
         chunks = self._log.read_chunks(
-            start, stop, follow=follow, since=since, last=last, limit=limit, stop_if_read_only=stop_if_read_only
+            start,
+            stop,
+            follow=follow,
+            since=since,
+            last=last,
+            limit=limit,
+            after_segment=after_segment,
+            stop_if_read_only=stop_if_read_only,
         )
 
         async def next_chunk() -> list[Entry] | None:
@@ -173,8 +189,8 @@ class Log:
     def reset_fence(self, generation: int, fence: int = 0) -> int:
         return _run(self._log.reset_fence(generation, fence))
 
-    def set_cursor(self, name: str, position: int) -> None:
-        _run(self._log.set_cursor(name, position))
+    def set_cursor(self, name: str, position: int, *, after_segment: int = 0) -> None:
+        _run(self._log.set_cursor(name, position, after_segment=after_segment))
 
     def delete_cursor(self, name: str) -> None:
         _run(self._log.delete_cursor(name))

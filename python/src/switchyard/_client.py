@@ -176,6 +176,7 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        after_segment: int = 0,
         stop_if_read_only: bool = False,
     ) -> AsyncGenerator[Entry]:
         """Yields entries in order, each once and without gaps, from `start` or the trim point to before `stop`.
@@ -186,11 +187,21 @@ class Log:
         Instead of at `start`, it may begin at the first entry whose time is `since` or later, or with the `last` so
         many before the tail or `stop`. Either leaves out what has been trimmed. It ends after `limit` entries.
 
+        To go on from an earlier read, give the `segment_id` of the entry before `start` as `after_segment`. The read
+        raises `Forked` if the log has been restored without that entry, as does a read that runs through the restore.
+
         A restored log has no tail while it is read-only, so the read waits. With `stop_if_read_only` it yields the
         entries that can be read instead, and then raises `Refused` with the reason.
         """
         chunks = self.read_chunks(
-            start, stop, follow=follow, since=since, last=last, limit=limit, stop_if_read_only=stop_if_read_only
+            start,
+            stop,
+            follow=follow,
+            since=since,
+            last=last,
+            limit=limit,
+            after_segment=after_segment,
+            stop_if_read_only=stop_if_read_only,
         )
         async with contextlib.aclosing(chunks):
             async for chunk in chunks:
@@ -206,10 +217,21 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        after_segment: int = 0,
         stop_if_read_only: bool = False,
     ) -> AsyncGenerator[list[Entry]]:
         """`read`, in the chunks that arrive. Their bounds have nothing to do with those of batches."""
-        reader = Reader(self._router, self.name, start, stop, follow=follow, since=since, last=last, limit=limit)
+        reader = Reader(
+            self._router,
+            self.name,
+            start,
+            stop,
+            follow=follow,
+            since=since,
+            last=last,
+            limit=limit,
+            after_segment=after_segment,
+        )
         return reader.chunks(stop_if_read_only=stop_if_read_only and not follow)
 
     async def tail(self) -> int:
@@ -239,9 +261,9 @@ class Log:
         request = log_pb2.ResetFenceRequest(log=self.name, log_id=log_id, generation=generation, fence=fence)
         return (await _call(self._router, lambda node: node.log.ResetFence, request, changes=True)).generation
 
-    async def set_cursor(self, name: str, position: int) -> None:
-        """Creates or moves a named cursor, which holds trimming back."""
-        request = log_pb2.SetCursorRequest(log=self.name, name=name, position=position)
+    async def set_cursor(self, name: str, position: int, *, after_segment: int = 0) -> None:
+        """Creates or moves a named cursor, which holds trimming back. It checks `after_segment` as `read` does."""
+        request = log_pb2.SetCursorRequest(log=self.name, name=name, position=position, after_segment_id=after_segment)
         await _change(self._router, lambda node: node.log.SetCursor, request)
 
     async def delete_cursor(self, name: str) -> None:

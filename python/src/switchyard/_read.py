@@ -31,18 +31,20 @@ class Entry(NamedTuple):
     generation: int
     batch: range
     """The positions of its atomic batch, which is one call of `append` or `send`."""
+    segment_id: int = 0
+    """Tells it from any other entry that a restore may put at its position. See `after_segment` in `Log.read`."""
 
 
 def _entries(response: log_pb2.ReadResponse) -> list[Entry]:
     entries: list[Entry] = []
-    rest = enumerate(response.entries, response.position)
+    rest, segment_id = enumerate(response.entries, response.position), response.segment_id
     for span in response.spans:
         when, fence, generation, size = span.time.ToDatetime(datetime.UTC), span.fence, span.generation, span.batch_size
         batch = range(span.batch_start, span.batch_start + size)
         for position, data in itertools.islice(rest, span.count):
             if position == batch.stop:
                 batch = range(position, position + size)
-            entries.append(Entry(position, data, when, fence, generation, batch))
+            entries.append(Entry(position, data, when, fence, generation, batch, segment_id))
     if len(entries) != len(response.entries):
         raise errors.Unknown("the spans of a response do not describe its entries")
     return entries
@@ -60,6 +62,7 @@ class Reader:
         since: datetime.datetime | None,
         last: int | None,
         limit: int | None,
+        after_segment: int = 0,
     ) -> None:
         if since is not None and since.utcoffset() is None:
             raise errors.Invalid("since needs a time zone, as in datetime.now(UTC)")
@@ -68,6 +71,7 @@ class Reader:
         self._log, self._stop, self._follow = log, stop, follow
         self._next = start  # None until an entry has shown where the trim point is
         self._log_id = 0  # until the first response
+        self._after = after_segment  # the segment of the entry before the next, if it is known
         self._retry = Retrier(router, f"read {log}")
         self._tail = 0  # the highest that a check has shown
         self._progress = 0.0  # when the client's timeout last began to run
@@ -114,6 +118,7 @@ class Reader:
         request = log_pb2.ReadRequest(
             log=self._log, to=self._stop, follow=self._follow, log_id=self._log_id, last=self._last, limit=self._limit
         )
+        request.after_segment_id = self._after
         if self._since is not None:
             request.since.FromDatetime(self._since)
         if self._next is not None:
@@ -144,6 +149,8 @@ class Reader:
                     end = response.end
                 position = response.position + len(response.entries)
                 entries = _entries(response)
+                if entries or response.segment_id:
+                    self._after = response.segment_id
                 if entries or self._last is not None:
                     # This fixes both ends. If each node took the tail anew, a reader slower than the log might never
                     # reach it, and a follower of the last entries would miss those that came as it failed over.

@@ -143,6 +143,12 @@ class Lost(Error):
     code = log_pb2.Error.LOST
 
 
+class Forked(Error):
+    """The log was restored without the entry that the reader last got. Those before the value are still the log's."""
+
+    code = log_pb2.Error.FORKED
+
+
 class Unconfirmed(Error):
     """The change would put entries at risk, and was not confirmed. The message says what would be lost."""
 

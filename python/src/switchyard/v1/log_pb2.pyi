@@ -433,6 +433,7 @@ class ReadRequest(_message.Message):
     LAST_FIELD_NUMBER: _builtins.int
     LIMIT_FIELD_NUMBER: _builtins.int
     STRIPE_FIELD_NUMBER: _builtins.int
+    AFTER_SEGMENT_ID_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     to: _builtins.int
     """The stream ends before this position, or at the tail if that comes first."""
@@ -448,6 +449,10 @@ class ReadRequest(_message.Message):
     """End after this many entries, even when following."""
     stripe: _builtins.bool
     """The read is one stripe of a larger one: see Stripes. It must follow, and have from, to and log_id."""
+    after_segment_id: _builtins.int
+    """To resume a read, the segment_id that came with the entry before `from`. The read fails with FORKED
+    unless this log has that very entry. Zero checks nothing, and only asks for segment_id in the responses.
+    """
     @_builtins.property
     def since(self) -> _timestamp_pb2.Timestamp:
         """Start at the first entry whose time is this or later, or at the trim point if that
@@ -466,11 +471,14 @@ class ReadRequest(_message.Message):
         last: _builtins.int | None = ...,
         limit: _builtins.int | None = ...,
         stripe: _builtins.bool = ...,
+        after_segment_id: _builtins.int | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "from", b"from", "last", b"last", "limit", b"limit", "since", b"since", "to", b"to"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id", "_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "after_segment_id", b"after_segment_id", "from", b"from", "last", b"last", "limit", b"limit", "since", b"since", "to", b"to"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "follow", b"follow", "from", b"from", "last", b"last", "limit", b"limit", "log", b"log", "log_id", b"log_id", "since", b"since", "stripe", b"stripe", "to", b"to"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id", "_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "after_segment_id", b"after_segment_id", "follow", b"follow", "from", b"from", "last", b"last", "limit", b"limit", "log", b"log", "log_id", b"log_id", "since", b"since", "stripe", b"stripe", "to", b"to"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType__after_segment_id: _TypeAlias = _typing.Literal["after_segment_id"]  # noqa: Y015
+    _WhichOneofArgType__after_segment_id: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id"]  # noqa: Y015
     _WhichOneofReturnType__from: _TypeAlias = _typing.Literal["from"]  # noqa: Y015
     _WhichOneofArgType__from: _TypeAlias = _typing.Literal["_from", b"_from"]  # noqa: Y015
     _WhichOneofReturnType__last: _TypeAlias = _typing.Literal["last"]  # noqa: Y015
@@ -479,6 +487,8 @@ class ReadRequest(_message.Message):
     _WhichOneofArgType__limit: _TypeAlias = _typing.Literal["_limit", b"_limit"]  # noqa: Y015
     _WhichOneofReturnType__to: _TypeAlias = _typing.Literal["to"]  # noqa: Y015
     _WhichOneofArgType__to: _TypeAlias = _typing.Literal["_to", b"_to"]  # noqa: Y015
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__after_segment_id) -> _WhichOneofReturnType__after_segment_id | None: ...
     @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__from) -> _WhichOneofReturnType__from | None: ...
     @_typing.overload
@@ -500,6 +510,7 @@ class ReadResponse(_message.Message):
     END_FIELD_NUMBER: _builtins.int
     SPANS_FIELD_NUMBER: _builtins.int
     STRIPES_FIELD_NUMBER: _builtins.int
+    SEGMENT_ID_FIELD_NUMBER: _builtins.int
     ROUTING_FIELD_NUMBER: _builtins.int
     position: _builtins.int
     """The position of the first entry here, or of the next one to come."""
@@ -508,6 +519,11 @@ class ReadResponse(_message.Message):
     end: _builtins.int
     """In the first response of a read that does not follow, the position before
     which it ends. Give it as `to` when resuming, or the tail is taken anew.
+    """
+    segment_id: _builtins.int
+    """The ID of the segment that has these entries, if the request had after_segment_id. An empty
+    response may have that of the entry before its position. A position and this ID name one entry for
+    ever, even if a restore gives the position out again.
     """
     @_builtins.property
     def entries(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
@@ -536,11 +552,12 @@ class ReadResponse(_message.Message):
         end: _builtins.int | None = ...,
         spans: _abc.Iterable[Global___Span] | None = ...,
         stripes: Global___Stripes | None = ...,
+        segment_id: _builtins.int = ...,
         routing: Global___Routing | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "routing", b"routing", "stripes", b"stripes"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "position", b"position", "routing", b"routing", "spans", b"spans", "stripes", b"stripes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "position", b"position", "routing", b"routing", "segment_id", b"segment_id", "spans", b"spans", "stripes", b"stripes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__end: _TypeAlias = _typing.Literal["end"]  # noqa: Y015
     _WhichOneofArgType__end: _TypeAlias = _typing.Literal["_end", b"_end"]  # noqa: Y015
@@ -947,12 +964,15 @@ class SetCursorRequest(_message.Message):
     POSITION_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
     ATTEMPT_FIELD_NUMBER: _builtins.int
+    AFTER_SEGMENT_ID_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     name: _builtins.str
     position: _builtins.int
     """The first position that the cursor's owner still needs."""
     log_id: _builtins.int
     """See Identify."""
+    after_segment_id: _builtins.int
+    """As in ReadRequest, for the entry before the position."""
     @_builtins.property
     def attempt(self) -> Global___Attempt: ...
     def __init__(
@@ -963,10 +983,11 @@ class SetCursorRequest(_message.Message):
         position: _builtins.int = ...,
         log_id: _builtins.int = ...,
         attempt: Global___Attempt | None = ...,
+        after_segment_id: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "log", b"log", "log_id", b"log_id", "name", b"name", "position", b"position"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["after_segment_id", b"after_segment_id", "attempt", b"attempt", "log", b"log", "log_id", b"log_id", "name", b"name", "position", b"position"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1104,6 +1125,10 @@ class Error(_message.Message):
         by an earlier attempt. A new revision would make the change twice, if an earlier attempt
         had no answer or the value is 1. Otherwise send it with one.
         """
+        FORKED: Error._Code.ValueType  # 40
+        """The log does not have the entry that the reader last got: it was restored without that entry, and gives
+        its position to another. The reader's entries before value are the log's too. Value is 0 if nothing shows that any are.
+        """
 
     class Code(_Code, metaclass=_CodeEnumTypeWrapper): ...
     CODE_UNSPECIFIED: Error.Code.ValueType  # 0
@@ -1165,6 +1190,10 @@ class Error(_message.Message):
     """What the request would change has been changed since the revision in its Attempt, perhaps
     by an earlier attempt. A new revision would make the change twice, if an earlier attempt
     had no answer or the value is 1. Otherwise send it with one.
+    """
+    FORKED: Error.Code.ValueType  # 40
+    """The log does not have the entry that the reader last got: it was restored without that entry, and gives
+    its position to another. The reader's entries before value are the log's too. Value is 0 if nothing shows that any are.
     """
 
     CODE_FIELD_NUMBER: _builtins.int

@@ -1,0 +1,67 @@
+package virtuallog
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// AwaitPosition waits until this node's commit point has reached a position or, once d has passed, until it next hears from the sequencer.
+func (l *Log) AwaitPosition(t *loop.Task, p batch.Position, d time.Duration) (err error) {
+	for began := t.Now(); err == nil && l.commitPoint.Position < p && t.Since(began) < d; {
+		err = l.awaitMore(t)
+	}
+	return err
+}
+
+// SegmentBefore returns the ID of the segment that wrote the entry before a position, which the commit
+// point must have reached. It returns zero if that entry is lost, or if nothing is left that names its segment.
+// It reads no batch unless the caller expects an ID which the chain does not have there.
+func (l *Log) SegmentBefore(t *loop.Task, p batch.Position, expected uint64) (uint64, error) {
+	if p == 0 {
+		return 0, nil
+	}
+	switch s := l.Chain.Holding(p - 1); {
+	case p < s.Start, p == s.Start && expected == 0, s.Unplaced() && expected != s.ID:
+		return 0, nil
+	case p == s.Start:
+		return l.predecessor(t, s)
+	case s.Salvages > 0 && expected != 0 && expected != s.ID: // Its fillers may stand for the entries of other segments.
+		b, before, err := l.search(t, s.Number, byPosition, uint64(p-1), loglet.History)
+		if b == nil && err == nil {
+			b, err = l.fetchOne(t, ReadPosition{s.Number, before.Offset})
+		}
+		if err != nil || b.Kind() == batch.Filler {
+			return 0, err
+		}
+		return s.ID, nil
+	default:
+		return s.ID, nil
+	}
+}
+
+// predecessor returns the ID of the segment that ended where s starts, or zero. It has been trimmed or lost, but the description of s names it.
+func (l *Log) predecessor(t *loop.Task, s *chain.Segment) (uint64, error) {
+	if l.end(s).Offset == 0 || s.Unplaced() {
+		return 0, nil
+	}
+	first, err := l.fetchOne(t, ReadPosition{Segment: s.Number})
+	if err != nil {
+		return 0, err
+	}
+	if d, err := chain.ReadDescription(first); err == nil && d.Previous != nil && d.Previous.End.Position == s.Start {
+		return d.Previous.ID, nil
+	}
+	return 0, nil
+}
+
+func (l *Log) fetchOne(t *loop.Task, at ReadPosition) (batch.Batch, error) {
+	batches, err := l.fetch(t, &span{from: at, to: at.Offset + 1, limit: 1, class: loglet.History})
+	if err != nil {
+		return nil, err
+	}
+	return batches[0], nil
+}
