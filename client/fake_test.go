@@ -102,6 +102,8 @@ type fakeNode struct {
 	onTail    func() // between reading the tail and answering
 	onDelete  func() error
 
+	onReadRequest func(*api.ReadRequest) error
+
 	questions, accepted, conns, streams, landed, tails, swaps atomic.Int64
 }
 
@@ -454,6 +456,11 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 }
 
 func (n *fakeNode) Read(request *api.ReadRequest, stream api.Log_ReadServer) error {
+	if n.onReadRequest != nil {
+		if err := n.onReadRequest(request); err != nil {
+			return err
+		}
+	}
 	f := n.cluster
 	var next, trimPoint, end uint64
 	f.locked(func() { next, trimPoint, end = f.trimPoint, f.trimPoint, uint64(len(f.entries)) })

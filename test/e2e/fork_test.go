@@ -36,23 +36,6 @@ func pull(t *testing.T, log *client.Log, options ...client.ReadOption) func() (c
 	}
 }
 
-// keepOlderDisks copies every disk once the nodes have recorded a log. It returns a function that stops the nodes and puts the copies back.
-func (c *cluster) keepOlderDisks(t *testing.T, log string) (goBack func()) {
-	c.awaitManifests(t, `"`+log+`"`)
-	c.Kill()
-	var rollBacks []func() error
-	for _, p := range c.Nodes() {
-		rollBacks = append(rollBacks, must(p.Snapshot())(t))
-	}
-	c.restart(t, c.Nodes()...)
-	return func() {
-		c.Kill()
-		for _, rollBack := range rollBacks {
-			require.NoError(t, rollBack())
-		}
-	}
-}
-
 func requireForked(t *testing.T, shared uint64, next func() (client.Entry, error)) {
 	t.Helper()
 	entry, err := next()
@@ -65,7 +48,9 @@ func TestAReaderThatIsBeyondAForkIsTold(t *testing.T) {
 	t.Parallel()
 	c := start(t, tolerantCluster(3))
 	log := c.createLog(t, "orders", on(), "shared")
-	goBack := c.keepOlderDisks(t, "orders")
+	c.awaitManifests(t, `"orders"`)
+	older := c.copyDisks(t)
+	c.restart(t, c.Nodes()...)
 	follow := func(log *client.Log, options ...client.ReadOption) func() (client.Entry, error) {
 		return pull(t, log, append(options, client.Follow())...)
 	}
@@ -91,7 +76,8 @@ func TestAReaderThatIsBeyondAForkIsTold(t *testing.T) {
 		require.Equal(t, forgotten.SegmentID, told)
 	}
 
-	goBack()
+	c.Kill()
+	older(c.Nodes()...)
 	c.restore(t, c.Nodes())
 	requireForked(t, 0, pull(t, log, behind(forgotten)...))
 	requireForked(t, 0, follow(log, behind(forgotten)...)) // It does not wait for the log to reach it.
@@ -134,44 +120,13 @@ func TestAReaderThatIsBeyondAForkIsTold(t *testing.T) {
 	require.Equal(t, "last", string(must(pull(t, log, behind(later)...)())(t).Data))
 }
 
-// The reader is far behind, and so takes stripes from several nodes. It stands still throughout the restore.
-func TestAStripedReaderThatIsBeyondAForkIsTold(t *testing.T) {
-	t.Parallel()
-	const entries = 600
-	c := start(t, tolerantCluster(3))
-	log := c.createLog(t, "orders", on(), "shared")
-	goBack := c.keepOlderDisks(t, "orders")
-	fill := func(history byte) {
-		log, data := dial(t, c.Endpoints()).Log("orders"), make([]byte, 256<<10)
-		data[0] = history
-		for range entries / 3 {
-			must(log.Append(bounded(t), data, data, data))(t)
-		}
-	}
-	fill('a')
-	next := pull(t, log, client.From(1), client.Follow())
-	for range entries / 5 {
-		must(next())(t)
-	}
-
-	goBack()
-	c.restore(t, c.Nodes())
-	fill('b')
-	for {
-		entry, err := next()
-		if err != nil {
-			require.ErrorIs(t, err, client.ErrForked)
-			return
-		}
-		require.EqualValues(t, 'a', entry.Data[0], "position %d is of the other history", entry.Position)
-	}
-}
-
 func TestADatabaseReplicaThatIsBeyondAForkStops(t *testing.T) {
 	t.Parallel()
 	c := start(t, tolerantCluster(3))
 	log := c.createLog(t, "config", on())
-	goBack := c.keepOlderDisks(t, "config")
+	c.awaitManifests(t, `"config"`)
+	older := c.copyDisks(t)
+	c.restart(t, c.Nodes()...)
 	db := must(configdb.Start(bounded(t), configdb.Config{Replica: replica.Config{Log: log}}))(t)
 	server, listener := db.NewServer(), must(tcp.Listen("127.0.0.1:0"))(t)
 	go server.Serve(listener)
@@ -180,7 +135,8 @@ func TestADatabaseReplicaThatIsBeyondAForkStops(t *testing.T) {
 	kv := pb.NewKVClient(dialBare(t, &localcluster.Process{Endpoint: listener.Addr().String()}))
 	must(kv.Put(bounded(t), &pb.PutRequest{Key: []byte("forgotten")}))(t)
 
-	goBack()
+	c.Kill()
+	older(c.Nodes()...)
 	answer := make(chan error, 1)
 	go func() { // Its tail check is answered as soon as the log is back, and by a tail that the replica has passed.
 		_, err := kv.Range(t.Context(), &pb.RangeRequest{Key: []byte("forgotten")})
