@@ -35,11 +35,15 @@ func TestAStripeIsTakenOnlyIfItFollowsTheReadersLastEntry(t *testing.T) {
 					return nil
 				}
 			}
+			c := f.dial(t)
+			if c.nodes.onlyGRPC {
+				t.Skip("a client takes no stripes by gRPC")
+			}
 			var (
 				end  uint64
 				last error
 			)
-			for _, last = range f.dial(t).Log("log").Read(bounded(t)) {
+			for _, last = range c.Log("log").Read(bounded(t)) {
 				if last == nil {
 					end++
 				}

@@ -34,3 +34,5 @@ A client keeps one number and sends it back. The node does all the judging.
 
 A bare position has no protection, and a stored cursor is one. A reader whose position is trimmed or lost gets `TRIMMED` or `LOST`, and does not learn of the fork as well.
 If the log has never heard of the reader's segment, the node cannot say where the two parted.
+
+The tests are the files named `fork_test.go` in `test/e2e` and `client`, and `test_fork.py`.

@@ -11,6 +11,7 @@ Found by a tester of the tools, a wrong answer. **Fixed.** That holds wherever a
   Each took that log up to two trillion further, so the second may come to those positions, though only after trillions of entries or by a rare chance.
   For about two days after each further loss, it therefore goes on *below* the first's last positions. No margin helps, since the first cluster's first restore would have added it too.
 - **Readers are told.** A follower that was at those positions used to wait while the log's entries went by. It now gets `PAST_TAIL`, and a database's replica stops with that, if it is further ahead than the clock goes in a minute (`Chain.OutOfReach`).
+  The Go and Python clients [name their last entry](../forks.md), and get `FORKED` at any distance.
 - **Tried: smaller gaps.** With a second loss that goes on just beyond the clock, the marked test passes. But a gap's size is how every version tells one era from the next.
   In the simulator, machines with the segments that had been given up then came to a restore. Those had higher numbers in the same era, so they won, and the entry after the gap was lost. Such a gap would also rest on the clocks, where today's does not.
 - **Waiting for the clock** would work, but a log would be read-only for 2·10¹² / 10⁷ s, or 56 hours, after each further loss, in every cluster. A faster clock cannot make that short:
