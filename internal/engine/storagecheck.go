@@ -53,21 +53,35 @@ func storageOf(p loglet.Placement) string {
 
 // checkStorage adds a fault to the reports of a check's logs if their storage does not answer.
 func (e *Engine) checkStorage(t *loop.Task, check *storageCheck, reports []logReport) {
+	for began := t.Now(); len(check.logs) > 0 && t.Since(began) < stuckAfter/2; check.logs = check.logs[1:] {
+		if check.logs[0].Err == nil && e.askFirst(t, check, reports) {
+			return
+		}
+	}
+}
+
+// askFirst judges all of a check's logs by the first. It returns false if that one's segment has ended, which says nothing of the others.
+func (e *Engine) askFirst(t *loop.Task, check *storageCheck, reports []logReport) (judged bool) {
 	if t.Since(e.checkedSince) > stuckAfter {
 		e.checkedSince, e.checked = t.Now(), map[string]bool{}
 	}
-	p := check.logs[0].Segment.Placement
+	asked := check.logs[0]
+	p := asked.Segment.Placement
 	protocol, err := e.Logs.Protocols.Loglet(p.Protocol)
 	if err == nil && !e.checked[check.storage] {
 		err = t.Within(stuckAfter, func(t *loop.Task) error { return protocol.CheckOpen(t, p) })
 	}
-	if err == nil || errors.Is(err, loglet.ErrSealed) {
+	if err == nil {
 		e.checked[check.storage] = true
-		return
+		return true
+	}
+	if errors.Is(err, loglet.ErrSealed) || asked.Err != nil {
+		return false
 	}
 	for _, l := range check.logs {
 		if report := &reports[l.report]; l.Err == nil {
 			report.Fault, report.SequencerFault = fmt.Sprintf("its %s segment does not answer (%v)", p.Protocol, err), true
 		}
 	}
+	return true
 }

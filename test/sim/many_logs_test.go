@@ -56,3 +56,34 @@ func TestAStormOfHandoversEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusAsksTheReplicasOfOnlyAFewLogs(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{large: true, timed: true}, func(s *scenario) {
+		const logs = 150
+		s.crowd(logs, 0)
+		checks := 0
+		s.drop(func(m *message) bool {
+			if m.method == "quorum.check" {
+				checks++
+			}
+			return false
+		})
+		status := s.clusterStatus(s.n2)
+		s.expect(status.Healthy() && len(status.Logs) == logs+1, "status has %d logs, and says %q", len(status.Logs), status.Problems)
+		for name, log := range status.Logs {
+			s.expect(log.Tail != nil, "log %q has no tail", name)
+		}
+		s.expect(0 < checks && checks < logs/4, "one status made %d checks", checks)
+	})
+}
+
+func TestStatusNamesEveryIdleLogWhoseReplicasDoNotAnswer(t *testing.T) {
+	tell(t, setting{large: true, timed: true}, func(s *scenario) {
+		s.crowd(10, 0)
+		s.drop(messages("quorum.check", "", ""))
+		for name, log := range s.clusterStatus(s.n2).Logs {
+			s.expect(log.Stopped, "log %q counts as serving", name)
+		}
+	})
+}
