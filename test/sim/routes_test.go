@@ -8,7 +8,7 @@ import (
 
 // advice is where a node would send the clients of the log. Asking is also what has it watch the other nodes.
 func (s *scenario) advice(m *machine) []string {
-	routes := m.node.engine.Gateway.Routes()
+	routes := m.node.engine.Gateway.Routes(s.task)
 	if to, known := routes.Elsewhere["log"]; known {
 		return to
 	}

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/control/zones"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -48,7 +47,7 @@ func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 			if copies, known := r.Copies[c.Name]; !known || group.reachable < copies {
 				r.Copies[c.Name] = group.reachable
 			}
-			if len(group.zones) == 1 && group.placed && !slices.Contains(single, c.Name) {
+			if len(group.zones) == 1 && group.placed && (len(single) == 0 || single[len(single)-1] != c.Name) {
 				single = append(single, c.Name)
 			}
 			if zone := zones.Fatal(group.zones); zone != "" && count > 2 {

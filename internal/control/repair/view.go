@@ -41,7 +41,7 @@ type nodeView struct {
 }
 
 // refreshView brings the view up to date.
-func (k *Repairer) refreshView(*loop.Task) error {
+func (k *Repairer) refreshView(t *loop.Task) error {
 	v := view{nodes: map[string]nodeView{}, changes: k.view.changes}
 	for _, name := range k.logs.Store.Retired() {
 		v.nodes[name] = nodeView{leaving: true}
@@ -73,7 +73,8 @@ func (k *Repairer) refreshView(*loop.Task) error {
 	if changed {
 		k.view.changes++
 		clear(k.strikes)
-		for _, w := range k.allLogStates() {
+		for log := range k.logs.All(t) {
+			w := k.logStates[log]
 			w.retryStates = nil
 			k.reviewAll(w)
 		}

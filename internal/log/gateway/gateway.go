@@ -87,10 +87,22 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, headroom *
 		}
 	})
 	e.Every(time.Second, g.reviewReaders)
-	e.Every(time.Second, g.sampleLoads)
-	e.Every(time.Second, func() { g.reviewRoom(logs) })
+	e.Go(g.reviewLogs)
 	peers.OnChange(g.reviewDisks)
 	return g
+}
+
+// reviewLogs looks once a second at each log that this node's clients have used.
+func (g *Gateway) reviewLogs(t *loop.Task) {
+	for {
+		t.Sleep(t.UntilBeat(time.Second))
+		for log := range g.logs.All(t) {
+			if d := g.logStates[log]; d != nil {
+				g.sampleLoad(log, d)
+				g.reviewRoom(log)
+			}
+		}
+	}
 }
 
 func (g *Gateway) logState(log *virtuallog.Log) *logState {

@@ -74,11 +74,9 @@ func (g *Gateway) look(log *virtuallog.Log, d *logState) look {
 	return l
 }
 
-// sampleLoads is called once a second.
-func (g *Gateway) sampleLoads() {
-	for log, d := range g.logStates {
-		d.looks = append(d.looks[:copy(d.looks, d.looks[max(0, len(d.looks)+1-loadSeconds):])], g.look(log, d))
-	}
+// sampleLoad is called once a second.
+func (g *Gateway) sampleLoad(log *virtuallog.Log, d *logState) {
+	d.looks = append(d.looks[:copy(d.looks, d.looks[max(0, len(d.looks)+1-loadSeconds):])], g.look(log, d))
 }
 
 // LoadOf returns a log's load at this gateway.

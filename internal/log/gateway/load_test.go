@@ -34,7 +34,7 @@ func TestALogIsSaturatedWhileItsQueueIsLongAtEveryLook(t *testing.T) {
 			for _, q := range test.looks {
 				task.Sleep(time.Second)
 				outbox.queue, outbox.unsentBytes = []*request{{arrived: task.Now().Add(-q.age)}}, q.bytes
-				g.sampleLoads()
+				g.sampleLoad(log, g.logState(log))
 			}
 			require.Equal(t, test.saturated, g.LoadOf(log).Saturated, name)
 		})

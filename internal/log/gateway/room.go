@@ -54,15 +54,11 @@ func (g *Gateway) refuse(log *virtuallog.Log, appends int, why error) {
 }
 
 // reviewRoom answers the appends that were caught by disks which filled up without warning.
-func (g *Gateway) reviewRoom(logs *virtuallog.Logs) {
+func (g *Gateway) reviewRoom(log *virtuallog.Log) {
 	if len(g.full) == 0 && !g.crowded {
 		return
 	}
-	for _, c := range logs.Store.Chains() {
-		if log := logs.Get(c.Name); g.logStates[log] != nil {
-			if err := g.NoRoom(log); err != nil {
-				g.refuse(log, 0, err)
-			}
-		}
+	if err := g.NoRoom(log); err != nil {
+		g.refuse(log, 0, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A node that is cut off from its peers can still answer its clients, so it never looks silent to
@@ -33,7 +34,7 @@ type Routes struct {
 }
 
 // Routes works out the routes as they are now.
-func (g *Gateway) Routes() Routes {
+func (g *Gateway) Routes(t *loop.Task) Routes {
 	var (
 		r    Routes
 		down []string
@@ -56,7 +57,10 @@ func (g *Gateway) Routes() Routes {
 		r.Otherwise = down
 	}
 	r.Elsewhere = map[string][]string{}
-	for log := range g.logStates {
+	for log := range g.logs.All(t) {
+		if g.logStates[log] == nil {
+			continue
+		}
 		var to []string
 		if target := log.Target(); g.outOfReach(target) {
 			to = r.Otherwise

@@ -27,6 +27,7 @@ type Host struct {
 	roles       map[*virtuallog.Log]*role
 	onChange    func(*virtuallog.Log)
 	tables      tableCount
+	load        int // how many roles have an open sequencer
 
 	// TableBytes, if set, is about the most that the deduplication tables on this node may take together.
 	TableBytes int
@@ -92,14 +93,7 @@ func (h *Host) Successor(log *virtuallog.Log) *Sequencer {
 }
 
 // Load is how many logs this node sequences.
-func (h *Host) Load() (n int) {
-	for _, r := range h.roles {
-		if r.open != nil {
-			n++
-		}
-	}
-	return n
-}
+func (h *Host) Load() int { return h.load }
 
 func (h *Host) role(log *virtuallog.Log) *role {
 	if h.roles[log] == nil {
@@ -128,8 +122,11 @@ func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 	c, open := log.Chain, log.Chain.Open()
 	r.segment, r.lateBegins, r.lastWindow = open.ID, 0, 0
 	r.following.Cancel()
-	r.open.retire()
-	r.open = nil
+	if r.open != nil {
+		r.open.retire()
+		r.open = nil
+		h.load--
+	}
 	switch {
 	case log.Deleted:
 	case r.successor != nil && r.successor.Segment.ID == open.ID:
@@ -141,6 +138,9 @@ func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 			first.AwaitSaved(t)
 			_ = first.start(t, r, log)
 		})
+	}
+	if r.open != nil {
+		h.load++
 	}
 	// A node that was cut off may have followed a successor that an operator has given up since, and
 	// the segment that replaced it has the same number. So no follower takes its table across a gap.

@@ -8,6 +8,7 @@ package virtuallog
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -85,6 +86,18 @@ func (ls *Logs) OnChange(f func(*Log)) { ls.onChange = append(ls.onChange, f) }
 
 // Get returns a log that this node has heard of, or nil.
 func (ls *Logs) Get(name string) *Log { return ls.logs[name] }
+
+// All yields the logs in order of name, and gives the loop back now and then. A log that is created meanwhile may be left out.
+func (ls *Logs) All(t *loop.Task) iter.Seq[*Log] {
+	return func(yield func(*Log) bool) {
+		for i, c := range ls.Store.Chains() {
+			t.Breathe(i)
+			if log := ls.logs[c.Name]; log != nil && !yield(log) {
+				return
+			}
+		}
+	}
+}
 
 // Find returns a log, asking the store before it says that there is none.
 func (ls *Logs) Find(t *loop.Task, name string) (*Log, error) {

@@ -43,7 +43,7 @@ func (s *Server) ListLogs(ctx context.Context, _ *api.ListLogsRequest) (*api.Lis
 		if err == nil {
 			err = s.Engine.Store.CheckMarks(t)
 		}
-		return &api.ListLogsResponse{Logs: visibleLogs(ctx, s.summaries())}, err
+		return &api.ListLogsResponse{Logs: visibleLogs(ctx, s.summaries(t))}, err
 	})
 }
 
@@ -108,7 +108,7 @@ func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusR
 	status, err := call(ctx, s, func(t *loop.Task) (*api.StatusResponse, error) {
 		report := s.ClusterStatus(t)
 		status := &api.StatusResponse{
-			Healthy: report.Healthy(), Problems: report.Problems, Consequences: report.Consequences, Warnings: report.Warnings, Logs: s.summaries(),
+			Healthy: report.Healthy(), Problems: report.Problems, Consequences: report.Consequences, Warnings: report.Warnings, Logs: s.summaries(t),
 			UnderReplicatedSegments: uint64(report.Repair.Segments), UnderReplicatedBytes: report.Repair.Bytes,
 			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()),
 		}
@@ -177,9 +177,10 @@ func swappingTo(c *chain.Chain) string {
 	return c.Swap.Layout.Protocol
 }
 
-func (s *Server) summaries() []*api.LogSummary {
+func (s *Server) summaries(t *loop.Task) []*api.LogSummary {
 	var logs []*api.LogSummary
-	for _, c := range s.Engine.Store.Chains() {
+	for i, c := range s.Engine.Store.Chains() {
+		t.Breathe(i)
 		logs = append(logs, &api.LogSummary{
 			Name: c.Name, Protocol: c.Open().Placement.Protocol, Sequencer: c.Open().Sequencer,
 			TrimPoint: uint64(c.Trim), Segments: uint64(c.Segments.Len()), SealedBytes: c.Segments.Bytes(), SwappingTo: swappingTo(c),

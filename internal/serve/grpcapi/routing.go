@@ -36,7 +36,7 @@ func (s *Server) publishRoutes(t *loop.Task) {
 	s.Engine.Peers.OnChange(changed.Broadcast)
 	s.Engine.Store.OnNodes(changed.Broadcast)
 	for {
-		routes := s.Engine.Gateway.Routes()
+		routes := s.Engine.Gateway.Routes(t)
 		r := &routing{stay: &api.Routing{Endpoints: s.endpoints(routes.Up)}, leave: map[string]*api.Routing{}, otherwise: s.leaveFor(routes.Otherwise)}
 		r.serving = r.otherwise == nil
 		for log, nodes := range routes.Elsewhere {

@@ -90,10 +90,9 @@ func (m *Monitor) serveActivity(t *loop.Task, _ string, req *activityRequest) (*
 		Name: e.Name, Incarnation: strconv.FormatUint(e.Incarnation, 16), Tails: map[string]batch.Position{},
 		Entries: traffic.Entries, Bytes: traffic.Bytes, Waits: traffic.Waits[:], Readers: []Reader{},
 	}
-	for i, c := range e.Store.Chains() {
-		t.Breathe(i)
-		if own := e.Sequencers.Sequencer(e.Logs.Get(c.Name)); own != nil {
-			a.Tails[c.Name] = own.CommitPoint().Position
+	for each := range e.Logs.All(t) {
+		if own := e.Sequencers.Sequencer(each); own != nil {
+			a.Tails[each.Name()] = own.CommitPoint().Position
 		}
 	}
 	for r := range e.Gateway.Readers() {

@@ -235,9 +235,7 @@ func (m *Monitor) sampleSegments(t *loop.Task) (s sample) {
 
 func (m *Monitor) sampleLogs(t *loop.Task, report *engine.ClusterStatus) (s sample) {
 	e := m.server.Engine
-	for i, listed := range e.Store.Chains() {
-		t.Breathe(i)
-		log := e.Logs.Get(listed.Name)
+	for log := range e.Logs.All(t) {
 		own := e.Sequencers.Sequencer(log)
 		if own == nil {
 			continue

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -155,8 +154,15 @@ func (e *Endpoint) ReceivedFrom(node string) uint64 { return e.heard[node].bytes
 
 // Broken fails the calls that are out to a node whose connection was lost.
 func (e *Endpoint) Broken(node string) {
-	for _, id := range slices.Sorted(maps.Keys(e.calls)) {
-		if call, ok := e.calls[id]; ok && call.to == node {
+	var broken []uint64
+	for id, call := range e.calls {
+		if call.to == node {
+			broken = append(broken, id)
+		}
+	}
+	slices.Sort(broken)
+	for _, id := range broken {
+		if call, ok := e.calls[id]; ok {
 			call.settle(nil, nil, ErrBroken)
 		}
 	}
