@@ -108,7 +108,7 @@ type Store struct {
 	writing  map[*copyFile]struct{} // copies with an unanswered write
 
 	// extents is [Store.Extents], and vanished has the copies that had one and whose files are gone.
-	extents  map[uint64]uint64
+	extents  extents
 	vanished map[uint64]bool
 	record   func(*loop.Task) // see [Store.BeforeRemove]
 	kept     map[uint64]bool  // see [Store.SetAside]
@@ -155,7 +155,7 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		copies:   make(map[uint64]*copyFile, len(found.copies)),
 		writing:  make(map[*copyFile]struct{}),
 		syscalls: make(map[*loop.Stopwatch]struct{}),
-		extents:  make(map[uint64]uint64),
+		extents:  newExtents(),
 		vanished: make(map[uint64]bool),
 		kept:     make(map[uint64]bool),
 		pieces:   pieces{byKey: make(map[pieceKey]*piece)},
