@@ -172,7 +172,8 @@ func (k *Repairer) sweep(t *loop.Task, copies []uint64) {
 func (k *Repairer) settleExtents(t *loop.Task) {
 	closed := func(copies []uint64) []uint64 {
 		open := map[uint64]bool{}
-		for _, c := range k.logs.Store.Chains() {
+		for i, c := range k.logs.Store.Chains() {
+			t.Breathe(i)
 			for _, m := range c.Open().Placement.AllMembers() {
 				open[m.Copy] = true
 			}
