@@ -75,7 +75,7 @@ func (e *Engine) serveReport(t *loop.Task, _ string, _ *rpc.Nothing) (*nodeRepor
 	if !e.joined {
 		own.Found.say(Symptom, "node %s is starting, and has not yet joined the cluster: wait for it, or see its log", e.Name)
 	}
-	own.Found.add(Symptom, slices.Concat(e.Controller.Problems(), e.Gateway.Problems(), e.Repairer.Problems())...)
+	own.Found.add(Symptom, slices.Concat(e.Controller.Problems(t), e.Gateway.Problems(), e.Repairer.Problems())...)
 	for depth, sources := range e.problems {
 		for _, source := range sources {
 			own.Found.add(Depth(depth), source()...)
@@ -103,12 +103,7 @@ func (e *Engine) checkStore(t *loop.Task, read func(*loop.Task) error) error {
 // reportOnLogs describes the logs that this node sequences, or that its clients use.
 func (e *Engine) reportOnLogs(t *loop.Task) (reports []logReport) {
 	var checks storageChecks
-	for i, c := range e.Store.Chains() {
-		t.Breathe(i)
-		log := e.Logs.Get(c.Name)
-		if log == nil {
-			continue
-		}
+	for log := range e.Logs.All(t) {
 		l := e.reportOnLog(t, log)
 		if own := e.Sequencers.Sequencer(log); own != nil && own.Err == nil && !l.SequencerFault {
 			checks.add(own, len(reports))

@@ -179,10 +179,10 @@ func TestASealThatDoesNothingIsReportedAtTheFirstSwap(t *testing.T) {
 		s.swapTo(centralName)
 		s.write(s.n2)
 		s.wait(100 * time.Millisecond)
-		s.expect(len(s.n1.node.engine.Controller.Problems()) == 0, "a sound seal was reported")
+		s.expect(len(s.n1.node.engine.Controller.Problems(s.task)) == 0, "a sound seal was reported")
 		s.world.central.ignoresSeals = true
 		s.swapTo("quorum")
-		s.soon(time.Second, "the seal is reported", func() bool { return len(s.n1.node.engine.Controller.Problems()) == 1 })
+		s.soon(time.Second, "the seal is reported", func() bool { return len(s.n1.node.engine.Controller.Problems(s.task)) == 1 })
 		s.n1.kill()
 	})
 }

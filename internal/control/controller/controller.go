@@ -249,9 +249,10 @@ func (s *logState) startAttempt(u urgency, assess func() *cause, failed func(err
 }
 
 // Problems describes the handovers that this node has been failing to make.
-func (c *Controller) Problems() []string {
+func (c *Controller) Problems(t *loop.Task) []string {
 	problems := c.Handovers.Problems()
-	for _, s := range c.logStates {
+	for log := range c.logs.All(t) {
+		s := c.byLog[log]
 		if problem := s.preflightProblem(); problem != "" {
 			problems = append(problems, problem)
 		}
