@@ -68,6 +68,7 @@ type Repairer struct {
 	logger     *slog.Logger
 
 	logStates map[*virtuallog.Log]*logState
+	retrying  map[*logState]bool // see [Repairer.retryingLogs]
 	view      view
 	// Filling a fresh segment's holes takes a moment, and must not queue behind moves.
 	fills, moves lane
@@ -133,6 +134,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 			ScrubArchiveEvery:  cmp.Or(o.ScrubArchiveEvery, o.ScrubEvery, Defaults.ScrubEvery),
 			ArchiveDeleteAfter: cmp.Or(o.ArchiveDeleteAfter, Defaults.ArchiveDeleteAfter),
 		},
+		retrying:  map[*logState]bool{},
 		logStates: map[*virtuallog.Log]*logState{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
 		probed: map[string]proof{}, waits: map[waitKey]wait{},
 	}
@@ -172,6 +174,7 @@ func (k *Repairer) chainChanged(log *virtuallog.Log) {
 		if w := k.logStates[log]; w != nil {
 			w.forget(log.Chain.Open().Number)
 			k.review(w) // so that the lanes let go of it
+			delete(k.retrying, w)
 		}
 		delete(k.logStates, log)
 	} else {

@@ -2,6 +2,9 @@ package repair
 
 import (
 	"errors"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -62,7 +65,13 @@ func (k *Repairer) noteFailure(w *logState, s *chain.Segment, err error) {
 	if w.retryStates == nil {
 		w.retryStates = map[uint64]*retryState{}
 	}
-	w.retryStates[s.Number] = b
+	w.retryStates[s.Number], k.retrying[w] = b, true
+}
+
+// retryingLogs returns the logs that have retry states, in order of name.
+func (k *Repairer) retryingLogs() []*logState {
+	maps.DeleteFunc(k.retrying, func(w *logState, _ bool) bool { return len(w.retryStates) == 0 || w.Deleted })
+	return slices.SortedFunc(maps.Keys(k.retrying), func(a, b *logState) int { return strings.Compare(a.Name(), b.Name()) })
 }
 
 // A doubt is a version of a segment whose move seems to lead to nodes that are gone, and how long that version is given.

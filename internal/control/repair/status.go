@@ -233,7 +233,7 @@ func (k *Repairer) Problems() (problems []string) {
 
 func (k *Repairer) problems(about topic) []string {
 	var problems []string
-	for _, w := range k.allLogStates() {
+	for _, w := range k.retryingLogs() {
 		for _, number := range slices.Sorted(maps.Keys(w.retryStates)) {
 			s, b := w.Chain.Segment(number), w.retryStates[number]
 			if s == nil || s.Version != b.version || b.err == nil || b.failures < maxStrikes ||
