@@ -12,7 +12,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
@@ -63,7 +65,10 @@ func TestTwoReplicasThatDisagreeServeNothingUntilAThirdComes(t *testing.T) {
 	require.ErrorIs(t, resp.Err(), rpctypes.ErrCompacted, "the watcher must list again, for it may have been sent wrong events")
 	for db, c := range map[*DB]*clientv3.Client{rightDB: right, wrongDB: wrong} {
 		require.Eventually(t, func() bool { return db.unhealthy() == replica.ErrTied.Error() }, time.Minute, time.Millisecond)
-		kv := pb.NewKVClient(c.ActiveConnection())
+		conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials())) // etcd's client would repeat each refused call 100 times.
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		kv := pb.NewKVClient(conn)
 		for _, serializable := range []bool{false, true} {
 			_, err = kv.Range(ctx, &pb.RangeRequest{Key: []byte("k"), Serializable: serializable})
 			require.Equal(t, codes.Unavailable, status.Code(err))
