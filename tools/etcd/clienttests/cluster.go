@@ -138,6 +138,11 @@ func NewCluster(t testutil.TB, settings *ClusterConfig) *Cluster {
 		m.Client, err = NewClientV3(m)
 		require.NoError(t, err)
 	}
+	// etcd's own harness waits until the members name one leader. Ours do once each has applied the last one's joining.
+	joined := c.Members[len(c.Members)-1].db.Status().Position
+	for _, m := range c.Members {
+		require.Eventually(t, func() bool { return m.db.Status().Position >= joined }, RequestTimeout, time.Millisecond)
+	}
 	c.WaitLeader(t)
 	return c
 }
