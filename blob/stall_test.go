@@ -172,3 +172,14 @@ func TestAHungDirectoryStalls(t *testing.T) {
 	_, err = io.ReadAll(body)
 	require.ErrorIs(t, err, blob.ErrStalled)
 }
+
+// This is how the archive writes, so no crash can leave it an unfinished upload.
+func TestBytesInMemoryAreSentInOneRequest(t *testing.T) {
+	var requests atomic.Int32
+	store := faultyBucket(t, func(w http.ResponseWriter, r *http.Request, s3 http.Handler) {
+		requests.Add(1)
+		s3.ServeHTTP(w, r)
+	})
+	require.NoError(t, store.Put(t.Context(), "x", bytes.NewReader(large())))
+	require.EqualValues(t, 1, requests.Load())
+}

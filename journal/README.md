@@ -127,6 +127,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The replica library](replica.md) | A digest finds divergence, and one cursor guards a store of snapshots |
 | [A replica that may be wrong](outvoting.md) | Replicas vote through the log, and a snapshot is confirmed before it is written |
 | [State on disk](state-on-disk.md) | A state machine saves its position with each batch, and its snapshots share pieces with the one before last |
+| [Object stores](object-stores.md) | A call ends when its bytes stop moving, and not after a fixed time |
 | [Corrections](corrections.md) | One kind of entry takes a database past a bad entry, and past a loss |
 | [Verdicts](verdicts.md) | Replicas list the commands that a loss or a skip could turn, and wait for the operator |
 | [The config database](configdb.md) | Applying 150,000 puts a second on one goroutine |
@@ -289,6 +290,8 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Revisions are reused after a loss that takes the import, and a request for progress gets no answer](bugs/revisions-reused.md) | DB16, a wrong answer and a broken promise | Fixed |
 | [After a loss or a skip, later writes take revisions that were given out](bugs/displaced-writes-reuse-revisions.md) | Found by a tester of the clients, a wrong answer | Fixed |
 | [One unreadable snapshot makes the whole store useless](bugs/unreadable-snapshot.md) | DB14, a hang | Fixed |
+| [An interrupted snapshot stays in the bucket](bugs/interrupted-upload-stays.md) | Found later, a leak | Fixed |
+| [`lost+found` stops a database from starting](bugs/lost-and-found-stops-database.md) | Found later, an outage | Fixed |
 | [A damaged snapshot beyond a gap keeps new replicas from starting](bugs/damaged-snapshot-beyond-gap.md) | DB15, a hang | Fixed |
 | [A stranger sends 1.2 MB, and a node or a database replica grows past 1.5 GiB](bugs/unread-refusals.md) | SEC1, a crash | Fixed |
 | [A database's certificate passes for a member of the metadata store, and writes any key](bugs/database-certificate-as-member.md) | SEC3, access | Fixed |
