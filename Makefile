@@ -150,6 +150,9 @@ kubernetes-tests: build ## Run Kubernetes' own tests of its storage against the 
 etcd-tests: build ## Run etcd's own tests of its Go client against the config database. Try ARGS=-v.
 	tools/etcd/clienttests/check.sh $(ARGS)
 
+s3-tests: ## Run the tests that use a bucket against SeaweedFS, whose weed must be on the PATH. Try ARGS=-v.
+	tools/s3-tests.sh $(ARGS)
+
 ##@ Measuring
 
 rigs: ## Build the programs of test/ into bin, among them sizing, which measures separate machines.
