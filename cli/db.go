@@ -102,7 +102,7 @@ client certificate instead: see --client-grant.`,
 	must(cmd.MarkFlagRequired("log"))
 	must(cmd.Flags().MarkHidden("json"))
 	takeSettings(cmd)
-	cmd.AddCommand(newDBSkipCommand(), newDBVouchCommand(), newDBRejudgeCommand(), newDBBumpCommand(), newDBUpgradeCommand(), newDBImportCommand())
+	cmd.AddCommand(newDBSkipCommand(), newDBVouchCommand(), newDBRejudgeCommand(), newDBBumpCommand(), newDBUpgradeCommand(), newDBSnapshotsCommand(), newDBImportCommand())
 	return cmd
 }
 

@@ -127,6 +127,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The replica library](replica.md) | A digest finds divergence, and one cursor guards a store of snapshots |
 | [A replica that may be wrong](outvoting.md) | Replicas vote through the log, and a snapshot is confirmed before it is written |
 | [State on disk](state-on-disk.md) | A state machine saves its position with each batch, and its snapshots share pieces with the one before last |
+| [Which snapshots count](reading-back.md) | Those that have been read back, and whose cluster is known or named by the operator |
 | [Object stores](object-stores.md) | A call ends when its bytes stop moving, and not after a fixed time |
 | [Corrections](corrections.md) | One kind of entry takes a database past a bad entry, and past a loss |
 | [Verdicts](verdicts.md) | Replicas list the commands that a loss or a skip could turn, and wait for the operator |
@@ -272,7 +273,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A client recipe's lock comes back after its unlock, and nobody holds it](bugs/recipe-lock-nobody-holds.md) | Found by a tester of the clients, a hang | Fixed |
 | [A policy that limits cursors trims a database's log past its newest snapshot](bugs/trim-passes-snapshot.md) | DB8, a loss | Fixed |
 | [A rehearsal's snapshot stops the live database, or silently replaces it](bugs/rehearsal-snapshots.md) | DB2, a loss, a wrong answer and a crash | Fixed |
-| [A database passes over its snapshots if a restore's backup is older than the restore before](bugs/lost-clusters-snapshots.md) | Found in a review, a loss | **Open** |
+| [A database passes over its snapshots if a restore's backup is older than the restore before](bugs/lost-clusters-snapshots.md) | Found in a review, a loss | Fixed |
 | [Healthy replicas take acknowledged writes back, long after a loss that they had passed](bugs/writes-beyond-gap-taken-back.md) | DB4, a loss | Fixed |
 | [Replicas exit when a restore voids their access token, with writes that only they held](bugs/replica-exits-without-token.md) | DB3, a loss | Fixed |
 | [Replicas that stopped an entry apart keep none of what the log has lost](bugs/replicas-one-entry-apart.md) | DB9, a loss | Fixed |
@@ -290,6 +291,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Revisions are reused after a loss that takes the import, and a request for progress gets no answer](bugs/revisions-reused.md) | DB16, a wrong answer and a broken promise | Fixed |
 | [After a loss or a skip, later writes take revisions that were given out](bugs/displaced-writes-reuse-revisions.md) | Found by a tester of the clients, a wrong answer | Fixed |
 | [One unreadable snapshot makes the whole store useless](bugs/unreadable-snapshot.md) | DB14, a hang | Fixed |
+| [A damaged snapshot counts among the two that are kept](bugs/damaged-snapshot-counts.md) | Found later, leading to a loss | Fixed |
 | [An interrupted snapshot stays in the bucket](bugs/interrupted-upload-stays.md) | Found later, a leak | Fixed |
 | [`lost+found` stops a database from starting](bugs/lost-and-found-stops-database.md) | Found later, an outage | Fixed |
 | [A damaged snapshot beyond a gap keeps new replicas from starting](bugs/damaged-snapshot-beyond-gap.md) | DB15, a hang | Fixed |

@@ -142,10 +142,10 @@ type hashedFiles struct {
 func (r *Replica[R]) findReusable(ctx context.Context, u *upload) error {
 	held, err := r.takeStock(ctx)
 	u.before = held.own
-	if err != nil || len(u.before) < kept {
+	if err != nil || len(u.before) < kept || r.afresh.Load() {
 		return err
 	}
-	replaced, err := r.piecesOf(ctx, u.before[kept-1])
+	replaced, err := r.store().piecesOf(ctx, u.before[kept-1])
 	if err != nil {
 		r.config.Logger.Warn("cannot read the older snapshot, so all files are written afresh", "error", err)
 	}
@@ -197,8 +197,8 @@ func (r *Replica[R]) stillWhole(ctx context.Context, u *upload) error {
 }
 
 // piecesOf returns a snapshot's pieces, by name.
-func (r *Replica[R]) piecesOf(ctx context.Context, position uint64) (map[string]piece, error) {
-	_, source, err := r.open(ctx, fmt.Sprintf(snapshotName, position))
+func (s snapshotStore) piecesOf(ctx context.Context, position uint64) (map[string]piece, error) {
+	_, source, err := s.open(ctx, fmt.Sprintf(snapshotName, position))
 	if err != nil {
 		return nil, err
 	}
@@ -221,7 +221,7 @@ func (r *Replica[R]) collect(ctx context.Context, positions []uint64) error {
 	}
 	needed := map[string]piece{}
 	for _, position := range positions {
-		pieces, err := r.piecesOf(ctx, position)
+		pieces, err := r.store().piecesOf(ctx, position)
 		if errors.Is(err, errDamaged) || errors.Is(err, blob.ErrNotFound) {
 			return nil // The next snapshot's writer collects them.
 		} else if err != nil {
@@ -258,7 +258,9 @@ func (s *Source) Fetch(dir string) (err error) {
 		}
 		// A database may be one file, so it is pieces that go side by side.
 		for i, offset := 0, int64(0); i < len(f.Pieces) && ctx.Err() == nil; i, offset = i+1, offset+f.Pieces[i].Size {
-			group.Go(func() error { return s.fetch(ctx, f.Pieces[i], path, offset) })
+			group.Go(func() error {
+				return retryPiece(ctx, func() error { return s.fetch(ctx, f.Pieces[i], path, offset) })
+			})
 		}
 	}
 	if err := cmp.Or(group.Wait(), err, s.ctx.Err()); err != nil {
@@ -289,17 +291,25 @@ func create(dir, listed string) (path string, err error) {
 	return path, os.WriteFile(path, nil, 0o666)
 }
 
-// fetch tries a piece a few times, so that one broken connection does not undo the fetching of thousands.
-func (s *Source) fetch(ctx context.Context, p piece, path string, offset int64) error {
+// retryPiece tries a piece a few times, so that one broken connection does not undo the fetching of thousands.
+func retryPiece(ctx context.Context, fetch func() error) error {
 	for pause := 100 * time.Millisecond; ; pause *= 4 {
-		err := s.fetchOnce(ctx, p, path, offset)
+		err := fetch()
 		if err == nil || errors.Is(err, errDamaged) || pause > 2*time.Second || !sleep.For(ctx, pause) {
 			return err
 		}
 	}
 }
 
-func (s *Source) fetchOnce(ctx context.Context, p piece, path string, offset int64) error {
+func (s *Source) fetch(ctx context.Context, p piece, path string, offset int64) error {
+	to, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(s.copyPiece(ctx, io.NewOffsetWriter(to, offset), p), to.Close())
+}
+
+func (s *Source) copyPiece(ctx context.Context, to io.Writer, p piece) error {
 	body, err := s.store.Get(ctx, p.name())
 	if errors.Is(err, blob.ErrNotFound) {
 		return fmt.Errorf("%w: %w", errDamaged, err)
@@ -307,13 +317,9 @@ func (s *Source) fetchOnce(ctx context.Context, p piece, path string, offset int
 		return err
 	}
 	defer body.Close()
-	to, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
 	hash := sha256.New()
-	_, err = io.Copy(io.MultiWriter(io.NewOffsetWriter(to, offset), hash), io.LimitReader(body, p.Size))
-	if err := cmp.Or(err, to.Close(), ctx.Err()); err != nil {
+	_, err = io.Copy(io.MultiWriter(to, hash), io.LimitReader(body, p.Size))
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
 	if hex.EncodeToString(hash.Sum(nil)) != p.Hash {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -259,9 +258,9 @@ func (c *crossing[R]) lookAtStore() (moved bool, err error) {
 		return false, fmt.Errorf("%w: after a loss the other replicas went on from %s; give this replica that snapshot or a later one",
 			ErrNoSnapshot, fmt.Sprintf(snapshotName, chosen.From))
 	}
-	base, positions := uint64(0), held.usable()
-	if i := slices.IndexFunc(positions, func(p uint64) bool { return p <= c.Position && c.Plan.fits(p) }); i >= 0 {
-		base = positions[i]
+	base, err := c.intactBase(held)
+	if err != nil {
+		return false, err
 	}
 	if len(held.unreadable) > 0 && held.unreadable[0] > base { // It may hold what a correction would give up.
 		return false, held.failure
@@ -289,6 +288,24 @@ func (c *crossing[R]) lookAtStore() (moved bool, err error) {
 	return false, nil
 }
 
+// intactBase returns the newest snapshot, at or before the replica's position, that a correction could send all replicas back to.
+func (c *crossing[R]) intactBase(held holdings) (uint64, error) {
+	for _, position := range held.usable() {
+		if position > c.Position || !c.Plan.fits(position) {
+			continue
+		}
+		if c.lost != nil && position == c.base { // It was read back in an earlier round.
+			return position, nil
+		}
+		err := c.store().readBack(c.ctx, position)
+		if !errors.Is(err, errDamaged) {
+			return position, err
+		}
+		c.config.Logger.Warn("cannot use a snapshot", "error", err)
+	}
+	return 0, nil
+}
+
 // restoreIfIntact reads a snapshot through before a machine in memory drops its state for it,
 // since that state may hold lost entries. It tries a damaged one only once.
 func (c *crossing[R]) restoreIfIntact(ctx context.Context, name string) (err error) {
@@ -297,12 +314,7 @@ func (c *crossing[R]) restoreIfIntact(ctx context.Context, name string) (err err
 	}
 	defer func() { c.damaged[name] = errors.Is(err, errDamaged) }()
 	if _, durable := c.machine.(Durable); !durable && !c.misfits[name] {
-		_, source, err := c.open(ctx, name)
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(io.Discard, source)
-		if source.body.Close(); err != nil {
+		if err := c.store().readThrough(ctx, name); err != nil {
 			return err
 		}
 	}

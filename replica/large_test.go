@@ -30,7 +30,7 @@ type slowStore struct {
 }
 
 func (s *slowStore) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	if strings.HasPrefix(name, "pieces/") {
+	if strings.HasPrefix(name, "pieces/") && ctx.Value(writerKey{}) == nil {
 		if err := s.onPiece(); err != nil {
 			return io.NopCloser(io.MultiReader(strings.NewReader("half"), iotest.ErrReader(err))), nil
 		}
@@ -43,6 +43,15 @@ func (s *slowStore) List(ctx context.Context, prefix string) ([]blob.Object, err
 		return nil, errInjected
 	}
 	return s.Store.List(ctx, prefix)
+}
+
+type writerKey struct{}
+
+// snapshotUnhindered takes a snapshot, whose reading back a [slowStore] does not hinder.
+func (m member) snapshotUnhindered() {
+	m.db.Helper()
+	_, err := m.Snapshot(context.WithValue(m.db.ctx, writerKey{}, true))
+	require.NoError(m.db, err)
 }
 
 // awaitEntry waits until the log has an entry that begins so.
@@ -63,7 +72,7 @@ func TestSnapshotsWaitForAReplicaThatIsFetchingOneAndCommandsDoNot(t *testing.T)
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, SnapshotBytes: 1000, Trim: true, SingleReplica: true})
 	files, old := db.startCabinet("old")
 	files.file(t, "table", []byte("rows"))
-	old.snapshot()
+	old.snapshotUnhindered()
 
 	config, fresh := db.config, &cabinet{&disk{tally: new(tally)}, t.TempDir()}
 	config.Name = "fresh"
@@ -97,7 +106,7 @@ func TestAReplicaThatCatchesUpInUnderFiveSecondsPutsNoSnapshotOff(t *testing.T) 
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, SingleReplica: true})
 	files, old := db.startCabinet("old")
 	files.file(t, "table", []byte("rows"))
-	old.snapshot()
+	old.snapshotUnhindered()
 
 	var name string
 	for i, took := 0, time.Hour; took >= 5*time.Second; i++ { // One that a busy machine has kept for longer may ask.
@@ -125,7 +134,7 @@ func TestAFetchOutlastsBrokenTransfersAndBlocksNoCaller(t *testing.T) {
 	files, old := db.startCabinet("old")
 	files.file(t, "database", randomBytes(17<<20))
 	old.add(1)
-	old.snapshot()
+	old.snapshotUnhindered()
 	restored, fresh := db.startCabinet("fresh")
 	require.Equal(t, 1, fresh.Status().Restores)
 	require.Equal(t, files.content(t), restored.content(t))

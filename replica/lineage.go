@@ -17,11 +17,14 @@ import (
 // snapshots of the clusters before. But a rehearsal makes a new cluster too, and nothing that its
 // database has written may reach the live one. Where the log is trimmed or lost, only this tells them apart.
 type lineage struct {
-	id        string
-	own       uint64
+	id  string
+	own uint64
+	// ancestors is empty only if the cluster was never restored. It has the hash of "" if some are unknown.
 	ancestors []uint64
-	// incomplete says that the cluster was restored from one that it cannot name.
-	incomplete bool
+	// ignored are the clusters that a restore was told to leave out.
+	ignored []uint64
+	// named counts the clusters that the tail check named. More can come while the logs are being rebuilt.
+	named int
 }
 
 // bounds is a tail check, from which a replica that runs through a restore learns of its new cluster.
@@ -47,17 +50,25 @@ func (r *Replica[R]) bounds(ctx context.Context) (*api.TailResponse, error) {
 	return bounds, nil
 }
 
-func (r *Replica[R]) learnLineage(bounds *api.TailResponse) {
-	old := r.lineage.Load()
-	if old != nil && old.id == bounds.ClusterId {
-		return
-	}
-	l := &lineage{id: bounds.ClusterId, own: xxhash.Sum64String(bounds.ClusterId), incomplete: slices.Contains(bounds.AncestorIds, "")}
+func lineageOf(bounds *api.TailResponse) *lineage {
+	l := &lineage{id: bounds.ClusterId, own: xxhash.Sum64String(bounds.ClusterId), named: len(bounds.AncestorIds) + len(bounds.IgnoredIds)}
 	for _, id := range bounds.AncestorIds {
 		l.ancestors = append(l.ancestors, xxhash.Sum64String(id))
 	}
+	for _, id := range bounds.IgnoredIds {
+		l.ignored = append(l.ignored, xxhash.Sum64String(id))
+	}
+	return l
+}
+
+func (r *Replica[R]) learnLineage(bounds *api.TailResponse) {
+	old := r.lineage.Load()
+	if old != nil && old.id == bounds.ClusterId && old.named >= len(bounds.AncestorIds)+len(bounds.IgnoredIds) {
+		return
+	}
+	l := lineageOf(bounds)
 	if old != nil { // The replica's own state comes from there.
-		l.ancestors = slices.Concat(l.ancestors, old.ancestors, []uint64{old.own})
+		l.ancestors = slices.DeleteFunc(slices.Concat(l.ancestors, old.ancestors, []uint64{old.own}), func(cluster uint64) bool { return cluster == l.own })
 	}
 	r.lineage.CompareAndSwap(old, l)
 }

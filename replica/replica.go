@@ -114,6 +114,8 @@ type Replica[R any] struct {
 	// ownTurn is where the last turn began in which this replica wrote the snapshot.
 	ownTurn atomic.Uint64
 	hashed  hashedFiles
+	// afresh says that the next snapshot is to reuse no pieces. reviewDue calls for [Replica.review].
+	afresh, reviewDue atomic.Bool
 	// vouched says that an operator's word confirms the next snapshot.
 	vouched atomic.Bool
 	// oldest is the lowest [Config.CommandVersion] that a replica may have.

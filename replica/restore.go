@@ -38,7 +38,9 @@ func (r *Replica[R]) resume(ctx context.Context, trimPoint uint64) error {
 		return r.guardSnapshots(ctx)
 	}
 	// A replica with its own state needs nothing from the store, and its last life has left a cursor.
-	if err := r.guardSnapshots(blob.WithPatience(ctx, restartPatience)); err != nil {
+	if err := r.guardSnapshots(blob.WithPatience(ctx, restartPatience)); errors.Is(err, ErrUnplacedSnapshots) {
+		return err
+	} else if err != nil {
 		r.config.Logger.Warn("cannot look at the snapshots; starting from the replica's own state", "error", err)
 	}
 	return nil
@@ -53,25 +55,14 @@ func (r *Replica[R]) guardSnapshots(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	positions := held.own
-	if len(positions) == 0 {
-		positions = held.inherited
-	}
-	if len(positions) > 0 {
+	if positions := slices.Concat(held.own, held.inherited); len(positions) > 0 {
 		r.saved.Store(positions[0])
 	}
-	// It is usually in place. To set it all the same would have every start wait for the nodes' disks.
-	wanted := min(r.Status().Position, held.oldestKept(positions))
-	cursors, _ := r.config.Log.Cursors(ctx, r.config.Cursor)
-	if at, exists := cursors[r.config.Cursor]; exists && at == wanted {
-		return nil
-	} else if at > held.newest() {
-		// The store's volume may not be mounted. After a loss the cursor may be all that tells of its snapshots.
-		if bounds, err := r.bounds(ctx); err != nil || bounds.LostTo > held.newest() {
-			return err
-		}
+	lags, err := r.guard(ctx, held)
+	if lags || len(held.headless) > 0 {
+		r.reviewDue.Store(true)
 	}
-	return r.setCursor(ctx, wanted)
+	return cmp.Or(err, held.unplaced)
 }
 
 // rebuild replaces the state with one at or after least from which the plan can be
@@ -97,7 +88,7 @@ func (r *Replica[R]) rebuild(least uint64) error {
 // restoreOrReset falls back on the initial state, if the log is whole.
 func (r *Replica[R]) restoreOrReset(ctx context.Context, least uint64) error {
 	err := r.restore(ctx, least)
-	if err == nil || least > 0 || ctx.Err() != nil || errors.Is(err, ErrWrongSnapshot) && !errors.Is(err, errWrongDigest) {
+	if err == nil || least > 0 || ctx.Err() != nil || errors.Is(err, ErrUnplacedSnapshots) || errors.Is(err, ErrWrongSnapshot) && !errors.Is(err, errWrongDigest) {
 		return err
 	}
 	if !errors.Is(err, ErrNoSnapshot) {
@@ -128,11 +119,14 @@ func (r *Replica[R]) restore(ctx context.Context, least uint64) error {
 
 // restoreAmong also returns the furthest snapshot that it has failed to use.
 func (r *Replica[R]) restoreAmong(ctx context.Context, held holdings, least uint64, from func(context.Context, string) error) (failed uint64, err error) {
+	if held.unplaced != nil {
+		return 0, held.unplaced
+	}
 	err = fmt.Errorf("%w, %d: give this replica the snapshots that the log was trimmed behind", ErrNoSnapshot, least)
 	if held.stranger != "" {
 		err = held.errStranger()
 	} else if len(held.foreign) > len(held.inherited) {
-		err = fmt.Errorf("%w; the store has some of a cluster that this one is not known to be restored from: delete those of any rehearsal", err)
+		err = fmt.Errorf("%w; the store has some of a cluster that this one was not restored from", err)
 	}
 	wanted := func(position uint64) bool { return position >= least && r.Plan.fits(position) }
 	var passing error // A failure that may pass outweighs the others, on which a replica gives up.
@@ -158,9 +152,10 @@ func (r *Replica[R]) restoreAmong(ctx context.Context, held holdings, least uint
 		switch {
 		case errors.Is(failure, errDamaged), errors.Is(failure, errWrongDigest):
 			err = failure
+			r.reviewDue.Store(true)
 		case !errors.Is(failure, ErrWrongSnapshot):
 			passing = failure
-		case slices.Contains(held.own, position):
+		case slices.Contains(held.own, position), slices.Contains(held.with(Chosen), position):
 			return failed, failure
 		}
 		r.config.Logger.Warn("cannot use a snapshot", "error", failure)
@@ -169,12 +164,12 @@ func (r *Replica[R]) restoreAmong(ctx context.Context, held holdings, least uint
 }
 
 // open reads a snapshot up to the state machine's bytes. The caller closes the source's body.
-func (r *Replica[R]) open(ctx context.Context, name string) (h header, _ *Source, err error) {
-	body, err := r.config.Snapshots.Get(ctx, name)
+func (s snapshotStore) open(ctx context.Context, name string) (h header, _ *Source, err error) {
+	body, err := s.Get(ctx, name)
 	if err != nil {
 		return h, nil, err
 	}
-	source := &Source{ctx: ctx, store: r.config.Snapshots, body: body, stream: newFrameReader(body)}
+	source := &Source{ctx: ctx, store: s.Store, body: body, stream: newFrameReader(body)}
 	if err = binary.Read(source, binary.LittleEndian, &h); err == nil && h.Format != snapshotFormat {
 		err = fmt.Errorf("%w: its format is %d, and this version knows only %d", ErrWrongSnapshot, h.Format, snapshotFormat)
 	}
@@ -198,7 +193,7 @@ func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
 	defer r.catchingUp.Add(-1)
 	r.beforeRestore.Store(new(r.Status()))
 	defer r.beforeRestore.Store(nil)
-	h, source, err := r.open(ctx, name)
+	h, source, err := r.store().open(ctx, name)
 	if err != nil {
 		return err
 	}

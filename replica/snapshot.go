@@ -65,7 +65,7 @@ type attempt struct {
 }
 
 // Snapshot captures the state now, waits until another replica has confirmed it,
-// writes it out and moves the cursor. It returns the first position that the snapshot
+// writes it out, reads it back and moves the cursor. It returns the first position that the snapshot
 // does not cover. Commands go on meanwhile.
 func (r *Replica[R]) Snapshot(ctx context.Context) (position uint64, err error) {
 	if r.config.Snapshots == nil {
@@ -111,6 +111,10 @@ func (r *Replica[R]) snapshot(ctx context.Context, wanted func() bool) (position
 	before := r.saved.Swap(a.Point.Position)
 	if err := r.write(ctx, a.capture, stillSound); err != nil {
 		r.saved.Store(before)
+		if errors.Is(err, errDamaged) {
+			err = errors.Join(err, r.config.Snapshots.Delete(ctx, fmt.Sprintf(snapshotName, a.Point.Position)))
+			r.replaceDamaged()
+		}
 		return 0, err
 	}
 	r.ownTurn.Store(a.Point.Position)
@@ -118,7 +122,7 @@ func (r *Replica[R]) snapshot(ctx context.Context, wanted func() bool) (position
 	if err := stillSound(); err != nil {
 		return 0, err
 	}
-	return a.Point.Position, r.release(ctx)
+	return a.Point.Position, r.release(ctx, a.Point.Position)
 }
 
 // claim appends a claim, and returns what the replica captured there if the claim won.
@@ -154,7 +158,7 @@ func (r *Replica[R]) claim(ctx context.Context, wanted func() bool) (*attempt, e
 	return a, nil
 }
 
-// write puts a capture in the store, unless veto fails just before its last byte.
+// write puts a capture in the store and reads it back, unless veto fails just before its last byte.
 // It releases the image before it asks, so veto may take the replica's lock.
 func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) error {
 	if c.err != nil {
@@ -166,6 +170,7 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 		return fmt.Errorf("the store has a snapshot at position %d that may be another cluster's", c.Point.Position)
 	}
 	began := time.Now()
+	r.sweep(ctx)
 	if err := r.writeRoll(ctx, c.roll); err != nil {
 		return fmt.Errorf("write the replicas' names: %w", err)
 	}
@@ -192,6 +197,10 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 	<-written
 	if err == nil { // Another may have landed after the last byte. One that lands from now on sees this one, and spares its pieces.
 		err = r.stillWhole(ctx, u)
+	}
+	if err == nil {
+		err = r.store().readBack(ctx, c.Point.Position)
+		r.afresh.Store(errors.Is(err, errDamaged))
 	}
 	if err != nil {
 		return fmt.Errorf("write a snapshot: %w", err)

@@ -229,7 +229,8 @@ func TestDamageToAnyByteFallsBackOnTheOlderSnapshot(t *testing.T) {
 	intact, err := os.ReadFile(paths[1])
 	require.NoError(t, err)
 
-	for i := range len(intact) - 8 { // The tally stops reading before the empty frame at the end.
+	db.config.Snapshots = readOnlyStore{db.config.Snapshots} // Otherwise a replica that finds the damage would replace the snapshot.
+	for i := range len(intact) - 8 {                         // The tally stops reading before the empty frame at the end.
 		flipped := slices.Clone(intact)
 		flipped[i] ^= 1
 		for _, damaged := range [][]byte{flipped, intact[:i]} {

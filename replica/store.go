@@ -15,8 +15,8 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
-// A store holds only snapshots that were confirmed before they were written. So any
-// of them may be restored from, be trimmed to, and take an older one's place.
+// A store holds only snapshots that were confirmed before they were written. So any of them may be
+// restored from. Once it has been read back, it may also be trimmed to, and take an older one's place.
 const (
 	snapshotPrefix = "snapshot-"
 	snapshotName   = snapshotPrefix + "%020d"
@@ -25,20 +25,42 @@ const (
 	kept = 2
 )
 
-// release lets go of the snapshots, and of the log, before the oldest snapshot kept.
-func (r *Replica[R]) release(ctx context.Context) error {
+// keepFrom returns the position before which snapshots and log are no longer needed, and how many intact snapshots
+// there are from there on. It returns zeros while everything must stay.
+func (r *Replica[R]) keepFrom(ctx context.Context, held holdings, justRead uint64) (oldest uint64, count int, _ error) {
+	intact, err := r.findIntact(ctx, held, justRead)
+	if err != nil || len(intact) == 0 || len(intact) < min(kept, len(held.own)+len(held.unreadable)) {
+		return 0, 0, err
+	}
+	// Reading them has taken a while, in which a skip may have come to need an older one.
+	if err := r.reachTail(ctx); err != nil {
+		return 0, 0, err
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	// A snapshot from before a correction may have applied what that leaves out. So nothing goes until there are two after it.
+	if oldest = intact[len(intact)-1]; oldest < r.AfterCorrection {
+		return 0, 0, nil
+	}
+	return oldest, len(intact), nil
+}
+
+// release lets go of the snapshots, and of the log, before the oldest snapshot kept. The one at justRead has just been written and read back.
+func (r *Replica[R]) release(ctx context.Context, justRead uint64) error {
 	held, err := r.ownSnapshots(ctx)
 	if err != nil {
 		return err
 	}
-	positions := held.own
-	oldest := held.oldestKept(positions)
-	if held.lacksFallback() {
-		return r.setCursor(ctx, oldest)
+	oldest, count, err := r.keepFrom(ctx, held, justRead)
+	if err != nil {
+		return err
+	} else if count == 0 {
+		_, err := r.guard(ctx, held)
+		return err
 	}
 	// The trim is asked for at once, since the cursor may take seconds to move. If this replica stops
 	// meanwhile, the next one to start moves the cursor, and the log carries the trim out.
-	if r.config.Trim && len(positions) >= kept {
+	if r.config.Trim && count == kept {
 		var asking sync.WaitGroup
 		defer asking.Wait()
 		asking.Go(func() { _, _ = r.config.Log.Trim(ctx, oldest) }) // It is asked for again below.
@@ -46,7 +68,7 @@ func (r *Replica[R]) release(ctx context.Context) error {
 	if err := r.setCursor(ctx, oldest); err != nil {
 		return err
 	}
-	if len(positions) < kept {
+	if count < kept {
 		return nil
 	}
 	if r.config.Trim {
@@ -55,8 +77,11 @@ func (r *Replica[R]) release(ctx context.Context) error {
 			return err
 		})
 	}
-	for _, position := range positions[kept:] {
-		err = errors.Join(err, r.config.Snapshots.Delete(ctx, fmt.Sprintf(snapshotName, position)))
+	staying := slices.Index(held.own, oldest) + 1
+	for _, position := range held.own[staying:] {
+		if len(held.foreign) == 0 || !slices.Contains(held.headless, position) { // A headless one may be the other cluster's.
+			err = errors.Join(err, r.config.Snapshots.Delete(ctx, fmt.Sprintf(snapshotName, position)))
+		}
 	}
 	if held.failure != nil {
 		r.config.Logger.Warn("the store has a snapshot that cannot be read, so no files are deleted from it; if that lasts, delete the snapshot", "error", held.failure)
@@ -67,7 +92,55 @@ func (r *Replica[R]) release(ctx context.Context) error {
 			"positions", held.foreign)
 		return err
 	}
-	return errors.Join(err, r.collect(ctx, positions[:kept]))
+	return errors.Join(err, r.collect(ctx, held.own[:staying]))
+}
+
+// guard makes sure that the cursor exists, and is not ahead of the snapshots or of this replica. It has not read the
+// snapshots back, so it never moves the cursor on. Instead it reports whether [Replica.review] might.
+func (r *Replica[R]) guard(ctx context.Context, held holdings) (lags bool, _ error) {
+	positions := held.own
+	if len(positions) == 0 {
+		positions = held.inherited
+	}
+	wanted := min(r.Status().Position, held.oldestKept(positions))
+	cursors, _ := r.config.Log.Cursors(ctx, r.config.Cursor)
+	// It is usually in place. To set it all the same would have every start wait for the nodes' disks.
+	if at, exists := cursors[r.config.Cursor]; exists && at <= wanted {
+		return at < wanted, nil
+	} else if at > held.newest() {
+		// The store's volume may not be mounted. After a loss the cursor may be all that tells of its snapshots.
+		if bounds, err := r.bounds(ctx); err != nil || bounds.LostTo > held.newest() {
+			return false, err
+		}
+	}
+	oldest := slices.Min(append([]uint64{wanted}, positions...))
+	return oldest < wanted, r.setCursor(ctx, oldest)
+}
+
+// review reads the snapshots back, has a damaged one replaced, and moves the cursor on if their writer did not get that far.
+func (r *Replica[R]) review(ctx context.Context) error {
+	held, err := r.ownSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	oldest, _, err := r.keepFrom(ctx, held, 0)
+	if err != nil {
+		return err
+	}
+	cursors, err := r.config.Log.Cursors(ctx, r.config.Cursor)
+	if err != nil || cursors[r.config.Cursor] >= oldest {
+		return err
+	}
+	return r.setCursor(ctx, oldest)
+}
+
+// sweep removes what replicas that crashed have left of their uploads.
+func (r *Replica[R]) sweep(ctx context.Context) {
+	if bucket, ok := r.config.Snapshots.(blob.Sweeper); ok {
+		if err := bucket.Sweep(ctx, snapshotPrefix, blob.AbandonedAfter); err != nil && ctx.Err() == nil {
+			r.config.Logger.Warn("cannot remove interrupted uploads from the store; allow listing and aborting multipart uploads", "error", err)
+		}
+	}
 }
 
 // setCursor may race with another replica's and set the cursor back, which only holds the trim a little longer.
@@ -97,6 +170,7 @@ func (h holdings) lacksFallback() bool {
 	return len(h.own) >= kept && h.own[kept-1] < h.afterCorrection
 }
 
+// oldestKept is what [Replica.keepFrom] comes to if every snapshot is intact.
 func (h holdings) oldestKept(positions []uint64) uint64 {
 	if len(positions) == 0 {
 		return 0
@@ -104,66 +178,6 @@ func (h holdings) oldestKept(positions []uint64) uint64 {
 		return positions[len(positions)-1]
 	}
 	return positions[min(len(positions), kept)-1]
-}
-
-// holdings are the positions of a store's snapshots, newest first.
-//
-// Another cluster may be a live one that needs its snapshots: see [lineage]. So a replica deletes,
-// trims behind and builds on only its own cluster's, and restores from those first.
-type holdings struct {
-	own, foreign []uint64
-	// inherited are those of foreign that the replica may restore.
-	inherited []uint64
-	// unreadable may be anybody's, and may be intact. They are neither relied on nor deleted. failure says why for one of them.
-	unreadable []uint64
-	failure    error
-	// stranger is the name of a snapshot of another log, if there is one.
-	stranger string
-	// afterCorrection is the position after the last correction that any of own has passed.
-	afterCorrection uint64
-}
-
-// usable returns the snapshots that may be this database's, as far as their headers show.
-func (h holdings) usable() []uint64 {
-	return slices.SortedFunc(slices.Values(slices.Concat(h.own, h.inherited)), func(a, b uint64) int { return cmp.Compare(b, a) })
-}
-
-func (h holdings) newest() uint64 { return slices.Max(append(h.usable(), 0)) }
-
-func (r *Replica[R]) takeStock(ctx context.Context) (held holdings, _ error) {
-	positions, err := r.snapshots(ctx)
-	lineage, others := r.lineage.Load(), map[uint64]bool{}
-	for _, position := range positions {
-		name := fmt.Sprintf(snapshotName, position)
-		h, source, err := r.open(ctx, name)
-		switch {
-		case errors.Is(err, errDamaged), errors.Is(err, blob.ErrNotFound), errors.Is(err, ErrWrongSnapshot):
-			held.own = append(held.own, position) // No database can restore it.
-			continue
-		case err != nil:
-			held.unreadable, held.failure = append(held.unreadable, position), fmt.Errorf("look at %s: %w", name, err)
-			if ctx.Err() != nil {
-				return held, held.failure
-			}
-			continue
-		}
-		source.body.Close()
-		if h.Point.LogID != r.logID {
-			held.stranger = name
-		}
-		if h.Cluster == lineage.own {
-			held.own, held.afterCorrection = append(held.own, position), max(held.afterCorrection, h.Point.AfterCorrection)
-			continue
-		}
-		held.foreign, others[h.Cluster] = append(held.foreign, position), true
-		if slices.Contains(lineage.ancestors, h.Cluster) {
-			held.inherited = append(held.inherited, position)
-		}
-	}
-	if lineage.incomplete && len(others) == 1 && len(held.usable()) == 0 { // There is no choice to get wrong.
-		held.inherited = held.foreign
-	}
-	return held, err
 }
 
 // watchSnapshots makes a snapshot urgent while no replica could start from those in the store, because the
@@ -175,15 +189,32 @@ func (r *Replica[R]) watchSnapshots() {
 		if err != nil {
 			continue
 		}
-		if cluster != bounds.ClusterId && r.guardSnapshots(r.ctx) == nil { // A restore may have lost the cursor.
-			cluster = bounds.ClusterId
+		if cluster != bounds.ClusterId { // A restore may have lost the cursor.
+			err := r.guardSnapshots(r.ctx)
+			if errors.Is(err, ErrUnplacedSnapshots) {
+				r.config.Logger.Error("this replica writes no snapshot and crosses no gap until you answer", "error", err)
+			}
+			if err == nil || errors.Is(err, ErrUnplacedSnapshots) {
+				cluster = bounds.ClusterId
+			}
+		}
+		if r.reviewDue.Swap(false) {
+			if err := r.review(r.ctx); err != nil && r.ctx.Err() == nil {
+				r.config.Logger.Warn("cannot check the snapshots; the next one's writer will", "error", err)
+			}
 		}
 		needed := max(bounds.TrimPoint, bounds.LostTo)
 		if newest >= needed || r.progress.position.Load() < needed {
 			continue
 		}
 		held, err := r.takeStock(r.ctx)
-		if newest = held.newest(); err != nil || newest >= needed {
+		if err != nil {
+			continue
+		}
+		reaching := slices.DeleteFunc(held.usable(), func(position uint64) bool { return position < needed })
+		// If only one reaches, everything rests on that one.
+		if len(reaching) > 1 || len(reaching) == 1 && !errors.Is(r.store().readBack(r.ctx, reaching[0]), errDamaged) {
+			newest = reaching[0]
 			continue
 		}
 		r.mu.Lock()
@@ -193,7 +224,7 @@ func (r *Replica[R]) watchSnapshots() {
 		r.mu.Unlock()
 		if urgent {
 			r.config.Logger.Error("the log no longer reaches back to the newest snapshot; keep the replicas running until they have written another",
-				"snapshot", newest, "log_is_whole_from", needed)
+				"snapshot", held.newest(), "log_is_whole_from", needed)
 		}
 	}
 }
@@ -208,28 +239,5 @@ func (r *Replica[R]) ownSnapshots(ctx context.Context) (holdings, error) {
 	if err == nil && held.stranger != "" {
 		err = held.errStranger()
 	}
-	return held, err
-}
-
-func (h holdings) errStranger() error {
-	return fmt.Errorf("%w: %s comes from another log: give each database a store of its own", ErrWrongSnapshot, h.stranger)
-}
-
-// snapshots lists the positions of the snapshots, newest first.
-func (r *Replica[R]) snapshots(ctx context.Context) ([]uint64, error) {
-	if r.config.Snapshots == nil {
-		return nil, nil
-	}
-	objects, err := r.config.Snapshots.List(ctx, snapshotPrefix)
-	if err != nil {
-		return nil, fmt.Errorf("list the snapshots: %w", err)
-	}
-	var positions []uint64
-	for _, object := range slices.Backward(objects) {
-		var position uint64
-		if _, err := fmt.Sscanf(object.Name, snapshotName, &position); err == nil && object.Name == fmt.Sprintf(snapshotName, position) {
-			positions = append(positions, position)
-		}
-	}
-	return positions, nil
+	return held, cmp.Or(err, held.unplaced)
 }

@@ -7,6 +7,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -20,7 +21,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/configdb"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 	"github.com/switchyard-log/switchyard/replica"
@@ -125,6 +125,10 @@ func crossAGapAfterARehearsal(t *testing.T, rehearsal string, leftRunning bool) 
 	c.command(t).acceptLoss("config")
 	c.command(t).ok("log", "confirm", "config")
 
+	if rehearsal != "nowhere" {
+		c.placeSnapshots(t, store, "--ignore")
+	}
+
 	// A new replica has only the cluster's word for whose snapshots it may use.
 	if !leftRunning {
 		resp := must(open(c, 0).kv.Range(bounded(t), &pb.RangeRequest{Key: []byte("role")}))(t)
@@ -145,12 +149,21 @@ func crossAGapAfterARehearsal(t *testing.T, rehearsal string, leftRunning bool) 
 	require.Equal(t, "nobody", string(resp.Kvs[0].Value))
 }
 
+// placeSnapshots checks that a new replica asks about one unknown cluster's snapshots, and gives the answer.
+func (c *cluster) placeSnapshots(t *testing.T, store blob.Directory, answer string) {
+	log := dial(t, c.Endpoints()).Log("config")
+	_, err := configdb.Start(bounded(t), configdb.Config{Replica: replica.Config{Log: log, Snapshots: store}})
+	require.ErrorIs(t, err, replica.ErrUnplacedSnapshots)
+	unplaced := slices.DeleteFunc(must(replica.Origins(bounded(t), log, store))(t), func(o replica.Origin) bool { return o.Standing != replica.Unplaced })
+	require.Len(t, unplaced, 1)
+	position := fmt.Sprint(unplaced[0].Snapshots[0])
+	require.ErrorContains(t, err, answer+" "+position)
+	c.command(t).ok("db", "snapshots", "config", "--snapshots", "file://"+string(store), answer, position)
+}
+
 // The snapshots are those of a cluster that neither the backup nor any machine knows of, just as a rehearsal's are.
 func TestADatabaseStartsAfterEveryMachineOfARestoredClusterIsLost(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "lost-clusters-snapshots") {
-		return
-	}
 	c, file, store := start(t, localcluster.Config{Nodes: 3}), filepath.Join(t.TempDir(), "backup"), blob.Directory(t.TempDir())
 	c.createLog(t, "config", nil)
 	open := func() (*configdb.DB, error) {
@@ -190,6 +203,7 @@ func TestADatabaseStartsAfterEveryMachineOfARestoredClusterIsLost(t *testing.T) 
 	c.awaitProblem(t, "log confirm config")
 	c.command(t).ok("log", "confirm", "config")
 	c.command(t).acceptLoss("config")
+	c.placeSnapshots(t, store, "--use")
 	resp := must(kv(must(open())(t)).Range(bounded(t), &pb.RangeRequest{Key: []byte("role")}))(t)
 	require.Len(t, resp.Kvs, 1, "the key that the snapshots have")
 }
