@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+
+	"github.com/switchyard-log/switchyard/blob"
 )
 
 // A snapshot is cut into frames, so that a state machine can restore from a stream
@@ -126,6 +128,8 @@ func (r *frameReader) fill(p []byte) error {
 		case err == nil || len(p) == 0:
 		case err == io.EOF:
 			return errDamaged
+		case errors.Is(err, blob.ErrStalled):
+			return err
 		default:
 			return fmt.Errorf("the transfer broke: %v", err) // It may wrap io.EOF.
 		}

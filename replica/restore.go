@@ -139,6 +139,10 @@ func (r *Replica[R]) restoreAmong(ctx context.Context, held holdings, least uint
 		}
 		name := fmt.Sprintf(snapshotName, position)
 		failure := from(ctx, name)
+		if errors.Is(failure, blob.ErrStalled) { // A bucket makes a new connection, which is usually all that it takes.
+			r.config.Logger.Warn("the download of a snapshot has stalled; trying again", "position", position, "error", failure)
+			failure = from(ctx, name)
+		}
 		if failure == nil {
 			r.config.Logger.Info("restored a snapshot", "position", position)
 			return 0, nil
