@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/replica"
 )
@@ -27,8 +29,9 @@ If conditional commands lie behind the entry, the replicas list them and wait, s
 those may now get another verdict. See 'switchyard db rejudge'.
 
 If some replica has applied the entry, the others need a repair or an upgrade, and
-the skip is refused. With --force that replica goes back to an older snapshot, and
-what its clients were told since the entry may no longer hold.`,
+the skip is refused. The one exception is a command that 'switchyard db rejudge' lists,
+whose outcome is in question already. If the log is trimmed, skipping such a command takes
+--snapshots too, so that the snapshot to which the replicas go back can be read first.`,
 		Example: `  switchyard db skip config --from 5200
   switchyard db skip config --from 5200 --yes`,
 		Args: takes("LOG"),
@@ -36,9 +39,7 @@ what its clients were told since the entry may no longer hold.`,
 	from := cmd.Flags().Uint64("from", 0, "the first `position` to leave out")
 	to := cmd.Flags().Uint64("to", 0, "the `position` to stop before (default: leave out one entry)")
 	yes := cmd.Flags().Bool("yes", false, "do it")
-	// This lets an operator leave out an entry that was applied, and did harm; nothing was measured. It is off because a mistyped
-	// position would undo acknowledged writes. Turn it on only when those are meant to go. See journal/corrections.md.
-	force := cmd.Flags().Bool("force", false, "skip even entries that a replica has applied")
+	snapshots := cmd.Flags().StringArray("snapshots", nil, "the `URL` of the replicas' snapshots; repeat it if they have a store each")
 	must(cmd.MarkFlagRequired("from"))
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -47,17 +48,13 @@ what its clients were told since the entry may no longer hold.`,
 		}
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
 			log := c.Log(args[0])
-			names, err := replica.AppliedBy(ctx, log, *from)
-			if err != nil {
+			if err := refuseIfApplied(ctx, log, *from, *to); err != nil {
 				return err
-			}
-			if len(names) > 0 && !*force {
-				return fmt.Errorf("%s went on beyond position %d: repair or upgrade the other replicas, or see --force", strings.Join(names, ", "), *from)
 			}
 			result := map[string]any{"from": *from, "to": *to, "skipped": *yes}
 			text := fmt.Sprintf("positions %d to %d would be left out of the database\nnothing has changed; to skip them, add --yes", *from, *to)
 			if *yes {
-				position, err := replica.Skip(ctx, log, *from, *to)
+				position, err := skipWithStores(ctx, cmd, log, *from, *to, *snapshots)
 				if err != nil {
 					return err
 				}
@@ -69,4 +66,46 @@ what its clients were told since the entry may no longer hold.`,
 		})
 	}
 	return cmd
+}
+
+// refuseIfApplied keeps a skip from undoing a write that may have been acknowledged.
+func refuseIfApplied(ctx context.Context, log *client.Log, from, to uint64) error {
+	names, err := replica.AppliedBy(ctx, log, from)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	question, err := replica.Asked(ctx, log)
+	if err != nil && !errors.Is(err, replica.ErrNoQuestion) {
+		return err
+	}
+	if err == nil && listsAll(question, from, to) {
+		return nil
+	}
+	return fmt.Errorf("%s went on beyond position %d: repair or upgrade the other replicas, and undo a harmful write with another write", strings.Join(names, ", "), from)
+}
+
+func listsAll(question *replica.Question, from, to uint64) bool {
+	for _, command := range question.Commands {
+		if command.Position == from {
+			from++
+		}
+	}
+	return from >= to
+}
+
+func skipWithStores(ctx context.Context, cmd *cobra.Command, log *client.Log, from, to uint64, locations []string) (position uint64, err error) {
+	stores := make([]blob.Store, len(locations))
+	for i, location := range locations {
+		if stores[i], err = blob.Open(ctx, location); err != nil {
+			return 0, err
+		}
+	}
+	if len(stores) > 0 { // Reading a large snapshot back takes longer than any --timeout.
+		ctx = cmd.Context()
+	}
+	position, err = replica.Skip(ctx, log, from, to, stores...)
+	if errors.Is(err, replica.ErrStoreNeeded) {
+		err = fmt.Errorf("%w: add --snapshots URL", err)
+	}
+	return position, err
 }

@@ -372,7 +372,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [After a loss, a replica whose store is not mounted gives up what its snapshots hold](bugs/unmounted-store-gives-up.md) | Found in a review, a loss | Fixed |
 | [A batch is said to be `OUT_OF_SEQUENCE`, though an earlier attempt can still land](bugs/out-of-sequence-not-final.md) | Found in a review, a wrong answer | Fixed |
 | [After a loss, a replica gives up what another of the same name holds](bugs/replicas-share-a-name.md) | Found in a review, a loss | Fixed |
-| [After a forced skip the older snapshot is useless, and a skip can stop every replica](bugs/skip-spoils-fallback.md) | Found by a tester of the clients, an outage | **Partly fixed** |
+| [After a forced skip the older snapshot is useless, and a skip can stop every replica](bugs/skip-spoils-fallback.md) | Found by a tester of the clients, an outage | Fixed |
 | [A skip or a loss of other keys undoes compare-and-swaps and unlocks](bugs/skip-rejudges-locks.md) | Found later, a loss | Fixed |
 | [An accepted loss turns transactions that the log still has](bugs/loss-turns-transactions.md) | Found later, a loss | Fixed |
 | [Two database replicas that disagree both keep answering](bugs/tied-replicas-answer.md) | Found later, a wrong answer | Fixed |

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 )
 
@@ -31,7 +31,10 @@ func AppliedBy(ctx context.Context, log *client.Log, position uint64) (names []s
 // in [from, to), and returns the position of that record. Replicas that have stopped
 // with an [EntryError] get past them when they next start. Any that has applied
 // them goes back to an older snapshot, and replays the log without them.
-func Skip(ctx context.Context, log *client.Log, from, to uint64) (position uint64, err error) {
+//
+// If a replica has applied them and the log is no longer whole, Skip must be given the replicas' stores, or it fails
+// with [ErrStoreNeeded]. It then refuses the skip unless it can read such a snapshot back from each.
+func Skip(ctx context.Context, log *client.Log, from, to uint64, stores ...blob.Store) (position uint64, err error) {
 	for {
 		bounds, err := log.Bounds(ctx)
 		switch {
@@ -44,12 +47,11 @@ func Skip(ctx context.Context, log *client.Log, from, to uint64) (position uint6
 		case to > bounds.Tail:
 			return 0, fmt.Errorf("position %d is not written yet: the tail is %d", to-1, bounds.Tail)
 		}
-		if bounds.TrimPoint > 0 { // Otherwise a replica can replay the whole log.
-			if err := checkSnapshotBefore(ctx, log, from); err != nil {
-				return 0, err
-			}
+		skip := correction{Omit: []span{{from, to}}, MadeAt: bounds.Tail, Dated: true}
+		if err := (fallback{log.Only(bounds.LogId), bounds, skip}).secure(ctx, stores); err != nil {
+			return 0, err
 		}
-		position, err := log.Only(bounds.LogId).Append(ctx, encodeMessage(kindCorrection, correction{Omit: []span{{from, to}}, MadeAt: bounds.Tail, Dated: true}))
+		position, err := log.Only(bounds.LogId).Append(ctx, encodeMessage(kindCorrection, skip))
 		if err != nil {
 			return 0, err
 		}
@@ -61,15 +63,4 @@ func Skip(ctx context.Context, log *client.Log, from, to uint64) (position uint6
 			return position, nil
 		}
 	}
-}
-
-// checkSnapshotBefore goes by the stores' cursors, each of which stands at its oldest snapshot. Another reader's may hold the trim point further back.
-func checkSnapshotBefore(ctx context.Context, log *client.Log, position uint64) error {
-	cursors, err := log.Cursors(ctx, api.SnapshotsCursor)
-	for name, oldest := range cursors {
-		if api.GuardsSnapshots(name) && oldest > position {
-			return fmt.Errorf("there is no snapshot from before position %d for the replicas to go back to: the oldest is at %d, says the cursor %q", position, oldest, name)
-		}
-	}
-	return err
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -80,9 +79,6 @@ func TestASkipStopsNoReplicaForWantOfASnapshot(t *testing.T) {
 	for _, flaw := range []string{"a cursor of another name", "a damaged snapshot"} {
 		t.Run(flaw, func(t *testing.T) {
 			t.Parallel()
-			if knownbug.Open(t, "skip-spoils-fallback") {
-				return
-			}
 			db := newSkipDatabase(t)
 			damaged := flaw == "a damaged snapshot"
 			if !damaged {
@@ -110,8 +106,52 @@ func TestASkipStopsNoReplicaForWantOfASnapshot(t *testing.T) {
 
 			_, err = replica.Skip(db.ctx, db.config.Log, position, position+1)
 			require.ErrorContains(t, err, "snapshot", "the skip was not refused")
+			_, err = replica.Skip(db.ctx, db.config.Log, position, position+1, db.config.Snapshots)
+			require.ErrorContains(t, err, "there is no snapshot")
+			require.Equal(t, 4, db.start(new(tally)).count())
 		})
 	}
+}
+
+// The first skip is of an entry from before every snapshot, so it makes the one that the log is then trimmed to useless.
+func TestASecondSkipIsRefusedIfTheFirstHasSpoiledItsSnapshot(t *testing.T) {
+	t.Parallel()
+	db := newSkipDatabase(t)
+	m := db.start(new(tally))
+	m.add(3)
+	first := db.append(command("first"))
+	spoiled := m.snapshot()
+	second := db.append(command("second"))
+	correction := db.skip(first, first+1)
+	require.Zero(t, db.trimAll(), "the replicas need the whole log")
+	db.await("the snapshot that follows a correction", func() bool { return len(db.snapshotsAfter(correction)) > 0 })
+	m.Close()
+	require.NoError(t, db.config.Log.SetCursor(db.ctx, api.SnapshotsCursor, spoiled))
+	db.awaitTrim(spoiled)
+
+	_, err := replica.Skip(db.ctx, db.config.Log, second, second+1, db.config.Snapshots)
+	require.ErrorContains(t, err, "useless")
+	require.Equal(t, 4, db.start(new(tally)).count())
+}
+
+// The third snapshot is in the store, and its writer has yet to let go of the first.
+func TestASkipIsRefusedIfItsSnapshotIsAboutToBeDeleted(t *testing.T) {
+	t.Parallel()
+	db := newSkipDatabase(t)
+	store := &hookedStore{Store: db.config.Snapshots}
+	db.config.Snapshots = store
+	m := db.start(new(tally))
+	m.add(3)
+	first := m.snapshot()
+	position := db.append(command("first"))
+	m.snapshot()
+	db.awaitTrim(first)
+
+	var refusal error
+	store.afterPut.Store(new(func(string) { _, refusal = replica.Skip(db.ctx, db.config.Log, position, position+1, store) }))
+	m.snapshot()
+	require.ErrorContains(t, refusal, "taking the place")
+	require.Equal(t, 4, m.count())
 }
 
 func newSkipDatabase(t *testing.T) *database {

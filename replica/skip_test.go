@@ -37,7 +37,7 @@ func (db *database) append(entries ...[]byte) uint64 {
 
 func (db *database) skip(from, to uint64) uint64 {
 	db.Helper()
-	position, err := replica.Skip(db.ctx, db.config.Log, from, to)
+	position, err := replica.Skip(db.ctx, db.config.Log, from, to, db.config.Snapshots)
 	require.NoError(db, err)
 	return position
 }

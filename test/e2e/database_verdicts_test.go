@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -86,6 +87,42 @@ func TestReplicasStopAndListTheTransactionsWhoseInputsWereLost(t *testing.T) {
 	require.Greater(t, resp.Header.Revision, int64(imported))
 	require.Len(t, resp.Kvs, 1)
 	require.Equal(t, "told-failed", string(resp.Kvs[0].Key))
+}
+
+func TestOnlyAListedCommandCanBeSkippedOnceItWasApplied(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3})
+	log, run, endpoint := c.createLog(t, "config", nil), c.command(t), fmt.Sprint("127.0.0.1:", localtest.Ports(t))
+	run.start("db", "--log", "config", "--dir", t.TempDir(), "--listen", endpoint, "--check-every", "200ms")
+	conn := must(grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+	defer conn.Close()
+	kv := pb.NewKVClient(conn)
+	for _, key := range []string{"first-put", "second-put"} {
+		must(kv.Put(bounded(t), &pb.PutRequest{Key: []byte(key)}, grpc.WaitForReady(true)))(t)
+	}
+	must(kv.Txn(bounded(t), &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte("conditional"), TargetUnion: &pb.Compare_Version{}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("conditional")}}}},
+	}))(t)
+	must(kv.Put(bounded(t), &pb.PutRequest{Key: []byte("last-put")}))(t)
+	at := func(key string) uint64 {
+		return uint64(slices.IndexFunc(readAll(t, log), func(entry string) bool { return strings.Contains(entry, key) }))
+	}
+	skip := func(key string, more ...string) []string {
+		return append([]string{"db", "skip", "config", "--yes", "--from", fmt.Sprint(at(key))}, more...)
+	}
+	await(t, "a report", func() bool { return len(must(replica.AppliedBy(bounded(t), log, at("last-put")))(t)) > 0 })
+	require.Contains(t, run.fails(skip("conditional", "--force")...), "unknown flag")
+
+	must(replica.Skip(bounded(t), log, at("second-put"), at("second-put")+1))(t)
+	require.Contains(t, run.eventually("db", "rejudge", "config"), `put "conditional"`)
+	require.Contains(t, run.fails(skip("last-put")...), "went on beyond")
+	require.Contains(t, run.fails(skip("conditional", "--to", fmt.Sprint(at("last-put")+1))...), "went on beyond")
+	run.ok(skip("conditional")...)
+	await(t, "only the first put and the last are left", func() bool {
+		resp, err := kv.Range(bounded(t), &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
+		return err == nil && len(resp.Kvs) == 2 && string(resp.Kvs[0].Key) == "first-put" && string(resp.Kvs[1].Key) == "last-put"
+	})
 }
 
 func TestADatabasesVersionRisesOnlyWhenTheOperatorConfirms(t *testing.T) {
