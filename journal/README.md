@@ -291,6 +291,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Revisions are reused after a loss that takes the import, and a request for progress gets no answer](bugs/revisions-reused.md) | DB16, a wrong answer and a broken promise | Fixed |
 | [After a loss or a skip, later writes take revisions that were given out](bugs/displaced-writes-reuse-revisions.md) | Found by a tester of the clients, a wrong answer | Fixed |
 | [One unreadable snapshot makes the whole store useless](bugs/unreadable-snapshot.md) | DB14, a hang | Fixed |
+| [A bucket's listing is not sorted on SeaweedFS](bugs/unsorted-listing.md) | Found by `make s3-tests`, a broken promise | Fixed |
 | [A stalled download hangs a database replica](bugs/stalled-snapshot-download.md) | Found later, a hang | Fixed |
 | [A damaged snapshot counts among the two that are kept](bugs/damaged-snapshot-counts.md) | Found later, leading to a loss | Fixed |
 | [An interrupted snapshot stays in the bucket](bugs/interrupted-upload-stays.md) | Found later, a leak | Fixed |

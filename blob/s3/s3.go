@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -105,6 +106,8 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]blob.Object, error)
 			objects = append(objects, blob.Object{Name: strings.TrimPrefix(aws.ToString(item.Key), b.prefix), Size: aws.ToInt64(item.Size)})
 		}
 	}
+	// Not every server lists in S3's order. SeaweedFS puts "a/2" before "a-1".
+	slices.SortFunc(objects, func(a, b blob.Object) int { return strings.Compare(a.Name, b.Name) })
 	return objects, nil
 }
 
