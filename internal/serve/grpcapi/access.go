@@ -141,16 +141,16 @@ func (s *Server) ConfirmAccessTokens(ctx context.Context, req *api.ConfirmAccess
 		named[id] = true
 	}
 	chosen := func(token *metastore.AccessToken) bool { return named[token.Digest[:auth.IDLength]] }
-	err := s.Loop.Do(ctx, func(t *loop.Task) error {
+	_, err := write(ctx, s, func(t *loop.Task) (any, error) {
 		if err := store.GatherRevocations(t); err != nil {
-			return err
+			return nil, err
 		}
 		err := store.ConfirmAccessTokens(t, chosen)
 		_, _ = store.Spread(t) // A node that does not answer enables them when it next hears from the store.
-		return err
+		return nil, err
 	})
 	if err != nil {
-		return nil, public(err)
+		return nil, err
 	}
 	enabled := len(store.AccessTokens.Where(func(token *metastore.AccessToken) bool { return chosen(token) && token.Revoked.IsZero() }))
 	if enabled < len(named) {

@@ -11,7 +11,7 @@ import (
 
 // AdmitNodes implements [api.AccessServer].
 func (s *Server) AdmitNodes(ctx context.Context, req *api.AdmitNodesRequest) (*api.AdmitNodesResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.AdmitNodesResponse, error) {
+	return write(ctx, s, func(t *loop.Task) (*api.AdmitNodesResponse, error) {
 		store := s.Engine.Store
 		if err := store.Sync(t); err != nil {
 			return nil, err

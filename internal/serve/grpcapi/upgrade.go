@@ -11,7 +11,7 @@ import (
 
 // ConfirmUpgrade implements [api.AdminServer].
 func (s *Server) ConfirmUpgrade(ctx context.Context, req *api.ConfirmUpgradeRequest) (*api.ConfirmUpgradeResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.ConfirmUpgradeResponse, error) {
+	return write(ctx, s, func(t *loop.Task) (*api.ConfirmUpgradeResponse, error) {
 		store := s.Engine.Store
 		err := store.Sync(t)
 		switch {
