@@ -75,7 +75,11 @@ func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request
 	_ = json.NewEncoder(w).Encode(c)
 }
 
-func (r *incarnation) fetchNodeInfo(ctx context.Context, address string) (c nodeInfo, err error) {
+func (r *incarnation) fetchNodeInfo(ctx context.Context, address string) (nodeInfo, error) {
+	return r.fetchNodeInfoWithin(ctx, address, nodeInfoTimeout)
+}
+
+func (r *incarnation) fetchNodeInfoWithin(ctx context.Context, address string, timeout time.Duration) (c nodeInfo, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+shift(address, httpPort)+httpapi.NodeInfoPath, nil)
 	if err != nil {
 		return c, err
@@ -84,11 +88,11 @@ func (r *incarnation) fetchNodeInfo(ctx context.Context, address string) (c node
 	r.announceHistory(request)
 	// TLS, if there is any, comes with the connection.
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, nodeInfoTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		return r.identity.DialNode(ctx, address)
 	}
-	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial}, Timeout: nodeInfoTimeout}
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial}, Timeout: timeout}
 	response, err := client.Do(request)
 	if err != nil {
 		return c, err
@@ -246,6 +250,7 @@ func (r *incarnation) adopt(c nodeInfo) error {
 	}
 	return r.dataDir.update(func(m *memory) {
 		m.charter, m.Retired = entered, r.withRetired(m.Retired, c.Retired) // A restored store may know of no retirement.
+		m.Address = cmp.Or(m.Address, moving)
 		m.Members = members.State{Size: c.Size, Memberships: c.Memberships, Founding: c.Tickets[m.Node] == m.Ticket}
 	})
 }

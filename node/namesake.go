@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -14,14 +16,21 @@ import (
 // A machine that has been replaced may start again, with its old directory and settings, and knows nothing of that.
 // If it registered, it would end its replacement. If the replacement runs on a copy of its directory, its first
 // word would be enough, since the witnesses would take its count for proof that the other disk has gone back.
-// So until a node has registered, it asks each peer what has become of its name before it says anything there.
+// So until a node has registered, it asks all its peers what has become of its name before it says anything,
+// and speaks only to those that have answered. The metadata store has the last word.
+
+// nameCheckTimeout is how long a peer has for its answer. After that the node connects and asks again.
+const nameCheckTimeout = 5 * time.Second
 
 // A nameCheck is what an incarnation needs for that. It is safe for concurrent use.
 type nameCheck struct {
 	// found is the disk's record from before this incarnation.
 	found vouch.Record
-	// passed has the addresses of the peers that have been asked, and vacant those at which no namesake answered.
+	// passed has the addresses of the peers that have answered, and vacant those at which no namesake did.
 	passed, vacant sync.Map
+	askedAll       sync.Once
+	// silent has the peers whose failure to answer has been logged.
+	silent sync.Map
 }
 
 // refuseNamesake fails if another process of the cluster answers at the address under this node's name.
@@ -38,28 +47,55 @@ func (r *incarnation) refuseNamesake(ctx context.Context, address string) error 
 	return nil
 }
 
-// dialPeer connects to a peer's mesh port. It ends the incarnation if that peer shows that the name is another's.
+// dialPeer connects to a peer's mesh port, once the name has passed the check.
 func (r *incarnation) dialPeer(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := r.identity.DialNode(ctx, address)
-	if _, passed := r.nameCheck.passed.Load(address); err != nil || passed || r.isReady() {
+	if err != nil || r.isReady() {
 		return conn, err
 	}
-	if err := r.checkName(address); err != nil {
-		r.cancel(err)
+	r.nameCheck.askedAll.Do(func() { // This peer may have missed a move that another knows of.
+		var asking sync.WaitGroup
+		for name, peer := range r.dataDir.get().Nodes {
+			if name != r.config.Name {
+				asking.Go(func() { _ = r.askAboutName(peer, nodeInfoTimeout) })
+			}
+		}
+		asking.Wait()
+	})
+	if err = r.askAboutName(shift(address, -meshPort), nameCheckTimeout); err != nil && r.ctx.Err() == nil {
+		if _, logged := r.nameCheck.silent.LoadOrStore(address, true); !logged {
+			r.config.Logger.Warn("this node will not speak to a peer until that answers on its HTTP port", "address", shift(address, httpPort-meshPort), "error", err)
+		}
 	}
-	if r.ctx.Err() != nil {
+	if err = cmp.Or(context.Cause(r.ctx), err); err != nil {
 		conn.Close()
-		return nil, context.Cause(r.ctx)
+		return nil, err
 	}
 	return conn, nil
 }
 
-func (r *incarnation) checkName(peer string) error {
-	c, self := &r.config, r.dataDir.get()
-	info, err := r.fetchNodeInfo(r.ctx, shift(peer, -meshPort))
-	if err != nil || info.Cluster != self.Cluster {
-		return nil // A peer that is slow to answer must not be cut off for that.
+// askAboutName fails if a peer does not answer, and ends the incarnation if the answer shows that the name is another's.
+func (r *incarnation) askAboutName(peer string, timeout time.Duration) error {
+	if _, passed := r.nameCheck.passed.Load(peer); passed {
+		return nil
 	}
+	info, err := r.fetchNodeInfoWithin(r.ctx, peer, timeout)
+	if err != nil {
+		return err
+	}
+	if info.Cluster != r.dataDir.get().Cluster {
+		return fmt.Errorf("%s is not a node of this cluster", peer)
+	}
+	if err := r.checkName(info); err != nil {
+		r.cancel(err)
+		return err
+	}
+	r.nameCheck.passed.Store(peer, true)
+	return nil
+}
+
+func (r *incarnation) checkName(info nodeInfo) error {
+	c, self := &r.config, r.dataDir.get()
 	if there := info.Nodes[c.Name]; there != "" && there != c.Advertise {
 		if _, vacant := r.nameCheck.vacant.Load(there); !vacant {
 			if err := r.refuseNamesake(r.ctx, there); err != nil {
@@ -72,12 +108,11 @@ func (r *incarnation) checkName(peer string) error {
 			return r.leftBehind(there)
 		}
 	}
-	r.nameCheck.passed.Store(peer, true)
 	return nil
 }
 
 func (r *incarnation) leftBehind(there string) error {
-	return fmt.Errorf("node %s has moved to %s, with a copy of the data directory %s: leave this machine off, "+
+	return fmt.Errorf("node %s has moved to %s, and left the data directory %s behind: leave this machine off, "+
 		"or if that one is gone for good, start this one at another address", r.config.Name, there, r.config.Dir)
 }
 
@@ -101,7 +136,7 @@ func (r *incarnation) register() error {
 			return err
 		}
 		// A record that has only come from a backup may be older than the directory.
-		if n.Swept != 0 && n.Disk == self.Disk && self.Address == c.Advertise {
+		if n.Swept != 0 && self.Address == c.Advertise {
 			return r.leftBehind(n.Address)
 		}
 		if err := r.dataDir.update(func(m *memory) { m.Address = moving }); err != nil {

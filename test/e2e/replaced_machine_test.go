@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -149,13 +149,35 @@ func TestAnOlderDirectoryThatIsGivenANewAddressCatchesUp(t *testing.T) {
 
 func TestAMachineThatWasReplacedDoesNotTakeTheNameWhileItsReplacementIsDown(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "replaced-machine-returns") {
-		return
-	}
 	c, old := replaceMachine(t, false)
 	c.Node("n3").Kill()
 	require.NoError(t, old.Start())
 	requireRefused(t, old, "node n3")
+	c.restart(t, c.Node("n3"))
+	c.requireIntact(t)
+}
+
+func TestAReplacedMachineIsUsedAgainWhenTheOperatorSaysSo(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"at another address", "on an empty directory"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			c, old := replaceMachine(t, false)
+			p := c.Node("n3")
+			p.Kill()
+			require.NoError(t, p.Wipe())
+			if how == "at another address" {
+				require.NoError(t, os.Rename(old.Dir, p.Dir))
+				p.MoveTo(localtest.Ports(t))
+			} else {
+				p.MoveTo(int(netip.MustParseAddrPort(old.Command[slices.Index(old.Command, "--listen")+1]).Port()))
+			}
+			c.restart(t, p)
+			c.client = dial(t, c.Endpoints())
+			c.awaitAllHealthy(t)
+			c.requireAgreement(t, "orders", []string{"first", "second"})
+		})
+	}
 }
 
 func TestAReplacementGetsItsNameBackOnceTheOldMachineIsStopped(t *testing.T) {

@@ -150,6 +150,7 @@ func TestAnUpgradeCanBeUndoneUnderLoadUntilItIsConfirmed(t *testing.T) {
 		replicas[i:i+1].start(t, current)
 		run.ok("swap", "busy-quorum", "--to", "quorum")
 	}
+	c.command(t).ok("db", "upgrade", "config", "--yes")
 	finish()
 	for _, finish := range pipes {
 		finish()
