@@ -12,8 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
 
 // earlierBuild returns the path of the binary from which a test upgrades.
@@ -106,7 +108,7 @@ func startPipe(run command, log string) (finish func()) {
 	}
 }
 
-// Clients of the earlier build work throughout. The nodes go to this build, back, and forth again, one at a time.
+// Clients of the earlier build work throughout. The nodes and the database's replicas go to this build, back, and forth again, one at a time.
 func TestAnUpgradeCanBeUndoneUnderLoadUntilItIsConfirmed(t *testing.T) {
 	t.Parallel()
 	old, current := earlierBuild(t), localtest.Binary(t)
@@ -133,6 +135,10 @@ func TestAnUpgradeCanBeUndoneUnderLoadUntilItIsConfirmed(t *testing.T) {
 				require.Contains(t, c.command(t).fails("upgrade", "confirm", "--yes"), "older build")
 			}
 		}
+		for i, r := range replicas {
+			r.Stop()
+			replicas[i:i+1].start(t, binary)
+		}
 		finish()
 		s.check(run, replicas)
 		// The build of the next round must read what this one has archived.
@@ -145,12 +151,10 @@ func TestAnUpgradeCanBeUndoneUnderLoadUntilItIsConfirmed(t *testing.T) {
 
 	finish := s.Database.startLoad(t, replicas)
 	c.confirmUpgrade(t)
-	for i, r := range replicas {
-		r.Stop()
-		replicas[i:i+1].start(t, current)
-		run.ok("swap", "busy-quorum", "--to", "quorum")
-	}
 	c.command(t).ok("db", "upgrade", "config", "--yes")
+	for _, protocol := range storedProtocols {
+		run.ok("swap", "busy-"+protocol, "--to", protocol, "--yes")
+	}
 	finish()
 	for _, finish := range pipes {
 		finish()
@@ -194,6 +198,20 @@ func TestAnOlderBuildIsRefusedOnceTheUpgradeIsConfirmed(t *testing.T) {
 	c.awaitAllHealthy(t)
 	c.requireAgreement(t, "orders", []string{"first", "second"})
 	require.NotContains(t, run.ok("log", "list"), "other")
+}
+
+// An operator's own etcd answers any build, so the refusal cannot rest on the peers.
+func TestAnOlderBuildIsRefusedByAnOwnEtcdsRecords(t *testing.T) {
+	t.Parallel()
+	old := earlierBuild(t)
+	c := start(t, localcluster.Config{Binary: old, Nodes: 3, Metadata: etcdtest.Start(t, etcd.Metadata).Endpoints()})
+	c.Kill()
+	c.install(localtest.Binary(t))
+	c.restart(t, c.Nodes()...)
+	c.confirmUpgrade(t)
+	c.Kill()
+	require.NoError(t, c.Node("n3").Wipe())
+	requireEnds(t, c.Node("n3"), old, `has format "3"`)
 }
 
 // The earlier build must be 0.1.0.
