@@ -110,8 +110,12 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 		}
 	}
 	var leftovers []loglet.Placement
+	unchosen := w.unchosenCopies(next)
 	if next.Recovery == nil && len(w.unanswered()) == 0 {
-		leftovers = w.leftovers()
+		leftovers = w.withLeftOut(w.leftovers(), next, unchosen)
+	}
+	if err := r.logs.Store.Keep(t, unchosen...); err != nil {
+		return err
 	}
 	if err := r.logs.Store.RestoreCursors(t, l.old, l.name, l.id, l.recordedCursors()); err != nil {
 		return err

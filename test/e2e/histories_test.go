@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/base64"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -178,6 +179,46 @@ func TestAMachineThatMissedARestoreMakesTheNextWaitForItsParent(t *testing.T) {
 	c.restore(t, c.Nodes(), "--from", advice[1])
 	require.Contains(t, c.history(t).AncestorIds, parent)
 	c.requireAgreement(t, "orders", []string{"first", "second"})
+}
+
+// The operator names the rehearsal by mistake. That has trimmed the first entry, and never had the second. Only n1 has a live disk.
+func TestWhatADiskHasOfAHistoryThatWasNotChosenIsSetAside(t *testing.T) {
+	t.Parallel()
+	c := start(t, tolerantCluster(3))
+	log, cmd := c.createLog(t, "orders", on(), "first"), c.command(t)
+	rehearsal, rehearsed := c.rehearse(t, func() {
+		c.restore(t, c.Nodes())
+		for _, p := range c.Nodes()[1:] { // The live disk has heard nothing from new ones, so it does not refute them.
+			c.awaitAllHealthy(t)
+			p.Kill()
+			require.NoError(t, p.Wipe())
+			c.restart(t, p)
+		}
+		c.awaitAllHealthy(t)
+		cmd.ok("log", "confirm", "orders")
+		cmd.ok("trim", "orders", "--before", "1")
+	})
+	c.restart(t, c.Nodes()...)
+	requireAppend(t, log, "second", 1)
+	c.Kill()
+
+	rehearsed(c.Nodes()[1:]...)
+	c.restore(t, c.Nodes(), "--from", rehearsal)
+	require.Equal(t, "rehearsed\n", cmd.ok("read", "orders"))
+	saved := map[string]string{}
+	await(t, "both entries are under given-up/", func() bool {
+		for _, g := range must(c.client.GivenUp(bounded(t)))(t).Items {
+			if _, done := saved[g.Name]; g.Bytes > 0 && !done {
+				_, path, _ := strings.Cut(fmt.Sprint(cmd.json("given-up", "save", g.Name)["saved_to"]), ":")
+				text, _ := os.ReadFile(path) // A copy without entries gives no file.
+				saved[g.Name] = string(text)
+			}
+		}
+		has := func(entry string) bool {
+			return strings.Contains(fmt.Sprint(saved), base64.StdEncoding.EncodeToString([]byte(entry)))
+		}
+		return has("first") && has("second")
+	})
 }
 
 // The restored cluster loses the log's end twice, and then every machine. The disks that are left are from before its restore.
