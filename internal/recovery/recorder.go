@@ -355,7 +355,8 @@ func (b *Recorder) recordNodes(t *loop.Task) {
 			nodes = slices.Insert(nodes, i, NodeRecord{Name: n.Name, Since: store.Restoration().ID, Joining: true})
 		}
 		nodes[i].Address, nodes[i].Joining = n.Address, nodes[i].Joining && n.Joining
-		if accounted := store.AccountedFor(n.Name); accounted && !b.file.OwnStore {
+		// Until the restore has heard this node, its record may be all that shows that the other's disk was replaced.
+		if accounted := store.AccountedFor(n.Name) && store.AccountedFor(b.Name); accounted && !b.file.OwnStore {
 			nodes[i].Disk = 0
 		} else if accounted {
 			nodes[i].Disk = n.Disk

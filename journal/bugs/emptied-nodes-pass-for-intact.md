@@ -15,6 +15,8 @@ Found by a tester of the tools, a loss. **Fixed.**
   `TestALogThatWasMadeAgainOnAStoreThatHadGoneBackIsAnotherHistory`, in `internal/recovery`.
 - **A bug of the fix.** With an own etcd, a node that had only been away while disks were replaced made those count as lost, so a restore with every machine advised `accept-loss`.
   Its word no longer counts if it has seen no later segment, and a node that has kept its disk knows the new one. `TestANodeThatWasOnlyAwayDoesNotMakeARepairedDiskCountAsLost`, in `internal/recovery`.
+- **A race.** If one emptied node started well before the others, the restore found no log and accounted for it. The intact node then overwrote its record of that disk as it joined.
+  A node now keeps those records until the restore has heard it too.
 - **Tests.** `TestNodesThatHaveFoundedAnEmptyClusterStillCountAsLostInARestore`, `TestEmptyDisksThatHaveJoinedAnOlderEtcdStillCountAsLostInARestore` and `TestARestoreDoesNotPutTheLogOfAnotherClusterInThePlaceOfItsNamesake`, in `test/e2e`.
 - **Cost.** Without a backup, a node that has been down since before the first log was made counts as a missing machine.
   With an own etcd, so does one whose disk was replaced while another node of the restore was down, if no third node that has kept its disk takes part: leave that other out.

@@ -96,6 +96,12 @@ func TestANewDiskLearnsFromWhichClusterAnOwnEtcdWasRestored(t *testing.T) {
 // n1 and n2 may have had a later segment. They lose their disks, and etcd goes back to before that, so by its chains they lack nothing.
 func TestEmptyDisksThatHaveJoinedAnOlderEtcdStillCountAsLostInARestore(t *testing.T) {
 	t.Parallel()
+	t.Run("all start together", func(t *testing.T) { restoreEmptyDisksOfAnOlderEtcd(t, false) })
+	t.Run("an empty one starts first", func(t *testing.T) { restoreEmptyDisksOfAnOlderEtcd(t, true) })
+}
+
+func restoreEmptyDisksOfAnOlderEtcd(t *testing.T, oneFirst bool) {
+	t.Parallel()
 	store := etcdtest.Start(t, etcd.Metadata)
 	c := start(t, localcluster.Config{Nodes: 3, Metadata: store.Endpoints()})
 	c.awaitAllHealthy(t)
@@ -124,7 +130,15 @@ func TestEmptyDisksThatHaveJoinedAnOlderEtcdStillCountAsLostInARestore(t *testin
 	backup := filepath.Join(t.TempDir(), "backup")
 	c.command(t).ok("metadata", "backup", backup)
 	c.restoreOnOwnEtcd(t, store, backup)
-	c.restart(t, c.Nodes()...)
+	rest := c.Nodes()
+	if oneFirst { // It finds no log, and so the restore takes it to lack nothing.
+		require.NoError(t, os.Truncate(rest[0].Log, 0))
+		require.NoError(t, rest[0].Start())
+		awaitComplaint(t, rest[0], "msg=ready")
+		outliveTheWindow()
+		rest = rest[1:]
+	}
+	c.restart(t, rest...)
 	awaitProblem(t, dial(t, c.Endpoints()), "n1 or n2 may have held a later part of it")
 }
 
