@@ -124,7 +124,7 @@ var bugs = []bug{
 		{"internal/control/controller/assess.go", "len(absent) > 0 &&", "false &&"},
 	}},
 	{"clean-stop-ignores-a-dead-replica", "", []edit{
-		{"internal/engine/engine.go", "e.sharesWith(absent)", "e.sharesWith(nil)"},
+		{"internal/engine/engine.go", "e.sharesWith(t, absent)", "e.sharesWith(nil)"},
 	}},
 
 	// An older disk.
@@ -273,8 +273,8 @@ var bugs = []bug{
 	}},
 	{"read-past-the-end", "BUG_READ_PAST_END", []edit{
 		{
-			"internal/log/virtuallog/read.go", "store.Read(t, s.Placement, r)",
-			"func() ([][]byte, error) { if s.End != nil && r.To == s.End.Offset { r.To++ }; return store.Read(t, s.Placement, r) }()",
+			"internal/log/virtuallog/read.go", "store.Read(t, s.Placement.Of(s.ID), r)",
+			"func() ([][]byte, error) { if s.End != nil && r.To == s.End.Offset { r.To++ }; return store.Read(t, s.Placement.Of(s.ID), r) }()",
 		},
 	}},
 	{"trim-stops-a-reader-at-its-point", "", []edit{
