@@ -44,9 +44,14 @@ func (s *logState) noteSetback(request *chain.SwapRequest, err error) {
 	s.setback.err, s.setback.last = err, s.Now()
 }
 
+// hasFailed reports whether this node has tried in vain to make a swap.
+func (s *logState) hasFailed(request *chain.SwapRequest) bool {
+	return request != nil && request.ID == s.setback.swap
+}
+
 func (s *logState) isSetAside(request *chain.SwapRequest) bool {
 	b := s.setback
-	return request != nil && request.ID == b.swap && s.Since(b.last) < min(b.last.Sub(b.first), maxSetback)
+	return s.hasFailed(request) && s.Since(b.last) < min(b.last.Sub(b.first), maxSetback)
 }
 
 // pendingSwap returns the swap that the next handover should make, or nil.
@@ -112,7 +117,7 @@ func (s *logState) try(t *loop.Task, request *chain.SwapRequest) error {
 // preflightProblem says why a swap is not being made, or is empty.
 func (s *logState) preflightProblem() string {
 	c, err := s.log.Chain, s.preflight.err
-	if s.isSetAside(c.Swap) {
+	if s.hasFailed(c.Swap) {
 		err = s.setback.err
 	} else if !s.needsPreflight() || !s.preflight.task.Running() || err == nil {
 		return ""

@@ -135,6 +135,11 @@ func (s *logState) planNext(cause *cause, request *chain.SwapRequest) (*chain.Su
 	layout, preferred := s.log.Chain.Layout, []string{s.Name}
 	if request != nil {
 		layout, preferred = request.Layout, append(preferred, s.usable(request)...)
+	} else if s.hasFailed(s.log.Chain.Swap) {
+		// The swap's nodes may be why it failed. They hold nothing of the log, and so would otherwise be a likely choice again.
+		preferred = append(preferred, slices.DeleteFunc(s.log.Chain.Open().Placement.Nodes(), func(name string) bool {
+			return s.placer.Health(name) != placement.Healthy
+		})...)
 	}
 	if layout.Replicas == 1 { // The swap request may have been made before an earlier one gave the log more.
 		layout.Replicas = s.log.Chain.Layout.Replicas
