@@ -43,6 +43,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 |---|---|
 | [Failure detection](failure-detection.md) | A majority decides that a node is lost, and a load test that it is slow. One decaying penalty keeps logs off it |
 | [Bad disks](bad-disks.md) | One fsync tells a hung, dead or slow disk, which is then a failed machine |
+| [Many logs](many-logs.md) | Handovers wait in line, so that a storm of them does not feed itself |
 | [Zones](zones.md) | Zones rank above penalties, and copies that have gathered in one are spread again |
 | [Pins](pins.md) | A log's nodes can be pinned, as a preference and never a condition |
 
@@ -455,5 +456,6 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [One damaged object in an archive stops every restored log that shares it](bugs/bad-object-stops-restore.md) | Found by a tester, an outage | Fixed |
 | [An archive that a log no longer uses stops its restore](bugs/unused-archive-stops-restore.md) | Found by a tester, a loss | Fixed |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |
+| [With a thousand logs, the loss of one node stops most of them for good](bugs/handover-storm.md) | Found in a review, an outage | Fixed |
 | [A full deduplication table does not fit a frame between nodes](bugs/checkpoint-exceeds-frame.md) | Found later, a hang | Fixed |
 | [After a disk fails during a scrub, the node's next member never gets its vote](bugs/scrub-outlives-member.md) | Found later, a hang | Fixed |

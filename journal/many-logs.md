@@ -1,0 +1,63 @@
+# Many logs
+
+- **Question.** One lost node calls for a thousand handovers at once. How does the cluster get through them?
+- **Answer.** Handovers wait in line, abandoned disk work is dropped, a disk is judged only by its system calls, and long visits give the loop back.
+- **Status.** It stands. An idle log still costs processor time, and [some work](#what-is-left) still grows with the number of logs.
+- **Commits.** The line and the disk are `189ca4c9`, the leases and the pace of retries `6bcb3c55` and `9ca36376`, and the simulator's processor time `7563545f`. Further visits went in `f7c17b29`, `2675c27f`, `7f4397d4` and `9b9b3e9c`.
+
+**The problem** is [a storm that fed itself](bugs/handover-storm.md). Each defense of a single log, such as a timeout, a retry or leaving a slow disk, made more work just when the cause was too much work.
+The simulator could not show it, since work took no time there.
+
+## The design
+
+| What fed the storm | Now |
+|---|---|
+| All handovers started at once, and timed out together | A handover takes a slot. It starts while fewer than 24 are taken if its log has stopped while in use, 16 if it is pressing otherwise, and 8 if it is routine. Each of the three lines always has one slot, so none starves |
+| Every waiting log asked its dead sequencer, and etcd, again and again | The more of a node's logs are retrying, the longer each pauses, up to a second |
+| Files for abandoned attempts were created in the appends' queue, and then deleted | Preparations have their own queue, and carry their caller's timeout. One that has been deleted or has timed out by its turn costs no system call |
+| Time in that queue, and waiting for the loop, passed for a hung disk | A stopwatch runs around the system calls alone |
+| Each release of a file walked all open files | Only idle files are listed |
+| Reviews, routes, drains and reports visited every log in one step | They give the loop back after every 64 or 128 logs |
+| A status report started a task for every log, and asked each log's replicas | A sequencer asks once for each set of replicas |
+| Each count copied the extents of all open copies on the loop, which was 4% of a node's time with 2,000 logs | Only the changed ones are copied |
+
+A slot has a lease of 250 ms, or a few handovers that wait for a timeout would hold up all the others.
+**A fixed lease failed.** On a node whose loop was full, every handover outlasted its lease and let another start, so there was no bound when it was needed.
+The lease is now renewed while the loop runs late, and doubles for every eight handovers that are overdue.
+
+Only the bound has been measured by itself. In `TestAStormOfHandoversEnds`, 300 logs lose their sequencer while each step of a loop takes 0.2 ms.
+All serve after 16 s of simulated time. With every other change but no bound, they have not after 30 s.
+
+## Figures
+
+`bin/manylogs` ran five nodes and their clients on four cores of a busy virtual machine, with data on a tmpfs, under 500 appends a second spread by Zipf. It hurts the node with the most sequencers,
+and then appends to every log at once. The times are until the last log had answered. The faults of one column followed each other on one cluster, except with `110b5a70`, which was given 40 s and then a new cluster.
+Each figure is one run. Every run with the fix read all acknowledged entries back, and no append failed. The collapsed clusters were not read back.
+
+| | `110b5a70`, 1,000 logs | With the fix, 1,000 | `110b5a70`, 2,000 | `9ca36376`, 2,000 | With the fix, 2,000 |
+|---|---|---|---|---|---|
+| Kill | 3.6 s | 0.7 s | **1,497 served** | 2.7 s | 1.5 s |
+| Freeze | 0.8 s, and then **`status` did not answer** | 3.8 s | Not run | 3.6 s | 3.1 s |
+| Graceful restart | Not run | 2.1 s | **203 served** | 4.1 s | 3.5 s |
+| Restart of all | **510 served** | 9.2 s | Not run | 10.3 s | 11.1 s |
+
+Simulator tests shared the cores during the run of 1,000 with the fix. On the machine's disk, 1,000 logs served 8.7 s after a kill, 1.5 s after a freeze, 1.8 s after a graceful restart, and 8.3 s after all nodes were killed.
+Why that kill took so long was not found out.
+
+For the scrapes, every node was asked for `/metrics` and `/v1/status`, again and again with a pause of a second. `110b5a70` did not get that far: with 5,000 logs and no fault,
+only 4,255 had answered their first append after 40 s.
+
+| | 5,000 logs | 10,000, at `f7c17b29` |
+|---|---|---|
+| Handovers | 0 | 0 |
+| `/metrics`, p50 | 1.1 s | 6 s, at which it gives up on the status report |
+| An append's p99, before and during | 71 and 261 ms | 380 and 1,063 ms |
+
+## What is left
+
+- With 10,000 logs the four cores were full before the scrapes. **One append to each of them at once, with no fault, caused 8,300 handovers,** most of them because the loglet had failed. That storm did end, and all had served after 78 s. With 5,000 logs the same burst took 2 s.
+- Each count still encodes every extent, away from the loop: 23% of a node's time with 2,000 logs.
+- A few steps of the loop still visit all of a node's logs. The costliest adds up the deduplication tables every 50 ms, which was 5% with 10,000. It guards the bound on memory, so it was not made to lag.
+  The others choose a new log's sequencer, list a gateway's failed reads, list the copies that are exposed by an absent node, and sort the manifest and the unsettled extents.
+- For each status report and each new log, etcd reads every chain.
+- Sequencers do not spread out again. After three faults one node had 819 of 2,000, so each fault enlarges the next.
