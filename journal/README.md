@@ -191,6 +191,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [0.1.0 opens a later build's directories, and refuses a true retry](bugs/old-build-opens-new-directories.md) | Found in a review, a wrong answer | Fixed |
 | [Two builds that are both called "unknown" pass for one](bugs/unnamed-builds-pass-for-one.md) | Found in a review, a wrong answer | Fixed |
 | [After 64 restarts of a replica, four of five nodes wait for an operator](bugs/restarts-forget-witnesses.md) | Found later, a hang | Fixed |
+| [A node forgets that an operator has vouched for its disk](bugs/vouch-forgotten.md) | Found by a test, a hang | Fixed |
 | [One of two voters is gone, and `status` names no way out](bugs/status-names-no-restore.md) | Found later, a broken promise | Fixed |
 | [A replica whose disk loses its last moments cuts acknowledged entries off the log](bugs/disk-loses-last-writes.md) | LIM2, a loss | Fixed |
 | [A member of the `etcd` protocol whose disk loses its last write loses an acknowledged entry](bugs/raft-member-loses-last-write.md) | LIM2, Raft's half, a loss | Fixed |

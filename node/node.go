@@ -84,6 +84,7 @@ func (n *Node) live() error {
 		if err := n.beginIncarnation(); err != nil {
 			return err
 		}
+		n.incarnation.vouchedBefore = r.witness != nil && r.witness.WordOutlasts()
 	}
 }
 

@@ -36,6 +36,7 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 			}
 			return r.engine.Witnesses()
 		},
+		ByHand:      r.vouchedBefore,
 		Informed:    r.engine.Store.Loaded,
 		SealExposed: func() []uint64 { return r.replica.SealOwn(r.engine.ExposedCopies()) },
 		Stranded: func() {

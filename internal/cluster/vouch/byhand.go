@@ -24,6 +24,10 @@ func ByHandInRun(t *loop.Task, e *rpc.Endpoint, node string, run uint64) (presen
 	return reply.Run, nil
 }
 
+// WordOutlasts reports whether an operator's word holds for the next incarnation too. It does if this one ended only because it
+// was stranded: the process has kept the directory open, and the operator saw no restart. The loop must have stopped.
+func (w *Witness) WordOutlasts() bool { return w.state.stranded && w.state.ByHand() }
+
 func (w *Witness) serveByHandInRun() {
 	var run uint64
 	runMethod.Handle(w.Endpoint, func(_ string, request *runID, reply func(*runID, error)) {

@@ -49,6 +49,8 @@ type Config struct {
 	SealExposed func() []uint64
 	// Stranded is called if too few of those that it named before are left. The node must then begin a new incarnation.
 	Stranded func()
+	// ByHand is what [Witness.WordOutlasts] returned for the last incarnation, if that ran in this process.
+	ByHand bool
 	// Refuted is called once, on the loop, if the disk is refuted by a node that is no rival. The node must then
 	// give it a new identity and begin a new incarnation.
 	Refuted func(why string)
@@ -111,6 +113,9 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 		found: found.Parts, parts: map[string]func() Extents{},
 	}
 	w.state.Restored(config.Restore)
+	if config.ByHand {
+		w.state.VouchByHand()
+	}
 	for w.save(); w.saving; {
 		w.saved.Wait(t)
 	}
