@@ -1,11 +1,11 @@
 # Followers that are far behind delay the appends on a full link by a third of a second
 
-Found in a review of a test, a slowdown. **Open.** It came with the fix of [reader-never-catches-up](reader-never-catches-up.md). Nothing is lost, and the log was not handed over.
+Found in a review of a test, a slowdown. **Partly fixed.** It came with the fix of [reader-never-catches-up](reader-never-catches-up.md). Nothing is lost, and the log was not handed over.
 
-- **How it showed.** `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave` allows an append 200 ms beside twelve such followers, on links that carry the log three times. It passes with its own seed, and by luck.
+- **How it showed.** `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave` allows an append 200 ms beside twelve such followers, on links that carry the log three times. It passed with its own seed by luck, until an unrelated change of timing.
   The table has the worst append from 2 s to 5 s after the followers began, over eight seeds. The test is not too tight: `66ff66f` met it every time, with room to spare.
 
-  | The followers read | At `66ff66f` | Now | Seeds over 200 ms now |
+  | The followers read | At `66ff66f` | At `110b5a70` | Seeds over 200 ms there |
   |---|---|---|---|
   | By one stream | 30 to 52 ms | 168 to 332 ms | 5 of 8 |
   | By stripes | 28 to 76 ms | 21 to 215 ms | 1 of 8 |
@@ -14,5 +14,15 @@ Found in a review of a test, a slowdown. **Open.** It came with the fix of [read
   since a node cannot tell a shorter queue from the delays of a busy machine.
 - **Tried.** Suspending the claims at 100 ms met the limit with six seeds, though a later append took 332 ms. Passing over a claim only while the appends queue for over 30 ms left appends of 252 ms.
   Both brought the old bug back in the simulator, the first with delays of about 50 ms and the second with 100: a lone follower fell further behind. That is worse, so neither was kept.
-- **Left to try.** Suspend the claims briefly, and keep them suspended only if the queue then shrinks.
-- **Tests.** `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveWithOtherSeeds`, in `test/sim`, is marked as expected to fail. The test on the lucky seed is unchanged, and any change of timing may make it fail too.
+- **A second cause.** A trace showed the appends' queue jump from 8 to 287 ms within 50 ms. A node asks for spans of up to 1 MiB, sized by its own link and not the replica's, and each filled the replica's link for 85 ms.
+- **Fix of that.** On a limited link, a replica answers a claim with only what the claim earns in 25 ms (`Limiter.PortionFor`). The reader asks again for the rest. A log of over about 30 MB/s is read as before.
+
+  | Over twelve seeds | By one stream | By stripes |
+  |---|---|---|
+  | Claims pause for 250 ms when the appends queue for 30, and again only if that drained the queue | Most seeds over 200 ms, and up to 299 | Not reached by those seeds |
+  | **Shorter answers** | 102 to 139 ms | 10 to 200 ms, one seed over |
+  | Both | 100 to 151 ms | 45 to 261 ms |
+
+  The pause gained nothing, since the readers made up for it in one burst, so it was not kept.
+- **What remains.** Appends still take over 300 ms as the followers begin, and about 200 beside followers that read by stripes. Such a follower has a whole claim at each of its stripe servers, which may be why.
+- **Tests.** `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveWithOtherSeeds`, in `test/sim`, now passes. `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveFromTheirStart` is marked as expected to fail.

@@ -288,30 +288,39 @@ func TestAQuietLogIsReadByOneStreamAgain(t *testing.T) {
 // Every link carries the log three times, and twelve readers at different places want all that they can get.
 func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave(t *testing.T) {
 	for name, start := range map[string]func(*scenario, *machine) *follower{
-		"by stripes": func(s *scenario, m *machine) *follower {
-			return s.followByStripes(m, func(*machine) bool { return true })
-		},
+		"by stripes":    followByAnyStripes,
 		"by one stream": (*scenario).follow,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			readersBehindOnFullLinks(t, 0, start)
+			readersBehindOnFullLinks(t, 0, 2*time.Second, start)
 		})
 	}
 }
 
-// The seed above is a lucky one.
 func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveWithOtherSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(7) {
+		readersBehindOnFullLinks(t, 1+seed, 2*time.Second, (*scenario).follow)
+	}
+}
+
+func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveFromTheirStart(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "catch-up-slows-appends") {
 		return
 	}
-	for seed := range uint64(7) {
-		readersBehindOnFullLinks(t, 1+seed, (*scenario).follow)
+	for seed := range uint64(8) {
+		readersBehindOnFullLinks(t, seed, 0, followByAnyStripes)
 	}
 }
 
-func readersBehindOnFullLinks(t *testing.T, seed uint64, start func(*scenario, *machine) *follower) {
+func followByAnyStripes(s *scenario, m *machine) *follower {
+	return s.followByStripes(m, func(*machine) bool { return true })
+}
+
+// readersBehindOnFullLinks bounds the appends that come once the readers have had some time to settle.
+func readersBehindOnFullLinks(t *testing.T, seed uint64, settle time.Duration, start func(*scenario, *machine) *follower) {
 	tell(t, setting{nodes: 5, busy: true, relaying: true, large: true, firstSeed: seed}, func(s *scenario) {
 		b := s.busy(0)
 		defer b.stop()
@@ -324,7 +333,7 @@ func readersBehindOnFullLinks(t *testing.T, seed uint64, start func(*scenario, *
 			b.readers[i].next = batch.Position(100 * i)
 		}
 		segment := s.chain().Open().Number
-		s.wait(2 * time.Second)
+		s.wait(settle)
 		var places []batch.Position
 		for _, r := range b.readers {
 			places = append(places, r.next)

@@ -50,6 +50,15 @@ func (l *Limiter) WaitFor(t *loop.Task, c Claim, bytes int) {
 	}
 }
 
+// PortionFor returns how many bytes to send another node in one answer, up to some. A claim is met even on a full link,
+// where the appends wait behind each answer. So on such a link an answer is only what the claim earns in an interval.
+func (l *Limiter) PortionFor(c Claim, most int) int {
+	if c.Rate <= 0 || most <= 0 {
+		return most
+	}
+	return max(int(l.Portion(uint64(most))), int(min(c.Rate*interval.Seconds(), float64(most))))
+}
+
 // AllowFor is [Limiter.Allow] for a read that may have a claim.
 func (l *Limiter) AllowFor(c Claim, class loglet.Class, bytes int) bool {
 	if l != nil && c.Rate > 0 && !l.suspends(c) && l.untilDue(c) <= 0 && l.Allow(loglet.Follow, l.cost(c, bytes)) {
