@@ -101,6 +101,7 @@ client certificate instead: see --client-grant.`,
 	f.clientFlags = addClientFlags(cmd)
 	must(cmd.MarkFlagRequired("log"))
 	must(cmd.Flags().MarkHidden("json"))
+	refuseZero(cmd.Flags(), "history", "quota", "max-request", "check-every", "recovery-delay", "log-timeout")
 	takeSettings(cmd)
 	cmd.AddCommand(newDBSkipCommand(), newDBVouchCommand(), newDBRejudgeCommand(), newDBBumpCommand(), newDBUpgradeCommand(), newDBSnapshotsCommand(), newDBImportCommand())
 	return cmd

@@ -48,7 +48,7 @@ func acceptDays(cmd *cobra.Command) {
 		if flag.Value.Type() != "duration" {
 			return
 		}
-		flag.Value = inDays{flag.Value}
+		flag.Value = inDays{Value: flag.Value, signed: flag.Name == "clock-error"}
 		if d, err := time.ParseDuration(flag.DefValue); err == nil && d == 0 {
 			flag.DefValue = "0" // which help leaves out
 		} else if err == nil {
@@ -60,12 +60,18 @@ func acceptDays(cmd *cobra.Command) {
 	}
 }
 
-type inDays struct{ pflag.Value }
+type inDays struct {
+	pflag.Value
+	signed bool
+}
 
 func (v inDays) Set(text string) error {
 	d, err := parseDuration(text)
 	if err != nil {
 		return err
+	}
+	if d < 0 && !v.signed { // Whoever means "never" by it would get "at once".
+		return errors.New("it cannot be negative")
 	}
 	return v.Value.Set(d.String())
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -49,8 +50,16 @@ func (s *byteSize) String() string {
 	return humanize.IBytes(uint64(*s))
 }
 
+// parseSize refuses the commas that humanize would drop, since that makes 15 GiB of 1,5GiB.
+func parseSize(text string) (uint64, error) {
+	if strings.Contains(text, ",") {
+		return 0, errors.New("a size has no comma: write it like 1.5GiB or 1500MiB")
+	}
+	return humanize.ParseBytes(text)
+}
+
 func (s *byteSize) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
+	size, err := parseSize(text)
 	if err == nil && size > 0 && !strings.ContainsFunc(text, unicode.IsLetter) {
 		return fmt.Errorf("a size needs a unit, as in %[1]sB, %[1]sMiB or %[1]sGiB", text)
 	}
@@ -62,7 +71,7 @@ func (s *byteSize) Set(text string) error {
 type entrySize struct{ *byteSize }
 
 func (s entrySize) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
+	size, err := parseSize(text)
 	*s.byteSize = byteSize(size)
 	return err
 }

@@ -105,6 +105,7 @@ by another node. Every initial member must be up for the first start.`,
 	flags.StringSliceVar(&config.HTTPHosts, "http-hosts", nil, "DNS `names` by which the dashboard and JSON API are reached, besides the advertised one and those in the certificate")
 	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
+	refuseZero(flags, "repair-rate", "repair-after", "scrub-every", "archive-delete-after")
 	takeSettings(cmd)
 	cmd.AddCommand(newNodeListCommand(), newRetireCommand(), newVouchCommand(), newAdmitCommand())
 	return cmd

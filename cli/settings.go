@@ -45,7 +45,7 @@ func setFromEnvironment(flags *pflag.FlagSet) error {
 	return errors.Join(errs...)
 }
 
-var leadingZero = regexp.MustCompile(`^[+-]?0\d`)
+var leadingZero = regexp.MustCompile(`^[+-]?0[\d_]`)
 
 // setText gives a flag a value that has not been through a shell. It refuses text that the flag would take for something else.
 func setText(flags *pflag.FlagSet, flag *pflag.Flag, text string) error {
@@ -56,4 +56,22 @@ func setText(flags *pflag.FlagSet, flag *pflag.Flag, text string) error {
 		return fmt.Errorf("%s would be read as octal: leave out the leading zero", text)
 	}
 	return flags.Set(flag.Name, text)
+}
+
+// refuseZero is for durations and sizes whose zero, in Go, stands for the default.
+func refuseZero(flags *pflag.FlagSet, names ...string) {
+	for _, name := range names {
+		flag := flags.Lookup(name)
+		flag.Value = nonzero{flag.Value}
+	}
+}
+
+type nonzero struct{ pflag.Value }
+
+func (v nonzero) Set(text string) error {
+	err := v.Value.Set(text)
+	if err == nil && (v.String() == "0" || v.String() == "0s") {
+		return errors.New("it must be more than zero: leave it out for the default")
+	}
+	return err
 }

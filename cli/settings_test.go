@@ -3,9 +3,11 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -101,5 +103,29 @@ func TestASettingThatWouldMeanSomethingElseIsRefusedWithItsNameAndLine(t *testin
 	} {
 		_, err := settle(t, "name: n1\n"+setting)
 		require.ErrorContains(t, err, complaint, setting)
+	}
+}
+
+func TestAnAmountThatWouldBeTakenForAnotherIsRefused(t *testing.T) {
+	for _, c := range []struct{ command, setting, complaint string }{
+		{"node", "memory: 1,5GiB", "no comma"},
+		{"node", "cores: 0_10", "octal"},
+		{"node", "archive-delete-after: -1h", "negative"},
+		{"node", "repair-after: -1s", "negative"},
+		{"node", "archive-delete-after: 0", "more than zero"},
+		{"node", "repair-after: 0d", "more than zero"},
+		{"node", "scrub-every: 0s", "more than zero"},
+		{"node", "repair-rate: 0MiB", "more than zero"},
+		{"db", "recovery-delay: -1s", "negative"},
+		{"db", "recovery-delay: 0", "more than zero"},
+		{"db", "history: 0", "more than zero"},
+		{"db", "quota: 0,5GiB", "no comma"},
+	} {
+		path := filepath.Join(t.TempDir(), "settings.yaml")
+		require.NoError(t, os.WriteFile(path, []byte(c.setting), 0o600))
+		cmd, _, err := newRootCommand("test").Find([]string{c.command})
+		require.NoError(t, err)
+		name, _, _ := strings.Cut(c.setting, ":")
+		assert.Regexp(t, "^line 1: "+name+": .*"+c.complaint, setFromFile(cmd.Flags(), path), c.setting)
 	}
 }

@@ -9,3 +9,5 @@ Found in a review, a wrong answer. **Fixed.**
   a leading `~`, an integer with a leading zero, `null`, a value that YAML takes for a tag or a comment, and a second document. The first two are refused in the environment too.
 - **Tests.** `TestASettingMeansWhatWasTyped` and `TestASettingThatWouldMeanSomethingElseIsRefusedWithItsNameAndLine`, in `cli`.
 - **Cost.** A node whose name or zone was misread gets the typed one at its upgrade. The changelog says how to keep the old one.
+- **Attack.** A tester found amounts that were misread, in flags as well as files. `1,5GiB` was 15 GiB, because the library drops commas. A negative `--archive-delete-after` was taken, and so gave no notice before deleting.
+  A zero for `--archive-delete-after`, `--scrub-every`, `db --history` and seven others meant the default. All are refused now. `TestAnAmountThatWouldBeTakenForAnotherIsRefused`, in `cli`.
