@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
@@ -167,6 +168,8 @@ func (r *incarnation) findCluster() error {
 		tickets := map[string]uint64{}
 		for i, nodeInfo := range nodeInfos {
 			switch {
+			case r.identity != nil && (errors.Is(errs[i], io.EOF) || errors.Is(errs[i], syscall.ECONNRESET)):
+				errs[i] = fmt.Errorf("%s hung up, and its log says why: a restored cluster does so until you run 'switchyard node admit %s' (%w)", seeds[i], c.Name, errs[i])
 			case errs[i] != nil:
 				silent = append(silent, seeds[i])
 			case nodeInfo.Cluster != "":

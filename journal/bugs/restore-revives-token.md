@@ -22,3 +22,4 @@ A4.2, access. **Fixed.** A restore enables only the tokens that its operator nam
   `TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrRolledBack`, in `test/e2e`.
 - **When every record is lost.** `--all` claimed to know which tokens were still good, and it could not. It also trusted a backup's word that every node kept lists, which was false when builds called "unknown" passed for one version.
   `--all` is gone, and with it the backup's flag, the tokens' flag and the test of those. `TestATokenStaysRevokedWhenEveryDiskThatKnewIsLost` asserts that `all` is refused, and that a token which was not named stays disabled.
+- **Attack.** With one revoked or mistyped ID, `access confirm` enabled the others and then failed, without saying so or which ID was wrong. It now says both.

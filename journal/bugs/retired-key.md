@@ -25,3 +25,4 @@ A4.7, access. **Fixed.** A restored cluster lets in only the nodes that its oper
   A list given to `metadata restore` cannot name next year's nodes. The cost is one command for each node that joins a restored cluster with TLS.
   `TestARetiredMachinesKeyStaysShutWhenEveryDiskThatKnewIsLost` and `TestARestoredClusterLetsANodeInOnceTheOperatorNamesIt`, in `test/e2e`.
 - **The same kind.** A node that was down during a retirement took the key until its store answered. It now asks two others as it starts, which costs up to a second if they are silent. `TestANodeThatMissedARetirementRefusesTheKeyBeforeTheStoreAnswers`.
+- **Attack.** A node that had not been admitted logged only "EOF", and advised `--join`. It now says that its peers hung up, and names `node admit`.

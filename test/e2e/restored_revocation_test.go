@@ -32,6 +32,7 @@ func TestATokenThatWasRevokedAfterTheBackupStaysRevoked(t *testing.T) {
 	})
 	run.ok("access", "confirm", kept.id, "--as-node", n1.Certs)
 	require.ErrorContains(t, c.confirm(t, &api.ConfirmAccessTokensRequest{Ids: []string{revoked.id}}), "has been revoked")
+	require.Contains(t, run.fails("access", "confirm", kept.id, revoked.id, "--as-node", n1.Certs), "such as "+revoked.id+"; the other 1 are enabled")
 	await(t, "the other token is good again", func() bool {
 		code, _ := c.fetch(t, c.Node("n1"), kept, tail, "")
 		return code == http.StatusOK

@@ -198,6 +198,9 @@ func TestARestoredClusterLetsANodeInOnceTheOperatorNamesIt(t *testing.T) {
 		status, _, _ := run.run([]string{"status", "--as-node", n1.Certs})
 		return strings.Contains(status, "'switchyard node admit n4'")
 	})
+	await(t, "n4 says so too", func() bool {
+		return bytes.Contains(must(os.ReadFile(n4.Log))(t), []byte("'switchyard node admit n4'"))
+	})
 	run.ok("node", "admit", "n4", "--as-node", n1.Certs)
 	require.NoError(t, n4.WaitReady(bounded(t)))
 

@@ -152,11 +152,17 @@ func (s *Server) ConfirmAccessTokens(ctx context.Context, req *api.ConfirmAccess
 	if err != nil {
 		return nil, err
 	}
-	enabled := len(store.AccessTokens.Where(func(token *metastore.AccessToken) bool { return chosen(token) && token.Revoked.IsZero() }))
-	if enabled < len(named) {
-		return nil, api.Errorf(api.Error_INVALID, "%d of those IDs belong to no access token, or to one that has been revoked", len(named)-enabled)
+	enabled := store.AccessTokens.Where(func(token *metastore.AccessToken) bool { return chosen(token) && token.Revoked.IsZero() })
+	for _, token := range enabled {
+		delete(named, token.Digest[:auth.IDLength])
 	}
-	return &api.ConfirmAccessTokensResponse{Enabled: uint64(enabled)}, nil
+	for _, id := range req.Ids {
+		if named[id] { // It is cut short, since it may be a token's secret text.
+			return nil, api.Errorf(api.Error_INVALID, "%d of those IDs belong to no access token, or to one that has been revoked, such as %.*s; the other %d are enabled",
+				len(named), auth.IDLength, id, len(enabled))
+		}
+	}
+	return &api.ConfirmAccessTokensResponse{Enabled: uint64(len(enabled))}, nil
 }
 
 // MirrorAccessTokens implements [api.AccessServer].
