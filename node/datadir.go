@@ -85,6 +85,8 @@ type memory struct {
 	Zone string `json:"zone,omitempty"`
 	// Address is the one at which the directory last registered.
 	Address string `json:"address,omitempty"`
+	// FormerAddresses are those from which it has taken the node's name, latest first.
+	FormerAddresses []string `json:"former_addresses,omitempty"`
 	charter
 	Members members.State `json:"members,omitzero"`
 	// Served is the cluster that the directory was of before its last restore, and that one's ancestors. A restore

@@ -290,6 +290,11 @@ func (r *incarnation) readCharter() error {
 	if err != nil {
 		return err
 	}
+	for _, n := range nodes {
+		if err := r.refuseMovedName(n); err != nil {
+			return err
+		}
+	}
 	return r.dataDir.update(func(m *memory) {
 		m.Nodes = map[string]string{}
 		for _, n := range nodes {

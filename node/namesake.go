@@ -3,9 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
@@ -17,9 +20,10 @@ import (
 // If it registered, it would end its replacement. If the replacement runs on a copy of its directory, its first
 // word would be enough, since the witnesses would take its count for proof that the other disk has gone back.
 // So until a node has registered, it asks all its peers what has become of its name before it says anything,
-// and speaks only to those that have answered. The metadata store has the last word.
+// and waits for a peer's answer before it speaks to that peer. The metadata store has the last word.
 
-// nameCheckTimeout is how long a peer has for its answer. After that the node connects and asks again.
+// nameCheckTimeout is how long a peer has for its answer. After that the node speaks to it anyway: clients may
+// have taken every connection to the peer's HTTP port, and the store may need both nodes.
 const nameCheckTimeout = 5 * time.Second
 
 // A nameCheck is what an incarnation needs for that. It is safe for concurrent use.
@@ -29,8 +33,10 @@ type nameCheck struct {
 	// passed has the addresses of the peers that have answered, and vacant those at which no namesake did.
 	passed, vacant sync.Map
 	askedAll       sync.Once
-	// silent has the peers whose failure to answer has been logged.
-	silent sync.Map
+	// firstAsked has the time of the first connection to each peer.
+	firstAsked sync.Map
+	// seconded is set once a peer has had the name at this node's address.
+	seconded atomic.Bool
 }
 
 // refuseNamesake fails if another process of the cluster answers at the address under this node's name.
@@ -53,18 +59,14 @@ func (r *incarnation) dialPeer(ctx context.Context, address string) (net.Conn, e
 	if err != nil || r.isReady() {
 		return conn, err
 	}
-	r.nameCheck.askedAll.Do(func() { // This peer may have missed a move that another knows of.
-		var asking sync.WaitGroup
-		for name, peer := range r.dataDir.get().Nodes {
-			if name != r.config.Name {
-				asking.Go(func() { _ = r.askAboutName(peer, nodeInfoTimeout) })
-			}
+	r.nameCheck.askedAll.Do(func() { r.askAllAboutName(nodeInfoTimeout) })
+	first, again := r.nameCheck.firstAsked.LoadOrStore(address, time.Now())
+	if err = r.askAboutName(r.ctx, shift(address, -meshPort), nameCheckTimeout); err != nil && err != errDisputed && r.ctx.Err() == nil {
+		if !again {
+			r.config.Logger.Warn("a peer does not answer on its HTTP port, which delays this node's start", "address", shift(address, httpPort-meshPort), "error", err)
 		}
-		asking.Wait()
-	})
-	if err = r.askAboutName(shift(address, -meshPort), nameCheckTimeout); err != nil && r.ctx.Err() == nil {
-		if _, logged := r.nameCheck.silent.LoadOrStore(address, true); !logged {
-			r.config.Logger.Warn("this node will not speak to a peer until that answers on its HTTP port", "address", shift(address, httpPort-meshPort), "error", err)
+		if time.Since(first.(time.Time)) >= nameCheckTimeout {
+			err = nil
 		}
 	}
 	if err = cmp.Or(context.Cause(r.ctx), err); err != nil {
@@ -74,12 +76,48 @@ func (r *incarnation) dialPeer(ctx context.Context, address string) (net.Conn, e
 	return conn, nil
 }
 
+// askAllAboutName asks every peer, since one may have missed a move that another knows of. A majority of the
+// store's voters record a move, so it waits only while those that have not answered could have been one.
+func (r *incarnation) askAllAboutName(timeout time.Duration) {
+	self := r.dataDir.get()
+	if len(self.Metadata) > 0 {
+		return // An operator's own store has answered already, in [incarnation.readCharter].
+	}
+	unheard := map[string]bool{}
+	for _, m := range self.Members.Memberships {
+		if !m.Learner {
+			unheard[m.Name] = true
+		}
+	}
+	majority := len(unheard)/2 + 1
+
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+	)
+	for name, peer := range self.Nodes {
+		asking.Go(func() {
+			if name == r.config.Name || r.askAboutName(ctx, peer, timeout) != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if delete(unheard, name); len(unheard) < majority {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+}
+
 // askAboutName fails if a peer does not answer, and ends the incarnation if the answer shows that the name is another's.
-func (r *incarnation) askAboutName(peer string, timeout time.Duration) error {
+func (r *incarnation) askAboutName(ctx context.Context, peer string, timeout time.Duration) error {
 	if _, passed := r.nameCheck.passed.Load(peer); passed {
 		return nil
 	}
-	info, err := r.fetchNodeInfoWithin(r.ctx, peer, timeout)
+	info, err := r.fetchNodeInfoWithin(ctx, peer, timeout)
 	if err != nil {
 		return err
 	}
@@ -87,16 +125,24 @@ func (r *incarnation) askAboutName(peer string, timeout time.Duration) error {
 		return fmt.Errorf("%s is not a node of this cluster", peer)
 	}
 	if err := r.checkName(info); err != nil {
-		r.cancel(err)
+		if err != errDisputed {
+			r.cancel(err)
+		}
 		return err
 	}
 	r.nameCheck.passed.Store(peer, true)
 	return nil
 }
 
+// errDisputed means that a peer has heard from this node's name at an address that the directory has left. Either the name has
+// moved back there, or the peer has missed the move and then met the old machine. The node waits for another peer, or for the store.
+var errDisputed = errors.New("the peer has this node at a former address")
+
 func (r *incarnation) checkName(info nodeInfo) error {
 	c, self := &r.config, r.dataDir.get()
-	if there := info.Nodes[c.Name]; there != "" && there != c.Advertise {
+	if there := info.Nodes[c.Name]; there == c.Advertise {
+		r.nameCheck.seconded.Store(true)
+	} else if there != "" {
 		if _, vacant := r.nameCheck.vacant.Load(there); !vacant {
 			if err := r.refuseNamesake(r.ctx, there); err != nil {
 				return err
@@ -105,7 +151,11 @@ func (r *incarnation) checkName(info nodeInfo) error {
 		}
 		// An operator who has given this directory a new address means it to be used, even if it is older.
 		if self.Address == c.Advertise && r.nameCheck.found.Lacks(self.Disk, r.engine.Incarnation, info.Heard[c.Name]) {
-			return r.leftBehind(there)
+			if !slices.Contains(self.FormerAddresses, there) {
+				return r.leftBehind(there)
+			} else if !r.nameCheck.seconded.Load() {
+				return errDisputed
+			}
 		}
 	}
 	return nil
@@ -119,10 +169,28 @@ func (r *incarnation) leftBehind(there string) error {
 // moving stands for [memory.Address] while the directory registers at a new one, since the store may have either.
 const moving = "moving"
 
+// keptAddresses bounds [memory.FormerAddresses].
+const keptAddresses = 16
+
+// refuseMovedName fails if the store's record shows that this node's name has moved on.
+func (r *incarnation) refuseMovedName(n metastore.Node) error {
+	c := &r.config
+	if n.Name != c.Name || n.Address == "" || n.Address == c.Advertise {
+		return nil
+	}
+	if err := r.refuseNamesake(r.ctx, n.Address); err != nil {
+		return err
+	}
+	// A record that has only come from a backup may be older than the directory.
+	if n.Swept != 0 && r.dataDir.get().Address == c.Advertise {
+		return r.leftBehind(n.Address)
+	}
+	return nil
+}
+
 // register records the node in the metadata store, and waits until it has every chain. It fails if the name has moved on.
-// An operator's own store answers without any peer, so the peers may not have been asked.
 func (r *incarnation) register() error {
-	c, self := &r.config, r.dataDir.get()
+	c := &r.config
 	n, err := loop.Run(r.ctx, r.loop, func(t *loop.Task) (metastore.Node, error) {
 		r.engine.Store.AwaitLoaded(t)
 		n, _ := r.engine.Store.Node(c.Name)
@@ -131,15 +199,15 @@ func (r *incarnation) register() error {
 	if err != nil {
 		return err
 	}
+	if err := r.refuseMovedName(n); err != nil {
+		return err
+	}
 	if n.Address != "" && n.Address != c.Advertise {
-		if err := r.refuseNamesake(r.ctx, n.Address); err != nil {
-			return err
-		}
-		// A record that has only come from a backup may be older than the directory.
-		if n.Swept != 0 && self.Address == c.Advertise {
-			return r.leftBehind(n.Address)
-		}
-		if err := r.dataDir.update(func(m *memory) { m.Address = moving }); err != nil {
+		err := r.dataDir.update(func(m *memory) {
+			former := append([]string{n.Address}, m.FormerAddresses...)
+			m.Address, m.FormerAddresses = moving, former[:min(len(former), keptAddresses)]
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -22,9 +22,17 @@ func replaceMachine(t *testing.T, copied bool, ownEtcd ...string) (c *cluster, o
 	c = start(t, localcluster.Config{Nodes: 3, Metadata: ownEtcd, NodeArgs: []string{"--repair-after", "1h"}})
 	c.createLog(t, "orders", nil, "first")
 	c.awaitAllHealthy(t)
-	p := c.Node("n3")
+	old = c.moveMachine(t, c.Node("n3"), copied, len(ownEtcd) > 0)
+	c.client = dial(t, c.Endpoints())
+	requireAppend(t, c.client.Log("orders"), "second", 1)
+	c.awaitAllHealthy(t)
+	c.awaitAddress(t, c.Node("n3"), "n1", "n2")
+	return c, old
+}
+
+func (c *cluster) moveMachine(t *testing.T, p *localcluster.Process, copied, ownEtcd bool) (old *localcluster.Process) {
 	p.Kill()
-	old = &localcluster.Process{Name: p.Name, Dir: p.Dir + "-old", Log: p.Log + ".old", Command: slices.Clone(p.Command)}
+	old = &localcluster.Process{Name: p.Name, Endpoint: p.Endpoint, Dir: p.Dir + "-old", Log: p.Log + ".old", Command: slices.Clone(p.Command)}
 	old.Command[slices.Index(old.Command, "--dir")+1] = old.Dir
 	require.NoError(t, os.CopyFS(old.Dir, os.DirFS(p.Dir)))
 	t.Cleanup(old.Kill)
@@ -32,17 +40,17 @@ func replaceMachine(t *testing.T, copied bool, ownEtcd ...string) (c *cluster, o
 		require.NoError(t, p.Wipe())
 	}
 	p.MoveTo(localtest.Ports(t))
-	if len(ownEtcd) == 0 {
+	if !ownEtcd {
 		findThrough(p, c.Node("n1").Endpoint)
 	}
 	c.restart(t, p)
-	c.client = dial(t, c.Endpoints())
-	requireAppend(t, c.client.Log("orders"), "second", 1)
-	c.awaitAllHealthy(t)
-	for _, name := range []string{"n1", "n2"} {
-		await(t, name+" has saved the new address", func() bool { return fileHas(c.Node(name).Dir+"/node.json", `"n3": "`+p.Endpoint) })
+	return old
+}
+
+func (c *cluster) awaitAddress(t *testing.T, p *localcluster.Process, peers ...string) {
+	for _, name := range peers {
+		await(t, name+" has saved the new address", func() bool { return fileHas(c.Node(name).Dir+"/node.json", `"`+p.Name+`": "`+p.Endpoint) })
 	}
-	return c, old
 }
 
 func fileHas(name, text string) bool {

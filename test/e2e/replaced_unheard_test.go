@@ -1,0 +1,172 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+)
+
+// A missedMove is a cluster of five in which n3 moved to a copy of its directory while n5 was down. The power
+// then failed under load, and n5 is the only node that has started again.
+type missedMove struct {
+	*cluster
+	// old is the machine that n3 has left.
+	old *localcluster.Process
+	// acknowledged counts the entries of the log "orders".
+	acknowledged atomic.Int64
+}
+
+func entryAt(position int64) string { return fmt.Sprintf("<entry %d>", position) }
+
+func (c *missedMove) dial(t *testing.T, endpoints ...string) *client.Client {
+	dialed := must(client.Dial(endpoints, c.ClientOptions()...))(t)
+	t.Cleanup(func() { dialed.Close() })
+	return dialed
+}
+
+func startMissedMove(t *testing.T, config localcluster.Config) *missedMove {
+	config.Nodes, config.NodeArgs = 5, []string{"--repair-after", "1h"}
+	c := &missedMove{cluster: &cluster{Cluster: localtest.Start(t, config)}}
+	c.client = c.dial(t, c.Endpoints()...)
+	c.awaitHealthy(t)
+	log := c.createLog(t, "orders", nil)
+	moveLog := func(nodes ...string) {
+		await(t, fmt.Sprint("the log is on ", nodes), func() bool {
+			return fmt.Sprint(must(log.Swap(bounded(t), &api.Layout{Nodes: nodes, Pin: new(true)}))(t).Nodes) == fmt.Sprint(nodes)
+		})
+		before := c.acknowledged.Load()
+		await(t, "the log takes appends", func() bool { return c.acknowledged.Load() > before+20 })
+	}
+	writing, stop := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer stop()
+	writer.Go(func() {
+		for {
+			if _, err := log.Append(writing, []byte(entryAt(c.acknowledged.Load()))); err != nil {
+				return
+			}
+			c.acknowledged.Add(1)
+		}
+	})
+
+	moveLog("n3", "n5", "n1") // The old machine and n5 are a majority of the last segment that they know.
+	c.Node("n5").Kill()
+	c.old = c.moveMachine(t, c.Node("n3"), true, len(config.Metadata) > 0)
+	moveLog("n3", "n1", "n2")
+	c.awaitAddress(t, c.Node("n3"), "n1", "n2", "n4")
+	await(t, "n4 has heard the copy's count", func() bool { return refutes(t, c.Node("n4"), c.old) })
+	c.Kill()
+	require.NoError(t, c.Node("n5").Start())
+	return c
+}
+
+// refutes reports whether a witness has saved a count that a node's directory lacks.
+func refutes(t *testing.T, witness, p *localcluster.Process) bool {
+	record := func(p *localcluster.Process) vouch.Record {
+		file, found, err := vouch.OpenFile(filepath.Join(p.Dir, "counter"))
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		return must(vouch.Parse(found))(t)
+	}
+	own := record(p)
+	return own.Lacks(own.Own[0].Disk, 0, record(witness).Counters()[p.Name])
+}
+
+// meet has the old machine tell n5 its count. The two must answer nothing, and the old machine must end once n4 is up.
+func (c *missedMove) meet(t *testing.T) {
+	require.NoError(t, c.old.Start())
+	await(t, "n5 has heard the old machine's count", func() bool { return refutes(t, c.Node("n5"), c.Node("n3")) })
+	for _, endpoint := range []string{c.old.Endpoint, c.Node("n5").Endpoint} {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		_, err := c.dial(t, endpoint).Log("orders").Tail(ctx)
+		cancel()
+		require.Error(t, err, "%s has answered with a tail that it cannot know", endpoint)
+	}
+	require.NoError(t, c.Node("n4").Start())
+	requireRefused(t, c.old, "node n3 has moved to")
+}
+
+func (c *missedMove) requireAcknowledged(t *testing.T) {
+	var position int64
+	for entry, err := range c.client.Log("orders").Read(bounded(t), client.To(uint64(c.acknowledged.Load()))) {
+		require.NoError(t, err)
+		require.Equal(t, entryAt(position), string(entry.Data))
+		position++
+	}
+	require.Equal(t, c.acknowledged.Load(), position)
+}
+
+func TestNothingIsLostIfAReplacedMachineMeetsOnlyAPeerThatMissedTheMove(t *testing.T) {
+	t.Parallel()
+	for name, secure := range map[string]bool{"without TLS": false, "with TLS": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startMissedMove(t, localcluster.Config{Secure: secure})
+			c.meet(t)
+			c.restart(t, c.Node("n3"), c.Node("n1"), c.Node("n2"))
+			c.client = c.dial(t, c.Endpoints()...)
+			c.requireAcknowledged(t)
+			c.awaitHealthy(t)
+		})
+	}
+	t.Run("and the other replicas have lost their copies", func(t *testing.T) {
+		t.Parallel()
+		c := startMissedMove(t, localcluster.Config{})
+		c.meet(t)
+		// The last entries may have been acknowledged by n1 and n2 alone.
+		copies := must(filepath.Glob(filepath.Join(c.Node("n3").Dir, "segments", "*.copy")))(t)
+		for !slices.ContainsFunc(copies, func(file string) bool { return fileHas(file, entryAt(c.acknowledged.Load()-1)) }) {
+			require.Positive(t, c.acknowledged.Add(-1))
+		}
+		for _, file := range must(filepath.Glob(filepath.Join(c.Dir(), "n[12]", "segments", "*.copy")))(t) {
+			require.NoError(t, os.Remove(file))
+		}
+		c.restart(t, c.Node("n3"), c.Node("n1"), c.Node("n2"))
+		await(t, "the copy counts as a replaced disk", func() bool { return fileHas(c.Node("n3").Log, "is an older copy") })
+		var advice string
+		await(t, "accept-loss says what to run", func() (found bool) {
+			output, _, _ := c.command(t).run([]string{"log", "accept-loss", "orders", "--from", "0"})
+			_, advice, found = strings.Cut(output, "  switchyard ")
+			return found
+		})
+		c.command(t).ok(strings.Fields(advice)...)
+		c.client = c.dial(t, c.Endpoints()...)
+		c.requireAcknowledged(t)
+	})
+}
+
+func TestAnOwnEtcdEndsAReplacedMachineBeforeItSpeaksToAnyPeer(t *testing.T) {
+	t.Parallel()
+	c := startMissedMove(t, localcluster.Config{Metadata: etcdtest.Start(t, etcd.Metadata).Endpoints()})
+	c.awaitAddress(t, c.Node("n3"), "n5")
+	counter := func() string {
+		return string(must(os.ReadFile(c.old.Dir+"/counter.0"))(t)) + string(must(os.ReadFile(c.old.Dir+"/counter.1"))(t))
+	}
+	before := counter()
+	require.NoError(t, c.old.Start())
+	requireRefused(t, c.old, "node n3 has moved to")
+	require.True(t, before == counter(), "the old machine has counted, and n5 could have heard that")
+	c.restart(t, c.Nodes()[:4]...)
+	c.client = c.dial(t, c.Endpoints()...)
+	c.requireAcknowledged(t)
+	c.awaitHealthy(t)
+	require.False(t, fileHas(c.Node("n3").Log, "is an older copy"), "an intact disk was refuted")
+}
