@@ -75,7 +75,7 @@ computing:
 
 tools: ## Install what 'make test' needs. With INSTALL=no, system packages are only listed.
 	@echo "The checks build pinned Go tools into Go's cache (etcd, buf, staticcheck and a rule checker), and put Python packages in python/.venv."
-	@tools/install.sh gcc libc6-dev chromium curl jq iproute2 nftables spin python3 python3-venv xz-utils
+	@tools/install.sh gcc libc6-dev chromium curl jq iproute2 nftables spin python3 python3-venv
 	@for tool in etcdctl etcdutl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
 	@go -C tools/alerts tool -n alerts >/dev/null
 	@go -C tools/diskrig mod download

@@ -38,4 +38,4 @@ A new cluster and a restored one start at the newest version. The config databas
 ## Tests
 
 `make upgrade-check` runs real earlier builds. In its first run the nodes went to the new build, back and forth again, under 134,000 appends from clients of `110b5a70` and 793 compare-and-swaps, and lost none.
-`make test` opens directories that three earlier builds wrote. Compressed by gzip each took 2 MB, and by xz 0.7 MB.
+`make test` opens directories that three earlier builds wrote. Compressed by gzip each took 2 MB, and by xz 0.7 MB. They name their archive's path, so the test makes that a link into its own directory, and runs take turns.

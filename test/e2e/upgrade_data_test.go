@@ -49,8 +49,14 @@ func storedLines(log string, from int) (lines []string, positions string) {
 	return lines, positions
 }
 
-func archiveIn(c *cluster) string { return "file://" + filepath.Join(c.Dir(), "archive") }
-func backupIn(c *cluster) string  { return filepath.Join(c.Dir(), "backup.gz") }
+func archiveIn(c *cluster) string {
+	if *storeAs != "" {
+		return "file://" + storedArchive
+	}
+	return "file://" + filepath.Join(c.Dir(), "archive")
+}
+
+func backupIn(c *cluster) string { return filepath.Join(c.Dir(), "backup.gz") }
 
 func archiveBefore(c *cluster, run command, position int, flags ...string) {
 	_, progress, exitCode := run.run(append([]string{"archive", "archived", "--before", fmt.Sprint(position), "--to", archiveIn(c)}, flags...))

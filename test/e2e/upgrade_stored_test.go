@@ -1,15 +1,24 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
+	"github.com/ulikunitz/xz"
 
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
@@ -20,27 +29,43 @@ var storeAs = flag.String("store-as", "", "the name under which TestStoreDirecto
 // The stored directories name the nodes' addresses and the archive's path, so those are the same on every machine.
 // The ports are below those that other tests draw.
 const (
-	storedDir  = "/tmp/switchyard-stored"
-	storedPort = 9700
-	storedFile = storedDir + "/stored.json"
+	storedArchive = "/tmp/switchyard-stored/archive"
+	storedPort    = 9700
+	storedFile    = "stored.json"
 )
 
-// claimStoredDir waits until no other test has the directory and its ports, and empties it.
-func claimStoredDir(t *testing.T) {
-	lock := flock.New(storedDir + ".lock")
+// claimStoredDir returns an empty directory, once no other run of these tests has the archive's path or the ports.
+//
+// That path is only a link into the directory. Its parent stays, open to all, so nothing that one user's run leaves can stop another's.
+func claimStoredDir(t *testing.T) string {
+	dir, shared := t.TempDir(), filepath.Dir(storedArchive)
+	if err := os.Mkdir(shared, 0o777); !errors.Is(err, fs.ErrExist) {
+		require.NoError(t, err)
+		require.NoError(t, os.Chmod(shared, 0o777))
+	}
+	lock := flock.New(shared, flock.SetFlag(os.O_RDONLY))
 	require.NoError(t, lock.Lock())
-	t.Cleanup(func() {
-		defer lock.Unlock()
-		require.NoError(t, os.RemoveAll(storedDir))
-	})
-	require.NoError(t, os.RemoveAll(storedDir))
-	require.NoError(t, os.Mkdir(storedDir, 0o700))
+	t.Cleanup(func() { require.NoError(t, lock.Unlock()) })
+	require.NoError(t, os.RemoveAll(storedArchive))
+	require.NoError(t, os.Symlink(filepath.Join(dir, filepath.Base(storedArchive)), storedArchive))
+
+	// Containers may share a network and not their /tmp. The range is reserved as in [localcluster.ReservePorts].
+	for ; ; time.Sleep(poll) {
+		claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", storedPort+localcluster.RangeSize-1))
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			require.NoError(t, err)
+			t.Cleanup(func() { claim.Close() })
+			return dir
+		}
+	}
 }
 
 func storedBy(build string) string { return filepath.Join("testdata", "stored-by-"+build+".tar.xz") }
 
-func runTar(t *testing.T, args ...string) {
-	output, err := exec.Command("tar", args...).CombinedOutput()
+func runTar(t *testing.T, stdin io.Reader, args ...string) {
+	tar := exec.Command("tar", args...)
+	tar.Stdin = stdin
+	output, err := tar.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 
@@ -50,12 +75,13 @@ func TestWhatEarlierBuildsStoredOpensWhole(t *testing.T) {
 	t.Parallel()
 	for _, build := range []string{"66ff66f", "5228412", "110b5a70"} {
 		t.Run(build, func(t *testing.T) {
-			claimStoredDir(t)
-			runTar(t, "-xJf", storedBy(build), "-C", storedDir)
+			dir := claimStoredDir(t)
+			packed := bytes.NewReader(must(os.ReadFile(storedBy(build)))(t))
+			runTar(t, must(xz.NewReader(packed))(t), "-xf", "-", "-C", dir)
 			var s stored
-			require.NoError(t, json.Unmarshal(must(os.ReadFile(storedFile))(t), &s))
+			require.NoError(t, json.Unmarshal(must(os.ReadFile(filepath.Join(dir, storedFile)))(t), &s))
 			binary := localtest.PlainBinary(t)
-			c := start(t, localcluster.Config{Binary: binary, Dir: storedDir})
+			c := start(t, localcluster.Config{Binary: binary, Dir: dir})
 			run, replicas := c.command(t).of(binary), startDBReplicas(t, c, binary)
 			s.check(run, replicas)
 			c.confirmUpgrade(t)
@@ -68,11 +94,11 @@ func TestStoreDirectories(t *testing.T) {
 	if *storeAs == "" {
 		t.Skip("it writes to testdata, for a new release: give -upgrade-from and -store-as")
 	}
-	claimStoredDir(t)
-	c := start(t, localcluster.Config{Binary: earlierBuild(t), Dir: storedDir, Port: storedPort, Nodes: 3})
+	dir := claimStoredDir(t)
+	c := start(t, localcluster.Config{Binary: earlierBuild(t), Dir: dir, Port: storedPort, Nodes: 3})
 	s, replicas := storeEverything(t, c, c.command(t).of(earlierBuild(t)))
 	replicas.kill()
 	c.Kill()
-	require.NoError(t, os.WriteFile(storedFile, must(json.Marshal(s))(t), 0o600))
-	runTar(t, "-cJSf", storedBy(*storeAs), "-C", storedDir, "--exclude", "./n?.log", "--exclude", "./db?.log", "--exclude", "./"+localcluster.ManifestFile, ".")
+	require.NoError(t, os.WriteFile(filepath.Join(dir, storedFile), must(json.Marshal(s))(t), 0o600))
+	runTar(t, nil, "-cJSf", storedBy(*storeAs), "-C", dir, "--exclude", "./n?.log", "--exclude", "./db?.log", "--exclude", "./"+localcluster.ManifestFile, ".")
 }
