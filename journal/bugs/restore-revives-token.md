@@ -14,7 +14,7 @@ A4.2, access. **Fixed.** A restore enables only the tokens that its operator nam
   `TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrWiped`, in `test/e2e`.
   `TestADatabaseKeepsItsWritesThroughARestoreThatLacksItsToken` confirmed tokens in just that state, and now first retires the two machines that are gone.
 - **Attack.** A tester had 0.1.0 revoke a token after a backup, upgraded, and restored. `access confirm --all` enabled it. 0.1.0 left no record, so no node can know which token that was.
-  A backup now says whether the nodes kept lists. If they did not, `--all` is refused, and the operator must name each token. `TestTheTokensOfABackupThatIsOlderThanTheListsAreConfirmedOnlyByID`, in `test/e2e`.
+  A backup then said whether the nodes kept lists, and `--all` was refused if they did not. That check and its test went with `--all`.
   Backups and tokens each have a new optional field.
 - **Attack.** A tester found that a second restore made the disk which was new in the first count as old, so `access confirm --all` enabled the token. Then only disks from before the cluster's first restore counted.
   `TestNoTokenIsConfirmedWhileThoseThatKnowOfARevocationAreDownOrWiped` restores twice.
