@@ -56,19 +56,12 @@ func (r *incarnation) refuseNamesake(ctx context.Context, address string) error 
 // dialPeer connects to a peer's mesh port, once the name has passed the check.
 func (r *incarnation) dialPeer(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := r.identity.DialNode(ctx, address)
-	if err != nil || r.isReady() {
+	// An operator's own store has answered already, in [incarnation.readCharter].
+	if err != nil || r.isReady() || len(r.dataDir.get().Metadata) > 0 {
 		return conn, err
 	}
 	r.nameCheck.askedAll.Do(func() { r.askAllAboutName(nodeInfoTimeout) })
-	first, again := r.nameCheck.firstAsked.LoadOrStore(address, time.Now())
-	if err = r.askAboutName(r.ctx, shift(address, -meshPort), nameCheckTimeout); err != nil && err != errDisputed && r.ctx.Err() == nil {
-		if !again {
-			r.config.Logger.Warn("a peer does not answer on its HTTP port, which delays this node's start", "address", shift(address, httpPort-meshPort), "error", err)
-		}
-		if time.Since(first.(time.Time)) >= nameCheckTimeout {
-			err = nil
-		}
-	}
+	err = r.awaitAnswer(shift(address, -meshPort))
 	if err = cmp.Or(context.Cause(r.ctx), err); err != nil {
 		conn.Close()
 		return nil, err
@@ -76,13 +69,27 @@ func (r *incarnation) dialPeer(ctx context.Context, address string) (net.Conn, e
 	return conn, nil
 }
 
+// awaitAnswer is [incarnation.askAboutName], but passes a peer that has given no answer for [nameCheckTimeout].
+func (r *incarnation) awaitAnswer(peer string) error {
+	first, again := r.nameCheck.firstAsked.LoadOrStore(peer, time.Now())
+	err := r.askAboutName(r.ctx, peer, nameCheckTimeout)
+	if err == nil || r.ctx.Err() != nil {
+		return err
+	}
+	if !again {
+		r.config.Logger.Warn("this node does not speak to a peer yet, as it cannot check there that no other machine has its name", "asked", shift(peer, httpPort), "error", err)
+	}
+	if errors.Is(err, errDisputed) || time.Since(first.(time.Time)) < nameCheckTimeout {
+		return err
+	}
+	r.nameCheck.passed.Store(peer, true)
+	return nil
+}
+
 // askAllAboutName asks every peer, since one may have missed a move that another knows of. A majority of the
 // store's voters record a move, so it waits only while those that have not answered could have been one.
 func (r *incarnation) askAllAboutName(timeout time.Duration) {
 	self := r.dataDir.get()
-	if len(self.Metadata) > 0 {
-		return // An operator's own store has answered already, in [incarnation.readCharter].
-	}
 	unheard := map[string]bool{}
 	for _, m := range self.Members.Memberships {
 		if !m.Learner {
@@ -125,7 +132,7 @@ func (r *incarnation) askAboutName(ctx context.Context, peer string, timeout tim
 		return fmt.Errorf("%s is not a node of this cluster", peer)
 	}
 	if err := r.checkName(info); err != nil {
-		if err != errDisputed {
+		if !errors.Is(err, errDisputed) {
 			r.cancel(err)
 		}
 		return err

@@ -11,9 +11,17 @@ Found by a tester of the core, an outage that needs an operator. **Fixed.**
   And a restore at new addresses was refused while another cluster's node of the same name had the old one. Only a node of the same cluster now counts.
 - **Second fix.** The old machine still got the name if its replacement had begun on an empty directory and was down. A directory at its old address now ends whenever the store has the name elsewhere, on any disk.
   It may hold the only copy of something, and no node can tell whether the replacement is gone for good. So the operator decides, by starting it at another address.
-  A peer that was slow to answer, or had missed the move, was also told the count. A node now asks all its peers before it speaks to any, and connects to none that has not answered.
-- **What no fix covers.** The replacement runs on a copy, neither it nor any peer that knows of the move answers within a second, and a peer that has missed the move is up. To that peer and the old machine, this is exactly a restart.
-  The copy then counts as a replaced disk, and is filled again from the other replicas. Wipe a machine once its replacement is healthy.
-- **Tests.** All of `test/e2e/replaced_machine_test.go`. Also `TestADirectoryThatWasLeftBehindConnectsToNoPeer` in `node`. The tester's four cases were run again, and held.
-- **Cost.** A request to each peer at a start, a second if any peer is silent, and up to a second, three times, if a node's former address is silent. `node.json` and the node info each have a new optional field.
+  A peer that was slow to answer, or had missed the move, was also told the count. A node now asks all its peers before it speaks to any, and waits for a peer's answer before it speaks to that one.
+- **Second attack.** A tester found four faults on real processes.
+  Once the old machine had met a peer that missed the move, that peer's word ended the *replacement*, with the advice to leave it off. A directory now remembers the addresses that it has left. If a peer has the name at one of those, the node waits for another peer or for the store.
+  With an own etcd, the old machine began to count before it had read its record. It now reads that first, and asks no peer.
+  A restart beside one frozen node of five took 1.07 s, where it had taken 0.08 s. A node now waits only while the silent voters and itself could be a majority, and that restart takes 0.11 s.
+  Two nodes of three that restarted beside a third whose clients had taken every connection were not ready after 20 s. A node now speaks to a peer that has given no answer for 5 s, and they take 5.6 s. Before the second fix they took 0.14 s.
+- **What remains, and loses nothing.** The replacement runs on a copy, neither it nor any peer that knows of the move answers, and a peer that has missed the move is up. To that peer and the old machine, this is exactly a restart.
+  The two answer nothing, since nobody vouches for their disks, and the old machine ends once an informed peer is up. The copy then counts as a replaced disk, and is filled again from the other replicas.
+  It keeps its files. If the other replicas have lost theirs, the log stops, and `accept-loss` keeps every entry that the copy holds.
+- **Considered.** A node could stay mute until a peer of every majority has answered. But an ordinary restart beside dead nodes looks the same, and there it must be a witness and take `node vouch`.
+  The copy could ignore a count from its old address. But that count is also the only proof against a copy that was taken before the old machine's last run.
+- **Tests.** All of `replaced_machine_test.go` and `replaced_unheard_test.go` in `test/e2e`, and of `node/namesake_test.go`.
+- **Cost.** With the embedded store, a request to each peer at a start, a second if one voter of three or two of five are silent, and up to a second, three times, if a node's former address is silent. `node.json` has two new optional fields, and the node info one.
   A node that is put back at its old address on a directory from before its move is refused, where it caught up. At any other address it still does.
