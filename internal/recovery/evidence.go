@@ -23,6 +23,8 @@ type evidence struct {
 	// descent says which history it goes on from. The line has the IDs under which that and its ancestors have written, and zero.
 	descent lineage.Descent
 	line    map[uint64]bool
+	// served are the restored histories that the answering disks have served.
+	served []string
 	// answered has the nodes that have listed their copies, and spares names those of them that take new ones.
 	answered map[string]*inventory
 	spares   []string
@@ -70,6 +72,8 @@ type logEvidence struct {
 	// records are oldest first.
 	records []LogRecord
 	choices []chain.Choice
+	// served is like [evidence.served], for the disks that have a record of the log.
+	served []string
 	// deletedAt is the highest [Deletion.Number] in any manifest.
 	deletedAt *uint64
 	// ours is set if it has left a trace outside the archives, which clusters can share.
@@ -248,8 +252,11 @@ func (e *evidence) addManifest(manifest Manifest) {
 	for _, name := range manifest.Retired {
 		e.retired[name] = true
 	}
+	served := lineage.IDs(manifest.served())
+	e.served = lineage.Union(e.served, served)
 	for _, record := range manifest.Logs {
 		l := e.log(record.ID)
+		l.served = lineage.Union(l.served, served)
 		l.name, l.records, l.ours = record.Name, append(l.records, record), true
 		for _, id := range record.Forerunners { // The manifest may have forgotten their deletions, or never have had them.
 			e.log(id).deletedAt = new(uint64(always))
@@ -395,7 +402,7 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 		// A name is taken again only after a deletion, so at most one of these is still wanted.
 		l := slices.MaxFunc(byName[name], func(a, b *logEvidence) int {
 			return cmp.Or(compareBools(a.confirmed(), b.confirmed()), compareBools(a.ours, b.ours), compareBools(!a.deleted(), !b.deleted()),
-				a.lastSeen().Compare(b.lastSeen()))
+				compareBools(!e.missedRestore(a), !e.missedRestore(b)), a.lastSeen().Compare(b.lastSeen()))
 		})
 		l.old, chosen = store.Chain(name), append(chosen, l)
 	}

@@ -48,6 +48,8 @@ type Manifest struct {
 	// Logs are in order of ID, and Deletions oldest first.
 	Logs      []LogRecord `json:"logs,omitempty"`
 	Deletions []Deletion  `json:"deletions,omitempty"`
+	// Served has the earlier values of [LogRecord.Store], also those of deleted logs.
+	Served []uint64 `json:"served,omitempty"`
 	// Lone has the segments with one replica that have been announced, until Logs has got as far. See lone.go.
 	Lone []LoneSegment `json:"lone,omitempty"`
 	// Revoked is the encoding of [metastore.Revocations].
@@ -62,11 +64,22 @@ func (m Manifest) Disclaimed() []byte {
 
 // Written is for [lineage.Input.Written].
 func (m Manifest) Written() []string {
-	var ids []uint64
+	ids := m.served()
 	for _, record := range m.Logs {
-		ids = append(append(ids, record.Store), record.Restores...)
+		ids = append(ids, record.Restores...)
 	}
 	return lineage.IDs(ids)
+}
+
+// served lists the restores in which this very disk has seen a log go on.
+func (m Manifest) served() []uint64 {
+	ids := slices.Clone(m.Served)
+	for _, record := range m.Logs {
+		if record.Store != 0 && !slices.Contains(ids, record.Store) {
+			ids = append(ids, record.Store)
+		}
+	}
+	return ids
 }
 
 // unrecordedEpoch returns the highest epoch in which a restore may have chosen a begin without recording that.

@@ -12,6 +12,7 @@
 //	timeline.go               what a history writes down in its archives
 //	histories.go              whether the evidence shows a history that the operator has yet to choose or turn down
 //	lineage.go                what is left out, since it is not of the chosen history
+//	missed.go                 whether only disks that missed an earlier restore know of a log
 //	unchosen.go               which copies are kept, in case that was the wrong choice
 //	clones.go                 whether one history has two pasts
 //	assemble.go               the best placement for a segment, from the copies that were found

@@ -436,6 +436,7 @@ func (b *Recorder) recordLogs(t *loop.Task) {
 		return c.Number < live[c.Log] || slices.Contains(deletions, Deletion{c.Log, always})
 	})
 	slices.SortFunc(logs, func(a, b LogRecord) int { return cmp.Compare(a.ID, b.ID) })
+	b.manifest.Served = b.manifest.served()
 	b.manifest.Logs, b.manifest.Deletions, b.recorded = logs, deletions, recorded
 }
 

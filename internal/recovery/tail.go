@@ -396,6 +396,8 @@ func (w *walk) judge() {
 		w.recovery.Disabled = "its deletion had been asked for"
 	case !w.ours || w.known != nil && w.known.Recovery.Disabled == onlyArchived:
 		w.recovery.Disabled = onlyArchived
+	case w.e.missedRestore(w.logEvidence):
+		w.recovery.Disabled = "only disks that missed an earlier restore remember it, so its name may have been used and deleted since"
 	case unwritten && 2*len(w.records) > len(w.e.roster):
 		// It is not just a node that missed the log's whole life, and its deletion, that remembers it.
 	case len(w.described) == 0 && (len(w.unanswered()) == 0 || unwritten && heardEnough):

@@ -110,8 +110,6 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
-- **Seen once, in 1,000 seeds with two restores each.** Only one machine knew of a log, and it missed the first restore. There the log's name was deleted, used again and deleted again. The second restore had that machine, and enabled its log.
-  Manifests record deletions by ID, and the first restore never learned this one. No entry was lost. `TestSeeds` shows it at `ca068e90`, with `-seed 7100463 -restores 2`.
 - **Seen once, in the test of `docs/restore.md`.** After a lost majority, the two old nodes restarted themselves because their witnesses had been replaced. That dropped a `node vouch` given just before, and the log waited for another.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
 - **Seen once, in [the last check](promises-once-more.md).** `busy-blackout` broke B14 by 0.9 s on shared cores. `TestChaos` in `replica` did not resume after a wipe, on four busy cores, and its seed is lost.

@@ -33,3 +33,33 @@ func TestAManifestNamesALogsForerunnerThroughARestore(t *testing.T) {
 		s.expect(slices.ContainsFunc(manifest.Logs, named), "the manifest has %+v", manifest.Logs)
 	})
 }
+
+// Only n3 has recorded the second log with the name, and n3 misses a restore. So the restored cluster cannot record that log's deletion.
+func TestALogThatARestoreNeverKnewIsDisabledOnceItsNameHasBeenDeleted(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		scratch := s.newClient("scratch")
+		remove := func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) }
+		s.succeed(scratch.create(s.task, s.n1, chain.SwapRequest{ID: 3, Layout: chain.Layout{Replicas: 3}}))
+		backup := s.backUpMetadata(s.task)
+		s.operate(remove)
+		s.wait(15 * time.Second)
+		before := map[*machine][]byte{}
+		for _, m := range s.allBut(s.n3) {
+			before[m] = m.manifest
+		}
+		s.succeed(scratch.create(s.task, s.n3, chain.SwapRequest{ID: 2, Layout: chain.Layout{Replicas: 1}, Nodes: []string{"n3"}}))
+		s.wait(time.Second)
+		s.restoreFrom("", backup)
+		for m, manifest := range before {
+			m.manifest = manifest
+		}
+		s.bringBack(s.allBut(s.n3))
+		s.wait(30 * time.Second)
+		s.operate(remove) // The backup's log has come back, disabled.
+		s.wait(15 * time.Second)
+
+		s.restoreWithout()
+		s.wait(15 * time.Second)
+		s.expect(scratch.chain().Readable() != nil, "the log is enabled")
+	})
+}
