@@ -54,6 +54,8 @@ type nodeInfo struct {
 	Lacking bool `json:"lacking,omitempty"`
 	// Heard has the counters that it keeps as a witness, by node.
 	Heard map[string][]vouch.Counter `json:"heard,omitempty"`
+	// Own has its disk's counters, if a restored directory is asking and a log has gone on. See [incarnation.checkLateArrival].
+	Own []vouch.Counter `json:"own,omitempty"`
 	// Starting is set until the node has reached its cluster's metadata store.
 	Starting bool `json:"starting,omitempty"`
 }
@@ -68,6 +70,9 @@ func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request
 	}
 	if recorded, err := vouch.Parse(*r.dataDir.lastCounter.Load()); err == nil {
 		c.Heard = recorded.Counters()
+		if request.Header.Get(historyHeader) != "" && r.dataDir.wentOn() {
+			c.Own = recorded.Own
+		}
 	}
 	c.Waiting, c.Lacking = r.dataDir.waiting.Load(), r.dataDir.wholeAs.Load() != self.Disk
 	if moved := r.book.shared.Load(); moved != nil {
@@ -159,6 +164,9 @@ func (r *incarnation) findCluster() error {
 	for {
 		nodeInfos, errs := r.gatherNodeInfos(seeds)
 		if i := slices.IndexFunc(nodeInfos, r.suits); i >= 0 {
+			if err := r.checkLateArrival(nodeInfos[i].Cluster, nodeInfos[i].Nodes); err != nil {
+				return err
+			}
 			return r.adopt(nodeInfos[i])
 		}
 		var (

@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+)
+
+// The rehearsal's machines were not wiped, and start as they are. To the live n5 they look like its own restore, for which it is late.
+func TestARestoredDiskDoesNotJoinARehearsalThatIsRunning(t *testing.T) {
+	t.Parallel()
+	for kind, copied := range map[string]int{"the rehearsal had a copy of it": 5, "the rehearsal did without it": 4} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, tolerantCluster(5))
+			log, n5, others := c.createLog(t, "orders", on("n1", "n2", "n5"), "first"), c.Node("n5"), c.Nodes()[:4]
+			c.awaitAllHealthy(t)
+			live := c.history(t).ClusterId
+			c.awaitManifests(t, `"orders"`)
+			before, commands := c.copyDisks(t), map[string][]string{}
+			for _, p := range c.Nodes() {
+				commands[p.Name] = slices.Clone(p.Command)
+			}
+
+			c.restore(t, c.Nodes()[:copied])
+			requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "rehearsed", 1)
+			rehearsal := c.history(t).ClusterId
+			if copied == 5 {
+				c.awaitAllHealthy(t)
+			}
+			outliveTheWindow()
+			rehearsed := c.copyDisks(t)
+
+			before(c.Nodes()...)
+			for _, p := range c.Nodes() {
+				p.Command = commands[p.Name]
+			}
+			c.restart(t, c.Nodes()...)
+			requireAppend(t, log, "second", 1)
+			outliveTheWindow()
+			liveDisks := c.copyDisks(t)
+
+			c.prepareRestore(t, c.Nodes())
+			rehearsed(others...)
+			c.startReady(t, others)
+			requireStaysOut(t, n5, rehearsal)
+
+			liveDisks(others...)
+			c.restore(t, c.Nodes(), "--from", live)
+			c.requireAgreement(t, "orders", []string{"first", "second"})
+		})
+	}
+}
+
+// The etcd still holds the rehearsal's keys.
+func TestARestoredDiskDoesNotJoinARehearsalOnAnOwnEtcd(t *testing.T) {
+	t.Parallel()
+	store := etcdtest.Start(t, etcd.Metadata)
+	c := start(t, localcluster.Config{Nodes: 3, Metadata: store.Endpoints()})
+	c.createLog(t, "orders", nil, "first")
+	rehearsal, rehearsed := c.rehearse(t, func() {
+		c.restoreOnOwnEtcd(t, store)
+		c.restart(t, c.Nodes()...)
+	})
+	c.restoreOnOwnEtcd(t, nil)
+	rehearsed(c.Nodes()[:2]...)
+	c.startReady(t, c.Nodes()[:2])
+	requireStaysOut(t, c.Node("n3"), rehearsal)
+}
+
+func requireStaysOut(t *testing.T, p *localcluster.Process, history string) {
+	t.Helper()
+	require.NoError(t, p.Start())
+	require.ErrorContains(t, p.WaitReady(bounded(t)), "history "+history+" has gone on without the data directory")
+}
