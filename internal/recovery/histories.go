@@ -195,4 +195,7 @@ func (w *walk) ruleOutLostHistory() {
 			w.leaveUnresolved("it went on in history %s, and no disk that has answered remembers that", lineage.ID(id))
 		}
 	}
+	if d := w.e.descent; d.LostParent() { // A backup or an archive need not show that of every log.
+		w.leaveUnresolved("it may have gone on in history %s, and no disk that has answered remembers that", d.Parent())
+	}
 }

@@ -136,7 +136,9 @@ func asRehearsed(backup *metastore.Backup) *chain.Chain {
 
 // The rehearsal ran on copies of the disks, trimmed the log and gave up a part of it. Its backup is given to the live nodes by mistake.
 func TestARehearsalsBackupDoesNotTrimTheLiveLog(t *testing.T) {
-	for _, kind := range []string{"the log is idle", "the log is written afterwards", "the operator names the rehearsal, and takes that back"} {
+	for _, kind := range []string{
+		"the log is idle", "the log is written afterwards", "the rehearsal had not gone on", "the operator names the rehearsal, and takes that back",
+	} {
 		t.Run(kind, func(t *testing.T) {
 			tell(t, setting{}, func(s *scenario) {
 				first := s.write(s.n1).position()
@@ -145,6 +147,9 @@ func TestARehearsalsBackupDoesNotTrimTheLiveLog(t *testing.T) {
 				backup := s.backUpMetadata(s.task)
 				rehearsed := asRehearsed(backup)
 				rehearsed.Trim, rehearsed.LostTo = first+1, first+1
+				if kind == "the rehearsal had not gone on" {
+					rehearsed.Recovery = &chain.Recovery{By: "n1", Inventoried: true, Undecided: "n2 has not answered"}
+				}
 				if kind == "the log is written afterwards" {
 					s.wait(2 * time.Minute)
 					s.write(s.n1)
@@ -186,5 +191,40 @@ func TestABackupOfARestoreThatNeverWentOnIsNoRehearsals(t *testing.T) {
 
 		s.restoreFrom(backup.Cluster, backup, s.machines...)
 		s.awaitGoingOn()
+	})
+}
+
+// The backup's history had gone on with one log, and had only rebuilt the other. It may have gone on with that too, and none of its disks is here.
+func TestALogThatALostHistoryHadOnlyRebuiltDoesNotGoOnFromOlderDisks(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		other := &scenario{client: s.newClient("other"), task: s.task}
+		s.succeed(other.create(s.task, s.n1, chain.SwapRequest{ID: 2, Layout: chain.Layout{Replicas: 3}}))
+		first := s.write(s.n1).position()
+		s.swapTo("quorum")
+		s.write(s.n1)
+		other.write(s.n1)
+		backup := s.backUpMetadata(s.task)
+		rehearsed, rebuilt := asRehearsed(backup), backup.Logs[1].Chain
+		rehearsed.Trim = first + 1
+		rebuilt.Restores, rebuilt.Recovery = []uint64{7}, &chain.Recovery{By: "n1", Inventoried: true, Undecided: "n2 has not answered"}
+		s.wait(2 * time.Minute)
+		other.write(s.n1)
+		s.wait(15 * time.Second)
+
+		other.record.Restored(s.now, forever)
+		s.restoreFrom("", backup, s.machines...)
+		s.expect(strings.Contains(fmt.Sprint(s.n1.leftOut), "the backup is of "+backup.Cluster), "n1 says %v", s.n1.leftOut)
+
+		rehearsed.Trim = 0 // The auditor allows no restore to trim, whatever the operator has chosen.
+		s.restoreFrom(backup.Cluster, backup, s.machines...)
+		s.wait(rebuildLimit)
+		s.expect(other.chain().Recovering(), "the other log has gone on without any disk of its history")
+
+		s.restoreFrom("", nil, s.machines...)
+		s.soon(rebuildLimit, "the log is found", func() bool { return s.audit.truth.Chain(s.name) != nil })
+		s.awaitGoingOn()
+		s.expect(s.chain().Trim == 0, "the log is trimmed to %d", s.chain().Trim)
+		s.expect(!slices.Contains(s.store.descent.Ancestors(), backup.Cluster), "the choice has not been taken back")
+		other.finish(s.task, s.machines, nil)
 	})
 }

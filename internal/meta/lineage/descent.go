@@ -30,6 +30,21 @@ func (d Descent) HasParent() bool {
 	return slices.ContainsFunc(d.Inputs, func(in Input) bool { return in.ID == d.Parent() })
 }
 
+// LostParent reports whether the parent has gone on with some log, and all the disks are from before it.
+// A parent that only an archive shows has gone on, or it would have written nothing there.
+func (d Descent) LostParent() bool {
+	var onDisks, written []string
+	for _, in := range d.Inputs {
+		if in.Disk {
+			onDisks = Union(onDisks, in.line())
+		} else if in.ID == d.Parent() {
+			written = Union(written, in.Written)
+		}
+	}
+	missed := func(id string) bool { return !slices.Contains(onDisks, id) }
+	return len(onDisks) > 0 && missed(d.Parent()) && (!d.HasParent() || slices.ContainsFunc(written, missed))
+}
+
 // first returns the first disk among the inputs, or else the backup.
 func (d Descent) first() (first Input) {
 	for _, in := range d.Inputs {
@@ -191,6 +206,12 @@ func (d Descent) admit(in, head Input) error {
 		return nil
 	case in.precedes(head), !in.Disk && slices.Contains(head.Ancestors, Unknown):
 		return nil
+	case slices.Contains(head.Ancestors, Unknown): // Version 0.1.0 recorded none, so the operator may name them.
+		if in.precedes(Input{ID: head.ID, Ancestors: Union(head.Ancestors, d.From)}) {
+			return nil
+		}
+		return fmt.Errorf("%s is of history %s, which is no ancestor of %s by any record. If it is one, add a second --from %[2]s on every node. Otherwise %[4]s",
+			in.Source, in.ID, head.ID, in.remedy())
 	}
 	return fmt.Errorf("%s is of history %s, which is no ancestor of %s: %s", in.Source, in.ID, head.ID, in.remedy())
 }
@@ -218,7 +239,7 @@ func ask(a, b Input) error {
 	case slices.Contains(b.Ancestors, a.ID):
 		relation = fmt.Sprintf("%s was restored from %s, for real or in a rehearsal.", b.ID, a.ID)
 	case len(b.Ancestors) > 0 && !Related(a.line(), b.line()):
-		relation = "They seem to be unrelated clusters, as when nodes that had lost their disks have founded a new one."
+		relation = "They seem to be unrelated clusters, as when nodes that had lost their disks have founded a new one. Or version 0.1.0 made the restore between them."
 	}
 	return fmt.Errorf("the restore has been given two histories: %s is of %s, and %s is of %s. %s "+
 		"%s, with --from and the ID of the history that you want. Nothing of the other is deleted", a.Source, a.ID, b.Source, b.ID, relation, Again)

@@ -51,6 +51,8 @@ func TestWhichInputsMakeOneLine(t *testing.T) {
 		"a sibling":                           {inputs: inputs{disk(live, child), disk(live, sibling)}, from: ids{child}, refusal: "no ancestor"},
 		"a sibling that only asked":           {inputs: inputs{disk(live, child), untried(live, sibling)}, from: ids{child}, parent: child},
 		"a stranger":                          {inputs: inputs{disk(lineage.Unknown, child), disk(stranger)}, from: ids{child}, refusal: "no ancestor"},
+		"an ancestor that was not recorded":   {inputs: inputs{disk(lineage.Unknown, child), disk(live)}, from: ids{child, live}, parent: child},
+		"a child is no such ancestor":         {inputs: inputs{disk(lineage.Unknown, live), disk(lineage.Unknown, live, child)}, from: ids{live, child}, refusal: "has left it"},
 		"a backup from before what is known":  {inputs: inputs{disk(lineage.Unknown, child), backup(live)}, from: ids{child}, parent: child},
 		"a parent that only an archive has":   {inputs: inputs{disk(live), disk(live, child)}, from: ids{grandchild}, parent: grandchild},
 		"such a parent cannot follow both":    {inputs: inputs{disk(live, sibling), disk(live, child)}, from: ids{grandchild}, refusal: "cannot follow both"},
