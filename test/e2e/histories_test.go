@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -188,13 +190,7 @@ func TestWhatADiskHasOfAHistoryThatWasNotChosenIsSetAside(t *testing.T) {
 	log, cmd := c.createLog(t, "orders", on(), "first"), c.command(t)
 	rehearsal, rehearsed := c.rehearse(t, func() {
 		c.restore(t, c.Nodes())
-		for _, p := range c.Nodes()[1:] { // The live disk has heard nothing from new ones, so it does not refute them.
-			c.awaitAllHealthy(t)
-			p.Kill()
-			require.NoError(t, p.Wipe())
-			c.restart(t, p)
-		}
-		c.awaitAllHealthy(t)
+		c.replaceDisks(t, c.Nodes()[1:])
 		cmd.ok("log", "confirm", "orders")
 		cmd.ok("trim", "orders", "--before", "1")
 	})
@@ -205,8 +201,65 @@ func TestWhatADiskHasOfAHistoryThatWasNotChosenIsSetAside(t *testing.T) {
 	rehearsed(c.Nodes()[1:]...)
 	c.restore(t, c.Nodes(), "--from", rehearsal)
 	require.Equal(t, "rehearsed\n", cmd.ok("read", "orders"))
+	c.awaitSetAside(t, "first", "second")
+}
+
+// The rehearsal ran on snapshots of running nodes, so the live log went on in the very segment that the rehearsal has ended.
+func TestACopyThatRanPastTheForkOutlastsATrim(t *testing.T) {
+	t.Parallel()
+	c := start(t, tolerantCluster(3))
+	log, cmd := c.createLog(t, "orders", on(), "first"), c.command(t)
+	c.awaitManifests(t, `"orders"`)
+	var snapshots []func() error
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Signal(syscall.SIGSTOP))
+	}
+	for _, p := range c.Nodes() {
+		snapshots = append(snapshots, must(p.Snapshot())(t))
+	}
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Signal(syscall.SIGCONT))
+	}
+	requireAppend(t, log, "second", 1)
+	rehearsal, rehearsed := c.rehearse(t, func() {
+		for _, rollBack := range snapshots {
+			require.NoError(t, rollBack())
+		}
+		c.restore(t, c.Nodes())
+		c.replaceDisks(t, c.Nodes()[1:])
+	})
+
+	rehearsed(c.Nodes()[1:]...)
+	c.restore(t, c.Nodes(), "--from", rehearsal)
+	require.Equal(t, "first\nrehearsed\n", cmd.ok("read", "orders"))
+	cmd.ok("log", "confirm", "orders")
+	cmd.ok("trim", "orders", "--before", "2")
+	await(t, "the copy has left n1's segments", func() bool {
+		return !slices.ContainsFunc(must(filepath.Glob(filepath.Join(c.Node("n1").Dir, "segments", "*.copy")))(t), func(path string) bool {
+			text, _ := os.ReadFile(path) // It may just have gone.
+			return strings.Contains(string(text), "second")
+		})
+	})
+	c.awaitSetAside(t, "second")
+}
+
+// replaceDisks wipes some nodes in turn. A live disk has heard nothing from the new ones, so it does not refute them.
+func (c *cluster) replaceDisks(t *testing.T, nodes []*localcluster.Process) {
+	t.Helper()
+	for _, p := range nodes {
+		c.awaitAllHealthy(t)
+		p.Kill()
+		require.NoError(t, p.Wipe())
+		c.restart(t, p)
+	}
+	c.awaitAllHealthy(t)
+}
+
+func (c *cluster) awaitSetAside(t *testing.T, entries ...string) {
+	t.Helper()
+	cmd := c.command(t)
 	saved := map[string]string{}
-	await(t, "both entries are under given-up/", func() bool {
+	await(t, fmt.Sprint(entries, " are under given-up/"), func() bool {
 		for _, g := range must(c.client.GivenUp(bounded(t)))(t).Items {
 			if _, done := saved[g.Name]; g.Bytes > 0 && !done {
 				_, path, _ := strings.Cut(fmt.Sprint(cmd.json("given-up", "save", g.Name)["saved_to"]), ":")
@@ -214,10 +267,10 @@ func TestWhatADiskHasOfAHistoryThatWasNotChosenIsSetAside(t *testing.T) {
 				saved[g.Name] = string(text)
 			}
 		}
-		has := func(entry string) bool {
-			return strings.Contains(fmt.Sprint(saved), base64.StdEncoding.EncodeToString([]byte(entry)))
+		missing := func(entry string) bool {
+			return !strings.Contains(fmt.Sprint(saved), base64.StdEncoding.EncodeToString([]byte(entry)))
 		}
-		return has("first") && has("second")
+		return !slices.ContainsFunc(entries, missing)
 	})
 }
 
