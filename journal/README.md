@@ -190,6 +190,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A machine that was replaced starts again, and ends or refutes its replacement](bugs/replaced-machine-returns.md) | Found by a tester, an outage | Fixed |
 | [0.1.0 opens a later build's directories, and refuses a true retry](bugs/old-build-opens-new-directories.md) | Found in a review, a wrong answer | Fixed |
 | [Two builds that are both called "unknown" pass for one](bugs/unnamed-builds-pass-for-one.md) | Found in a review, a wrong answer | Fixed |
+| [After a confirmation that was cut short, `status` still offers the way back](bugs/confirmation-cut-short.md) | Found by a tester, a wrong status | Fixed |
 | [After 64 restarts of a replica, four of five nodes wait for an operator](bugs/restarts-forget-witnesses.md) | Found later, a hang | Fixed |
 | [A node forgets that an operator has vouched for its disk](bugs/vouch-forgotten.md) | Found by a test, a hang | Fixed |
 | [One of two voters is gone, and `status` names no way out](bugs/status-names-no-restore.md) | Found later, a broken promise | Fixed |

@@ -25,6 +25,11 @@ func (m *memory) require(v version.Version) {
 	m.Format = max(m.Format, oldestDataDirFormat+int(v)-int(version.V1))
 }
 
+func (f *dataDir) required() version.Version {
+	self := f.get()
+	return self.required()
+}
+
 // requireVersion shuts out for good the builds that do not support a cluster version.
 func (r *incarnation) requireVersion(t *loop.Task, v version.Version) error {
 	err := t.Block(time.Minute, func(context.Context) error { return r.dataDir.update(func(m *memory) { m.require(v) }) })

@@ -35,9 +35,17 @@ func (e *Engine) serveRequire(t *loop.Task, _ string, v *version.Version) (*rpc.
 // report, and not by their records: an older build leaves its record as it is if it has the same name for itself.
 func (e *Engine) CheckUpgrade() error {
 	if obstacles := e.upgradeObstacles(); obstacles != "" {
-		return api.Errorf(api.Error_INVALID, "the cluster version cannot rise to %d yet: %s", version.Newest, obstacles)
+		return api.Errorf(api.Error_INVALID, "the cluster version cannot rise to %d yet: %s%s", version.Newest, obstacles, e.cutShort())
 	}
 	return nil
+}
+
+// cutShort ends a message about a version that has not risen, which an operator would otherwise take to mean that nodes can go back.
+func (e *Engine) cutShort() string {
+	if e.config.Required == nil || e.config.Required() <= e.Store.ClusterVersion() {
+		return ""
+	}
+	return "; a confirmation was cut short, so some nodes refuse older builds already: run the new build on every node"
 }
 
 func (e *Engine) upgradeObstacles() string {
@@ -109,10 +117,10 @@ func (e *Engine) describeUpgrade(s *ClusterStatus) {
 		return
 	}
 	if obstacles := e.upgradeObstacles(); obstacles != "" {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("the cluster version is %d, and cannot rise to %d yet: %s", current, version.Newest, obstacles))
+		s.Warnings = append(s.Warnings, fmt.Sprintf("the cluster version is %d, and cannot rise to %d yet: %s", current, version.Newest, obstacles)+e.cutShort())
 	} else {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("the cluster version is %d, and every node supports %d, which some fixes wait for: "+
-			"once you are sure not to go back, run 'switchyard upgrade confirm'", current, version.Newest))
+			"once you are sure not to go back, run 'switchyard upgrade confirm'", current, version.Newest)+e.cutShort())
 	}
 }
 

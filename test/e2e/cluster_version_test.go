@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -58,4 +60,25 @@ func TestANewClusterShutsOlderBuildsOut(t *testing.T) {
 		require.False(t, opensToOlderBuilds(p), p.Name)
 		require.EqualValues(t, version.Newest, must(at(t, p).Status(bounded(t)))(t).ClusterVersion, p.Name)
 	}
+}
+
+// n3 answers, but cannot write that it shuts older builds out. The others have done so by then.
+func TestAConfirmationThatIsCutShortSaysThatThereIsNoWayBack(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "1"}})
+	run, n3 := command{t: t, endpoints: c.Endpoints()[:1]}, c.Node("n3")
+	c.awaitAllHealthy(t)
+	require.NoError(t, os.Rename(n3.Dir, n3.Dir+".away"))
+	await(t, "n1 has shut older builds out", func() bool {
+		run.fails("upgrade", "confirm", "--yes", "--timeout", "1s")
+		return !opensToOlderBuilds(c.Node("n1"))
+	})
+	n3.Kill()
+	c.awaitProblem(t, "n3 has been down")
+	require.Contains(t, run.fails("upgrade", "confirm", "--yes"), "refuse older builds already")
+	require.Contains(t, run.ok("status"), "refuse older builds already")
+
+	require.NoError(t, errors.Join(os.RemoveAll(n3.Dir), os.Rename(n3.Dir+".away", n3.Dir)))
+	c.restart(t, n3)
+	c.confirmUpgrade(t)
 }
