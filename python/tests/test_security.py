@@ -68,3 +68,12 @@ def test_tls_is_the_same_after_a_long_outage(secured: Cluster, monkeypatch: pyte
         pytest.raises(errors.Unknown),
     ):
         client.log("orders").tail()
+
+
+@pytest.mark.parametrize("only_grpc", [False, True])
+def test_a_host_name_may_end_with_a_dot(secured: Cluster, only_grpc: bool, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("socket.getaddrinfo", lambda *_, **__: [(0, 0, 0, "", ("127.0.0.1", 0))])
+    endpoints = [endpoint.replace("127.0.0.1", "localhost.") for endpoint in secured.endpoints()]
+    ca, admin = secured.manifest["ca"], secured.manifest["access_token_file"]
+    with switchyard.Client(endpoints, ca=ca, access_token_file=admin, only_grpc=only_grpc) as client:
+        assert client.create_log(f"dotted-{only_grpc}".lower()).append(b"first") == 0

@@ -93,6 +93,7 @@ func TestNodesAndClientsCopeWithSlowLookupsAndSilentAddresses(t *testing.T) {
 	c.restart(t, c.Nodes()...)
 	require.Equal(t, "1\n", run.with("second\n").ok("append", "orders", "--timeout", testTimeout.String()))
 	run.ok("status", "--wait", "--timeout", testTimeout.String())
+	require.Contains(t, string(must(os.ReadFile(c.Node("n1").Log))(t)), "cannot find the address of a peer")
 }
 
 func TestNoTrafficBetweenNodesGoesToAProxy(t *testing.T) {

@@ -94,6 +94,11 @@ class Session:
         self.endpoint, self.host, self._port = endpoint, host.strip("[]"), int(port)
         self._address = self.host  # of the last connection
 
+    @property
+    def certified(self) -> str:
+        """The endpoint without the dot that ends an absolute host name, which certificates leave out."""
+        return self.endpoint.replace(".:", ":")
+
     def lookup_failure(self) -> str | None:
         """Says why no address is known for the host, if none is."""
         return None if _is_address(self.host) or _name(self.host).addresses else _name(self.host).failure

@@ -162,7 +162,7 @@ class Channel:
         socket = writer.get_extra_info("socket").dup()  # The handshake takes the node, and has the rest of the time.
         writer.transport.abort()
         return await asyncio.open_connection(
-            sock=socket, ssl=self.tls, server_hostname=self._session.host, limit=_dial.STREAM_LIMIT
+            sock=socket, ssl=self.tls, server_hostname=self._session.host.removesuffix("."), limit=_dial.STREAM_LIMIT
         )
 
     def stop_dialing(self) -> None:

@@ -28,7 +28,7 @@ class Channel:
         if self._channel is None:
             if self._closed:
                 raise grpc.aio.UsageError("Channel is closed.")
-            options = (*_OPTIONS, ("grpc.default_authority", self._session.endpoint))  # TLS checks that name.
+            options = (*_OPTIONS, ("grpc.default_authority", self._session.certified))  # TLS checks that name.
             if self._tls is None:
                 self._channel = grpc.aio.insecure_channel(self._session.target, options)
             else:
