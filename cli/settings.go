@@ -45,7 +45,10 @@ func setFromEnvironment(flags *pflag.FlagSet) error {
 	return errors.Join(errs...)
 }
 
-var leadingZero = regexp.MustCompile(`^[+-]?0[\d_]`)
+var (
+	leadingZero = regexp.MustCompile(`^[+-]?0[\d_]`)
+	spacedComma = regexp.MustCompile(`\s*,\s*`)
+)
 
 // setText gives a flag a value that has not been through a shell. It refuses text that the flag would take for something else.
 func setText(flags *pflag.FlagSet, flag *pflag.Flag, text string) error {
@@ -54,6 +57,8 @@ func setText(flags *pflag.FlagSet, flag *pflag.Flag, text string) error {
 		return errors.New("only a shell expands ~: give the whole path")
 	case strings.Contains(flag.Value.Type(), "int") && leadingZero.MatchString(text):
 		return fmt.Errorf("%s would be read as octal: leave out the leading zero", text)
+	case flag.Value.Type() == "stringSlice" || flag.Value.Type() == "stringToString":
+		text = spacedComma.ReplaceAllString(text, ",")
 	}
 	return flags.Set(flag.Name, text)
 }

@@ -129,3 +129,12 @@ func TestAnAmountThatWouldBeTakenForAnotherIsRefused(t *testing.T) {
 		assert.Regexp(t, "^line 1: "+name+": .*"+c.complaint, setFromFile(cmd.Flags(), path), c.setting)
 	}
 }
+
+func TestAListMayHaveSpacesAroundItsCommas(t *testing.T) {
+	cmd, err := settle(t, "name: n1\nmetadata: a:1, b:2\ninitial-members: a=a:1 , b=b:2\n")
+	require.NoError(t, err)
+	require.Equal(t, "[a:1,b:2]", cmd.Flag("metadata").Value.String())
+	members, err := cmd.Flags().GetStringToString("initial-members")
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"a": "a:1", "b": "b:2"}, members)
+}

@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -109,8 +110,10 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 	if len(endpoints) == 0 {
 		return nil, api.Errorf(api.Error_INVALID, "no endpoints: give the host:port of at least one node")
 	}
-	for _, endpoint := range endpoints {
-		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+	endpoints = slices.Clone(endpoints)
+	for i, endpoint := range endpoints {
+		endpoints[i] = strings.TrimSpace(endpoint) // It may have come from a list such as "a:1, b:1".
+		if _, _, err := net.SplitHostPort(endpoints[i]); err != nil {
 			return nil, api.Errorf(api.Error_INVALID, "endpoint %q is not a host:port", endpoint)
 		}
 	}
@@ -121,7 +124,6 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 	if err := o.secure(); err != nil {
 		return nil, err
 	}
-	endpoints = slices.Clone(endpoints)
 	if !o.inOrder {
 		rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	}

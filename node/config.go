@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -121,8 +122,13 @@ func (c *Config) settle() error {
 	}
 	for _, address := range append([]string{c.Listen, c.Advertise}, c.seeds()...) {
 		_, port, err := net.SplitHostPort(address)
-		if n, _ := strconv.Atoi(port); err != nil || n < 1 || n > 1<<16-Ports {
+		if n, _ := strconv.Atoi(port); err != nil || n < 1 || n > 1<<16-Ports || strings.Contains(address, " ") {
 			return fmt.Errorf("%q is not a host and a port with %d more after it", address, Ports-1)
+		}
+	}
+	for _, endpoint := range c.Metadata { // While the others answer, nothing else would show that one is malformed.
+		if !etcdEndpoint.MatchString(endpoint) {
+			return fmt.Errorf("%q is not an endpoint of etcd: give --metadata as host:port, http://host:port or https://host:port", endpoint)
 		}
 	}
 	if host, _, _ := net.SplitHostPort(c.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
@@ -133,6 +139,8 @@ func (c *Config) settle() error {
 	}
 	return nil
 }
+
+var etcdEndpoint = regexp.MustCompile(`^(https?://)?[^\s/]*:[\w-]+$`)
 
 // seeds lists the addresses at which a node looks for its cluster.
 func (c *Config) seeds() []string {

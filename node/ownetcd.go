@@ -35,7 +35,7 @@ func (r *incarnation) checkOwnEtcd() error {
 		} else if !sleep.For(r.ctx, 10*meetPause) {
 			return context.Cause(r.ctx)
 		} else if time.Since(complained) > complainEvery {
-			r.config.Logger.Warn("waiting for the etcd at --metadata", "reason", err)
+			r.config.Logger.Warn("waiting for the etcd at --metadata; if it hangs up, compare its TLS settings with --metadata-certs", "reason", err)
 			complained = time.Now()
 		}
 	}

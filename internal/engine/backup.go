@@ -30,6 +30,8 @@ func (e *Engine) serveCommitPoints(_ string, _ *rpc.Nothing, reply func(*map[uin
 func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error) {
 	commitPoints := e.gatherCommitPoints(t)
 	switch err := e.Store.Sync(t); {
+	case err != nil && !storeLost && e.Store.Refusal() != nil:
+		return nil, e.Store.Refusal()
 	case err != nil && !storeLost:
 		return nil, api.Errorf(api.Error_UNKNOWN, "%v; if a majority of its members is gone for good, see --store-lost", metastore.ErrUnreachable)
 	case err == nil && storeLost:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -14,7 +15,7 @@ func (e *Engine) AddMargin(check func(*loop.Task) error) { e.margins = append(e.
 // Redundancy is done when the cluster could lose any one machine. A node that is down may yet return.
 func (e *Engine) Redundancy(t *loop.Task) repair.Progress {
 	if err := e.Store.Sync(t); err != nil {
-		return repair.Progress{Stuck: []string{"the metadata store does not answer"}}
+		return repair.Progress{Stuck: []string{cmp.Or(e.Store.Refusal(), metastore.ErrUnreachable).Error()}}
 	}
 	p := e.Repairer.Repair(t)
 	for _, check := range e.margins {

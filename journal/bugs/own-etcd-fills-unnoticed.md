@@ -7,3 +7,5 @@ Found in a review, an outage. **Fixed.**
 - **Fix.** [The nodes watch its size](../own-etcd.md), check its limits when they start, and report a refusal in etcd's words. Their probes, which read a key outside `switchyard/`, now stay inside.
 - **Tests.** `own_etcd_test.go` in `test/e2e`, and `TestProbesAndChecksStayInsideThePrefix` in `internal/meta/etcd`.
 - **Cost.** Each node asks each endpoint for its status every 2 s, and before 3.6 for its metrics too. Each start puts an entry of 1 MiB through etcd's Raft log.
+- **Attack.** With authentication turned on under running nodes, `trim` and `metadata backup` said that the store did not answer, and the backup advised `--store-lost`. They now give etcd's reason.
+  `TestAnOwnEtcdThatRefusesReadsIsNotSaidToBeSilent`, in `test/e2e`.

@@ -11,3 +11,5 @@ Found in a review, a wrong answer. **Fixed.**
 - **Cost.** A node whose name or zone was misread gets the typed one at its upgrade. The changelog says how to keep the old one.
 - **Attack.** A tester found amounts that were misread, in flags as well as files. `1,5GiB` was 15 GiB, because the library drops commas. A negative `--archive-delete-after` was taken, and so gave no notice before deleting.
   A zero for `--archive-delete-after`, `--scrub-every`, `db --history` and seven others meant the default. All are refused now. `TestAnAmountThatWouldBeTakenForAnotherIsRefused`, in `cli`.
+- **Attack.** `metadata: a:2379, b:2379` used only the first member of etcd, since the second's name began with a space. So did a second endpoint with a trailing slash or no port, and a client's `--endpoints`. Nothing showed until the first was down.
+  A file, the environment and `client.Dial` now drop such spaces, and a node refuses a malformed address. `TestAListMayHaveSpacesAroundItsCommas` in `cli`, and `TestAMalformedEndpointAmongGoodOnesIsRefused` and `TestEndpointsMayHaveSpacesAfterTheirCommas` in `test/e2e`.

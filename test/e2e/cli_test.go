@@ -200,3 +200,11 @@ func TestAMistakeGetsOneHelpfulLine(t *testing.T) {
 		require.Contains(t, sy.fails(strings.Fields(args)...), want)
 	}
 }
+
+func TestEndpointsMayHaveSpacesAfterTheirCommas(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	c.createLog(t, "orders", nil, "first")
+	c.Nodes()[0].Kill()
+	require.Equal(t, "1\n", c.command(t).ok("tail", "orders", "--endpoints", strings.Join(c.Endpoints(), ", ")))
+}

@@ -79,3 +79,35 @@ func TestANodeDoesNotStartOnAnOwnEtcdWithLowLimits(t *testing.T) {
 			"--listen", fmt.Sprint("127.0.0.1:", localtest.Ports(t)), "--metadata", store.Target()), "its "+flag+" must be")
 	}
 }
+
+func TestAnOwnEtcdThatRefusesReadsIsNotSaidToBeSilent(t *testing.T) {
+	t.Parallel()
+	store := startStockEtcd(t)
+	c := start(t, localcluster.Config{Nodes: 3, Metadata: []string{store.Target()}})
+	c.createLog(t, "orders", nil, "first")
+	auth := pb.NewAuthClient(store)
+	must(auth.UserAdd(bounded(t), &pb.AuthUserAddRequest{Name: "root", Password: "secret"}))(t)
+	must(auth.UserGrantRole(bounded(t), &pb.AuthUserGrantRoleRequest{User: "root", Role: "root"}))(t)
+	must(auth.AuthEnable(bounded(t), &pb.AuthEnableRequest{}))(t)
+
+	for _, call := range []string{"trim orders --before 1", "metadata backup " + t.TempDir() + "/backup", "status --wait"} {
+		await(t, call+" says why it fails", func() bool {
+			stdout, stderr, exitCode := c.command(t).run(append(strings.Fields(call), "--timeout", "4s"))
+			require.NotZero(t, exitCode, call)
+			require.NotContains(t, stdout+stderr, "store does not answer", call)
+			return strings.Contains(stdout+stderr, "the metadata store refuses requests")
+		})
+	}
+}
+
+// A node would otherwise run on the first endpoint alone, until that member of etcd was down.
+func TestAMalformedEndpointAmongGoodOnesIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ flag, bad string }{
+		{"--metadata", "http://127.0.0.2:1/"}, {"--metadata", "127.0.0.2"}, {"--metadata", " 127.0.0.2:1"}, {"--join", " 127.0.0.2:1"},
+	} {
+		port := localtest.Ports(t)
+		require.Contains(t, command{t: t}.dies("node", "--name", "a", "--dir", t.TempDir(), "--listen", fmt.Sprint("127.0.0.1:", port),
+			c.flag, fmt.Sprintf("127.0.0.1:%d,%s", port+10, c.bad)), fmt.Sprintf("%q is not", c.bad))
+	}
+}

@@ -124,7 +124,7 @@ func (ls *Logs) Latest(t *loop.Task, name string) (*Log, error) {
 	})
 	switch {
 	case err == loop.ErrTimeout:
-		return nil, cmp.Or(ls.Store.Inventoried(), metastore.ErrUnreachable)
+		return nil, cmp.Or(ls.Store.Inventoried(), ls.Store.Refusal(), metastore.ErrUnreachable)
 	case err == nil && log == nil:
 		return nil, ls.Store.Absent(name)
 	}
