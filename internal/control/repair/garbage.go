@@ -78,12 +78,12 @@ func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 			}
 			store, err := k.logs.Protocols.Store(place.Protocol)
 			for _, m := range g.Placement.AllMembers() {
-				if err == nil && kept.HasCopy(m.Copy) {
+				if err == nil && k.mayBeGivenUp(t, kept, m.Copy) {
 					err = t.Wait(func(done func(error)) { k.disk.SetAside(m.Copy, done) })
 				}
 			}
 			if err == nil {
-				err = k.deleteGarbage(t, store, g.Placement)
+				err = k.deleteGarbage(t, store, g.Placement, kept)
 			}
 			if err == errNotDue {
 				return nil

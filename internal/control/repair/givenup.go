@@ -16,7 +16,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
-	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -161,27 +160,6 @@ func (k *Repairer) SaveGivenUp(t *loop.Task, name string) (*SavedFile, error) {
 		path = k.Name + ":" + path
 	}
 	return &SavedFile{path, entries}, err
-}
-
-// segmentIn returns the ID of the segment that a placement holds.
-func (k *Repairer) segmentIn(t *loop.Task, p loglet.Placement) (uint64, error) {
-	store, err := k.logs.Protocols.Store(p.Protocol)
-	if err != nil {
-		return 0, err
-	}
-	held, err := loglet.Held(t, store, p, 0)
-	if len(held) == 0 {
-		return 0, cmp.Or(err, errUnreadable)
-	}
-	raw, err := store.Read(t, p, loglet.Range{From: held[0].From, To: held[0].From + 1, Limit: 1, Priority: loglet.Priority{Class: loglet.Repair}})
-	if err != nil {
-		return 0, err
-	}
-	first, err := batch.Intact(raw[0])
-	if err != nil {
-		return 0, err
-	}
-	return first.Segment(), nil
 }
 
 // saveDir blocks. It saves what it could read even if the rest fails.

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -138,5 +139,84 @@ func TestAnArchiveThatWasGivenUpKeepsItsObjectsUntilThePurge(t *testing.T) {
 		require.NotEmpty(t, r.garbage())
 		require.NoError(t, r.home().Repairer.PurgeGivenUp(r.Task, listed[0].Name))
 		r.await("the archive has deleted it", func() bool { return !slices.Contains(parts(), part) })
+	})
+}
+
+// The copy is garbage already when the loss is accepted, so the chain no longer names it.
+func TestACopyThatWasReplacedBeforeTheLossIsSetAsideWhenItReturns(t *testing.T) {
+	for _, newIdentity := range []bool{false, true} {
+		t.Run(fmt.Sprint("after an empty disk has stood in: ", newIdentity), func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(4), func(r *rig) {
+				dir, away := t.TempDir(), r.nodes["n4"]
+				r.create(chain.Layout{}, "n2", "n3", "n4")
+				r.grow(1, 5, "n2", "n3", "n4")
+				r.grow(1, 5, "n1", "n2", "n3")
+				r.awaitRepaired()
+				r.kill("n4")
+				r.Sleep(2 * time.Second)
+				r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+				r.loseArchived(dir, 0)
+				if old := away.fs; newIdentity {
+					away.fs, away.identity = memfs.New(), r.NewID()
+					r.start("n4")
+					r.Sleep(3 * time.Second)
+					r.kill("n4")
+					away.fs, away.identity = old, r.NewID()
+				}
+
+				r.start("n4")
+				r.awaitTidy()
+				require.True(t, away.hasSetAside())
+				files, _ := away.fs.List()
+				aside := slices.DeleteFunc(files, func(f disk.Entry) bool { return !strings.HasSuffix(f.Name, ".copy"+memfs.AsideSuffix) })
+				require.Len(t, aside, 1, "the other segment has lost nothing")
+			})
+		})
+	}
+}
+
+// archivedPart is the first part of a segment that is archived in a directory.
+func (r *rig) archivedPart(dir string, segment uint64) string {
+	parts, _ := filepath.Glob(fmt.Sprintf("%s/*/%016x.*000000", dir, r.chain().Segment(segment).Placement.ID))
+	require.Len(r.t, parts, 1)
+	return parts[0]
+}
+
+// loseArchived removes that part, and accepts the loss.
+func (r *rig) loseArchived(dir string, segment uint64) {
+	require.NoError(r.t, os.Remove(r.archivedPart(dir, segment)))
+	lost, err := r.home().AcceptLoss(r.Task, theLog, segment, new(batch.Position))
+	require.NoError(r.t, err)
+	require.Less(r.t, lost.From, lost.To)
+}
+
+func TestAnArchiveThatALostSegmentHadJustLeftKeepsIt(t *testing.T) {
+	scenario(t, minutesNotice, nodes(3), func(r *rig) {
+		first, second := t.TempDir(), t.TempDir()
+		r.create(chain.Layout{})
+		r.append(5)
+		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + first})
+		part := r.archivedPart(first, 0)
+		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + second})
+		r.loseArchived(second, 0)
+
+		r.Sleep(3 * time.Minute)
+		require.FileExists(t, part)
+		purgeable, err := r.home().Repairer.ArchivedGarbage(r.Task)
+		require.NoError(t, err)
+		require.Empty(t, purgeable, "purge-archives would waive the notice of what was given up")
+		listed, _, err := r.home().Repairer.ListGivenUp(r.Task)
+		require.NoError(t, err)
+		for _, g := range listed {
+			_, err := r.home().Repairer.SaveGivenUp(r.Task, g.Name)
+			require.NoError(t, err)
+		}
+		require.Equal(t, 5, bytes.Count(r.givenUp, []byte("\n")))
+
+		// The segment's other record stays, and must not bring this one back.
+		i := slices.IndexFunc(listed, func(g repair.GivenUp) bool { return g.Place == "file://"+first })
+		require.NoError(t, r.home().Repairer.PurgeGivenUp(r.Task, listed[i].Name))
+		r.Sleep(3 * time.Minute)
+		require.NoFileExists(t, part)
 	})
 }

@@ -51,7 +51,7 @@ func (k *Repairer) lookGap() time.Duration {
 }
 
 // deleteGarbage deletes a placement. In an archive it gives notice first, and returns errNotDue until that has run out.
-func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Placement) error {
+func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Placement, kept metastore.AllKept) error {
 	archive, shared := store.(chain.Archive)
 	if !shared {
 		return store.Delete(t, p)
@@ -79,7 +79,14 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 				continue
 			}
 		}
-		failures = append(failures, store.Delete(t, site))
+		err := k.keepIfGivenUp(t, kept, p, site)
+		if err == errNotDue {
+			delete(k.waits, keyOf(p))
+			return err
+		} else if err == nil {
+			err = store.Delete(t, site)
+		}
+		failures = append(failures, err)
 	}
 	err := errors.Join(failures...)
 	if err == nil && until.IsZero() {
@@ -116,14 +123,18 @@ func (k *Repairer) sharedGarbageDelay() time.Duration {
 	return k.peers.InTurn() + time.Duration(len(k.waits))*time.Millisecond
 }
 
-// ArchivedGarbage lists the placements that are yet to be deleted from archives.
+// ArchivedGarbage lists the placements that are yet to be deleted from archives. What was given up is not among them until it is purged.
 func (k *Repairer) ArchivedGarbage(t *loop.Task) (placements []loglet.Placement, _ error) {
 	if err := k.logs.Store.SortGarbage(t); err != nil {
 		return nil, err
 	}
 	garbage, err := k.logs.Store.Garbage(t, metastore.Shared)
+	if err != nil {
+		return nil, err
+	}
+	kept, err := k.logs.Store.Kept(t)
 	for _, g := range garbage {
-		if k.inArchive(g.Placement) {
+		if k.inArchive(g.Placement) && !kept.Has(g.Placement) {
 			placements = append(placements, g.Placement)
 		}
 	}

@@ -151,11 +151,14 @@ func (k *Repairer) sweep(t *loop.Task, copies []uint64) {
 		return // until the next start
 	}
 	for _, id := range copies {
+		if named[id] {
+			continue
+		}
 		discard := k.disk.Delete
-		if kept.HasCopy(id) || k.logs.Store.Restoration().ID != 0 { // A restored store has forgotten what was to be kept.
+		if k.logs.Store.Restoration().ID != 0 || k.mayBeGivenUp(t, kept, id) { // A restored store has forgotten what was to be kept.
 			discard = k.disk.SetAside
 		}
-		if !named[id] && t.Wait(func(done func(error)) { discard(id, done) }) != nil {
+		if t.Wait(func(done func(error)) { discard(id, done) }) != nil {
 			return // until the next start
 		}
 	}

@@ -19,6 +19,8 @@ type Kept struct {
 	Number    uint64           `json:"number"`
 	ID        uint64           `json:"id"`
 	Placement loglet.Placement `json:"placement"`
+	// Earlier are the IDs of the segment's earlier placements that have been given records of their own, which may have been purged since.
+	Earlier []uint64 `json:"earlier,omitempty"`
 }
 
 // Name is the record's key, and what an operator calls it. Repair may give a placement other members, so they count too.
@@ -43,6 +45,11 @@ func (all AllKept) HasCopy(id uint64) bool {
 // Has reports whether a placement without members is kept.
 func (all AllKept) Has(p loglet.Placement) bool {
 	return slices.ContainsFunc(all, func(k Kept) bool { return k.Placement.ID == p.ID })
+}
+
+// Of returns the records of the segment with an ID.
+func (all AllKept) Of(segment uint64) AllKept {
+	return slices.DeleteFunc(slices.Clone(all), func(k Kept) bool { return k.ID != segment })
 }
 
 // Keep writes records. It must come before the change that may condemn their placements.
