@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -45,14 +46,20 @@ func TestEntriesThatReturnAfterAnAcceptedLossCanBeSavedUntilTheyArePurged(t *tes
 				p.Kill()
 			}
 			cli := c.command(t)
+			var said string
 			await(t, "the loss is accepted", func() bool {
-				_, _, exitCode := cli.run([]string{"log", "accept-loss", "orders", "--from", "0", "--yes"})
+				stdout, stderr, exitCode := cli.run([]string{"log", "accept-loss", "orders", "--from", "0", "--yes"})
+				if strings.Contains(stderr, "knows where segment") { // The sequencer was no member of the etcd protocol.
+					cli.ok("swap", "orders", "--to", "quorum")
+					stdout, exitCode = cli.ok("log", "accept-loss", "orders", "--from", "0", "--to", "1", "--yes"), 0
+				}
+				said = stdout
 				return exitCode == 0
 			})
 			cli.ok("swap", "orders", "--to", "quorum")
-			if protocol == "etcd" { // A sequencer that was no member has ended its segment whole, so the entry is still missing.
-				cli.ok("log", "accept-loss", "orders", "--from", "0", "--yes")
-			}
+			_, err := pull(t, log, client.From(0))()
+			require.ErrorIs(t, err, client.ErrLost)
+			require.Contains(t, said, fmt.Sprintf("positions 0 to %d are lost", api.AsError(err).Value))
 			await(t, "the etcd protocol has no members", func() bool { return len(c.etcdMembers(t)) == 0 })
 			c.restart(t, away...)
 

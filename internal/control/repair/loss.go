@@ -62,6 +62,10 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 			return Loss{}, err
 		}
 	}
+	if ended && k.sequencerKnowsEnd(s) {
+		return Loss{}, api.Errorf(api.Error_INVALID, "%s is up, and knows where segment %d ends, so the log's end is not lost: let the log go on first, "+
+			"with more nodes or with 'switchyard swap %s --to quorum', and then ask again", s.Sequencer, s.Number, log.Name())
+	}
 	// An earlier accepted loss has allowed for a successor that it gave up, and for any that came after one.
 	end, limit := k.salvage(t, log, s, !ended && successor.AcceptedEnd == nil && !s.Contested)
 	// A restored log that is no longer recovering needs no seal to end its last segment.
@@ -116,6 +120,12 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "segment", s.Number, "from", lost.From, "to", lost.To, "kept", lost.Kept, "saved", saved, "file", path)
 	}
 	return lost, err
+}
+
+// sequencerKnowsEnd reports whether a handover would take an open segment's end from its sequencer, whatever end an operator accepted.
+func (k *Repairer) sequencerKnowsEnd(s *chain.Segment) bool {
+	sequencer := k.peers.Get(s.Sequencer)
+	return s.End == nil && s.AcceptedEnd == nil && s.Restored == nil && sequencer.Up && sequencer.Incarnation == s.Incarnation
 }
 
 // lossChange ends a segment where its remains do. It is nil if the chain has that already, and fails if the segment, the

@@ -413,3 +413,24 @@ func TestNoHoleIsGivenUpThatAnotherNodeCanRead(t *testing.T) {
 		})
 	}
 }
+
+// The log would go on at the sequencer's end, and give out the positions that the operator had been told were lost.
+func TestNoEndIsGivenUpThatItsSequencerKnows(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.create(chain.Layout{Replicas: 5}, "n1")
+		r.append(3)
+		away := slices.DeleteFunc([]string{"n2", "n3", "n4", "n5"}, func(name string) bool { return name == r.chain().Open().Standby })
+		for _, name := range away {
+			r.kill(name)
+		}
+		r.Sleep(5 * time.Second)
+		_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		require.ErrorContains(t, err, "n1 is up, and knows where segment 0 ends")
+		for _, name := range away {
+			r.start(name)
+		}
+		r.Sleep(10 * time.Second)
+		r.append(1)
+		r.requireReadable()
+	})
+}
