@@ -84,6 +84,16 @@ func TestDamageCostsOnlyTheBatchesThatItTouches(t *testing.T) {
 					require.Equal(t, intact[i], err == nil, "seed %d, batch %d: %v", seed, i, err)
 					require.True(t, slices.EqualFunc(batches[i:i+len(got)], got, bytes.Equal), "seed %d, batch %d", seed, i)
 				}
+				// An ordinary reader gets no other bytes, and misses nothing that comes before the first damage.
+				ordinary := p
+				ordinary.Unproven = false
+				for i := 0; p.Unproven && i < len(batches); i++ {
+					got, err := store.Read(task, ordinary, loglet.Range{From: loglet.Offset(i), To: loglet.Offset(i + 1)})
+					if !slices.Contains(intact[:i+1], false) {
+						require.NoError(t, err, "seed %d, batch %d", seed, i)
+					}
+					require.True(t, err != nil || intact[i] && bytes.Equal(batches[i], got[0]), "seed %d, batch %d", seed, i)
+				}
 				held, err := loglet.Held(task, store, p, 0)
 				require.NoError(t, err)
 				for at := range loglet.Offset(len(batches)) {

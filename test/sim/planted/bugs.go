@@ -645,7 +645,8 @@ var bugs = []bug{
 		{"node/restore.go", "if f.foreignTo(backup) {", "if false {"},
 	}},
 	{"any-cluster-deletes-in-an-archive", "", []edit{
-		{"internal/loglets/archive/owner.go", "case owner != s.cluster:", "case false:"},
+		{"internal/loglets/archive/archive.go", "if err == nil && len(objects) > 0 {", "if false {"},
+		{"internal/loglets/archive/notice.go", `if err := s.Claim(t, site, ""); err != nil {`, "if false {"},
 	}},
 
 	// Disks and zones.
