@@ -25,14 +25,14 @@ A client keeps one number and sends it back. The node does all the judging.
 - **A follower that is ahead of its node** is usual after a failover. It gets its first response at once, and the check comes before its first entry.
   If the node has not caught up in half a second it checks the tail, so that a reader beyond a shorter log is told without waiting for appends.
 - **A follower of an idle log** has had no entry. An empty response gives it the ID.
-- **A reader at the trim point** may name a segment that the chain has dropped. The next segment's description names it too.
+- **A reader at the trim point** may name a segment that the chain has dropped. The chain's head keeps its ID. Taking that from the next segment's description [was wrong for an idle log](bugs/false-fork-at-trim-point.md).
 - **A log that is being rebuilt** may yet find the segment, so the reader is asked to try again.
 - **Stripes** are asked for before the entry that precedes them has come. The node says which segment that entry is in, and the client goes back to one stream if it had another.
 - **A database's replica** could answer a linearizable read before its follower has reconnected. It makes the check whenever a tail check names a new cluster.
 
 ## What it cannot do
 
-A bare position has no protection, and a stored cursor is one. A reader whose position is trimmed or lost gets `TRIMMED` or `LOST`, and does not learn of the fork as well.
+A bare position has no protection, and a stored cursor is one. A reader whose position is trimmed or lost learns of the fork [only if the chain still shows it](bugs/gap-hides-fork.md).
 If the log has never heard of the reader's segment, the node cannot say where the two parted.
 
 The tests are the files named `fork_test.go` in `test/e2e` and `client`, and `test_fork.py`.

@@ -108,7 +108,7 @@ func TestAReaderThatIsBeyondAForkIsTold(t *testing.T) {
 		require.NoError(t, answer.Body.Close())
 	}
 
-	// The chain forgets a segment that is trimmed, but the next one still names it.
+	// The chain drops a segment that is trimmed, but still knows its ID.
 	later := must(pull(t, log, client.From(2))())(t)
 	cli.ok("log", "confirm", "orders")
 	cli.ok("swap", "orders", "--to", "quorum")

@@ -38,10 +38,27 @@ func (g *Gateway) CheckPast(t *loop.Task, log *virtuallog.Log, p batch.Position,
 	switch {
 	case err != nil || actual == claimed || claimed == 0:
 		return actual, err
-	case actual == 0 && log.Chain.Recovery == nil:
+	case actual == 0 && log.Chain.Recovery == nil && !refuted(t, log.Chain, p, claimed):
 		return 0, nil
 	}
 	return 0, forked(t, log.Chain, p, claimed)
+}
+
+// refuted reports whether the chain shows a fork although the entry before a position is lost or trimmed.
+// It does if another segment wrote that entry, or wrote an earlier one after the claimed segment had ended.
+func refuted(t *loop.Task, c *chain.Chain, p batch.Position, claimed uint64) bool {
+	ended := c.Dropped != nil && c.Dropped.ID == claimed
+	for s := range c.Segments.All() {
+		switch t.Breathe(int(s.Number - c.First)); {
+		case claimed == 0 || p <= s.Start:
+			return false
+		case s.ID == claimed:
+			ended = true
+		case s.WroteAll() && (s.End == nil || p <= s.End.Position || ended && s.Start < s.End.Position):
+			return true
+		}
+	}
+	return false
 }
 
 // forked is the error for a claim that the chain does not bear out. A log that is still being rebuilt may yet find the segment.

@@ -3,7 +3,6 @@ package virtuallog
 import (
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -25,10 +24,13 @@ func (l *Log) SegmentBefore(t *loop.Task, p batch.Position, expected uint64) (ui
 		return 0, nil
 	}
 	switch s := l.Chain.Holding(p - 1); {
-	case p < s.Start, p == s.Start && expected == 0, s.Unplaced() && expected != s.ID:
+	case p <= s.Start:
+		if d := l.Chain.Dropped; d != nil && d.End.Position == p {
+			return d.ID, nil
+		}
 		return 0, nil
-	case p == s.Start:
-		return l.predecessor(t, s)
+	case s.Unplaced() && expected != s.ID:
+		return 0, nil
 	case s.Salvages > 0 && expected != 0 && expected != s.ID: // Its fillers may stand for the entries of other segments.
 		b, before, err := l.search(t, s.Number, byPosition, uint64(p-1), loglet.History)
 		if b == nil && err == nil {
@@ -41,21 +43,6 @@ func (l *Log) SegmentBefore(t *loop.Task, p batch.Position, expected uint64) (ui
 	default:
 		return s.ID, nil
 	}
-}
-
-// predecessor returns the ID of the segment that ended where s starts, or zero. It has been trimmed or lost, but the description of s names it.
-func (l *Log) predecessor(t *loop.Task, s *chain.Segment) (uint64, error) {
-	if l.end(s).Offset == 0 || s.Unplaced() {
-		return 0, nil
-	}
-	first, err := l.fetchOne(t, ReadPosition{Segment: s.Number})
-	if err != nil {
-		return 0, err
-	}
-	if d, err := chain.ReadDescription(first); err == nil && d.Previous != nil && d.Previous.End.Position == s.Start {
-		return d.Previous.ID, nil
-	}
-	return 0, nil
 }
 
 func (l *Log) fetchOne(t *loop.Task, at ReadPosition) (batch.Batch, error) {

@@ -36,6 +36,8 @@ type Head struct {
 	// First is the number of the first segment. Those before it were trimmed away.
 	First  uint64 `json:"first"`
 	Layout Layout `json:"layout"`
+	// Dropped is the last of the segments before First that had entries, if that is known. A reader at the trim point names it.
+	Dropped *Link `json:"dropped,omitempty"`
 	// Successor is the segment that is to follow the open one, and Attempts counts all that there have been.
 	Successor *Successor `json:"successor,omitempty"`
 	Attempts  uint64     `json:"attempts,omitempty"`
@@ -199,6 +201,10 @@ func (c *Chain) Holding(p batch.Position) *Segment {
 // Empty reports whether the segment was sealed with nothing in it. Its placement
 // is then garbage, and remains only as history.
 func (s *Segment) Empty() bool { return s.End != nil && s.End.Offset == 0 }
+
+// WroteAll reports whether every position in the segment is known to be one that it gave out itself.
+// A restore's stand-in, and the fillers of an accepted loss, may cover those of other segments.
+func (s *Segment) WroteAll() bool { return !s.Unplaced() && s.Salvages == 0 }
 
 // Beginning is the boundary before the segment's first batch.
 func (s *Segment) Beginning() batch.Boundary {

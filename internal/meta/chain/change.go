@@ -152,6 +152,12 @@ func (c *Chain) Drop(checkpoint uint64) *Change {
 			change = &Change{Head: c.Head}
 		}
 		change.Head.First++
+		if s.Start < s.End.Position {
+			change.Head.Dropped = nil
+			if s.WroteAll() {
+				change.Head.Dropped = &Link{s.Number, s.ID, *s.End}
+			}
+		}
 		change.Garbage = append(change.Garbage, s.Placements()...)
 	}
 	return change
