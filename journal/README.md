@@ -258,6 +258,11 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Of two `log policy` commands at once, one undoes the other](bugs/policy-update-lost.md) | Found by a tester, a loss | Fixed |
 | [An accepted loss forgets a fence that was raised before the lost positions](bugs/loss-forgets-fence.md) | CORE8, a wrong answer | Fixed |
 | [An accepted loss destroys the copies that return](bugs/loss-deletes-returning-copies.md) | Found in a review, a loss | Fixed |
+| [`status` offers `accept-loss` for an archive that no node has mounted](bugs/unmounted-archive-called-lost.md) | Found by a tester, bad advice | Fixed |
+| [`accept-loss` reports a gap that the log does not make](bugs/loss-of-a-known-end.md) | Found by a test, a wrong answer | Fixed |
+| [An accepted loss lets a segment's earlier copies be deleted](bugs/loss-deletes-earlier-copies.md) | Found by a tester, a loss | Fixed |
+| [A lost or trimmed position hides a fork](bugs/gap-hides-fork.md) | Found by a tester, a wrong answer | Fixed |
+| [A reader at the trim point is told of a fork that never was](bugs/false-fork-at-trim-point.md) | Found by a tester, a wrong answer | Fixed |
 | [After a lost end, a deposed leader appends again](bugs/lost-end-admits-old-leader.md) | Found in a review, a wrong answer | Fixed |
 | [A raise of the fence is acknowledged and not made](bugs/digest-omits-generation.md) | Found in a review, a wrong answer | Fixed |
 | [A restore undoes a trim that was acknowledged](bugs/restore-undoes-trim.md) | LIM7, a wrong answer | Fixed |

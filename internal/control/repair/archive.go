@@ -72,17 +72,23 @@ func (k *Repairer) inArchive(p loglet.Placement) bool {
 	return ok
 }
 
-// doubtLoss marks the failure to read a batch as [chain.ErrOutOfReach] unless the other nodes fail too.
+// doubtLoss marks the failure to read a batch as [chain.ErrOutOfReach] unless the other nodes fail too, and each location knows the log.
 // To a node that lacks an archive's mount, every object there is missing.
 func (k *Repairer) doubtLoss(t *loop.Task, s *chain.Segment, at loglet.Offset, failure error) error {
-	if !k.inArchive(s.Placement) || errors.Is(failure, chain.ErrOutOfReach) {
+	archive, archived := k.logs.Protocols[s.Placement.Protocol].(chain.Archive)
+	if !archived || errors.Is(failure, chain.ErrOutOfReach) {
 		return failure
 	}
-	if k.othersCannotRead(t, s, []loglet.Offset{at}) == nil {
-		// A directory that no node has mounted looks just like one that was emptied.
-		return fmt.Errorf("%w; if the archive is a directory, see that it is mounted", failure)
+	if k.othersCannotRead(t, s, []loglet.Offset{at}) != nil {
+		return fmt.Errorf("%w for this node, though perhaps not for others: %w", chain.ErrOutOfReach, failure)
 	}
-	return fmt.Errorf("%w for this node, though perhaps not for others: %w", chain.ErrOutOfReach, failure)
+	for _, site := range chain.Sites(s.Placement) {
+		if err := archive.FindOwner(t, site); err != nil {
+			return fmt.Errorf("%w: %w", chain.ErrOutOfReach, err)
+		}
+	}
+	// A command that claims the log may have put its record into a bare mount point.
+	return fmt.Errorf("%w; if the archive is a directory, see that it is mounted", failure)
 }
 
 // giveWayEvery is how often a move to or from an archive looks whether it holds up a repair.

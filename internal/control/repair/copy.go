@@ -65,13 +65,15 @@ func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 	err = loop.Each(t, parts, func(t *loop.Task, _ int, part loglet.Placement) error {
 		var unread error
 		err := store.Fill(t, part.Of(s.ID), s.End.Offset, func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
-			// What seems to be missing may only not be mounted here.
-			if mending {
-				if from == 0 {
-					delete(k.probed, part.Location) // The mount may have gone since the last proof.
-				}
-				if err := k.proveShared(t, part); err != nil {
-					return nil, err
+			// What seems to be missing may only not be mounted here, and nothing is written into a bare mount point.
+			if mending && from == 0 {
+				delete(k.probed, part.Location) // The mount may have gone since the last proof.
+			}
+			if mending || from == 0 {
+				for _, site := range chain.Sites(part) {
+					if err := k.proveShared(t, site); err != nil {
+						return nil, err
+					}
 				}
 			}
 			batches, err := source(t, from, to)

@@ -3,6 +3,7 @@ package repair_test
 import (
 	"maps"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +34,10 @@ func (m mounts) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, sou
 	return err
 }
 
+func (m mounts) FindOwner(t *loop.Task, site loglet.Placement) error {
+	return m.Store.FindOwner(t, m.mounted(site))
+}
+
 func (m mounts) Probe(t *loop.Task, site loglet.Placement, check func(uint64) error) error {
 	return m.Store.Probe(t, m.mounted(site), check)
 }
@@ -60,5 +65,57 @@ func TestAnArchiveIsNotRepairedIntoAnEmptyMountPoint(t *testing.T) {
 		}
 		r.awaitRepaired()
 		require.True(t, maps.Equal(intact, objectsIn(t, dir)), "the objects are not as they were")
+	})
+}
+
+func TestAnArchiveThatNoNodeHasMountedIsOutOfReach(t *testing.T) {
+	scenario(t, scrubbing, nodes(3), func(r *rig) {
+		to := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}
+		r.archive(to)
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Archive: to}))
+		for _, n := range r.nodes {
+			n.mountPoints = map[string]string{to.Location: "file://" + t.TempDir()}
+		}
+		var problems string
+		for began := r.Now(); r.Since(began) < 3*time.Minute; r.Sleep(time.Second) {
+			if len(r.sealed()) == 1 && r.Since(began) > time.Minute {
+				r.grow(1, 1) // The policy sends it to the bare mount point.
+			}
+			for _, n := range r.nodes {
+				problems += strings.Join(n.Repairer.Problems(), "\n")
+			}
+			require.NotContains(t, problems, "accept-loss")
+		}
+		require.Contains(t, problems, "does not see")
+		for _, n := range r.nodes {
+			written, _ := filepath.Glob(strings.TrimPrefix(n.mountPoints[to.Location], "file://") + "/*/*")
+			require.Empty(t, written)
+			n.mountPoints = nil
+		}
+		r.awaitRepaired()
+		r.requireReadable()
+	})
+}
+
+// The nodes share the bare mount point, as they do if it is the file server that has not mounted its disk.
+func TestAnArchiveWithoutARecordOfTheLogIsOutOfReach(t *testing.T) {
+	scenario(t, scrubbing, nodes(3), func(r *rig) {
+		dir := filepath.Join(t.TempDir(), "archive")
+		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		require.NoError(t, os.Rename(dir, dir+".away"))
+		var problems string
+		for began := r.Now(); r.Since(began) < 2*time.Minute; r.Sleep(time.Second) {
+			for _, n := range r.nodes {
+				problems += strings.Join(n.Repairer.Problems(), "\n")
+			}
+			require.NotContains(t, problems, "accept-loss")
+		}
+		require.Contains(t, problems, "not mounted")
+		written, _ := filepath.Glob(dir + "/*/*")
+		require.Empty(t, written)
+
+		lost, err := r.home().AcceptLoss(r.Task, theLog, 0, nil)
+		require.NoError(t, err)
+		require.Equal(t, r.tail, lost.To, "an operator who knows that it was emptied can still give it up")
 	})
 }

@@ -35,14 +35,24 @@ func (s *Store) fillSite(t *loop.Task, site loglet.Placement, length loglet.Offs
 	if flaw != nil && !lasting(flaw) {
 		return classify(flaw)
 	}
-	// A scrub thus also replaces an owner's record that has been lost, before another cluster finds it missing.
-	if err := s.Claim(t, site, ""); flaw == nil {
+	if flaw == nil {
+		// A scrub thus also replaces an owner's record that has been lost, before another cluster finds it missing.
+		_ = s.Claim(t, site, "")
 		return nil
-	} else if err != nil {
+	}
+	if _, err := s.claimable(t, blobs, site, ""); err != nil {
 		return err
 	}
+	// The claim waits until there is something to write. An owner's record would make a bare mount point pass for the archive.
+	claiming := func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
+		batches, err := source(t, from, to)
+		if err == nil && from == 0 {
+			err = s.Claim(t, site, "")
+		}
+		return batches, err
+	}
 	defer s.uncache(indexKey{site.Location, site.ID})
-	if err = write(t, blobs, site, length, source); err != nil && !errors.Is(flaw, blob.ErrNotFound) {
+	if err = write(t, blobs, site, length, claiming); err != nil && !errors.Is(flaw, blob.ErrNotFound) {
 		return fmt.Errorf("%w: %w: %w", loglet.ErrCorrupt, flaw, err)
 	}
 	return err

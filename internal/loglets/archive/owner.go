@@ -46,31 +46,10 @@ func (s *Store) Claim(t *loop.Task, site loglet.Placement, from string) error {
 	if err != nil {
 		return err
 	}
-	same := func(location string) bool { return blob.Same(location, site.Location) }
-	inherited := s.Inherited != nil && s.Inherited(chain.ArchivedOf(site).Log, same)
-	var lost, taken []string // the records to write
-	err = request(t, readPatience, func(ctx context.Context) error {
-		for _, name := range ownerNames(site) {
-			switch owner, err := readOwner(ctx, blobs, name); {
-			case err != nil:
-				return err
-			case owner == "":
-				lost = append(lost, name)
-			case owner == from:
-				taken = append(taken, name)
-			case owner != s.cluster:
-				return &chain.NotOwnerError{Location: site.Location, Owner: owner}
-			}
-		}
-		return nil
-	})
+	due, err := s.claimable(t, blobs, site, from)
 	if err != nil {
 		return err
 	}
-	if inherited && len(lost) == len(ownerNames(site)) && from != chain.UnknownOwner {
-		return &chain.NotOwnerError{Location: site.Location, Owner: chain.UnknownOwner}
-	}
-	due := slices.Concat(lost, taken)
 	for i, name := range due {
 		// One record stops the old owner. The other names it until its deletions can do no harm, so a takeover that fails is asked for again.
 		if from != "" && i == len(due)-1 {
@@ -86,6 +65,48 @@ func (s *Store) Claim(t *loop.Task, site loglet.Placement, from string) error {
 		}
 	}
 	return nil
+}
+
+// claimable returns the records that a claim has to write, or fails if the log is another cluster's. It writes nothing.
+func (s *Store) claimable(t *loop.Task, blobs blob.Store, site loglet.Placement, from string) ([]string, error) {
+	same := func(location string) bool { return blob.Same(location, site.Location) }
+	inherited := s.Inherited != nil && s.Inherited(chain.ArchivedOf(site).Log, same)
+	var lost, taken []string // the records to write
+	err := request(t, readPatience, func(ctx context.Context) error {
+		for _, name := range ownerNames(site) {
+			switch owner, err := readOwner(ctx, blobs, name); {
+			case err != nil:
+				return err
+			case owner == "":
+				lost = append(lost, name)
+			case owner == from:
+				taken = append(taken, name)
+			case owner != s.cluster:
+				return &chain.NotOwnerError{Location: site.Location, Owner: owner}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if inherited && len(lost) == len(ownerNames(site)) && from != chain.UnknownOwner {
+		return nil, &chain.NotOwnerError{Location: site.Location, Owner: chain.UnknownOwner}
+	}
+	return slices.Concat(lost, taken), nil
+}
+
+// FindOwner implements [chain.Archive].
+func (s *Store) FindOwner(t *loop.Task, site loglet.Placement) error {
+	blobs, err := s.open(t, site)
+	if err != nil {
+		return err
+	}
+	records, err := list(t, blobs, ownerNames(site)[0])
+	if err == nil && len(records) == 0 {
+		return fmt.Errorf("%s has no record of this log, so it is not mounted, or has been emptied", site.Location)
+	}
+	return err
 }
 
 // Foreign reports whether a log's part of a location belongs to a cluster that is neither this one nor an ancestor, such as a rehearsal.

@@ -23,6 +23,8 @@ type Archive interface {
 	// Claim makes this cluster the owner of a placement's log at the placement's one location, if that has no
 	// owner or has the one that is named. If it has another, the error is a [NotOwnerError]. The ID is ignored.
 	Claim(t *loop.Task, site loglet.Placement, from string) error
+	// FindOwner fails unless a placement's one location has a record of the log's owner, as it does from before its first segment on.
+	FindOwner(t *loop.Task, site loglet.Placement) error
 	// GiveNotice says at a placement's one location that this cluster means to delete the placement, unless that has been said. It returns
 	// when notice was first given, or zero if there is nothing to delete. Only the owner may, and a takeover withdraws all of the log's notices.
 	GiveNotice(t *loop.Task, site loglet.Placement, now time.Time) (time.Time, error)
