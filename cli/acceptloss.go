@@ -216,7 +216,7 @@ func (all losses) describe(log string, accepted bool) string {
 	switch n := len(all.entryless); {
 	case len(all.ranges) > 0: // The batches without entries in and beside a range go with it.
 	case n == 0:
-		return "nothing is lost: every entry of the range can be read\n"
+		return "nothing is lost: every entry of the range can be read, apart from any that were given up already\n"
 	default:
 		for _, s := range all.entryless {
 			fmt.Fprintf(&text, "some batches of segment %d, which hold no entries, %s lost\n", s.Number, verb)

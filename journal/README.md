@@ -260,6 +260,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [An accepted loss destroys the copies that return](bugs/loss-deletes-returning-copies.md) | Found in a review, a loss | Fixed |
 | [`status` offers `accept-loss` for an archive that no node has mounted](bugs/unmounted-archive-called-lost.md) | Found by a tester, bad advice | Fixed |
 | [`accept-loss` reports a gap that the log does not make](bugs/loss-of-a-known-end.md) | Found by a test, a wrong answer | Fixed |
+| [A repeated `accept-loss` reports less than was lost](bugs/retried-loss-omits-holes.md) | Found by a tester, a wrong answer | Fixed |
 | [An accepted loss lets a segment's earlier copies be deleted](bugs/loss-deletes-earlier-copies.md) | Found by a tester, a loss | Fixed |
 | [A lost or trimmed position hides a fork](bugs/gap-hides-fork.md) | Found by a tester, a wrong answer | Fixed |
 | [A reader at the trim point is told of a fork that never was](bugs/false-fork-at-trim-point.md) | Found by a tester, a wrong answer | Fixed |

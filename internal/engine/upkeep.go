@@ -150,9 +150,9 @@ func (e *Engine) AcceptLossKeeping(t *loop.Task, ref Ref, number uint64, giveUp 
 			return lost, log.Chain.Refusal() // The nodes may have all of it.
 		}
 	}
-	sealed := number < log.Chain.Open().Number
 	works := number == log.Chain.Open().Number && (!log.Chain.Recovering() && e.works(t, log) || decided(log.Chain))
-	if s := log.Chain.Segment(number); s != nil && !works {
+	sealed := number < log.Chain.Open().Number // An earlier attempt may have let the log go on just now.
+	if s := log.Chain.Segment(number); s != nil && (sealed || !works) {
 		if lost, err = e.Repairer.AcceptLoss(t, log, s, giveUp, keep); err == nil && giveUp != nil && s.End == nil {
 			e.Recorder.PublishTimelines(t)
 			e.works(t, log) // It may need more nodes first, which is for status to say.
@@ -162,6 +162,10 @@ func (e *Engine) AcceptLossKeeping(t *loop.Task, ref Ref, number uint64, giveUp 
 	if err == nil && !lost.Any() && giveUp != nil {
 		// An earlier attempt, whose answer the caller never got, may have given positions up. "Nothing is lost" would be false.
 		lost.From, lost.To = log.Chain.GivenUp(number)
+	} else if s := log.Chain.Segment(number); err == nil && giveUp != nil && sealed && s != nil && s.AcceptedEnd != nil {
+		if from, to := log.Chain.GivenUp(number); from < to { // That attempt gave up the end, and this one has filled the holes.
+			lost.To = max(lost.To, to)
+		}
 	}
 	if err == nil && giveUp != nil && lost.Any() && sealed {
 		if log.Chain.Recovery != nil { // The nodes that were brought in for a restore have no record of the log until it has gone on.

@@ -434,3 +434,24 @@ func TestNoEndIsGivenUpThatItsSequencerKnows(t *testing.T) {
 		r.requireReadable()
 	})
 }
+
+// The first attempt's answer is lost. The retry arrives as the log goes on, and before the holes are filled.
+func TestARetryThatFindsTheLogGoingOnIsToldOfTheHolesToo(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{Replicas: 1}, "n2")
+		r.append(60)
+		r.restartAll(func() { r.nodes["n2"].damage(20) })
+		shown, err := r.home().AcceptLoss(r.Task, theLog, 0, nil)
+		require.NoError(t, err)
+		first := r.nodes["n3"].Engine
+		first.Go(func(t *loop.Task) { _, _ = first.AcceptLoss(t, theLog, 0, &shown.From) })
+		for r.chain().Segment(0).AcceptedEnd == nil {
+			r.log().Changed.Wait(r.Task)
+		}
+		r.await("the retry is answered", func() bool {
+			lost, err := r.home().AcceptLoss(r.Task, theLog, 0, &shown.From)
+			require.True(t, err != nil || lost.From == shown.From && lost.To == shown.To, "it is told %+v, and not %+v", lost, shown)
+			return err == nil
+		})
+	})
+}
