@@ -60,10 +60,14 @@ func TestAnEntryKeepsItsTimeFenceAndBatchThroughSwapsWrongClocksAndTheArchive(t 
 
 	all := readEntries(t, log)
 	require.Len(t, all, len(want))
+	segments := chain(t, log)
 	for p := range want {
 		require.WithinRange(t, all[p].Time, began.Add(-time.Hour), time.Now().Add(time.Second))
 		require.False(t, p > 0 && all[p].Time.Before(all[p-1].Time), "time falls at position %d", p)
-		want[p].Time = all[p].Time
+		opens := slices.ContainsFunc(segments, func(s *api.Segment) bool { return s.Start == uint64(p) })
+		require.NotZero(t, all[p].SegmentID)
+		require.Equal(t, opens, p == 0 || all[p].SegmentID != all[p-1].SegmentID, "the segment's ID at position %d", p)
+		want[p].Time, want[p].SegmentID = all[p].Time, all[p].SegmentID
 	}
 	require.True(t, all[len(all)-1].Time.After(all[0].Time))
 	check := func() {
