@@ -45,7 +45,7 @@ MODULES := replica/raftfsm examples/pebblekv examples/raftloglet
 export AWS_EC2_METADATA_DISABLED = true
 
 # These start no cluster, but their conformance and fault tests take minutes.
-SLOW := internal/loglets/etcd|internal/loglets/quorum|internal/control/repair|internal/meta/etcd
+SLOW := internal/loglets/etcd|internal/loglets/quorum|internal/control/repair|internal/meta/embedded
 
 check: ## Run the quick checks, in about two minutes: lint, the quick packages' tests, and 100 simulated seeds.
 	@$(MAKE) --no-print-directory -j 3 lint quick-unit quick-sim

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
-	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/node"
@@ -47,7 +47,7 @@ by another node. Every initial member must be up for the first start.`,
 			}
 			config.Version = cmd.Root().Version
 			tuneRuntime(cmd.Context(), cmp.Or(uint64(memory), availableMemory()), cores)
-			if err := etcd.ExitOnDiskFault(); err != nil {
+			if err := embedded.ExitOnDiskFault(); err != nil {
 				return err
 			}
 			n, err := node.Start(config)

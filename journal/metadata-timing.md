@@ -9,7 +9,7 @@ Every failover writes the chain, so when the lost machine also led etcd, appends
 350 ms at worst, with an idle member near 1% of a core.
 
 Figures are from three members on one 32-core virtual machine whose disk was shared with other work. The pause is
-`BenchmarkLeaderLoss` in `internal/meta/etcd`: from SIGKILL or SIGSTOP of the leader's process to the end of a commit and a
+`BenchmarkLeaderLoss` in `internal/meta/embedded`: from SIGKILL or SIGSTOP of the leader's process to the end of a commit and a
 linearizable read, retries included, on a node with a member and on one without. Ranges span those two and the runs.
 
 ## First try: quick heartbeats (commit b5b4ab5)

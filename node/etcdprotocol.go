@@ -8,7 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/engine"
 	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
 	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
-	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loop"
@@ -23,7 +23,7 @@ func (r *incarnation) startEtcdProtocol() error {
 	})
 	config := etcdcluster.Config{
 		Members: members.Config{
-			Member: etcd.MemberConfig{
+			Member: embedded.MemberConfig{
 				Name: c.Name, Dir: r.dataDir.path(etcdDir), Identity: r.identity, Slowdown: &r.slowdown, Logger: c.Logger.With("protocol", "etcd"),
 				Memory:     cmp.Or(memoryLimit(), math.MaxInt),
 				ListenPeer: shift(c.Listen, etcdPeerPort), AdvertisePeer: shift(c.Advertise, etcdPeerPort),

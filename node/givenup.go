@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
-	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -85,7 +85,7 @@ func (g givenUpDirs) Read(name string, visit func(batch.Batch) error) error {
 		for report := range reports {
 			err = errors.Join(err, report.Err)
 		}
-		err = errors.Join(err, etcd.ReadValues(dir, take))
+		err = errors.Join(err, embedded.ReadValues(dir, take))
 		return cmp.Or(failure, err)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/loop"
@@ -28,7 +29,7 @@ func (r *incarnation) dialMetadata() (err error) {
 	r.kv.shut = self.Backup != "" || len(self.Metadata) > 0
 	var identity *etcd.Identity
 	if len(self.Metadata) == 0 {
-		identity = etcd.IdentityOf(self.Cluster, r.identity != nil, self.Members.Memberships)
+		identity = embedded.IdentityOf(self.Cluster, r.identity != nil, self.Members.Memberships)
 	}
 	if r.kv.KV, err = etcd.NewKVOf(identity, nil, endpoints, storePrefix, r.metadata); err == nil {
 		r.kv.Client().Slowdown = &r.slowdown
@@ -55,7 +56,7 @@ func (r *incarnation) startMembers() error {
 	err := r.loop.Do(context.Background(), func(t *loop.Task) error {
 		r.members = members.Start(t.Loop, members.Config{
 			Kind: members.MetadataStore,
-			Member: etcd.MemberConfig{
+			Member: embedded.MemberConfig{
 				Name: c.Name, Dir: r.dataDir.path(metadataDir), Token: self.Cluster, Peers: initialMembers, Profile: etcd.Metadata, Logger: c.Logger,
 				Identity: r.identity, Slowdown: &r.slowdown, ListenPeer: peerOf(c.Listen), AdvertisePeer: peerOf(c.Advertise),
 				ListenClient: shift(c.Listen, metadataClientPort), AdvertiseClient: shift(c.Advertise, metadataClientPort),

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -87,7 +88,7 @@ func (r *incarnation) checkDispensable() error {
 	ctx, cancel := context.WithTimeout(r.ctx, 2*nodeInfoTimeout)
 	defer cancel()
 	if state := self.Etcd; state.Members.Own != 0 {
-		identity := etcd.IdentityOf(state.Cluster.Token, r.identity != nil, state.Members.Memberships)
+		identity := embedded.IdentityOf(state.Cluster.Token, r.identity != nil, state.Members.Memberships)
 		endpoints := members.Endpoints(state.Members.Memberships, func(peer string) string { return shift(peer, etcdClientPort-etcdPeerPort) })
 		kv, err := etcd.NewKVOf(identity, nil, endpoints, storePrefix, r.etcdProtocol)
 		if err != nil {

@@ -10,5 +10,5 @@ Found later, a loss. **Fixed.**
   An embedded store has gone back only if a majority of its voters lack a mark, and a member that lacks its own node's counts as damaged. The count of writes is a mark only in an operator's own etcd.
   The protocol's `kept` and `made` keys hold their segment's ID, so that damage to it shows.
 - **Tests.** `TestOneDamagedMemberIsNotAStoreThatHasGoneBack`, `TestAFlippedBitInAKeysVersionDoesNotBecomeAMark`, `TestAMemberThatStartsWithADamagedKeyDoesNotSayThatItIsAbsent`
-  and `TestAnEmbeddedStoreHasGoneBackOnceAMajorityLacksAMark`, in `internal/meta/etcd`. `TestEveryFlippedBitOfABatchOrItsKeyIsNoticed`, in `internal/loglets/etcd`.
+  and `TestAnEmbeddedStoreHasGoneBackOnceAMajorityLacksAMark`, in `internal/meta/embedded`. `TestEveryFlippedBitOfABatchOrItsKeyIsNoticed`, in `internal/loglets/etcd`.
 - **Cost.** When all members restart together, they serve after one more read of their databases, beside the one that etcd makes as it starts.

@@ -6,5 +6,5 @@ Found by a tester of the core, a crash. **Fixed.**
 - **Cause.** bbolt walks every page as it opens a file, through its memory map and in a goroutine of its own.
 - **Fix.** A member first walks the pages with plain reads, and checks their numbers, bounds and order, and the buckets' names. If that fails only the member stops, and is replaced.
   A member's start is no longer given up after a minute, which a large database could have taken already.
-- **Tests.** `TestAMemberWithADamagedPageFailsToStartAndEndsNothingElse` and `TestEveryFlippedBitOfAPageIsRefusedOrCanBeOpened`, in `internal/meta/etcd`.
+- **Tests.** `TestAMemberWithADamagedPageFailsToStartAndEndsNothingElse` and `TestEveryFlippedBitOfAPageIsRefusedOrCanBeOpened`, in `internal/meta/embedded`.
 - **Cost.** One more pass over the database's keys at a start. A page that is damaged under a running member [still ends the node](mapped-file-read-fails.md), once.

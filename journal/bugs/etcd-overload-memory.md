@@ -12,7 +12,7 @@ A3.2, a crash. **Fixed.** No entry is lost and no answer is wrong.
 - **Third fix.** Entries are bounded by size too. A member drops every message while a tenth of the node's memory waits to be written or applied. It keeps an eighth for slower members, and three eighths while it sends its database.
   With a `--memory` of 512 MiB and 30 entries of 1 MB a second, the largest anonymous memory of three nodes fell from 622 MiB to 337. There was one run of each.
   The mapped database still counts as resident. It is the kernel's cache, and cannot get a node killed.
-- **Tests.** `TestAppendsSlowDownWhileAMemberHoldsTooManyEntries`, in `internal/meta/etcd`. Only the runs above had the nodes' reports in between.
+- **Tests.** `TestAppendsSlowDownWhileAMemberHoldsTooManyEntries`, in `internal/meta/embedded`. Only the runs above had the nodes' reports in between.
   `TestAMemberThatAppliesNothingStopsTakingEntriesAndThenCatchesUp`, there too.
   So are `TestAMemberThatAppliesSlowlyHoldsABoundedBacklog`, `TestAMemberKeepsLargeEntriesOnlyUpToAShareOfItsMemory` and `TestEntriesCountAgainstAMembersMemoryUntilTheyAreWritten`.
 - **Cost.** An overloaded log goes at the pace of its slowest member: about 8 MiB a second in that run, and 24 without the fix. Nodes' reports have a new field. A member that has dropped messages may need the whole database.

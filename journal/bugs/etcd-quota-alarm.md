@@ -7,5 +7,5 @@ CORE10 and STOR7, a hang. **Fixed.**
 - **Fix.** A file within a 64th of its quota is defragmented as soon as that much of it is free, and the alarm is cleared below that size. The leader clears the alarm of a member that is removed or away.
   The `etcd` protocol should no longer get that far, since the alarm also refuses the writes of a handover, and with them tail checks. Its logs are `REFUSED` a 32nd before the quota, [as for full disks](etcd-fills-disks.md).
 - **Tests.** `TestAFullClusterTakesWritesAgainOnceTwoFifthsOfItAreDeleted`, `TestAFullEtcdTakesWritesAgainOnceAThirdOfItIsDeleted`, `TestTheAlarmOfAMemberThatHasBeenReplacedIsCleared`
-  and `TestAMemberIsCrowdedBeforeItsQuotaAndWhileItCanStillDefragment`, in `internal/meta/etcd`. No cluster has been run to the real quota of 32 GiB.
+  and `TestAMemberIsCrowdedBeforeItsQuotaAndWhileItCanStillDefragment`, in `internal/meta/embedded`. No cluster has been run to the real quota of 32 GiB.
 - **Cost.** The protocol holds 31 GiB of its 32.

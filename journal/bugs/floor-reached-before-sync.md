@@ -6,5 +6,5 @@ Found in a review, leading to a loss. **Fixed.** It was not seen in a running cl
   If that write failed and the leader was lost too, the node started the member again on the same data with no floor, and it could vote for a log that lacked an acknowledged entry.
 - **Cause.** The gate went by Raft's output, and not by the disk.
 - **Fix.** A floor is reached once the entries have been synced.
-- **Tests.** `TestAFloorIsReachedOnlyOnceTheDiskHasIt`, in `internal/meta/etcd`.
+- **Tests.** `TestAFloorIsReachedOnlyOnceTheDiskHasIt`, in `internal/meta/embedded`.
 - **Cost.** None.

@@ -9,5 +9,5 @@ STOR1, a loss. **Fixed.**
   a member of any other refuses, and checks each answer and each event of a watch. The members' IDs were in `node.json` already, so existing directories need no change.
   `status` also called four voters healthy while the fifth had yet to start, which one of the tests relied on. It now waits.
 - **Tests.** `TestMachinesThatARestoreLeftOutDeleteNothingOfTheRestoredCluster`, `TestAMachineThatARestoreLeftOutDoesNotStopTheRepairOfItsCopies`, and the two `TestTheLastMembers...`, in `test/e2e`.
-  `TestAStoreNeitherReadsNorWritesAnotherCluster`, in `internal/meta/etcd`.
+  `TestAStoreNeitherReadsNorWritesAnotherCluster`, in `internal/meta/embedded`.
 - **Cost.** One more request at a node's start, and a gRPC header that earlier builds ignore. A left-out machine that still runs 0.1.0 sends no header, and is not kept out.

@@ -13,12 +13,12 @@ STOR3, a loss. **Fixed.**
   use the right one, a read or a watch moves to another member, and the member is replaced. Once every node is upgraded, each value that 0.1.0 wrote is written again as a majority of the members have it,
   and a member that differs is replaced. `status` is unhealthy until then. A `kept` key of 0.1.0 is checked against its `made` key.
 - **Tests.** `TestAFlippedBitInOneMetadataMemberTrimsNothing`, `TestReplacingDisksInTurnDoesNotSpreadAFlippedBitOfTheEtcdProtocol`, `TestTheLastIntactMemberReplacesBothOthers` and `TestTheScrubReplacesAMemberWhoseDatabaseRotsWhileItRuns`, in `test/e2e`.
-  `TestEveryFlippedBitOfAStoredPairIsNoticed` and `TestAFlippedBitInTheRevisionOfAKeyIsNoticed`, in `internal/meta/etcd`, and `TestEveryFlippedBitOfABatchOrItsKeyIsNoticed`, in `internal/loglets/etcd`.
-  `TestARevisionThatRotsUnderARunningMemberIsNotBelieved`, `TestAWatchDoesNotBelieveARottenRevision`, `TestAMemberWithARottenRevisionJudgesConditionsAsTheOthersDo` and `TestAFlippedBitInAnEmptyKeyOfTheEtcdProtocolIsNoticed`, in `internal/meta/etcd`.
+  `TestEveryFlippedBitOfAStoredPairIsNoticed`, in `internal/meta/etcd`, `TestAFlippedBitInTheRevisionOfAKeyIsNoticed`, in `internal/meta/embedded`, and `TestEveryFlippedBitOfABatchOrItsKeyIsNoticed`, in `internal/loglets/etcd`.
+  `TestARevisionThatRotsUnderARunningMemberIsNotBelieved`, `TestAWatchDoesNotBelieveARottenRevision`, `TestAMemberWithARottenRevisionJudgesConditionsAsTheOthersDo` and `TestAFlippedBitInAnEmptyKeyOfTheEtcdProtocolIsNoticed`, in `internal/meta/embedded`.
   `TestMetadataWithoutChecksumsGetsThemAsMostMembersHaveIt`, in `test/e2e`.
 - **Cost.** 21 bytes for each metadata value, and one more CRC for each read on `etcd`. A new member's vote, and `status --wait` after a restart, wait for one read of its database at half speed.
   A member that starts builds its index twice. After the upgrade, a change that is under way as its keys are written again may get `STALE` once.
 - **Attack.** Bits were flipped in keys, revisions and versions. [A damaged member still answered](damaged-member-answers.md). A minute of appends and trims on `etcd` with a scrub each second, during and after a rolling upgrade from 0.1.0, blamed no sound member.
   After the second fix, three nodes were upgraded in turn from a real 0.1.0 under load. All 428 keys then had checksums, and no member was blamed.
 - **Attack.** A tester flipped a revision in a record of the leader that a later one had replaced. The leader passed its scrub, and each new member was thrown away for its copy, for two minutes.
-  The scrub now reads those records too, after one more commit of the database. `TestTheScrubFindsARottenRevisionInARecordThatHasBeenReplaced`, in `internal/meta/etcd`.
+  The scrub now reads those records too, after one more commit of the database. `TestTheScrubFindsARottenRevisionInARecordThatHasBeenReplaced`, in `internal/meta/embedded`.

@@ -8,7 +8,7 @@ Found by a tester of the core, a loss. **Fixed.**
 - **Fix.** Each database has a tally, which is a sum over its keys and their revisions, and is committed with every change. A member whose index does not add up to it, at its start or after it is sent a database,
   counts as damaged: it answers only if no other can, and is replaced. The index of the last applied entry, where a flipped bit would skip or repeat entries, is stored twice.
   Comparing the members' hashes was rejected, since none could then answer before a majority had got to one revision.
-- **Tests.** `TestAMemberWhoseDatabaseLacksARecordAnswersNothing` and `TestTheTallyOutlastsWritesCompactionsAndABuildThatKeepsNone`, in `internal/meta/etcd`.
+- **Tests.** `TestAMemberWhoseDatabaseLacksARecordAnswersNothing` and `TestTheTallyOutlastsWritesCompactionsAndABuildThatKeepsNone`, in `internal/meta/embedded`.
 - **Cost.** One lookup in memory for each key that is written, and two more of etcd's private fields. A database of 0.1.0 is tallied as it is found.
   A member of 0.1.0 that is sent a database during the upgrade, and then adds no key, may be replaced afterwards for nothing.
 - **Attack.** A bit in the revision of the last compaction raised a member's own revision, which passed for writes by 0.1.0, and it acknowledged writes alone. Only a key that is later than the tally now does. The first test has that case.

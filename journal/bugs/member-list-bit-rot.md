@@ -8,7 +8,7 @@ Found from a tester's lead, an outage. **Fixed.**
 - **Fix.** Each commit stores a checksum of those. A member that fails it does not start, and is replaced. A new checksum is taken only after an entry that may change them, so damage under a running member is found at its next commit.
   The saved Raft configuration needs none, since etcd 3.7 never reads it. The term in the database is only compared with zero: Raft's own is in the write-ahead log, which has checksums.
 - **Tests.** `TestAMemberWhoseListOfMembersIsDamagedDoesNotStart`, `TestADamagedMemberIDOrVersionIsFoundInADatabaseWithoutTheChecksum`,
-  `TestAListOfMembersThatRotsUnderARunningMemberIsNotGivenANewChecksum` and `TestTheChecksumOfTheMembersOutlastsChangesAndABuildThatKeepsNone`, in `internal/meta/etcd`.
+  `TestAListOfMembersThatRotsUnderARunningMemberIsNotGivenANewChecksum` and `TestTheChecksumOfTheMembersOutlastsChangesAndABuildThatKeepsNone`, in `internal/meta/embedded`.
 - **Attack.** A tester of the core found both forms too, and a flip in a member's own ID that left `status` healthy until the next failure stopped the store. Those scripts hold with the fix.
 - **Cost.** About a kilobyte is read at each commit. A lone member with such a bit needs a restore, even if the bit would have done no harm.
 - **Attack.** A bit that flipped under a running member of an idle store got a new checksum, since the next commit was that of a neighbour's restart, which does change the list.

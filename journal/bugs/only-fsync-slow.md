@@ -8,5 +8,5 @@ Found by a tester, a hang. **Fixed.**
 - **Fix.** Members time the syncs of their logs, and nodes report that. The timeouts follow it, or the nodes' own measure, whichever is slower. One sync that the last does not confirm counts as a second at most, and for 5 s.
   A member gives a leader that it can reach as long as six of its own syncs, and does not stand for as long as three after it has saved a term or a vote.
   Changes now took 1.6 to 3.1 s, and one election 1.7 s. The first change after the leader was killed took 4 to 21 s.
-- **Tests.** `TestTheMetadataStoreAnswersWhileOnlyFsyncIsSlow`, in `test/e2e`, and `TestAMemberKnowsOfASlowSyncWhileItLasts`, in `internal/meta/etcd`. The recorder's `slow-disks` has this fault too.
+- **Tests.** `TestTheMetadataStoreAnswersWhileOnlyFsyncIsSlow`, in `test/e2e`, and `TestAMemberKnowsOfASlowSyncWhileItLasts`, in `internal/meta/embedded`. The recorder's `slow-disks` has this fault too.
 - **Cost.** Nodes' reports have a new field. After one stall of most disks, a real fault may be noticed up to five times later, for 5 s.

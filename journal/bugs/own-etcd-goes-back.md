@@ -12,7 +12,7 @@ LIM6, a loss. **Fixed.**
   acknowledged, a segment begins, a copy is deleted or a node is admitted. A standby sees to that ahead of time. And a majority must find their marks in the store before a chain is written or looked up,
   so nodes that saw nothing neither answer alone nor write a head up to its mark. Two steps do not wait: a retirement, since that is how a majority is regained, and the deletion of garbage on a disk that can save nothing.
 - **Tests.** `TestNodesDoNotGoOnFromAnOlderStateOfAnOperatorsOwnEtcd` and `TestNodesStopWhenTheirOwnEtcdGoesBackAndARestoreKeepsEveryEntry`, in `test/e2e`.
-  `TestAStoreThatLacksAMarkIsNeitherReadNorWritten`, in `internal/meta/etcd`.
+  `TestAStoreThatLacksAMarkIsNeitherReadNorWritten`, in `internal/meta/embedded`.
   `TestAWriteThatAnOwnEtcdLosesBeforeAnyNodeHasSavedItsMarkIsMissed`, `TestANodeThatSawNothingDoesNotAnswerAloneForAnOwnEtcdThatHasGoneBack` and `TestTheLastNodeOnAnOwnEtcdGoesOnOnceTheOthersAreRetired`, in `test/e2e`.
   The first used to erase the saved marks from every disk, which a kill cannot do. It now keeps them from being saved, and counts what is acknowledged.
 - **Cost.** `node.json` has a new field, which 0.1.0 ignores. With an own etcd it is rewritten after each change of a chain, beside the appends and at most 50 times a second.

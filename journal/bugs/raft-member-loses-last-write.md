@@ -8,13 +8,13 @@ LIM2, Raft's half, a loss. **Fixed.**
 - **Cause.** Raft's acknowledgements wait for no witness. A member was let in on the counts that its partners had heard, and the extent of its log is
   recorded only about twice a second. An election then takes the first majority, and does not wait for the member that has the entry.
 - **Fix.** A restarted member hears no Raft message until its partners have reported their terms and last entries. The highest are its *floor* (`members/floor.go`).
-  A gate before its Raft (`etcd/gate.go`) then lets it follow no earlier leader, and vote only in later terms. Until its log reaches the floor it votes for none that does not, its own included.
+  A gate before its Raft (`embedded/gate.go`) then lets it follow no earlier leader, and vote only in later terms. Until its log reaches the floor it votes for none that does not, its own included.
   The member with the newest log can always be elected, so a power cut of all does not deadlock.
   - Hearing three of four is not enough by itself. The silent one may be a leader or a candidate that holds the forgotten word, and completes its majority later.
     So the three first move on by two terms; a node whose member is not running saves that term for it. To make two enough, a member that grants a pre-vote takes up the candidate's present term.
   - A leader that counts on entries which the member has lost is answered from a later term, and steps down. The member keeps its membership, so this works with two voters too.
   - A node acts on a voter's removal only once an entry has been committed without that voter, which until then keeps its data and is still asked. A node that is stopping waits up to 2 s for the others to get that far.
-  - etcd has no hook for a gate. `etcd/server.go` makes the server without package `embed`, and replaces a private field before it starts.
+  - etcd has no hook for a gate. `embedded/server.go` makes the server without package `embed`, and replaces a private field before it starts.
 - **Tests.** In `test/e2e`: `TestAMemberOfTheEtcdProtocolThatLosesItsLastWriteLosesNoEntry`, and for both clusters `TestThreeMembersDoNotElectALeaderThatLacksAForgottenWrite`, `TestFiveMembers...`,
   `TestAMemberThatForgetsAWriteUnderALiveLeaderCatchesUp` and `TestAnOperatorsWordEndsTheWaitForTheNewestLog`. The second vote and the silent leader are staged by `TestRaftOutlivesADiskThatGoesBack`,
   which runs real Raft behind the gate and the comparison, under random faults. The case of a removal was found by reading, and no test stages it. The simulator now takes a member's log back with the rest of its disk, and `verify` by as little as a millisecond.

@@ -14,7 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
-	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 )
 
 func metadataMembers(status *api.StatusResponse) (members []string) {
@@ -136,7 +136,7 @@ func TestANodeWhoseDiskFailsUnderEtcdsMemoryMapStopsAndSaysWhy(t *testing.T) {
 	c.awaitHealthy(t)
 	require.NoError(t, os.Truncate(filepath.Join(bad.Dir, "metadata", "member", "snap", "db"), 0))
 	await(t, "the node has stopped", func() bool { swap(t, log, "quorum"); return !bad.Running() })
-	require.Equal(t, etcd.ExitDiskFault, bad.Wait().ExitCode())
+	require.Equal(t, embedded.ExitDiskFault, bad.Wait().ExitCode())
 	require.Contains(t, string(must(os.ReadFile(bad.Log))(t)), "repair or replace the disk")
 	requireAppend(t, log, "after", 1)
 

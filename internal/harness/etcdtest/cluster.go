@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
 
@@ -29,11 +30,11 @@ func Main(m *testing.M) {
 		m.Run()
 		return
 	}
-	var config etcd.MemberConfig
+	var config embedded.MemberConfig
 	if err := json.Unmarshal([]byte(encoded), &config); err != nil {
 		log.Fatal(err)
 	}
-	member, err := etcd.StartMember(config)
+	member, err := embedded.StartMember(config)
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -51,7 +52,7 @@ type Cluster struct {
 
 // A Member is one member of a [Cluster].
 type Member struct {
-	Config etcd.MemberConfig
+	Config embedded.MemberConfig
 
 	t       testing.TB
 	process *exec.Cmd // nil while it is not running
@@ -65,7 +66,7 @@ func New(t testing.TB, profile etcd.Profile) *Cluster {
 	for i := range 3 {
 		name := fmt.Sprint("e", i+1)
 		peers[name] = address(2 * i)
-		m := &Member{t: t, Config: etcd.MemberConfig{
+		m := &Member{t: t, Config: embedded.MemberConfig{
 			Name: name, Dir: filepath.Join(dir, name), Profile: profile,
 			ListenPeer: address(2 * i), ListenClient: address(2*i + 1), Peers: peers,
 		}}

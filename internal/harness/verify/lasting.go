@@ -12,7 +12,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
-	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
@@ -83,7 +83,7 @@ func (n *nemesis) killDisk(rng *rand.Rand) (string, func()) {
 // stoppedForItsDisk reports whether a node has ended in the one way that the guarantees allow:
 // deliberately, for a read that its disk failed, in a run during which that disk was dead.
 func (n *nemesis) stoppedForItsDisk(p *localcluster.Process) bool {
-	if !n.diskDied[p] || p.Running() || p.Wait().ExitCode() != etcd.ExitDiskFault {
+	if !n.diskDied[p] || p.Running() || p.Wait().ExitCode() != embedded.ExitDiskFault {
 		return false
 	}
 	n.sayf("  %s stopped for its dead disk", p.Name)

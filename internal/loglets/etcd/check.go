@@ -6,12 +6,13 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
 // otherKeys are all but the batches'.
-var otherKeys = regexp.MustCompile(`^(` + keyPrefix + `([0-9a-f]{16}/(made|data/open)|kept/[0-9a-f]{16})|` + etcd.UpkeepKeys + `)$`)
+var otherKeys = regexp.MustCompile(`^(` + keyPrefix + `([0-9a-f]{16}/(made|data/open)|kept/[0-9a-f]{16})|` + embedded.UpkeepKeys + `)$`)
 
 // Check is the check of a cluster that holds real batches, which have checksums of their own. A key has none. But a damaged one
 // has no known form, or is not the batch after the key before, or leaves some segment's data without the key that follows it, made.

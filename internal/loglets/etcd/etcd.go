@@ -23,6 +23,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -80,7 +81,7 @@ func New(l *loop.Loop, cluster Cluster) *Loglet { return &Loglet{l, cluster} }
 // Capacity implements [loglet.Limited]. Every byte goes through one Raft leader and into one
 // file. The benchmarks have seen it take between 39 and 89 MB a second, so this is just below their worst.
 func (l *Loglet) Capacity() loglet.Capacity {
-	return loglet.Capacity{BytesPerSecond: 32 << 20, Bytes: etcd.Data.Quota()}
+	return loglet.Capacity{BytesPerSecond: 32 << 20, Bytes: embedded.Quota(etcd.Data)}
 }
 
 // Holders implements [loglet.SelfRepairing].

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -254,7 +255,7 @@ func (p *Part) run(state State) error {
 			})
 		}
 		var err error
-		config.Client, err = etcd.NewClientOf(config.Member, members.Endpoints(state.Members.Memberships, config.Endpoint), p.config.Dial)
+		config.Client, err = embedded.NewClientOf(config.Member, members.Endpoints(state.Members.Memberships, config.Endpoint), p.config.Dial)
 		if err != nil {
 			return err
 		}

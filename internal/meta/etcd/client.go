@@ -1,3 +1,6 @@
+// Package etcd asks an etcd cluster without waiting on a member that is lost, and keeps the metadata store in it.
+// The cluster is an operator's own, or one whose members run inside the nodes. This package uses only
+// etcd's public API. Package embedded runs the members.
 package etcd
 
 import (
@@ -8,10 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.uber.org/zap"
 )
 
 // A Client asks an etcd cluster through whichever member answers. It is safe for
@@ -38,7 +37,7 @@ type Client struct {
 	// keyPrefix begins the key that probes read. An operator's own etcd may allow the nodes no other keys.
 	keyPrefix string
 	// pace says how long a small read may take before it is worth asking elsewhere.
-	pace pace
+	pace Pace
 
 	mu          sync.Mutex
 	local       *route    // may be nil
@@ -56,15 +55,15 @@ const (
 
 // NewClient returns a client that uses local, if it is not nil, and the client
 // ports at endpoints. It does not wait for a connection.
-func NewClient(profile Profile, local *Member, endpoints []string, secure Dialer) (*Client, error) {
+func NewClient(profile Profile, local Local, endpoints []string, secure Dialer) (*Client, error) {
 	return newClient(profile, nil, local, endpoints, secure)
 }
 
-func newClient(profile Profile, identity *Identity, local *Member, endpoints []string, secure Dialer) (*Client, error) {
+func newClient(profile Profile, identity *Identity, local Local, endpoints []string, secure Dialer) (*Client, error) {
 	if local == nil && len(endpoints) == 0 {
 		return nil, errors.New("no etcd endpoints were given")
 	}
-	c := &Client{secure: secure, identity: identity, pace: pace{floor: tunings[profile].hedgeDelay, ceiling: maxHedgeDelay}}
+	c := &Client{secure: secure, identity: identity, pace: Pace{Floor: hedgeDelays[profile], Ceiling: maxHedgeDelay}}
 	c.closed, c.close = context.WithCancel(context.Background())
 	c.SetLocal(local)
 	if err := c.SetEndpoints(endpoints); err != nil {
@@ -74,31 +73,18 @@ func newClient(profile Profile, identity *Identity, local *Member, endpoints []s
 	return c, nil
 }
 
-// NewClientOf returns a client of just the cluster that was founded with a member's peers
-// and token. A member of an earlier cluster may still be listening at one of the endpoints.
-func NewClientOf(initialMember MemberConfig, endpoints []string, secure Dialer) (*Client, error) {
-	peers, err := types.NewURLsMap(initialMember.initialCluster())
-	if err != nil {
-		return nil, err
-	}
-	cluster, err := membership.NewClusterFromURLsMap(zap.NewNop(), initialMember.Token, peers)
-	if err != nil {
-		return nil, err
-	}
+// NewClientOf returns a client of just the cluster with an ID, whatever else may answer at the endpoints.
+func NewClientOf(cluster uint64, profile Profile, endpoints []string, secure Dialer) (*Client, error) {
 	identity := new(Identity)
-	identity.cluster.Store(uint64(cluster.ID()))
-	c, err := newClient(initialMember.Profile, identity, nil, endpoints, secure)
-	if err == nil {
-		c.Slowdown = initialMember.Slowdown
-	}
-	return c, err
+	identity.cluster.Store(cluster)
+	return newClient(profile, identity, nil, endpoints, secure)
 }
 
 // Recognize tells the client of more memberships that its cluster has had, by which it may know that cluster.
 func (c *Client) Recognize(memberships []Membership) { c.identity.recognize(memberships) }
 
 // SetLocal replaces the local member, which may be nil.
-func (c *Client) SetLocal(local *Member) {
+func (c *Client) SetLocal(local Local) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if local == nil {

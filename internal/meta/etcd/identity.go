@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -29,16 +27,16 @@ type Identity struct {
 	// cluster is its ID, or zero until it has been found to have one of the members.
 	cluster atomic.Uint64
 
-	token  string
-	secure bool
+	initialID func(Membership) uint64
 
 	mu      sync.Mutex
 	members []uint64
 }
 
-// IdentityOf is that of the cluster, founded with a token, in which those memberships are or have been.
-func IdentityOf(token string, secure bool, memberships []Membership) *Identity {
-	id := &Identity{token: token, secure: secure}
+// NewIdentity is that of the cluster in which those memberships are or have been. The ID of an initial member
+// may be zero in them, and initialID then works it out.
+func NewIdentity(memberships []Membership, initialID func(Membership) uint64) *Identity {
+	id := &Identity{initialID: initialID}
 	id.recognize(memberships)
 	return id
 }
@@ -52,9 +50,7 @@ func (id *Identity) recognize(memberships []Membership) {
 	defer id.mu.Unlock()
 	for _, s := range memberships {
 		if s.ID == 0 { // An initial member, whose ID follows from its address and the token.
-			if urls, err := types.NewURLs([]string{schemeOf(id.secure) + "://" + s.Peer}); err == nil {
-				s.ID = uint64(membership.NewMember(s.Name, urls, id.token, nil).ID)
-			}
+			s.ID = id.initialID(s)
 		}
 		if !slices.Contains(id.members, s.ID) {
 			id.members = append(id.members, s.ID)
@@ -91,11 +87,11 @@ func (id *Identity) check(r *route, header *pb.ResponseHeader) error {
 	return nil
 }
 
-// checkAddressee fails if a request is meant for another cluster. One from etcdctl names none.
-func (m *Member) checkAddressee(ctx context.Context) error {
+// CheckAddressee fails if a request that reached the member at endpoint is meant for another cluster than its own. One from etcdctl names none.
+func CheckAddressee(ctx context.Context, cluster uint64, endpoint string) error {
 	named := metadata.ValueFromIncomingContext(ctx, clusterHeader)
-	if len(named) > 0 && named[0] != m.server.Cluster().ID().String() {
-		return status.Error(codes.FailedPrecondition, errForeign(m.config.AdvertiseClient).Error())
+	if len(named) > 0 && named[0] != strconv.FormatUint(cluster, 16) {
+		return status.Error(codes.FailedPrecondition, errForeign(endpoint).Error())
 	}
 	return nil
 }

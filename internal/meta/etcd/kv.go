@@ -41,12 +41,12 @@ var _ metastore.KV = (*KV)(nil)
 
 // NewKV returns a store that uses local, if it is not nil, and the client ports
 // at endpoints. It does not wait for a connection.
-func NewKV(local *Member, endpoints []string, prefix string, secure Dialer) (*KV, error) {
+func NewKV(local Local, endpoints []string, prefix string, secure Dialer) (*KV, error) {
 	return NewKVOf(nil, local, endpoints, prefix, secure)
 }
 
 // NewKVOf is [NewKV] for just one cluster, whatever else may answer at the endpoints.
-func NewKVOf(identity *Identity, local *Member, endpoints []string, prefix string, secure Dialer) (*KV, error) {
+func NewKVOf(identity *Identity, local Local, endpoints []string, prefix string, secure Dialer) (*KV, error) {
 	if prefix == "" {
 		return nil, errors.New("the metadata store needs a prefix for its keys")
 	}

@@ -200,7 +200,7 @@ func (g *guard) settled(ctx context.Context, r *route, member uint64) bool {
 		return true
 	}
 	if r.member != nil {
-		r.member.condemn(errors.New("it lacks a write that the cluster has committed"))
+		r.member.Condemn(errors.New("it lacks a write that the cluster has committed"))
 	}
 	list, err := r.cluster.MemberList(ctx, &pb.MemberListRequest{})
 	g.mu.Lock()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -20,81 +19,41 @@ type Membership struct {
 	Learner bool   `json:"learner,omitempty"`
 }
 
-func newMembership(id uint64, name string, peerURLs []string, learner bool) Membership {
-	return Membership{id, name, hostOf(peerURLs[0]), learner}
-}
-
-func byID(a, b Membership) int { return cmp.Compare(a.ID, b.ID) }
-
-// ID is that of the member's membership.
-func (m *Member) ID() uint64 { return uint64(m.server.MemberID()) }
-
-// Leads reports whether the member takes itself for the leader.
-func (m *Member) Leads() bool { return m.server.Leader() == m.server.MemberID() }
-
-// Writes returns a number that changes with the member's log, and with each election.
-func (m *Member) Writes() uint64 { return m.server.CommittedIndex() + m.server.Term() }
-
-// membershipsTimeout bounds the wait for etcd's lock on its list of members.
-const membershipsTimeout = 20 * time.Millisecond
-
-// Memberships lists the memberships as this member last heard of them, in order of ID.
-//
-// etcd holds the lock on that list while it writes a change to its database, and so for ever if the
-// disk hangs or fails just then. This is called on a node's loop, so it then returns the last list.
-func (m *Member) Memberships() []Membership {
-	if m.listing.CompareAndSwap(false, true) {
-		listed := make(chan struct{})
-		go func() {
-			defer close(listed)
-			m.listMemberships()
-			m.listing.Store(false)
-		}()
-		select {
-		case <-listed:
-		case <-time.After(membershipsTimeout):
-		}
+// MembershipsOf converts etcd's list of members, and puts it in order of ID.
+func MembershipsOf(members []*pb.Member) (memberships []Membership) {
+	for _, member := range members {
+		memberships = append(memberships, Membership{member.ID, member.Name, hostOf(member.PeerURLs[0]), member.IsLearner})
 	}
-	return slices.Clone(*m.memberships.Load())
-}
-
-func (m *Member) listMemberships() {
-	var memberships []Membership
-	for _, member := range m.server.Cluster().Members() {
-		memberships = append(memberships, newMembership(uint64(member.ID), member.Name, member.PeerURLs, member.IsLearner))
-	}
-	slices.SortFunc(memberships, byID)
-	m.memberships.Store(&memberships)
+	slices.SortFunc(memberships, func(a, b Membership) int { return cmp.Compare(a.ID, b.ID) })
+	return memberships
 }
 
 // Memberships is a linearizable read of the memberships, in order of ID.
 func (c *Client) Memberships(ctx context.Context) ([]Membership, error) {
 	o := race(ctx, c, c.routes(), 0, func(ctx context.Context, r *route) (*pb.MemberListResponse, error) {
 		if g := c.guard.Load(); g != nil { // A node deletes its member's data on this word.
-			if _, err := g.read(ctx, r, probeRequest()); err != nil {
+			if _, err := g.read(ctx, r, ProbeRequest()); err != nil {
 				return nil, err
 			}
 		}
 		return r.cluster.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
-	var memberships []Membership
-	for _, member := range o.answer.GetMembers() {
-		memberships = append(memberships, newMembership(member.ID, member.Name, member.PeerURLs, member.IsLearner))
-	}
-	slices.SortFunc(memberships, byID)
-	return memberships, o.err
+	return MembershipsOf(o.answer.GetMembers()), o.err
 }
+
+// UpkeepKey begins the keys that serve the cluster itself, and hold no data.
+const UpkeepKey = "/switchyard-upkeep"
 
 // Settle commits an entry that changes nothing. A majority of the present voters then have every earlier one.
 func (c *Client) Settle(ctx context.Context) error {
-	_, err := c.Write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{Delete(upkeepKey + "/none")}})
+	_, err := c.Write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{Delete(UpkeepKey + "/none")}})
 	return err
 }
 
 // AddLearner makes a membership without a vote. There is at most one at a time.
 func (c *Client) AddLearner(ctx context.Context, peer string) error {
 	return changeMembership(ctx, c, func(ctx context.Context, r *route) (*pb.MemberAddResponse, error) {
-		return r.cluster.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{schemeOf(c.secure != nil) + "://" + peer}, IsLearner: true})
+		return r.cluster.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{SchemeOf(c.secure != nil) + "://" + peer}, IsLearner: true})
 	})
 }
 
@@ -108,7 +67,7 @@ func (c *Client) Promote(ctx context.Context, id uint64) error {
 // Move changes the address of a voter's membership.
 func (c *Client) Move(ctx context.Context, id uint64, peer string) error {
 	return changeMembership(ctx, c, func(ctx context.Context, r *route) (*pb.MemberUpdateResponse, error) {
-		return r.cluster.MemberUpdate(ctx, &pb.MemberUpdateRequest{ID: id, PeerURLs: []string{schemeOf(c.secure != nil) + "://" + peer}})
+		return r.cluster.MemberUpdate(ctx, &pb.MemberUpdateRequest{ID: id, PeerURLs: []string{SchemeOf(c.secure != nil) + "://" + peer}})
 	})
 }
 

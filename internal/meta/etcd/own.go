@@ -15,7 +15,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"go.etcd.io/etcd/server/v3/embed"
 )
 
 // An operator's own etcd may hold other programs' keys, and compaction drops their history too. So Switchyard neither
@@ -23,6 +22,9 @@ import (
 
 // neededRequestBytes is twice the size at which the store splits a long list of writes.
 const neededRequestBytes = 1 << 20
+
+// neededTxnOps is etcd's default limit on the operations in a transaction.
+const neededTxnOps = 128
 
 // ErrUnsuitable means that an operator's own etcd is set up in a way that Switchyard cannot work with.
 var ErrUnsuitable = errors.New("the etcd at --metadata does not suit Switchyard")
@@ -36,7 +38,7 @@ func (kv *KV) CheckSettings(ctx context.Context) error {
 		ops  []*pb.RequestOp
 	}{
 		{"the node's certificate must be allowed to read and write the keys under " + kv.prefix, []*pb.RequestOp{CountPrefix(kv.prefix), Delete(key)}},
-		{"its --max-txn-ops must be at least 128, the default", slices.Repeat([]*pb.RequestOp{Delete(key)}, int(embed.DefaultMaxTxnOps))},
+		{"its --max-txn-ops must be at least 128, the default", slices.Repeat([]*pb.RequestOp{Delete(key)}, neededTxnOps)},
 		{"its --max-request-bytes must be over 1 MiB, as the default is", []*pb.RequestOp{Delete(key + strings.Repeat("-", neededRequestBytes))}},
 	} {
 		if o := kv.client.probe(ctx, kv.client.routes()); o.err != nil && !Refused(o.err) {

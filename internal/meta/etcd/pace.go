@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// A pace learns how long answers take, and so how long a silence is worth acting on.
-type pace struct {
-	floor, ceiling time.Duration
+// A Pace learns how long answers take, and so how long a silence is worth acting on.
+type Pace struct {
+	Floor, Ceiling time.Duration
 
 	mu      sync.Mutex
 	typical time.Duration
@@ -21,31 +21,31 @@ const (
 	memory = 2 * time.Second
 )
 
-// limit is the longest wait that is normal.
-func (p *pace) limit() time.Duration {
+// Limit is the longest wait that is normal.
+func (p *Pace) Limit() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.limitLocked()
 }
 
-func (p *pace) limitLocked() time.Duration {
+func (p *Pace) limitLocked() time.Duration {
 	if time.Since(p.learnt) > memory {
 		p.typical = 0
 	}
-	return min(max(p.floor, tolerance*p.typical), p.ceiling)
+	return min(max(p.Floor, tolerance*p.typical), p.Ceiling)
 }
 
-// observe learns from one wait. It is clipped, so that one failure does not
+// Observe learns from one wait. It is clipped, so that one failure does not
 // delay noticing the next.
-func (p *pace) observe(wait time.Duration) {
+func (p *Pace) Observe(wait time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	wait = min(wait, p.limitLocked())
 	p.typical, p.learnt = p.typical+(wait-p.typical)/8, time.Now()
 }
 
-// relax doubles the limit. It lasts a few seconds, or until quick answers undo it.
-func (p *pace) relax() {
+// Relax doubles the limit. It lasts a few seconds, or until quick answers undo it.
+func (p *Pace) Relax() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.typical, p.learnt = 2*p.limitLocked()/tolerance, time.Now()

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// silence is how long a cluster may answer nothing before it counts as down.
+	// Silence is how long a cluster may answer nothing before it counts as down.
 	// It outlasts an election.
-	silence = time.Second
+	Silence = time.Second
 	// retryPause spaces out reads that a member fails at once.
 	retryPause = 5 * time.Millisecond
 )
@@ -49,8 +49,8 @@ func race[T any](ctx context.Context, c *Client, routes []*route, work time.Dura
 	if len(routes) == 0 {
 		return outcome[T]{err: errClosed}
 	}
-	hedgeDelay := c.pace.limit() + work
-	ctx, cancel := context.WithTimeout(ctx, c.Slowdown.Allow(silence)+10*work)
+	hedgeDelay := c.pace.Limit() + work
+	ctx, cancel := context.WithTimeout(ctx, c.Slowdown.Allow(Silence)+10*work)
 	defer cancel()
 
 	outcomes := make(chan outcome[T])
@@ -59,7 +59,7 @@ func race[T any](ctx context.Context, c *Client, routes []*route, work time.Dura
 			began := time.Now()
 			answer, err := ask.on(ctx, r)
 			if err == nil && work == 0 {
-				c.pace.observe(time.Since(began))
+				c.pace.Observe(time.Since(began))
 			}
 			select {
 			case outcomes <- outcome[T]{answer, r, err}:
@@ -135,9 +135,12 @@ func (c *Client) read(ctx context.Context, routes []*route, read *pb.RangeReques
 	return o
 }
 
+// ProbeRequest is the least that needs a leader and a majority.
+func ProbeRequest() *pb.RangeRequest { return &pb.RangeRequest{Key: []byte{0}, CountOnly: true} }
+
 // probe finds the first of routes that is in touch with a majority.
 func (c *Client) probe(ctx context.Context, routes []*route) outcome[*pb.RangeResponse] {
-	read := probeRequest()
+	read := ProbeRequest()
 	read.Key = append([]byte(c.keyPrefix), read.Key...)
 	return c.read(ctx, routes, read, 0)
 }
@@ -175,7 +178,7 @@ func (c *Client) Write(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse
 // awaitLoss returns once a write that went to routes[0] in the given term looks
 // lost: the term is over, or another member answers sooner, or none does.
 func (c *Client) awaitLoss(ctx context.Context, routes []*route, term uint64) error {
-	for sleep.For(ctx, c.pace.limit()) {
+	for sleep.For(ctx, c.pace.Limit()) {
 		o := c.probe(ctx, routes)
 		if o.err != nil {
 			return o.err
@@ -185,7 +188,7 @@ func (c *Client) awaitLoss(ctx context.Context, routes []*route, term uint64) er
 		}
 		if o.route != routes[0] || o.answer.Header.RaftTerm > term {
 			// If everything was merely stalled, the answer is just behind.
-			sleep.For(ctx, c.Slowdown.Stretch(c.pace.limit()))
+			sleep.For(ctx, c.Slowdown.Stretch(c.pace.Limit()))
 			return errLost
 		}
 	}
@@ -198,7 +201,7 @@ func (c *Client) Leader(ctx context.Context) string {
 	if o.err != nil {
 		return ""
 	}
-	ctx, cancel := context.WithTimeout(ctx, silence)
+	ctx, cancel := context.WithTimeout(ctx, Silence)
 	defer cancel()
 	name, _ := o.route.leader(ctx)
 	return name

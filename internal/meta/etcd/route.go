@@ -9,8 +9,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
-	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
@@ -30,7 +28,7 @@ type route struct {
 	only *Identity
 
 	// One of these is set.
-	member *Member
+	member Local
 	conn   *grpc.ClientConn
 
 	// dial makes the connections of conn, with TLS if secure is set.
@@ -38,18 +36,41 @@ type route struct {
 	secure bool
 }
 
-func localRoute(m *Member) *route {
-	return &route{
-		endpoint: m.config.AdvertiseClient,
-		kv:       adapter.KvServerToKvClient(admitting{v3rpc.NewQuotaKVServer(m.server), m}),
-		watch:    adapter.WatchServerToWatchClient(v3rpc.NewWatchServer(m.server)),
-		cluster:  adapter.ClusterServerToClusterClient(v3rpc.NewClusterServer(m.server)),
-		member:   m,
-	}
+// A Local is a member inside this process, which a client asks without a connection. Two are equal if their member is the same.
+type Local interface {
+	// ID is that of the member's membership.
+	ID() uint64
+	// Endpoint is the address at which other processes ask the member.
+	Endpoint() string
+	// Leader names the member that this one takes for the leader, or is empty.
+	Leader() string
+	// Services returns the member's API. Each call to it must be made within Use.
+	Services() (pb.KVClient, pb.WatchClient, pb.ClusterClient)
+	// Use runs f unless the member is closing, and keeps the member's files open meanwhile.
+	Use(ctx context.Context, f func(context.Context) error) error
+	// Promising reports whether the member is free of any fault that shows without asking.
+	Promising() bool
+	// NoteDamage says that a read has met damage in the member, which then scrubs its database.
+	NoteDamage()
+	// Condemn has the member's next scrub report some damage, and begin soon.
+	Condemn(damage error)
+}
+
+func localRoute(m Local) *route {
+	kv, watch, cluster := m.Services()
+	return &route{endpoint: m.Endpoint(), kv: kv, watch: watch, cluster: cluster, member: m}
 }
 
 // A Dialer makes a connection that TLS protects. Nil means one in the clear.
 type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
+// SchemeOf is the scheme of the members' URLs, with or without TLS.
+func SchemeOf(secure bool) string {
+	if secure {
+		return "https"
+	}
+	return "http"
+}
 
 func hostOf(url string) string {
 	return strings.TrimPrefix(strings.TrimPrefix(url, "http://"), "https://")
@@ -89,7 +110,7 @@ func remoteRoute(endpoint string, secure Dialer) (*route, error) {
 // promising reports whether the route is free of any fault that shows without asking.
 func (r *route) promising() bool {
 	if r.member != nil {
-		return r.member.stopping.Err() == nil && r.member.server.Lead() != 0 && !r.member.withheld.Load()
+		return r.member.Promising()
 	}
 	state := r.conn.GetState()
 	if state == connectivity.Idle {
@@ -111,7 +132,7 @@ func (ask request[T]) on(ctx context.Context, r *route) (answer T, err error) {
 	if r.member == nil {
 		err = call(ctx)
 	} else {
-		err = r.member.use(ctx, call)
+		err = r.member.Use(ctx, call)
 	}
 	if a, ok := any(answer).(interface{ GetHeader() *pb.ResponseHeader }); ok && err == nil {
 		if err := r.only.check(r, a.GetHeader()); err != nil {

@@ -34,17 +34,20 @@ func (s *Slowdown) Stretch(timeout time.Duration) time.Duration {
 // SetTypical says how long most nodes' syncs take.
 func (s *Slowdown) SetTypical(sync time.Duration) { s.typical.Store(int64(sync)) }
 
+// SyncsPerRead is how many syncs a read may wait for: those of its own member twice, the leader's twice, and two of its database's.
+const SyncsPerRead = 6
+
 // Allow is [Slowdown.Stretch] for a request. Each second of it allows for two reads that wait for every sync that they can.
 func (s *Slowdown) Allow(timeout time.Duration) time.Duration {
 	if s == nil {
 		return timeout
 	}
-	return max(s.Stretch(timeout), time.Duration(timeout.Seconds()*2*syncsPerRead*float64(s.typical.Load())))
+	return max(s.Stretch(timeout), time.Duration(timeout.Seconds()*2*SyncsPerRead*float64(s.typical.Load())))
 }
 
 // A process may have been frozen in a sync. So one that the sync before does not confirm counts as at most loneSync, and for less time.
 const (
-	syncsLast, loneSyncLasts = 30 * time.Second, 5 * time.Second
+	SyncsLast, loneSyncLasts = 30 * time.Second, 5 * time.Second
 	loneSync                 = time.Second
 )
 
@@ -56,13 +59,14 @@ func (s *Slowdown) Sync() time.Duration {
 	switch age := time.Since(s.synced); {
 	case age < loneSyncLasts:
 		return max(1, min(max(s.took[0], loneSync), s.took[1]))
-	case age < syncsLast:
+	case age < SyncsLast:
 		return max(1, min(s.took[0], s.took[1]))
 	}
 	return 1
 }
 
-func (s *Slowdown) noteSync(took time.Duration) {
+// NoteSync says how long one of this node's members took to write its log.
+func (s *Slowdown) NoteSync(took time.Duration) {
 	if s == nil {
 		return
 	}

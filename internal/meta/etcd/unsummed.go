@@ -13,8 +13,8 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// unsummed reports whether a value of the metadata store has no checksum, as those that 0.1.0 wrote have not.
-func unsummed(stored []byte) bool {
+// Unsummed reports whether a value of the metadata store has no checksum, as those that 0.1.0 wrote have not.
+func Unsummed(stored []byte) bool {
 	_, sum := splitSum(stored)
 	return sum == nil
 }
@@ -28,7 +28,7 @@ func (kv *KV) Unsummed(t *loop.Task, from string) (pairs []metastore.Pair, next 
 	}
 	for _, found := range page.Kvs {
 		pair := kv.pair(found)
-		if unsummed(found.Value) {
+		if Unsummed(found.Value) {
 			pairs = append(pairs, pair)
 		}
 		if page.More {
@@ -53,7 +53,7 @@ func (c *Client) readAgreed(ctx context.Context, read *pb.RangeRequest) (*pb.Ran
 	}
 	voters := slices.DeleteFunc(list.Members, func(m *pb.Member) bool { return m.IsLearner })
 
-	answers, local := map[uint64]*pb.RangeResponse{}, (*Member)(nil)
+	answers, local := map[uint64]*pb.RangeResponse{}, Local(nil)
 	for _, r := range c.routes() {
 		answer, err := ask(ctx, r, func(ctx context.Context, r *route) (*pb.RangeResponse, error) { return r.kv.Range(ctx, read) })
 		if err == nil {
@@ -72,7 +72,7 @@ func (c *Client) readAgreed(ctx context.Context, read *pb.RangeRequest) (*pb.Ran
 		others := slices.DeleteFunc(slices.Clone(voters), func(m *pb.Member) bool { return answers[m.ID] != nil && alike(answers[m.ID], answer) })
 		if 2*len(others) < len(voters) {
 			if local != nil && !alike(answers[local.ID()], answer) {
-				local.condemn(errors.New("it differs from most members"))
+				local.Condemn(errors.New("it differs from most members"))
 			}
 			return answer, nil
 		}
@@ -82,7 +82,7 @@ func (c *Client) readAgreed(ctx context.Context, read *pb.RangeRequest) (*pb.Ran
 
 // ask gives one member a while to answer.
 func ask[T any](ctx context.Context, r *route, question request[T]) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, silence)
+	ctx, cancel := context.WithTimeout(ctx, Silence)
 	defer cancel()
 	return question.on(ctx, r)
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
-	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -73,14 +73,14 @@ func (h *Host) fence(t *loop.Task, term uint64) (promised uint64) {
 // applyFloor holds the member, if one runs, to its floor, if there is one yet.
 func (h *Host) applyFloor() {
 	floor := h.comparison.Floor
-	if h.member != nil && floor != nil && h.member.HoldTo(etcd.Position{Term: max(floor.Term, h.State.Fence), Last: floor.Last}) {
-		floor.Last, h.comparing, h.doubt = etcd.EntryID{}, false, ""
+	if h.member != nil && floor != nil && h.member.HoldTo(embedded.Position{Term: max(floor.Term, h.State.Fence), Last: floor.Last}) {
+		floor.Last, h.comparing, h.doubt = embedded.EntryID{}, false, ""
 	}
 }
 
 // trust ends the comparison, for a member that can have forgotten nothing.
 func (h *Host) trust() {
-	h.comparison, h.comparing, h.doubt = Comparison{Floor: new(etcd.Position)}, false, ""
+	h.comparison, h.comparing, h.doubt = Comparison{Floor: new(embedded.Position)}, false, ""
 	h.applyFloor()
 }
 

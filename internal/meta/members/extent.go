@@ -6,7 +6,7 @@ import (
 	"io/fs"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
-	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -34,13 +34,13 @@ func (h *Host) measureLog(t *loop.Task) {
 // It also lets the node tell its partners how far the member has got, until that starts.
 func (h *Host) checkLog(t *loop.Task) error {
 	own, synced := h.State.Own, h.synced[h.State.Own]
-	position, err := loop.Block(t, diskTimeout, func(context.Context) (etcd.Position, error) {
+	position, err := loop.Block(t, diskTimeout, func(context.Context) (embedded.Position, error) {
 		if own != 0 { // An initial member may not have started yet.
-			if err := etcd.CheckLog(h.Member.Dir, own, synced); err != nil {
-				return etcd.Position{}, err
+			if err := embedded.CheckLog(h.Member.Dir, own, synced); err != nil {
+				return embedded.Position{}, err
 			}
 		}
-		return etcd.ReadPosition(h.Member.Dir)
+		return embedded.ReadPosition(h.Member.Dir)
 	})
 	if !errors.As(err, new(*fs.PathError)) {
 		h.report = func() LogReport { return LogReport{Position: position, Empty: err != nil} }

@@ -5,12 +5,12 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
-	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 )
 
 // A LogReport is what a node tells a partner that has restarted.
 type LogReport struct {
-	etcd.Position
+	embedded.Position
 	// SyncedTerm is a term below which the member will never acknowledge or vote again.
 	SyncedTerm uint64
 	// Empty is set if the node has no data that it will ever vote with.
@@ -37,7 +37,7 @@ type Comparison struct {
 	Fence uint64
 	// Floor is nil until there is one. Any is enough, so it has the lowest entry that has been found: the
 	// newest log may have entries that were never committed, and be gone with them.
-	Floor *etcd.Position
+	Floor *embedded.Position
 }
 
 // Review finds or lowers the floor, if the reports allow.
@@ -106,7 +106,7 @@ func (c *Comparison) lower(names []string) {
 	}
 }
 
-func (c *Comparison) furthest(names []string) (p etcd.Position) {
+func (c *Comparison) furthest(names []string) (p embedded.Position) {
 	for _, name := range names {
 		r := c.Reports[name]
 		if p.Term = max(p.Term, r.Term); r.Last.Compare(p.Last) > 0 {

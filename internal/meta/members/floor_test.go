@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
-	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 )
 
 func comparisonAmong(names ...string) *Comparison {
@@ -14,11 +14,11 @@ func comparisonAmong(names ...string) *Comparison {
 }
 
 // at is a position whose last entry is of term 4.
-func at(term, index uint64) etcd.Position {
-	return etcd.Position{Term: term, Last: etcd.EntryID{Term: 4, Index: index}}
+func at(term, index uint64) embedded.Position {
+	return embedded.Position{Term: term, Last: embedded.EntryID{Term: 4, Index: index}}
 }
 
-func (c *Comparison) told(name string, p etcd.Position, syncedTerm uint64) *etcd.Position {
+func (c *Comparison) told(name string, p embedded.Position, syncedTerm uint64) *embedded.Position {
 	c.Reports[name] = LogReport{Position: p, SyncedTerm: syncedTerm}
 	c.Review()
 	return c.Floor

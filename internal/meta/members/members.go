@@ -19,6 +19,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
@@ -56,7 +57,7 @@ type State struct {
 type Config struct {
 	Kind Kind
 	// Member describes this node's member. Its peers are the initial members.
-	Member etcd.MemberConfig
+	Member embedded.MemberConfig
 	// Peer gives the peer port of a node from its address, and Endpoint a client port from a peer port.
 	Peer, Endpoint func(string) string
 	// Address gives the present address of a node from its name, or nothing.
@@ -92,11 +93,11 @@ type Host struct {
 	saving  bool
 	saved   loop.Signal
 
-	member *etcd.Member // nil unless one runs here
+	member *embedded.Member // nil unless one runs here
 	// started is the last that was started, even if the loop stopped before it heard so.
 	// Starts and Close happen away from the loop, and take turns under starting.
 	starting sync.Mutex
-	started  *etcd.Member
+	started  *embedded.Member
 	closed   bool
 	// failure is why the member's data is not being used, and failed is since when. It is tried again after retryPause.
 	failure    error
@@ -105,7 +106,7 @@ type Host struct {
 	// opened is set once a server of this process has had the data's files open.
 	opened bool
 	// footprint is the member's, as of the last look.
-	footprint etcd.Footprint
+	footprint embedded.Footprint
 	scrubber  scrubber
 	// held says why a member that has a membership here is not running.
 	held string
@@ -164,7 +165,7 @@ func Endpoints(memberships []etcd.Membership, endpoint func(peer string) string)
 // Lost reports whether no majority of the memberships that this node knows has answered lately.
 func (h *Host) Lost() bool { return h.lost }
 
-// Writes is [etcd.Member.Writes] of the member that runs here, or zero.
+// Writes is [embedded.Member.Writes] of the member that runs here, or zero.
 func (h *Host) Writes() uint64 {
 	if h == nil || h.member == nil {
 		return 0
@@ -314,11 +315,11 @@ func (h *Host) Hear(memberships []etcd.Membership) {
 
 // route points the client at the members that can answer it.
 func (h *Host) route() {
-	var local *etcd.Member
+	var local *embedded.Member
 	if own := h.membership(h.State.Memberships); !own.Learner {
 		local = h.member
 	}
-	h.Client.SetLocal(local)
+	h.Client.SetLocal(local.Local())
 	_ = h.Client.SetEndpoints(h.endpoints(h.State.Memberships))
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -120,7 +121,7 @@ func (h *Host) rejoin(t *loop.Task) {
 		for _, s := range memberships {
 			config.Peers[cmp.Or(s.Name, config.Name)] = s.Peer
 		}
-		if h.start(t, config); etcd.PeerLags(h.failure) { // A new membership would be just as unknown to it.
+		if h.start(t, config); embedded.PeerLags(h.failure) { // A new membership would be just as unknown to it.
 			_ = h.discard(t)
 			t.Sleep(reviewEvery)
 		}
@@ -138,20 +139,20 @@ func (h *Host) discard(t *loop.Task) error {
 	return t.Block(diskTimeout, func(context.Context) error { return os.RemoveAll(h.Member.Dir) })
 }
 
-func (h *Host) start(t *loop.Task, config etcd.MemberConfig) {
+func (h *Host) start(t *loop.Task, config embedded.MemberConfig) {
 	if h.State.Own != 0 && !config.Existing {
 		// etcd finds its peers in its data. If it ever found none, it must not found a cluster.
 		config.Existing, config.Peers = true, map[string]string{config.Name: config.AdvertisePeer}
 	}
 	h.opened, config.CheckFirst, config.Shut = true, h.Check, true
 	// A start reads the whole database, and cannot be cut short.
-	member, err := loop.Block(t, scrubTimeout, func(context.Context) (*etcd.Member, error) {
+	member, err := loop.Block(t, scrubTimeout, func(context.Context) (*embedded.Member, error) {
 		h.starting.Lock()
 		defer h.starting.Unlock()
 		if h.closed {
 			return nil, loop.ErrStopped
 		}
-		member, err := etcd.StartMember(config)
+		member, err := embedded.StartMember(config)
 		if err == nil {
 			h.started = member
 		}

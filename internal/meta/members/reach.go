@@ -30,7 +30,7 @@ func (h *Host) justBack() bool {
 	return min(h.loop.Since(elected), h.loop.Since(h.Peers.Resumed())) < min(linksReturn, h.ReplaceAfter)
 }
 
-// heard is [etcd.Member.Heard] by the loop's clock, which a test may have set wrong.
+// heard is [embedded.Member.Heard] by the loop's clock, which a test may have set wrong.
 func (h *Host) heard(id uint64) (leadsSince, last time.Time) {
 	onLoop := func(at time.Time) time.Time {
 		if at.IsZero() {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -25,7 +25,7 @@ func (h *Host) retry(t *loop.Task) {
 		err = t.Block(diskTimeout, func(context.Context) error {
 			h.starting.Lock()
 			defer h.starting.Unlock()
-			return etcd.Reopen(h.Member.Dir, h.started)
+			return embedded.Reopen(h.Member.Dir, h.started)
 		})
 		h.opened = err != nil
 	}

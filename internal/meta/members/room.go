@@ -6,13 +6,14 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
 
 // Every member of the etcd protocol takes every entry. So its logs are refused once the members that have room are
 // no majority, and until then a member that has none is dropped before it takes the metadata store's last bytes.
 
-// Crowded is [etcd.Footprint.Crowded] of the member that runs here, if any. The host may be nil.
+// Crowded is [embedded.Footprint.Crowded] of the member that runs here, if any. The host may be nil.
 func (h *Host) Crowded(free uint64) string {
 	if h == nil || h.member == nil {
 		return ""
@@ -51,7 +52,7 @@ func (h *Host) checkRoom() error {
 	was := h.footprint
 	h.footprint = h.member.Footprint()
 	self := h.Peers.Get(h.Witness.Name)
-	if h.Member.Profile == etcd.Data && self.Crowded != "" && self.Free < etcd.Reserve/2 && h.footprint.Used > was.Used && was.Used > 0 && h.Full() == "" {
+	if h.Member.Profile == etcd.Data && self.Crowded != "" && self.Free < embedded.Reserve/2 && h.footprint.Used > was.Used && was.Used > 0 && h.Full() == "" {
 		return errors.New("its disk is full")
 	}
 	return nil

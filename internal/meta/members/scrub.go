@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
@@ -26,9 +27,9 @@ const (
 // A scrubber is what a host knows of the state of its member's database.
 type scrubber struct {
 	// member is the one that was last scrubbed, at that time and with that outcome.
-	member *etcd.Member
+	member *embedded.Member
 	at     time.Time
-	etcd.Scrub
+	embedded.Scrub
 	// heeded has the memberships that were known to be damaged when that scrub began.
 	heeded []uint64
 
@@ -45,7 +46,7 @@ func (h *Host) scrub(t *loop.Task) {
 		}
 		if len(h.Damaged()) == 0 && (!h.intact() || member.Suspect() || t.Since(s.at) > cmp.Or(h.ScrubEvery, defaultScrubEvery)) {
 			heeded := h.damagedMemberships()
-			outcome, err := loop.Block(t, scrubTimeout, func(ctx context.Context) (etcd.Scrub, error) { return member.Scrub(ctx, h.Check) })
+			outcome, err := loop.Block(t, scrubTimeout, func(ctx context.Context) (embedded.Scrub, error) { return member.Scrub(ctx, h.Check) })
 			if err != nil {
 				continue
 			}

@@ -472,7 +472,7 @@ var bugs = []bug{
 		{"node/datadir.go", "{&m.Members, &m.Etcd.Members}", "{&m.Members}"},
 	}},
 	{"member-has-no-floor", "", []edit{
-		{"internal/meta/etcd/gate.go", "return log.Compare(g.floor.Last) < 0", "return false"},
+		{"internal/meta/embedded/gate.go", "return log.Compare(g.floor.Last) < 0", "return false"},
 	}},
 
 	// Moves.
@@ -639,7 +639,7 @@ var bugs = []bug{
 		{"node/datadir.go", "case cluster != m.Cluster &&", "case false &&"},
 	}},
 	{"member-runs-on-anothers-data", "", []edit{
-		{"internal/meta/etcd/wal.go", "case owner != 0 && owner != id:", "case false:"},
+		{"internal/meta/embedded/wal.go", "case owner != 0 && owner != id:", "case false:"},
 	}},
 	{"any-backup-is-restored", "", []edit{
 		{"node/restore.go", "if f.foreignTo(backup) {", "if false {"},

@@ -1,0 +1,132 @@
+package embedded_test
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
+	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/embedded"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// The others commit without a member that applies nothing. It must not keep all that they commit in memory.
+func TestAMemberThatAppliesSlowlyHoldsABoundedBacklog(t *testing.T) {
+	const mostMiB = 128
+	s := startSite(t, etcd.Data)
+	s.lead(t, s.Members[1])
+	client, err := etcdtest.Dial(t, s.Endpoints()[1:]).Client(1)
+	require.NoError(t, err)
+	s.AwaitAll()
+	defer s.member.HoldDatabase()()
+	for i := range mostMiB * 3 / 2 {
+		eventually(t, func() error {
+			_, err := client.Write(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{etcd.Put(fmt.Sprint(i), make([]byte, 1<<20))}})
+			return err
+		})
+	}
+	require.LessOrEqual(t, int(s.member.Backlog()), mostMiB, "entries of 1 MiB that wait in memory")
+}
+
+func TestAMemberThatAppliesNothingStopsTakingEntriesAndThenCatchesUp(t *testing.T) {
+	s := startSite(t, etcd.Data)
+	s.lead(t, s.Members[1])
+	client, err := etcdtest.Dial(t, s.Endpoints()[1:]).Client(1)
+	require.NoError(t, err)
+	s.AwaitAll()
+	write := func(count, size int) {
+		for range count {
+			eventually(t, func() error {
+				_, err := client.Write(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{etcd.Put("key", make([]byte, size))}})
+				return err
+			})
+		}
+	}
+	release := sync.OnceFunc(s.member.HoldDatabase())
+	defer release()
+	write(140, 1<<20)
+	write(1200, 1)
+	require.Less(t, int(s.member.Backlog()), 1000, "entries that wait in memory")
+
+	release()
+	eventually(t, func() error { _, err := s.member.Synced(t.Context()); return err })
+}
+
+// watched is a cluster that is swamped once one member has an excess of 1 MiB.
+type watched struct {
+	etcdtest.Fixed
+	member *embedded.Member
+}
+
+func (w watched) Swamped() bool { return w.member.Excess() > 1<<20 }
+
+func TestAppendsSlowDownWhileAMemberHoldsTooManyEntries(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, etcd.Data)
+	s.lead(t, s.Members[1])
+	cluster, live := watched{etcdtest.Dial(t, s.Endpoints()[1:]), s.member}, loop.Start()
+	defer live.Stop()
+	var appender loglet.Appender
+	require.NoError(t, live.Do(t.Context(), func(t *loop.Task) error {
+		l := etcdloglet.New(t.Loop, cluster)
+		p, _ := l.Place(loglet.Request{})
+		appender = l.Open(p)
+		return l.Prepare(t, p)
+	}))
+	write := func(size int) {
+		require.NoError(t, live.Do(t.Context(), func(t *loop.Task) error {
+			return t.Wait(func(done func(error)) { appender.Append(make([]byte, size), done) })
+		}))
+	}
+
+	release := sync.OnceFunc(s.member.HoldDatabase())
+	defer release()
+	for i := 0; !cluster.Swamped(); i++ {
+		require.Less(t, i, 3000, "the member's backlog does not show")
+		write(16 << 10)
+	}
+	began := time.Now()
+	for range 8 {
+		write(512 << 10)
+	}
+	require.GreaterOrEqual(t, time.Since(began), 2*time.Second, "for 4 MiB")
+
+	release()
+	eventually(t, func() error {
+		if write(1); cluster.Swamped() {
+			return errors.New("the member has caught up, and still holds the entries")
+		}
+		return nil
+	})
+}
+
+// etcd would keep the last 500 of them.
+func TestAMemberKeepsLargeEntriesOnlyUpToAShareOfItsMemory(t *testing.T) {
+	const memory, entryBytes = 64 << 20, 64 << 10
+	cluster := etcdtest.New(t, etcd.Data)
+	cluster.Members[0].Config.Memory = memory
+	cluster.Members[1].Start()
+	member := startLocal(t, cluster.Members[0].Config)
+	n := newNode(t, member, nil, "/")
+	for range 450 {
+		n.put(pair{Key: "key", Value: make([]byte, entryBytes)})
+	}
+	eventually(t, func() error {
+		if kept := member.KeptBytes(); kept > memory/8 {
+			return fmt.Errorf("it keeps %d bytes", kept)
+		}
+		return nil
+	})
+
+	eventually(t, func() error { return member.MoveLeader(t.Context(), "e1") })
+	cluster.Members[2].Start() // It needs what has been dropped.
+	cluster.AwaitAll()
+}
