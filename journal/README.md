@@ -100,6 +100,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The metadata store's timing](metadata-timing.md) | Requests, not heartbeats, notice that etcd's leader is lost |
 | [Its members](metadata-members.md) | A first start takes every initial member, and the cluster then keeps five voters by itself |
 | [After an I/O error](member-retry.md) | A wedged etcd server is silenced, and another starts on copies of its files |
+| [Keeping the embedded etcd](embedded-etcd.md) | Its patches are confined to one package and one version, since a store on etcd-io/raft would not yet remove them |
 | [New addresses](new-addresses.md) | A member belongs to its node's name, and is called wherever that node is now |
 | [An operator's own etcd](own-etcd.md) | The operator compacts it, and the nodes check its limits and watch its size |
 | [Long chains](long-chains.md) | A change costs the same with 10,000 segments, and an idle node wakes on shared beats |
