@@ -466,6 +466,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [One damaged object in an archive stops every restored log that shares it](bugs/bad-object-stops-restore.md) | Found by a tester, an outage | Fixed |
 | [An archive that a log no longer uses stops its restore](bugs/unused-archive-stops-restore.md) | Found by a tester, a loss | Fixed |
 | [A log that a restore never knew comes back after its name was deleted](bugs/missed-log-returns.md) | Found by the simulator, a wrong answer | Fixed |
+| [A later round of a restore enables a log that an earlier round found deleted](bugs/round-forgets-deletion.md) | Found by the simulator, a wrong answer | Fixed |
 | [A restored live disk joins a rehearsal that was started again](bugs/live-disk-joins-rehearsal.md) | Found by a tester, a loss | Fixed |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |

@@ -135,7 +135,7 @@ func (w *walk) endLast(last *chain.Segment) {
 		return
 	}
 	if archived && slices.ContainsFunc(w.records, func(record LogRecord) bool { return record.Open.ID != 0 && record.Open.ID != last.ID }) {
-		w.leaveUnresolved("its last segment is in an archive, and the nodes remember another, so that may be a rehearsal's")
+		w.leaveUnresolved("its last segment is in an archive, and the nodes remember another, so their disks may be older copies")
 		return
 	}
 	if w.reopening {
@@ -392,8 +392,8 @@ func (w *walk) judge() {
 	unwritten := last.Restored != nil && w.neverWritten(last)
 	switch {
 	case w.recovery.Confirmed || last.Restored == nil:
-	case w.deleted():
-		w.recovery.Disabled = "its deletion had been asked for"
+	case w.deleted() || w.deletedByEarlierRound(last):
+		w.recovery.Disabled = deletionAskedFor
 	case !w.ours || w.known != nil && w.known.Recovery.Disabled == onlyArchived:
 		w.recovery.Disabled = onlyArchived
 	case w.e.missedRestore(w.logEvidence):
@@ -429,4 +429,12 @@ func (w *walk) judge() {
 	}
 }
 
-const onlyArchived = "only an archive has it, so it may have been deleted or belong to another cluster"
+// deletedByEarlierRound reports whether the stored chain's author has heard of a deletion that this round has not, and no later segment makes that void.
+func (w *walk) deletedByEarlierRound(last *chain.Segment) bool {
+	return w.deletedAt == nil && w.known != nil && w.known.Recovery.Disabled == deletionAskedFor && !later(last, w.known.Open())
+}
+
+const (
+	deletionAskedFor = "its deletion had been asked for"
+	onlyArchived     = "only an archive has it, so it may have been deleted or belong to another cluster"
+)

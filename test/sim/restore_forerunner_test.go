@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -61,5 +62,31 @@ func TestALogThatARestoreNeverKnewIsDisabledOnceItsNameHasBeenDeleted(t *testing
 		s.restoreWithout()
 		s.wait(15 * time.Second)
 		s.expect(scratch.chain().Readable() != nil, "the log is enabled")
+	})
+}
+
+// Only n3 still has the record of a deletion. A later round hears n5 for the first time, and does not hear n3.
+func TestARoundThatDoesNotHearOfADeletionKeepsTheLogDisabled(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.wait(15 * time.Second)
+		deletion, n5 := recovery.Deletion{Log: s.chain().ID, Number: s.chain().Open().Number}, s.machines[4]
+		s.restoreFrom("", nil)
+		manifest, err := recovery.ReadManifest(s.n3.manifest)
+		s.succeed(err)
+		manifest.Deletions = []recovery.Deletion{deletion}
+		s.n3.manifest, err = json.Marshal(manifest)
+		s.succeed(err)
+		s.bringBack(s.allBut(n5))
+		s.wait(15 * time.Second)
+		s.expect(s.chain().Readable() != nil, "the log is enabled from the start")
+
+		for _, m := range s.allBut(n5) {
+			m.kill()
+		}
+		s.bringBack(s.allBut(s.n3))
+		s.wait(30 * time.Second)
+		s.expect(s.chain().Readable() != nil, "the log is enabled")
+		s.record.GaveUp(0)
+		s.over = true
 	})
 }
