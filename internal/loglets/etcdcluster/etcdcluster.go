@@ -169,7 +169,8 @@ func (p *Part) follow(t *loop.Task) {
 }
 
 // await waits for news. A node that was away while all the members were replaced
-// finds the new ones meanwhile, in the nodes' records.
+// finds the new ones meanwhile, in the nodes' records. Those of a restored store
+// name no member until the cluster has had a majority, so there it tries every node.
 func (p *Part) await(t *loop.Task) {
 	host := p.Host()
 	if host == nil {
@@ -178,8 +179,10 @@ func (p *Part) await(t *loop.Task) {
 	}
 	if host.Lost() {
 		var memberships []etcd.Membership
-		for _, n := range p.memberNodes() {
-			memberships = append(memberships, etcd.Membership{Peer: host.Peer(cmp.Or(host.Address(n.Name), n.Address))})
+		for _, n := range p.store.Nodes() {
+			if n.EtcdMember || p.store.Restoration().ID != 0 && n.State != metastore.Retired {
+				memberships = append(memberships, etcd.Membership{Peer: host.Peer(cmp.Or(host.Address(n.Name), n.Address))})
+			}
 		}
 		host.Hear(memberships)
 	}
