@@ -388,6 +388,7 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 	byName := map[string][]*logEvidence{}
 	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
 		l := e.logs[id]
+		e.dropDetached(l)
 		e.disown(l)
 		e.dropSuperseded(l)
 		// A deletion that was only asked for may not have happened, and the log's segments may be anywhere that has not answered.

@@ -37,7 +37,7 @@ func (r *Rebuilder) checkHistories(t *loop.Task, e *evidence) error {
 
 	var shown []lineage.Input
 	for _, l := range logs {
-		shown = l.appendHistories(t, shown)
+		shown = e.appendHistories(t, l, shown)
 	}
 	unnoted := slices.DeleteFunc(shown, func(in lineage.Input) bool {
 		onlyProof := in.ID == e.descent.Parent() && !e.descent.HasParent()
@@ -115,8 +115,8 @@ func (e *evidence) findLine(t *loop.Task, descent lineage.Descent, logs []*logEv
 	}
 }
 
-// appendHistories adds each history that the log's timelines and segments show to a list, unless it is there.
-func (l *logEvidence) appendHistories(t *loop.Task, shown []lineage.Input) []lineage.Input {
+// appendHistories adds each history that a log's timelines, segments and chain show to a list, unless it is there.
+func (e *evidence) appendHistories(t *loop.Task, l *logEvidence, shown []lineage.Input) []lineage.Input {
 	add := func(id, source string, ancestors ...string) {
 		if !slices.ContainsFunc(shown, func(in lineage.Input) bool { return in.ID == id }) {
 			shown = append(shown, lineage.Input{ID: id, Source: fmt.Sprintf("log %q in %s", l.name, source), Ancestors: ancestors})
@@ -141,6 +141,11 @@ func (l *logEvidence) appendHistories(t *loop.Task, shown []lineage.Input) []lin
 	if unnamed := l.unnamed(); len(unnamed) > 0 {
 		add(lineage.Unnamed, unnamed[0].whereabouts())
 	}
+	if detached := e.detachedSegments(l); len(detached) > 0 {
+		add(lineage.Detached, detached[0].whereabouts())
+	} else if e.detachedBackup(l) {
+		add(lineage.Detached, "the backup")
+	}
 	return shown
 }
 
@@ -154,8 +159,8 @@ func (s *traces) whereabouts() string {
 // answers reports whether the restore's line or the operator's choices say what to do with an input.
 func (e *evidence) answers(in lineage.Input) bool {
 	d := e.descent
-	ancestor := slices.Contains(d.From, in.ID) || in.ID != lineage.Unnamed && e.line[lineage.Number(in.ID)]
-	return in.ID == d.Parent() || slices.Contains(d.Ignored(), in.ID) || ancestor && (!in.Disk || len(d.From) > 0)
+	ancestor := slices.Contains(d.From, in.ID) || lineage.Number(in.ID) != 0 && e.line[lineage.Number(in.ID)]
+	return in.ID == d.Parent() || slices.Contains(slices.Concat(d.Ignore, d.Ignored()), in.ID) || ancestor && (!in.Disk || len(d.From) > 0)
 }
 
 // question says which choice the restore waits for, if any, given the histories that any node has noted.
@@ -172,6 +177,9 @@ func (e *evidence) question(noted []lineage.Input) string {
 		case in.Disk && e.line[lineage.Number(in.ID)]: // The other disks have joined this restore, so they now go by its ID.
 			return fmt.Sprintf("the restore has been given two histories: %s is of %s, and the other disks are of %s, which was restored from that, for real or in a rehearsal. "+
 				"%s, with --from %s to go on from the other disks, or with --from %[2]s to go back to that one", in.Source, in.ID, parent, lineage.Again, lineage.ID(e.restore))
+		case in.ID == lineage.Detached:
+			others = append(others, fmt.Sprintf("%s is of history %s (it does not follow from these disks: either they are older copies, "+
+				"or copies of them were started without a restore)", in.Source, in.ID))
 		case len(in.Ancestors) == 1 && in.Ancestors[0] != "":
 			others = append(others, fmt.Sprintf("%s is of history %s, which was restored from %s", in.Source, in.ID, in.Ancestors[0]))
 		default:
@@ -182,7 +190,7 @@ func (e *evidence) question(noted []lineage.Input) string {
 		return ""
 	}
 	return fmt.Sprintf("the restore has been given two histories: %s, and the rest is not. %s, with --from ID to go on from such a history, "+
-		"or with --ignore ID if it was a rehearsal or has been given up. Nothing of the other is deleted", strings.Join(others, "; "), lineage.Again)
+		"or with --ignore ID if it was a rehearsal or a copy, or has been given up. Nothing of the other is deleted", strings.Join(others, "; "), lineage.Again)
 }
 
 // ruleOutLostHistory leaves the log unresolved if it has gone on in a history of which no node has a trace. The disks that have

@@ -15,6 +15,7 @@
 //	missed.go                 whether only disks that missed an earlier restore know of a log
 //	unchosen.go               which copies are kept, in case that was the wrong choice
 //	clones.go                 whether one history has two pasts
+//	detached.go               whether a backup or an archive follows from the disks
 //	assemble.go               the best placement for a segment, from the copies that were found
 //	rivals.go                 which of a segment's copies in two archives is kept
 //	walk.go                   the chain
@@ -260,6 +261,8 @@ func (r *Rebuilder) round(t *loop.Task) error {
 		stage = metastore.Partial
 	} else if slices.ContainsFunc(store.Chains(), func(c *chain.Chain) bool { return c.Recovery != nil }) {
 		stage = metastore.Complete
+	} else if err := r.setAsideUnclaimed(t, e); err != nil {
+		return err
 	}
 	if err := store.AdvanceRestoration(t, stage); err != nil || stage != metastore.Partial || store.Holding() {
 		return err

@@ -99,6 +99,10 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	if open := next.Open(); next.Recovery != nil && open.Restored == nil {
 		panic(fmt.Sprintf("recovery: log %q is recovering, and nothing limits how far its last segment is read", l.name))
 	}
+	unchosen := w.unchosenCopies(next) // A node that answers late may have some, and yet add nothing to the chain.
+	if err := r.logs.Store.Keep(t, slices.Concat(unchosen, w.unchosenArchived(next))...); err != nil {
+		return err
+	}
 	view := w.view()
 	if l.old != nil && !choosing {
 		if w.heardLess(next) {
@@ -110,12 +114,8 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 		}
 	}
 	var leftovers []loglet.Placement
-	unchosen := w.unchosenCopies(next)
 	if next.Recovery == nil && len(w.unanswered()) == 0 {
 		leftovers = w.withLeftOut(w.leftovers(), next, unchosen)
-	}
-	if err := r.logs.Store.Keep(t, unchosen...); err != nil {
-		return err
 	}
 	if err := r.logs.Store.RestoreCursors(t, l.old, l.name, l.id, l.recordedCursors()); err != nil {
 		return err

@@ -19,7 +19,7 @@ const Again = "Stop every node, and run 'switchyard metadata restore' again on e
 
 // Parent returns the history that the restore goes on from. It is empty if no input names one.
 func (d Descent) Parent() string {
-	if i := slices.IndexFunc(d.From, func(id string) bool { return id != Unnamed }); i >= 0 {
+	if i := slices.IndexFunc(d.From, func(id string) bool { return !namesNoCluster(id) }); i >= 0 {
 		return d.From[i]
 	}
 	return d.first().ID
@@ -57,7 +57,7 @@ func (d Descent) first() (first Input) {
 
 // Ancestors lists the clusters that the restored one descends from, the parent among them.
 func (d Descent) Ancestors() []string {
-	ids := slices.DeleteFunc(slices.Clone(d.From), func(id string) bool { return id == Unnamed })
+	ids := slices.DeleteFunc(slices.Clone(d.From), namesNoCluster)
 	for _, in := range d.Inputs {
 		ids = slices.Concat(ids, in.Ancestors, []string{in.ID})
 	}
@@ -79,7 +79,7 @@ func (d Descent) Ignored() []string {
 	for _, in := range d.Inputs {
 		ids = Union(ids, in.Ignored)
 	}
-	return slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(line, id) })
+	return slices.DeleteFunc(ids, func(id string) bool { return id == Detached || slices.Contains(line, id) })
 }
 
 // With returns the descent that has the inputs and the choices of both. It fails, with advice for the operator, unless they make one line.

@@ -19,6 +19,9 @@ const (
 	Unknown = ""
 	// Unnamed is the ID of archived segments that do not say which history wrote them. Version 0.1.0 wrote such segments.
 	Unnamed = "unnamed"
+	// Detached is the ID of whatever a backup or an archive has of the disks' own history that does not follow from those disks.
+	// A clone leaves that, and so does a cluster of which the disks are much older copies. A choice about it holds for one restore only.
+	Detached = "detached"
 )
 
 // ID spells the number by which chains and segments name a history.
@@ -42,9 +45,11 @@ func Number(id string) uint64 {
 	return 0
 }
 
+func namesNoCluster(id string) bool { return id == Unnamed || id == Detached }
+
 // CheckID fails unless an operator's word can be the ID of a history.
 func CheckID(id string) error {
-	if id != Unnamed && Number(id) == 0 {
+	if !namesNoCluster(id) && Number(id) == 0 {
 		return fmt.Errorf("%q is not the ID of a history: that has 16 hexadecimal digits, as the restore shows them", id)
 	}
 	return nil
