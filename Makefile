@@ -124,6 +124,12 @@ SEEDS ?= 2000
 sim: ## Simulate SEEDS clusters under faults, and say which rare events they reached.
 	go -C test test ./sim -v -timeout 0 -run 'TestSeeds|TestASeedReplaysExactly' -seeds $(SEEDS)
 
+FIRST   ?= $(shell date +%s)
+STORIES ?= 50
+
+restores: ## Tell STORIES random stories of restores on real nodes, from the seed FIRST on.
+	go -C test test ./restores -parallel $(PARALLEL) -timeout 0 -seed $(FIRST) -seeds $(STORIES)
+
 spec: ## Check the models of the handover with Spin, and that they catch planted mistakes.
 	JOBS=$${JOBS:-$$(( $(PACKAGES) + 1 ))} spec/check.sh
 

@@ -23,8 +23,9 @@ var (
 	binary    = flag.String("binary", "", "the switchyard to test, instead of this tree's")
 )
 
-// usualSeeds are the stories of 'make test'.
-var usualSeeds = []uint64{1, 2, 3, 4}
+// usualSeeds are the stories of 'make test'. Between them they catch the bugs of test/sim/planted/restores.go.
+// A new draw changes every seed's story, so plant those again after adding one.
+var usualSeeds = []uint64{18, 19, 28, 36, 39}
 
 func TestStories(t *testing.T) {
 	if runtime.GOOS != "linux" {

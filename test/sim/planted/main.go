@@ -74,6 +74,8 @@ func (b bug) try() error {
 	}
 	if b.inDatabase() {
 		return b.tryOnDatabase(overlay)
+	} else if b.inRestore() {
+		return b.tryOnStories(dir, overlay)
 	}
 	simulator := filepath.Join(dir, "sim")
 	if out, err := run("go", "-C", "test", "test", "-overlay", overlay, "-vet=off", "-c", "-o", simulator, "./sim"); err != nil {
