@@ -118,6 +118,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Restoring](restore.md) | A restored log goes on beyond any position that it can have given out |
 | [Rebuilding](rebuild.md) | Segments describe themselves, so the chains can be made again without a backup |
 | [A restore names its parent](restore-parent.md) | Where its inputs show two histories, a restore asks, and never takes the newest |
+| [Stories of restores](restore-stories.md) | A seed mixes the inputs of restores on real nodes, and an oracle searches their bytes |
 | [A restore with one machine missing](one-missing-machine.md) | A committed successor is on two machines, so one cannot hide it |
 | [The failing seeds of restores](restore-seeds.md) | A seed that passes again proves nothing: three of six were still bugs |
 | [Archives' owners](archive-owners.md) | A rehearsal of a restore cannot write or delete in the live archive |
@@ -427,6 +428,10 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A restore forgets the accepted loss of a sealed segment](bugs/restore-forgets-loss.md) | Found later, a loss | Fixed |
 | [A restore takes a rehearsal's archived segment for the end of the live log](bugs/rehearsal-replaces-live-log.md) | Found by a tester, a loss | Fixed |
 | [A restore of older disks leaves out what was archived since](bugs/older-disks-drop-archive.md) | Found in a review, a loss | Fixed |
+| [A restore of the live disks goes on from a clone's archive or backup](bugs/clone-passes-for-live.md) | Found later, a loss | Fixed |
+| [A restore deletes the archived segments of another past](bugs/restore-deletes-other-past.md) | Found later, a loss | Fixed |
+| [A restore leaves acknowledged entries in files that nothing lists](bugs/unclaimed-copies-unlisted.md) | Found later, a loss | Fixed |
+| [After a restore, a new disk cannot reach the `etcd` members that are left](bugs/restore-misses-etcd-members.md) | Found later, an outage | Fixed |
 | [Older disks miss an archive that was first used after they were copied](bugs/older-disks-miss-archive.md) | Found in a review, a loss | Fixed |
 | [After a restore, `accept-loss` gives up what an archive or a running `etcd` member has](bugs/loss-before-places-are-listed.md) | Found by a tester, a loss | Fixed |
 | [A restore with every disk brings an older policy back](bugs/restore-takes-stale-policy.md) | Found in a review and by a tester, a wrong answer | Fixed |
