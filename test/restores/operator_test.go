@@ -144,7 +144,7 @@ func (s *story) findings() ([]string, error) {
 }
 
 var (
-	question    = regexp.MustCompile(`metadata restore' again|move that directory away|restore without it|leave one of them out|another --from`)
+	question    = regexp.MustCompile(`metadata restore' again|move that directory away|restore without it|leave one of them out|another --from|gone on without the data directory`)
 	historyID   = regexp.MustCompile(`\b[0-9a-f]{16}\b`)
 	attemptID   = regexp.MustCompile(`If (\w+) was an earlier attempt`)
 	otherDisks  = regexp.MustCompile(`the other disks are of (\w+),.* --from (\w+) to go on from the other disks`)
@@ -169,11 +169,12 @@ func (o *operator) attend(said func() []string) (serves bool) {
 		return before
 	}
 	o.await(func() error {
+		running := len(o.running()) // A node says why it ends before it does.
 		found, err := o.findings()
 		if slices.ContainsFunc(slices.Concat(found, said()), func(text string) bool { return o.answer(text, nil) }) {
 			return nil
 		}
-		if len(o.running()) < len(o.disks) {
+		if running < len(o.disks) {
 			o.t.Fatal("stuck: a node has ended with no advice to follow")
 		}
 		if len(lostMember.FindAllString(fmt.Sprint(found), -1)) > initialMembers/2 && !o.lossless {
@@ -230,7 +231,7 @@ func (o *operator) acceptLoss(dryRun string) {
 func (o *operator) answer(text string, refused *disk) bool {
 	says := func(words string) bool { return strings.Contains(text, words) }
 	for _, d := range o.disks {
-		if refused == nil && says("move that directory away") && says("the data directory of "+d.node.Name) {
+		if refused == nil && says("move that directory away") && says("the data directory of "+d.node.Name) || says("gone on without the data directory "+d.node.Dir) {
 			refused = d
 		}
 	}
@@ -253,7 +254,13 @@ func (o *operator) answer(text string, refused *disk) bool {
 		o.backup = nil
 	case attempt != nil && refused != nil && o.isWanted(refused):
 		o.from = attempt[1]
-	case says("move that directory away") && refused != nil:
+	case says("gone on without") && refused.of == o.want:
+		for _, d := range o.disks {
+			if d.of != o.want {
+				o.moveAway(d)
+			}
+		}
+	case says("directory away") && refused != nil:
 		o.moveAway(refused)
 	case says("move away any data directory that has the history which you do not want"), says("leave one of them out"):
 		for _, d := range o.disks {
