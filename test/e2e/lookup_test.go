@@ -38,7 +38,7 @@ func TestOneOldEntryCostsAtMost128KiBOfDiskReads(t *testing.T) {
 		for entry, err := range log.Read(ctx, client.From(position), client.To(position+1)) {
 			require.NoError(t, err)
 			require.Equal(t, client.Entry{
-				Position: position, Data: numberedKilobyte(position), Time: entry.Time, BatchStart: position, BatchEnd: position + 1,
+				Position: position, Data: numberedKilobyte(position), Time: entry.Time, BatchStart: position, BatchEnd: position + 1, SegmentID: entry.SegmentID,
 			}, entry)
 			count++
 		}
