@@ -25,6 +25,11 @@ func (d *Driver) EndOpen(t *loop.Task, log *virtuallog.Log, old *chain.Segment, 
 	return end, err
 }
 
+// CloseSequencer stops the sequencer of a segment that takes no appends, as the next handover would, and returns its commit point.
+func (d *Driver) CloseSequencer(t *loop.Task, log *virtuallog.Log, s *chain.Segment) (batch.Boundary, error) {
+	return d.sequencers.Close(t, log, s, nil)
+}
+
 // end stops a segment for good and returns an end for it: the first of its sequencer's commit point and
 // its loglet's tail. Given a successor to drain for, the sequencer lets its batches in flight commit, which a seal would prevent.
 func (d *Driver) end(t *loop.Task, log *virtuallog.Log, s *chain.Segment, drainFor *chain.Successor) (batch.Boundary, error) {

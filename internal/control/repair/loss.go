@@ -62,10 +62,6 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 			return Loss{}, err
 		}
 	}
-	if ended && k.sequencerKnowsEnd(s) {
-		return Loss{}, api.Errorf(api.Error_INVALID, "%s is up, and knows where segment %d ends, so the log's end is not lost: let the log go on first, "+
-			"with more nodes or with 'switchyard swap %s --to quorum', and then ask again", s.Sequencer, s.Number, log.Name())
-	}
 	// An earlier accepted loss has allowed for a successor that it gave up, and for any that came after one.
 	end, limit := k.salvage(t, log, s, !ended && successor.AcceptedEnd == nil && !s.Contested)
 	// A restored log that is no longer recovering needs no seal to end its last segment.
@@ -82,6 +78,9 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	}
 	if err == nil && len(left.unread) > 0 {
 		err = k.othersCannotRead(t, s.Remains(), left.probes(s.Remains().Placement))
+	}
+	if err == nil && ended {
+		err = k.endUnknown(t, log, s, left.end)
 	}
 	if err != nil {
 		return Loss{}, err
@@ -122,10 +121,18 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	return lost, err
 }
 
-// sequencerKnowsEnd reports whether a handover would take an open segment's end from its sequencer, whatever end an operator accepted.
-func (k *Repairer) sequencerKnowsEnd(s *chain.Segment) bool {
+// endUnknown fails if an open segment's sequencer still runs, and has committed more than can be read. A handover
+// would take the sequencer's end, whatever an operator had accepted, so the log would make no gap and still lack those batches.
+func (k *Repairer) endUnknown(t *loop.Task, log *virtuallog.Log, s *chain.Segment, readable batch.Boundary) error {
 	sequencer := k.peers.Get(s.Sequencer)
-	return s.End == nil && s.AcceptedEnd == nil && s.Restored == nil && sequencer.Up && sequencer.Incarnation == s.Incarnation
+	if s.End != nil || s.AcceptedEnd != nil || s.Restored != nil || !sequencer.Up || sequencer.Incarnation != s.Incarnation {
+		return nil
+	}
+	if end, err := k.handovers.CloseSequencer(t, log, s); err != nil || end.Offset <= readable.Offset {
+		return nil
+	}
+	return api.Errorf(api.Error_INVALID, "%s is up, and knows where segment %d ends, so the log's end is not lost: let the log go on first, "+
+		"with more nodes or with 'switchyard swap %s --to quorum', and then ask again", s.Sequencer, s.Number, log.Name())
 }
 
 // lossChange ends a segment where its remains do. It is nil if the chain has that already, and fails if the segment, the

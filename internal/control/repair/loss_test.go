@@ -417,15 +417,23 @@ func TestNoHoleIsGivenUpThatAnotherNodeCanRead(t *testing.T) {
 // The log would go on at the sequencer's end, and give out the positions that the operator had been told were lost.
 func TestNoEndIsGivenUpThatItsSequencerKnows(t *testing.T) {
 	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
-		r.create(chain.Layout{Replicas: 5}, "n1")
-		r.append(3)
+		r.create(chain.Layout{Protocol: "striped", Replicas: 1, Stripes: 5}, "n1")
 		away := slices.DeleteFunc([]string{"n2", "n3", "n4", "n5"}, func(name string) bool { return name == r.chain().Open().Standby })
+		for r.append(5); ; r.append(1) {
+			_, err := r.home().Gateway.Tail(r.Task, r.log())
+			require.NoError(t, err)
+			if last := r.chain().Open().Placement.Children[(r.log().CommitPoint().Offset-1)%5]; slices.Contains(away, last.Nodes()[0]) {
+				break
+			}
+		}
+		r.lost = "quorum.prepare" // No new segment can be made, as on the etcd protocol without its members.
 		for _, name := range away {
 			r.kill(name)
 		}
 		r.Sleep(5 * time.Second)
 		_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
 		require.ErrorContains(t, err, "n1 is up, and knows where segment 0 ends")
+		r.lost = ""
 		for _, name := range away {
 			r.start(name)
 		}
