@@ -65,7 +65,8 @@ func Asked(ctx context.Context, log *client.Log) (*Question, error) {
 
 // isOpen reports whether a question still wants an answer. A later correction calls for a new list, and ends a doubt by leaving its correction out.
 func (s *lookahead) isOpen(q question) bool {
-	later := s.plan().from(q.Correction + 1)
+	// A lookahead that begins behind the question's correction has not seen that this makes others void.
+	later := slices.DeleteFunc(s.plan(), func(c correction) bool { return min(c.Position, c.MadeAt) <= q.Correction })
 	return !s.answers(q) && (len(later) == 0 || q.Doubt != "" && !later.omits(q.Correction))
 }
 

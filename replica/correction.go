@@ -197,10 +197,12 @@ func (r *Replica[R]) adopt(ahead *lookahead) (changed bool, err error) {
 	if len(ahead.plan().without(r.Plan)) == 0 {
 		return false, nil
 	}
-	if err := r.awaitConsent(ahead); errors.Is(err, client.ErrTrimmed) && r.corrupt != nil {
+	if err := r.awaitConsent(ahead); overtaken(err) && r.corrupt != nil {
 		return true, r.rebuild(0)
+	} else if overtaken(err) {
+		return true, nil
 	} else if err != nil {
-		return true, unlessTrimmed(err)
+		return true, err
 	}
 	p := ahead.plan()
 	added, withdrawn := p.without(r.Plan), len(r.Plan.without(p)) > 0

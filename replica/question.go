@@ -73,7 +73,7 @@ func (r *Replica[R]) awaitConsent(ahead *lookahead) error {
 	}
 }
 
-// unsettled returns the first position that the unsettled corrections leave out, and all the corrections that count from there on.
+// unsettled returns the first position that the unsettled corrections leave out or bring back, and all the corrections that count from there on.
 // One that leaves out another may bring back a third, which reaches further back still.
 func (r *Replica[R]) unsettled(ahead *lookahead) (from uint64, _ plan, _ error) {
 	bounds, err := r.bounds(r.ctx)
@@ -93,7 +93,8 @@ func (r *Replica[R]) unsettled(ahead *lookahead) (from uint64, _ plan, _ error) 
 		s.corrections = s.correctionsBefore(ahead.next)
 	}
 	settled := lookahead{corrections: s.correctionsBefore(max(ahead.settled(), r.Position))}
-	return max(bounds.TrimPoint, s.plan().without(settled.plan()).firstOmitted()), s.plan(), nil
+	before, after := settled.plan(), s.plan()
+	return max(bounds.TrimPoint, min(after.without(before).firstOmitted(), before.without(after).firstOmitted())), after, nil
 }
 
 func (s *lookahead) correctionsBefore(position uint64) []correction {
@@ -116,7 +117,9 @@ func (r *Replica[R]) listCommands(q *question, ahead *lookahead) error {
 	}
 	s := lookahead{next: min(from, ahead.next)}
 	err = s.extend(r.ctx, r.config.Log, func(position uint64, k kind, body []byte) {
-		if k != kindCommand || position > q.Correction || p.omits(position) || s.behindLostEnd() {
+		if k != kindCommand || position > q.Correction || p.omits(position) {
+			return
+		} else if s.behindLostEnd() && len(p.from(position)) == 1 { // Otherwise an earlier correction may have had it applied.
 			return
 		}
 		_, _, data := parseCommand(body)
@@ -150,7 +153,7 @@ const (
 )
 
 // behindLostEnd reports whether the lookahead is between the loss of the log's end and the next correction. Entries there were
-// appended when the gap already existed. No replica has got across it yet, so none has applied or answered them.
+// appended when the gap already existed. No replica gets across it without that correction, so until then none has applied them.
 func (s *lookahead) behindLostEnd() bool {
 	if len(s.gaps) == 0 {
 		return false
@@ -177,8 +180,10 @@ func (r *Replica[R]) settleDoubt() error {
 	r.mu.Unlock()
 	ahead := r.newLookahead()
 	for err := ahead.extend(r.ctx, r.config.Log, nil); ; err = r.ask(q, ahead) {
-		if err != nil {
-			return unlessTrimmed(err)
+		if overtaken(err) {
+			return nil
+		} else if err != nil {
+			return err
 		}
 		if changed, err := r.adopt(ahead); changed {
 			return err
@@ -194,9 +199,10 @@ func (r *Replica[R]) settleDoubt() error {
 }
 
 // ask keeps a question among the log's last entries, where [Asked] looks, until it is answered or another correction has come.
+// It fails with [client.ErrLost] if the log loses entries meanwhile, since those may be the correction or the list.
 func (r *Replica[R]) ask(q question, ahead *lookahead) error {
 	q.Asker = r.ownReport()
-	corrections, repeatAt := len(ahead.corrections), uint64(0)
+	corrections, gaps, repeatAt := len(ahead.corrections), len(ahead.gaps), uint64(0)
 	for !ahead.answers(q) && len(ahead.corrections) == corrections {
 		if ahead.next >= repeatAt {
 			if err := r.insist(saved{Question: &q}); err != nil {
@@ -214,9 +220,16 @@ func (r *Replica[R]) ask(q question, ahead *lookahead) error {
 		})
 		if err != nil {
 			return err
+		} else if len(ahead.gaps) > gaps {
+			return client.ErrLost
 		}
 	}
 	return nil
+}
+
+// overtaken reports whether a trim or a loss has ended the wait for an answer. The next replay finds out what is left to ask.
+func overtaken(err error) bool {
+	return errors.Is(err, client.ErrTrimmed) || errors.Is(err, client.ErrLost)
 }
 
 // insist appends a message, perhaps more than once. A log that has lost its end has forgotten its writers, so their next append may fail.

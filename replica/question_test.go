@@ -169,3 +169,73 @@ func TestAskingWhoRunsAppendsNothingToALogThatIsNoDatabase(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, last+1, tail)
 }
+
+// Readers have seen what the command came to without the skipped entry.
+func TestTakingBackASkipThatWasObeyedListsTheCommandsBehindItsEntry(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
+	m := db.start(new(tally))
+	first := db.append(command("add"), command("if a"))
+	mistake := db.skip(first, first+1)
+	require.NoError(t, db.awaitQuestion("if a").Accept(db.ctx))
+	require.Equal(t, 1, m.count())
+	db.append(command("if b"))
+
+	db.skip(mistake, mistake+1)
+	require.NoError(t, db.awaitQuestion("if a", "if b").Accept(db.ctx))
+	db.requireAlike(3, m, db.start(new(tally)))
+}
+
+func TestACommandBehindALostEndIsListedForALaterCorrection(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{})
+	first := db.append(command("add"))
+	db.expose()
+	db.append(command("add"))
+	require.NotEmpty(t, db.lose())
+	db.config.Log = db.nodes.Client().Log(db.config.Log.Name()) // The log has forgotten its writers.
+	db.append(command("if late"))
+	m := db.start(new(tally))
+	db.append(command("if later"))
+	require.Equal(t, 3, m.count())
+
+	db.skip(first, first+1)
+	require.NoError(t, db.awaitQuestion("if late", "if later").Accept(db.ctx))
+	require.Equal(t, 2, m.count())
+}
+
+// The replicas hold the only copies of two commands, so a restart would be no way out.
+func TestAQuestionEndsIfTheLogLosesItsCorrection(t *testing.T) {
+	t.Parallel()
+	db := newFragileWithStore(t)
+	a, b := db.startAs("a", new(tally)), db.startAs("b", new(tally))
+	db.expose()
+	first := db.append(command("add"), command("if a"))
+	db.requireAlike(2, a, b)
+	db.skip(first, first+1)
+	db.awaitQuestion("if a")
+	db.await("both ask", func() bool {
+		running, _ := replica.Running(db.ctx, db.config.Log)
+		return len(running) == 2
+	})
+
+	require.NotEmpty(t, db.lose())
+	db.awaitServing(a, b)
+	db.requireAlike(2, a, b, db.start(new(tally)))
+}
+
+// Replicas that decide at once each append a correction, of which only the first counts.
+func TestAQuestionIsFoundWhenOnlyAVoidCorrectionIsAmongTheLastEntries(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
+	db.start(new(tally))
+	first := db.append(command("add"), command("if a"))
+	correction := fmt.Appendf(nil, "\xffSR\x05"+`{"Omit":[{"From":%d,"To":%d}],"MadeAt":%d}`, first, first+1, first+2)
+	db.append(correction, correction)
+	db.awaitQuestion("if a")
+	db.append(slices.Repeat([][]byte{[]byte("a stray line")}, 230)...)
+	for range 30 {
+		db.append([]byte("a stray line"))
+		db.awaitQuestion("if a")
+	}
+}
