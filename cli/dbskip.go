@@ -29,9 +29,10 @@ If conditional commands lie behind the entry, the replicas list them and wait, s
 those may now get another verdict. See 'switchyard db rejudge'.
 
 If some replica has applied the entry, the others need a repair or an upgrade, and
-the skip is refused. The one exception is a command that 'switchyard db rejudge' lists,
-whose outcome is in question already. If the log is trimmed, skipping such a command takes
---snapshots too, so that the snapshot to which the replicas go back can be read first.`,
+the skip is refused. The exceptions are commands behind an earlier skip or a loss: one
+that 'switchyard db rejudge' lists, and one on which the replicas stop as they apply it
+again. If the log is trimmed, skipping such a command takes --snapshots too, so that the
+snapshot to which the replicas go back can be read first.`,
 		Example: `  switchyard db skip config --from 5200
   switchyard db skip config --from 5200 --yes`,
 		Args: takes("LOG"),
@@ -70,16 +71,25 @@ whose outcome is in question already. If the log is trimmed, skipping such a com
 
 // refuseIfApplied keeps a skip from undoing a write that may have been acknowledged.
 func refuseIfApplied(ctx context.Context, log *client.Log, from, to uint64) error {
+	if tail, err := log.Tail(ctx); err != nil {
+		return err
+	} else if to > tail {
+		return fmt.Errorf("position %d is not written yet: the tail is %d", to-1, tail)
+	}
+	if _, err := replica.Running(ctx, log); err != nil { // This has the replicas report, since their last reports may be seconds old.
+		return err
+	}
 	names, err := replica.AppliedBy(ctx, log, from)
 	if err != nil || len(names) == 0 {
 		return err
 	}
 	question, err := replica.Asked(ctx, log)
-	if err != nil && !errors.Is(err, replica.ErrNoQuestion) {
-		return err
+	inDoubt := err == nil && listsAll(question, from, to)
+	if errors.Is(err, replica.ErrNoQuestion) {
+		inDoubt, err = replica.AwaitsReplay(ctx, log, from)
 	}
-	if err == nil && listsAll(question, from, to) {
-		return nil
+	if err != nil || inDoubt {
+		return err
 	}
 	return fmt.Errorf("%s went on beyond position %d: repair or upgrade the other replicas, and undo a harmful write with another write", strings.Join(names, ", "), from)
 }

@@ -27,6 +27,15 @@ func AppliedBy(ctx context.Context, log *client.Log, position uint64) (names []s
 	return names, err
 }
 
+// AwaitsReplay reports whether the operator has let the replicas judge the entry at a position again, and none has got past
+// that correction yet. They may then fail on the entry, although [AppliedBy] names them, since their state is another.
+func AwaitsReplay(ctx context.Context, log *client.Log, position uint64) (bool, error) {
+	s := lookahead{next: position}
+	err := s.extend(ctx, log, nil)
+	accepted := s.plan().from(s.reported).without(s.plan().from(s.settled()))
+	return err == nil && accepted.firstOmitted() < position, err
+}
+
 // Skip records in a database's log that every replica is to leave out the entries
 // in [from, to), and returns the position of that record. Replicas that have stopped
 // with an [EntryError] get past them when they next start. Any that has applied

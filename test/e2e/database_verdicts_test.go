@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -152,3 +154,57 @@ func TestADatabasesVersionRisesOnlyWhenTheOperatorConfirms(t *testing.T) {
 type olderMachine struct{ replica.StateMachine[bool] }
 
 func (olderMachine) Digest() replica.Digest { return replica.Digest{} }
+
+func TestAWriteThatNoReportCoversYetCannotBeSkipped(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3})
+	log := c.createLog(t, "accounts", nil)
+	r := must(replica.Start(bounded(t), new(account), replica.Config{Log: log, ReportInterval: time.Hour}))(t)
+	defer r.Close()
+	await(t, "the check at its start", func() bool { return len(must(replica.AppliedBy(bounded(t), log, 0))(t)) > 0 })
+	position := must(r.Propose(bounded(t), []byte("open")))(t)
+	require.Contains(t, c.command(t).fails("db", "skip", "accounts", "--from", fmt.Sprint(position), "--yes"), "went on beyond")
+}
+
+func TestACommandThatFailsOnlyBehindACorrectionCanBeSkipped(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3})
+	log, run := c.createLog(t, "accounts", nil), c.command(t)
+	config := replica.Config{Log: log, ReportInterval: 100 * time.Millisecond}
+	r := must(replica.Start(bounded(t), new(account), config))(t)
+	defer r.Close()
+	opened, paid := must(r.Propose(bounded(t), []byte("open")))(t), must(r.Propose(bounded(t), []byte("pay in")))(t)
+	await(t, "a report", func() bool { return len(must(replica.AppliedBy(bounded(t), log, paid))(t)) > 0 })
+	must(replica.Skip(bounded(t), log, opened, opened+1))(t)
+	_, advice, _ := strings.Cut(run.eventually("db", "rejudge", "accounts"), "  switchyard ")
+	require.False(t, must(replica.AwaitsReplay(bounded(t), log, paid))(t), "the operator has not consented")
+	run.ok(strings.Fields(advice)...)
+	await(t, "the replica stops", func() bool { return r.Err() != nil })
+
+	require.False(t, must(replica.AwaitsReplay(bounded(t), log, opened))(t), "only what lies behind the skipped entry is judged again")
+	run.ok("db", "skip", "accounts", "--from", fmt.Sprint(paid), "--yes")
+	require.NoError(t, must(replica.Start(bounded(t), new(account), config))(t).Close())
+}
+
+// An account fails on any command unless "open" came first. A command's result is its position. It has no store for snapshots.
+type account struct {
+	replica.StateMachine[uint64]
+	open bool
+}
+
+func (a *account) Apply(batch *replica.Batch[uint64]) error {
+	for c := range batch.Commands() {
+		if a.open = a.open || string(c.Data) == "open"; !a.open {
+			return errors.New("there is no account")
+		}
+		c.Result = c.Position
+	}
+	return nil
+}
+
+func (a *account) Reset() error {
+	a.open = false
+	return nil
+}
+
+func (*account) Digest() replica.Digest { return replica.Digest{} }
