@@ -14,3 +14,11 @@ func (c *Client) ConfirmUpgrade(ctx context.Context, options ...ChangeOption) (u
 	})
 	return response.GetClusterVersion(), err
 }
+
+// ClusterVersion returns the version of the log's cluster, as far as the node that answers has heard. It needs no grant beyond one on the log.
+func (l *Log) ClusterVersion(ctx context.Context) (uint32, error) {
+	response, err := query(ctx, l.client, func(ctx context.Context, to *conn) (*api.IdentifyResponse, error) {
+		return api.NewLogClient(to).Identify(ctx, &api.IdentifyRequest{Log: l.name})
+	})
+	return max(1, response.GetClusterVersion()), err
+}

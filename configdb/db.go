@@ -113,6 +113,9 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	if config.MaxRequestBytes > LargestRequestBytes {
 		return nil, fmt.Errorf("a request can be at most %d MiB", LargestRequestBytes>>20)
 	}
+	if err := upgradeIfNew(ctx, config.Replica.Log); err != nil {
+		return nil, err
+	}
 	db := &DB{config: config, store: mvcc.New(), clusterID: xxhash.Sum64String(config.Replica.Log.Name()), memberID: rand.Uint64() | 1}
 	if config.ClientURL != "" { // so that a replica which restarts takes its own place on the list
 		db.memberID = xxhash.Sum64String(config.ClientURL) | 1

@@ -47,7 +47,7 @@ func (s flightStream) SendMsg(m any) error {
 
 func newFlight(t *testing.T) *flight {
 	cluster, config := switchyardtest.Start(t), configdb.Config{LogTimeout: testTimeout}
-	f := &flight{T: t, log: newLog(t, cluster.Client()), left: make(chan struct{}), released: make(chan struct{})}
+	f := &flight{T: t, log: newOlderLog(t, cluster.Client()), left: make(chan struct{}), released: make(chan struct{})}
 	f.leave, f.land = sync.OnceFunc(func() { close(f.left) }), sync.OnceFunc(func() { close(f.released) })
 	delay := grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
 		stream, err := open(ctx, desc, conn, method, opts...)

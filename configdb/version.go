@@ -26,6 +26,22 @@ func Upgrade(ctx context.Context, log *client.Log) error {
 	return err
 }
 
+// confirmedCluster is the cluster version of the release that brought [Version].
+const confirmedCluster = 2
+
+// upgradeIfNew has a database whose log is still empty begin at [Version]. It does not while
+// the cluster can go back to the last release, since the database must then be able to go back too.
+func upgradeIfNew(ctx context.Context, log *client.Log) error {
+	bounds, err := log.Bounds(ctx)
+	if err != nil || bounds.Tail > 0 {
+		return err
+	}
+	if version, err := log.ClusterVersion(ctx); err != nil || version < confirmedCluster {
+		return err
+	}
+	return Upgrade(ctx, log.Only(bounds.LogId))
+}
+
 func upgradeTo(version int64) []byte { return appendNumbers([]byte{byte(opUpgrade)}, uint64(version)) }
 
 // checkKnown fails on a command that only a later build can apply.

@@ -2,6 +2,7 @@ package configdb_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -9,11 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 const opTake, opUpgrade, opStampedTake = 15, 17, 18
@@ -32,9 +36,33 @@ func opOfATake(t *testing.T, log *client.Log, c *clientv3.Client) byte {
 	return ops[0]
 }
 
+// newOlderLog makes a log to which a replica of the last release has appended its first check.
+func newOlderLog(t *testing.T, c *client.Client) *client.Log {
+	log := newLog(t, c)
+	must(log.Append(testContext(t), []byte("\xffSR\x02{}")))(t)
+	return log
+}
+
+func TestANewDatabaseBeginsAtTheNewestVersionUnlessItsClusterCanGoBack(t *testing.T) {
+	t.Parallel()
+	cluster, config := switchyardtest.Start(t), configdb.Config{LogTimeout: testTimeout}
+	log := newLog(t, cluster.Client())
+	require.EqualValues(t, opStampedTake, opOfATake(t, log, connect(t, serve(t, log, config))))
+
+	unconfirmed := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		err := call(ctx, method, req, reply, conn, opts...)
+		if identity, ok := reply.(*api.IdentifyResponse); ok {
+			identity.ClusterVersion = 1
+		}
+		return err
+	})
+	log = newLog(t, cluster.Client(client.WithDialOptions(unconfirmed)))
+	require.EqualValues(t, opTake, opOfATake(t, log, connect(t, serve(t, log, config))))
+}
+
 func TestNewCommandsWaitForTheVersionWhichASnapshotKeeps(t *testing.T) {
 	t.Parallel()
-	log, dir := newLog(t, startCluster(t)), t.TempDir()
+	log, dir := newOlderLog(t, startCluster(t)), t.TempDir()
 	config := configdb.Config{LogTimeout: testTimeout}
 	c := connect(t, serve(t, log, config))
 	require.EqualValues(t, opTake, opOfATake(t, log, c))
