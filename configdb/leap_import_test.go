@@ -7,16 +7,21 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	bolt "go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -115,4 +120,50 @@ func TestTheRevisionDoesNotGoBackWhenAnImportFromBeyondTheMicrosecondsIsLeftOut(
 	must(replica.Skip(ctx, log, from, must(log.Tail(ctx))(t)))(t)
 	fresh := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
 	require.Greater(t, must(fresh.Get(ctx, "role"))(t).Header.Revision, seen)
+}
+
+func TestKeysBehindAnImportThatIsLeftOutMoveBeyondItsRevision(t *testing.T) {
+	t.Parallel()
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	db, endpoint := serveDB(t, log, configdb.Config{LogTimeout: testTimeout})
+	from := must(log.Tail(ctx))(t)
+	imported := must(db.Import(ctx, etcdFileAt(t, 2*time.Now().UnixMicro())))(t)
+	to := must(log.Tail(ctx))(t)
+	session := newSession(t, endpoint)
+	c, election := session.Client(), concurrency.NewElection(session, "leader")
+	require.NoError(t, election.Campaign(ctx, "me"))
+
+	must(replica.Skip(ctx, log, from, to))(t)
+	asked := func(ctx context.Context) (*replica.Question, error) { return replica.Asked(ctx, log) }
+	require.NoError(t, insist(t, asked).Accept(ctx))
+	q := insist(t, asked)
+	require.NoError(t, configdb.BumpRevision(ctx, q, imported))
+	moved := insist(t, func(ctx context.Context) (*clientv3.GetResponse, error) { return c.Get(ctx, election.Key()) })
+	assert.Greater(t, moved.Kvs[0].CreateRevision, election.Rev(), "the leader's fencing token")
+
+	require.NoError(t, configdb.BumpRevision(ctx, q, imported))
+	assert.Equal(t, moved.Header.Revision, must(c.Get(ctx, election.Key()))(t).Header.Revision, "a late copy of the answer changes nothing")
+	assert.ErrorContains(t, election.Resign(ctx), "campaign again", "a Resign must not succeed and leave its key")
+}
+
+// The clock moves each jump on by far more than the keys that the last one has moved, but an import's revision does not.
+func TestNoRevisionIsReusedAfterTwoSkipsBeyondTheMicroseconds(t *testing.T) {
+	t.Parallel()
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	db, endpoint := serveDB(t, log, configdb.Config{LogTimeout: testTimeout})
+	must(db.Import(ctx, etcdFileAt(t, 2*time.Now().UnixMicro())))(t)
+	c := connect(t, endpoint)
+	revisionAfterSkip := func(from, to uint64) int64 {
+		must(replica.Skip(ctx, log, from, to))(t)
+		return insist(t, func(ctx context.Context) (*clientv3.GetResponse, error) { return c.Get(ctx, "key") }).Header.Revision
+	}
+	from, to := positionsOf(t, log, c, clientv3.OpPut("key", "first"))
+	var puts [][]byte
+	for i := range 5000 {
+		put := must(proto.Marshal(&pb.PutRequest{Key: fmt.Append(nil, i)}))(t)
+		puts = append(puts, slices.Concat([]byte("\xffSR\x01"), make([]byte, 16), []byte{1}, put))
+	}
+	must(log.Append(ctx, puts...))(t)
+	seen := revisionAfterSkip(from, to) + 1 // The next put takes that.
+	require.Greater(t, revisionAfterSkip(positionsOf(t, log, c, clientv3.OpPut("key", "second"))), seen)
 }

@@ -84,12 +84,19 @@ func (s *Store) Leap(base, revision int64) {
 	s.compacted, s.leapt = s.revision, s.revision
 }
 
-// Bump stands in for an import that was left out. It is a [Store.Leap] from that import's revision, and later leaps count from there too.
+// Bump stands in for an import that was left out. It does again what the correction did, but counts from that import's revision, as later
+// corrections will. Every key moves, since all were written behind the import. It does nothing if the store already counts from further on.
 func (s *Store) Bump(imported, revision int64) {
 	s.mu.Lock()
-	s.imported, s.position = max(s.imported, imported), s.applying
+	if imported < s.imported {
+		s.mu.Unlock()
+		return
+	}
+	s.imported, s.position = imported, s.applying
 	s.mu.Unlock()
+	s.Renumber(1, 0, revision)
 	s.Leap(0, revision)
+	s.Corrected()
 }
 
 // CompactionFor reports whether history is over its budget in bytes, and to which

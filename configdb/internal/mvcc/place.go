@@ -26,11 +26,18 @@ func (s *Store) Reached(position uint64) {
 	s.position = position
 }
 
-// Corrected notes that the state is just behind a correction that may have moved keys.
+// movedRoom is more revisions than [Store.Renumber] can take, which is two for each key in memory.
+const movedRoom = 1 << 32
+
+// Corrected notes that the state is just behind a correction that may have moved keys. The next leap must pass their
+// revisions too. The clock sees to that, unless leaps count from an import's revision, so that one moves on here.
 func (s *Store) Corrected() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.corrected = Place{s.position, s.revision}
+	if s.imported != 0 && s.version > FirstVersion {
+		s.imported += movedRoom
+	}
 }
 
 // LastCorrection returns the place just behind that, if there is one. Only the goroutine that writes may call it, also within a [Run].

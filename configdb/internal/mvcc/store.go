@@ -68,7 +68,7 @@ type state struct {
 	pending     []pending // oldest first
 	members     []Member
 	membersHash uint64
-	// imported is the revision that an import brought, or zero.
+	// imported is the revision that an import brought, or zero. See [Store.Corrected] for how it then moves on.
 	imported int64
 	// version is the database's. See [Store.Version].
 	version int64
