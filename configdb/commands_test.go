@@ -34,6 +34,20 @@ func TestATakeOfAnEarlierVersionIsReplayedAsItWasApplied(t *testing.T) {
 	}
 }
 
+func TestARecipesLockAndACampaignAreTakesAtEveryVersion(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for _, log := range []*client.Log{newOlderLog(t, cluster), newLog(t, cluster)} {
+		session := newSession(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+		for _, take := range []locker{byMutexRecipe, byElectionService} {
+			require.Contains(t, opsOf(t, log, func() {
+				_, unlock := take(t, session)
+				unlock()
+			}), byte(opTake))
+		}
+	}
+}
+
 // opsOf makes a call, and returns the operations of its commands.
 func opsOf(t *testing.T, log *client.Log, call func()) (ops []byte) {
 	position := must(log.Tail(testContext(t)))(t)

@@ -1,6 +1,7 @@
 package configdb_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -68,15 +69,33 @@ func TestASkipOfOtherKeysUndoesNoUnlock(t *testing.T) {
 
 func TestASkipOfOtherKeysUndoesNoComparisonInsideATake(t *testing.T) {
 	t.Parallel()
-	ctx, log := testContext(t), newLog(t, startCluster(t))
+	log := newLog(t, startCluster(t))
 	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
-	require.NoError(t, configdb.Upgrade(ctx, log))
 	skip := shiftLater(t, log, c, shifts["down"])
+	swapInsideATake(t, c)
+	skip()
+	require.Contains(t, contents(t, c), "key=second, version 2")
+}
+
+// At version 3 such a take has no stamp.
+func TestASkipBeforeAComparisonInsideAnOlderTakeWaitsForTheOperator(t *testing.T) {
+	t.Parallel()
+	log := newOlderLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	from, to := positionsOf(t, log, c, clientv3.OpPut("shift0", ""))
+	swapInsideATake(t, c)
+	must(replica.Skip(testContext(t), log, from, to))(t)
+	q := insist(t, func(ctx context.Context) (*replica.Question, error) { return replica.Asked(ctx, log) })
+	require.Contains(t, fmt.Sprint(q.Commands), `if mod("key") =`)
+	takeBack(t, log, q)
+	require.Contains(t, contents(t, c), "key=second, version 2")
+}
+
+func swapInsideATake(t *testing.T, c *clientv3.Client) {
+	ctx := testContext(t)
 	lease, revision := must(c.Grant(ctx, 3600))(t).ID, must(c.Put(ctx, "key", "first"))(t).Header.Revision
 	door := fmt.Sprintf("door/%x", lease)
 	swap := clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key"), "=", revision)}, []clientv3.Op{clientv3.OpPut("key", "second")}, nil)
 	must(c.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(door), "=", 0)).
 		Then(clientv3.OpPut(door, "", clientv3.WithLease(lease)), swap).Else(clientv3.OpGet(door)).Commit())(t)
-	skip()
-	require.Contains(t, contents(t, c), "key=second, version 2")
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -101,6 +102,12 @@ func TestNoAppendEndsADatabase(t *testing.T) {
 
 func TestADatabaseStartsAgainAfterARestore(t *testing.T) {
 	t.Parallel()
+	t.Run("with a key", func(t *testing.T) { startADatabaseAfterARestore(t, false) })
+	t.Run("empty", func(t *testing.T) { startADatabaseAfterARestore(t, true) })
+}
+
+func startADatabaseAfterARestore(t *testing.T, empty bool) {
+	t.Parallel()
 	c := start(t, localcluster.Config{Nodes: 5})
 	cmd, file, snapshots := c.command(t), filepath.Join(t.TempDir(), "backup"), blob.Directory(t.TempDir())
 	c.createLog(t, "config", on("n1", "n2", "n3"))
@@ -113,7 +120,9 @@ func TestADatabaseStartsAgainAfterARestore(t *testing.T) {
 	start().Close()
 	log := c.client.Log("config")
 	must(log.Append(bounded(t), []byte("an entry")))(t)
-	must(replica.Submit(bounded(t), log, []byte("\x01\x0a\x01k")))(t) // This puts a key. An empty database would ask whether the gap held an import.
+	if !empty {
+		must(replica.Submit(bounded(t), log, []byte("\x01\x0a\x01k")))(t) // This puts a key.
+	}
 
 	cmd.ok("metadata", "backup", file)
 	c.restore(t, c.Nodes()[:3], file) // Without n4 and n5 the log cannot go on by itself.
@@ -124,6 +133,11 @@ func TestADatabaseStartsAgainAfterARestore(t *testing.T) {
 	c.awaitHealthy(t)
 	resumed := must(log.Tail(bounded(t)))(t)
 	require.Greater(t, resumed, uint64(1<<32), "the log has a gap")
+	if empty { // The replica asks whether the gap held an import, and starts only once that is answered.
+		var operator sync.WaitGroup
+		defer operator.Wait()
+		operator.Go(func() { cmd.eventually("db", "bump-revision", "config", "--imported", "0", "--yes") })
+	}
 	db := start()
 
 	await(t, "the log can be trimmed past the gap", func() bool { return must(log.Trim(bounded(t), resumed))(t) == resumed })
