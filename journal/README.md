@@ -388,6 +388,11 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [After a forced skip the older snapshot is useless, and a skip can stop every replica](bugs/skip-spoils-fallback.md) | Found by a tester of the clients, an outage | Fixed |
 | [A skip or a loss of other keys undoes compare-and-swaps and unlocks](bugs/skip-rejudges-locks.md) | Found later, a loss | Fixed |
 | [An accepted loss turns transactions that the log still has](bugs/loss-turns-transactions.md) | Found later, a loss | Fixed |
+| [`db skip` takes away a write that was acknowledged moments ago](bugs/skip-outruns-reports.md) | Found by a tester, a loss | Fixed |
+| [A command that fails only when it is judged again cannot be skipped](bugs/rejudged-command-cannot-be-skipped.md) | Found by a tester, an outage | Fixed |
+| [Replicas wait for ever on a question that the log has lost](bugs/question-outlives-its-correction.md) | Found by a tester, an outage | Fixed |
+| [Some commands are judged again without being listed](bugs/rejudged-but-not-listed.md) | Found by a tester, a wrong answer | Fixed |
+| [After an import from beyond the clock, a revision is reused or a key's revision falls](bugs/moved-keys-outrun-the-jump.md) | Found by a tester, a wrong answer | Fixed |
 | [Two database replicas that disagree both keep answering](bugs/tied-replicas-answer.md) | Found later, a wrong answer | Fixed |
 | [No snapshot follows a correction if the second replica starts late](bugs/snapshot-after-correction-dropped.md) | Found by a test, a broken promise | Fixed |
 | [A snapshot that lands late, without its files, takes the place of a whole one](bugs/overtaken-snapshot-lacks-files.md) | Found in a review, leading to a loss | Fixed |

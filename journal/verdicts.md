@@ -41,7 +41,8 @@ The answer is a command in the log, and no replica answers a call between the co
 ## The database's version
 
 `AllUpgraded` turns a new command on once no older replica has reported lately. That leaves no way back, and it can change its mind. The config database now keeps one version in its state, which the operator raises.
-The command that raises it is unknown to `110b5a70`, and so is the format of later snapshots, so an older replica cannot get past either. A new database does not raise it by itself, since its other replicas may be older.
+The command that raises it is unknown to `110b5a70`, and so is the format of later snapshots, so an older replica cannot get past either. At first a new database did not raise it by itself, since its other replicas might be older.
+That left every new database without this release's commands, and open to older replicas. So a replica that finds its log empty now raises the version, provided that the cluster itself can no longer go back.
 
 On real processes, three replicas with shared snapshots went from `110b5a70` to this build one at a time, under compare-and-swaps and locks, and one went back and forth again. `db upgrade` was refused while an older replica ran,
 and afterwards the older build did not start. All 1,303 acknowledged compare-and-swaps counted once. Skips that `66ff66f` and `110b5a70` had obeyed replayed to the same keys and revisions, without a question.
