@@ -18,3 +18,11 @@ func TestAListingIsSortedWhateverTheServersOrder(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []blob.Object{{Name: "a-1"}, {Name: "a/2"}}, objects)
 }
+
+func TestAGatewaysWebPageIsNotAnEmptyListing(t *testing.T) {
+	store := faultyBucket(t, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		fmt.Fprint(w, "<html><body>Down for maintenance</body></html>")
+	})
+	_, err := store.List(t.Context(), "")
+	require.ErrorContains(t, err, "a web page")
+}

@@ -307,6 +307,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A stalled download hangs a database replica](bugs/stalled-snapshot-download.md) | Found later, a hang | Fixed |
 | [A damaged snapshot counts among the two that are kept](bugs/damaged-snapshot-counts.md) | Found later, leading to a loss | Fixed |
 | [An interrupted snapshot stays in the bucket](bugs/interrupted-upload-stays.md) | Found later, a leak | Fixed |
+| [A gateway's web page passes for an empty bucket](bugs/web-page-is-empty-listing.md) | Found by a tester, a wrong answer | Fixed |
 | [`lost+found` stops a database from starting](bugs/lost-and-found-stops-database.md) | Found later, an outage | Fixed |
 | [A damaged snapshot beyond a gap keeps new replicas from starting](bugs/damaged-snapshot-beyond-gap.md) | DB15, a hang | Fixed |
 | [A stranger sends 1.2 MB, and a node or a database replica grows past 1.5 GiB](bugs/unread-refusals.md) | SEC1, a crash | Fixed |

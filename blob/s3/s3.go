@@ -15,10 +15,12 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/middleware"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/switchyard-log/switchyard/blob"
 )
@@ -101,6 +103,10 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]blob.Object, error)
 		page, err := pages.NextPage(ctx)
 		if err != nil {
 			return nil, err
+		}
+		// The SDK takes any markup for a listing with nothing in it.
+		if raw, ok := middleware.GetRawResponse(page.ResultMetadata).(*smithyhttp.Response); ok && strings.HasPrefix(raw.Header.Get("Content-Type"), "text/html") {
+			return nil, fmt.Errorf("%s answers a listing with a web page: check the endpoint, and any proxy before it", raw.Request.URL.Host)
 		}
 		for _, item := range page.Contents {
 			objects = append(objects, blob.Object{Name: strings.TrimPrefix(aws.ToString(item.Key), b.prefix), Size: aws.ToInt64(item.Size)})
