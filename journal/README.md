@@ -179,6 +179,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The sweep](runs/sweep.md) | 210,000 seeds, `verify` and the planted bugs after the new handover, and what is still open |
 | [The sweep after older disks](runs/sweep-after-older-disks.md) | 20,000 seeds that put a disk back to any moment, and attacks on real processes |
 | [Losses, archives and forks](runs/losses-and-forks.md) | What an independent attack on accepted losses, archives and `FORKED` broke |
+| [Upgrades, admission, networks and settings](runs/operators-attack.md) | What an independent attack on those broke, and what held |
 | [First use](runs/first-use.md) | Where a newcomer stumbled, on one machine and on five |
 | [What 0.1.0 admitted](runs/admitted.md) | Each limit that its documents listed, and whether it was a bug |
 
