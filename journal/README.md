@@ -170,6 +170,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The promises, after the last fixes](runs/promises-at-the-end.md) | Every scenario, 20,000 seeds and `verify` on the last builds, and what was not run |
 | [The promises, once more](runs/promises-once-more.md) | Every scenario at `27a4895`, and the attacks that followed |
 | [The promises, after the fixes](runs/promises.md) | Every run of the two recorders, what broke, and what nobody checked |
+| [The database's questions, attacked](runs/verdicts-attacked.md) | What clients saw through skips, losses and restores, and a second reading of the changed tests |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |
 | [Visible on all](runs/visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
 | [The deployments](runs/deployments.md) | What happened under systemd, Podman, Compose, a Kubernetes API server and Ceph |
