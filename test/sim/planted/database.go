@@ -43,7 +43,7 @@ func init() {
 			{"replica/restore.go", "errors.Is(failure, errWrongDigest):\n\t\t\terr = failure", "errors.Is(failure, errWrongDigest):\nreturn failed, failure"},
 		}},
 		{"snapshot-store-is-shared", "", []edit{
-			{"replica/store.go", "h.Point.LogID != r.logID {", "h.Point.LogID != r.logID && false {"},
+			{"replica/holdings.go", "h.Point.LogID != s.logID {", "h.Point.LogID != s.logID && false {"},
 		}},
 		{"read-skips-the-tail-check", "", []edit{
 			{"replica/read.go", "	if err := r.Sync(ctx); err != nil {", "if err := r.Err(); err != nil {"},
