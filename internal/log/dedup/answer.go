@@ -28,7 +28,7 @@ func (a Answer) Err() *api.Error {
 	case api.Error_WRONG_TAIL:
 		return fail("the tail was %d, not the one expected", a.Value)
 	case api.Error_FENCED:
-		return fail("another writer has raised the fence to %d, or it is in a later generation", a.Value)
+		return fail("the fence is now %d: another writer has raised it, or a reset or an accepted loss has begun a later generation", a.Value)
 	case api.Error_FORBIDDEN:
 		return fail("to raise the fence above %d takes an access token that grants fence on the log", a.Value)
 	case api.Error_STOPPED:
