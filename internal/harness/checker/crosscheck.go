@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,20 +15,6 @@ const (
 	crossCheckTimeout  = 30 * time.Second
 )
 
-// state is all of a log that an append or a tail check can observe.
-type state struct{ tail, fence uint64 }
-
-// A step applies one call to a state, and reports whether its answer was right there.
-type step func(state) (state, bool)
-
-var model = porcupine.Model{
-	Init: func() any { return state{} },
-	Step: func(s, input, _ any) (bool, any) {
-		next, right := input.(step)(s.(state))
-		return right, next
-	},
-}
-
 // crossCheck has porcupine search a log with conditions for an order of its
 // appends and tail checks that a single machine could have served. It shares no
 // reasoning with the other checks. Of a long history it takes the beginning.
@@ -36,32 +23,28 @@ func (c *checker) crossCheck() {
 		return
 	}
 	cutoff := c.crossCheckCutoff()
-	var calls []porcupine.Operation
-	add := func(began, ended time.Duration, s step) {
-		calls = append(calls, porcupine.Operation{Call: int64(began), Return: int64(ended), Input: s})
-	}
+	var calls []call
 	for id, a := range c.answers() {
 		// An append that nobody read may have committed beyond the tail and raised the fence, if an operator has given that part up.
 		absent := c.complete && !c.givenUp(c.tail) && a.Entries > 0 && c.starts[id] == nowhere
 		switch {
 		case a.Began > cutoff:
 		case a.decided() && a.Ended <= cutoff:
-			add(a.Began, a.Ended, appendStep(a, c.Conditions[id]))
+			calls = append(calls, appendCall(a, c.Conditions[id]))
 		case c.starts[id] != nowhere && cutoff == never:
-			a.Code, a.Value = ok, c.starts[id]
-			add(a.Began, never, appendStep(a, c.Conditions[id]))
+			a.Code, a.Value, a.Ended = ok, c.starts[id], never
+			calls = append(calls, appendCall(a, c.Conditions[id]))
 		case a.mayHaveLanded() && !absent:
-			// With no end it can be put after everything, which is as good as never.
-			a.Code = unknown
-			add(a.Began, never, appendStep(a, c.Conditions[id]))
+			a.Code, a.Ended = unknown, never
+			calls = append(calls, appendCall(a, c.Conditions[id]))
 		}
 	}
 	for _, t := range c.Tails {
 		if t.Code == ok && t.Ended <= cutoff {
-			add(t.Began, t.Ended, func(s state) (state, bool) { return s, s == state{t.Tail, t.Fence} })
+			calls = append(calls, tailCall(t.Began, t.Ended, state{t.Tail, t.Fence}))
 		}
 	}
-	switch porcupine.CheckOperationsTimeout(model, calls, crossCheckTimeout) {
+	switch linearize(calls) {
 	case porcupine.Ok:
 		c.report.CrossChecked += len(calls)
 	case porcupine.Illegal:
@@ -84,6 +67,39 @@ func (c *checker) crossCheckCutoff() time.Duration {
 	}
 	slices.Sort(began)
 	return began[maxCrossCheckCalls]
+}
+
+// state is all of a log that an append or a tail check can observe.
+type state struct{ tail, fence uint64 }
+
+// A step applies one call to a state, and reports whether its answer was right there.
+type step func(state) (state, bool)
+
+// A call is an append or a tail check.
+type call struct {
+	began, ended time.Duration
+	step         step
+	// latest has the highest tail and the highest fence at which the call's answer can be right.
+	latest state
+	// optional is set for an append that may or may not have landed.
+	optional bool
+}
+
+func tailCall(began, ended time.Duration, found state) call {
+	return call{began: began, ended: ended, latest: found, step: func(s state) (state, bool) { return s, s == found }}
+}
+
+func appendCall(a sending, cond condition) call {
+	latest := state{math.MaxUint64, math.MaxUint64}
+	switch a.Code {
+	case ok:
+		latest = state{a.Value, cond.Fence}
+	case wrongTail:
+		latest.tail = a.Value
+	case fenced:
+		latest.fence = a.Value
+	}
+	return call{began: a.Began, ended: a.Ended, step: appendStep(a, cond), latest: latest, optional: a.Code == unknown}
 }
 
 func appendStep(a sending, cond condition) step {
