@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -376,7 +378,18 @@ func TestReadersThatLagShareOneFetch(t *testing.T) {
 // The links carry the log only three times, far less than a share that would suit a fast one. Each swap makes replicas of nodes that were serving history.
 func TestTheLogMovesOntoSlowLinksThatReadersOfHistoryWouldFill(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 7, busy: true, relaying: true, large: true}, func(s *scenario) {
+	for seed := range *slowLinkSeedsFlag {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			movesOntoSlowLinks(t, seed)
+		})
+	}
+}
+
+var slowLinkSeedsFlag = flag.Uint64("slow-link-seeds", 3, "with how many seeds to move a log onto slow links")
+
+func movesOntoSlowLinks(t *testing.T, seed uint64) {
+	tell(t, setting{nodes: 7, busy: true, relaying: true, large: true, firstSeed: seed}, func(s *scenario) {
 		b := s.busy(0)
 		defer b.stop()
 		s.wait(10 * time.Second)

@@ -104,6 +104,40 @@ func TestANodeThatCanSpeakButNotHearIsDown(t *testing.T) {
 	})
 }
 
+// lengthenQueue makes a's frames wait a second longer with every second, up to a limit.
+func (p *pair) lengthenQueue(limit time.Duration) {
+	began := p.Now()
+	p.Intercept = func(from, _ string, _ rpc.Frame, deliver func()) {
+		if from == "a" {
+			p.After(min(p.Since(began), limit), deliver)
+		} else {
+			deliver()
+		}
+	}
+}
+
+func TestALinkIsNotDownWhileFramesComeOutOfItsQueue(t *testing.T) {
+	scenario(t, func(p *pair) {
+		p.watch()
+		p.Sleep(time.Second)
+		p.lengthenQueue(5 * minTimeout)
+		if p.Sleep(5 * time.Second); p.changes != 0 {
+			t.Errorf("a changed its mind %d times", p.changes)
+		}
+	})
+}
+
+func TestALinkWhoseQueueGrowsWithoutEndIsDown(t *testing.T) {
+	scenario(t, func(p *pair) {
+		p.watch()
+		p.Sleep(time.Second)
+		p.lengthenQueue(time.Hour)
+		if p.Sleep(10 * time.Second); !p.a.Get("b").Down {
+			t.Errorf("b is %+v", p.a.Get("b"))
+		}
+	})
+}
+
 func TestASlowNodeEarnsTimeoutAndLosesItAgain(t *testing.T) {
 	scenario(t, func(p *pair) {
 		p.watch()
