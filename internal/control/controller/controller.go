@@ -46,6 +46,8 @@ type Controller struct {
 
 	logStates []*logState // oldest first
 	byLog     map[*virtuallog.Log]*logState
+	// load has the number of logs whose chains name each node as their sequencer.
+	load map[string]int
 	// swapQueues has the swap requests that this node has yet to store, oldest first.
 	swapQueues map[*virtuallog.Log][]*loop.Signal
 
@@ -80,9 +82,10 @@ type logState struct {
 	ticket      *ticket
 
 	// All of this is about the open segment, which has this ID.
-	segment  uint64
-	handover *loop.Task
-	backoff  loop.Backoff
+	segment   uint64
+	sequencer string
+	handover  *loop.Task
+	backoff   loop.Backoff
 	// releaseSlot gives back the slot of the latest handover or upkeep.
 	releaseSlot func()
 	// upkeep looks after the standby. successorSince is when the successor with that ID appeared.
@@ -108,7 +111,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *pl
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
 		swapQueues: map[*virtuallog.Log][]*loop.Signal{}, byLog: map[*virtuallog.Log]*logState{}, placer: placer,
-		slots: slots{loop: e.Loop},
+		slots: slots{loop: e.Loop}, load: map[string]int{},
 	}
 	c.Handovers = handover.New(e, logs, peers, sequencers, func() int { return c.Witnesses() }, logger)
 	logs.OnChange(c.chainChanged)
@@ -135,9 +138,15 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 		s.releaseSlot()
 		s.ticket.withdraw()
 		s.noteHandover(open)
+		if s.sequencer != "" {
+			c.load[s.sequencer]--
+		}
+		if !log.Deleted {
+			c.load[open.Sequencer]++
+		}
 		*s = logState{
 			Controller: c, log: log, moves: s.moves, lastDropout: s.lastDropout, preflight: s.preflight, setback: s.setback,
-			ticket: s.ticket, releaseSlot: s.releaseSlot, segment: open.ID, declined: map[string]bool{},
+			ticket: s.ticket, releaseSlot: s.releaseSlot, segment: open.ID, sequencer: open.Sequencer, declined: map[string]bool{},
 		}
 		s.backoff = loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
 	}

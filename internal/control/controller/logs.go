@@ -74,13 +74,9 @@ func (c *Controller) create(t *loop.Task, name string, request chain.SwapRequest
 // leastLoaded names an eligible node that sequences the fewest logs, if there is one.
 // It counts in the chains, since the nodes' own reports lag behind a burst of new logs.
 func (c *Controller) leastLoaded() []string {
-	load := map[string]int{}
-	for _, s := range c.logStates {
-		load[s.log.Chain.Open().Sequencer]++
-	}
 	var best []string
 	for _, candidate := range c.placer.Candidates() {
-		if candidate.Health == placement.Healthy && (best == nil || load[candidate.Node] < load[best[0]]) {
+		if candidate.Health == placement.Healthy && (best == nil || c.load[candidate.Node] < c.load[best[0]]) {
 			best = []string{candidate.Node}
 		}
 	}

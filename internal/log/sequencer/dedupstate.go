@@ -28,8 +28,9 @@ const (
 type dedupState struct {
 	table *dedup.Table
 	at    virtuallog.ReadPosition
-	// counted is the table's part in [Host.tables].
+	// counted is the table's part in total, which is one of [Host.tables] while a role has this state.
 	counted tableSize
+	total   *tableSize
 	// draft is set while a sequencer lays its uncommitted decisions over the table.
 	draft *dedup.Draft
 	// undecided is set while the deduplication state includes batches that a seal has found, and
@@ -83,6 +84,7 @@ func (l *dedupState) applyOldest() {
 		l.table.Apply(l.backlog[0])
 	}
 	l.backlog = slices.Delete(l.backlog, 0, 1)
+	l.countIn(l.total)
 }
 
 // applyBacklog brings a table that is not being encoded up to date.
@@ -213,6 +215,7 @@ func (l *dedupState) reach(log *virtuallog.Log, p batch.Position) {
 func (l *dedupState) skip(c *chain.Chain, p batch.Position) {
 	if l.table.Tail < p {
 		l.table.Skip(p)
+		l.countIn(l.total)
 		l.restoreFence(c, p)
 		l.recent, l.recentBytes, l.recentFrom = nil, 0, virtuallog.ReadPosition{Segment: l.at.Segment + 1}
 	}

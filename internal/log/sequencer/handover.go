@@ -128,7 +128,7 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 				s.close(ErrClosed)
 			}
 			if undecided {
-				r.dedupState = new(dedupState)
+				r.setDedupState(new(dedupState))
 			}
 			h.arrange(log)
 		}

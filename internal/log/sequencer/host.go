@@ -27,7 +27,6 @@ type Host struct {
 	roles       map[*virtuallog.Log]*role
 	onChange    func(*virtuallog.Log)
 	tables      tableCount
-	load        int // how many roles have an open sequencer
 
 	// TableBytes, if set, is about the most that the deduplication tables on this node may take together.
 	TableBytes int
@@ -93,11 +92,12 @@ func (h *Host) Successor(log *virtuallog.Log) *Sequencer {
 }
 
 // Load is how many logs this node sequences.
-func (h *Host) Load() int { return h.load }
+func (h *Host) Load() int { return h.tables.sequenced.logs }
 
 func (h *Host) role(log *virtuallog.Log) *role {
 	if h.roles[log] == nil {
 		h.roles[log] = &role{dedupState: new(dedupState)}
+		h.roles[log].dedupState.countIn(&h.tables.followed)
 	}
 	return h.roles[log]
 }
@@ -125,7 +125,7 @@ func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 	if r.open != nil {
 		r.open.retire()
 		r.open = nil
-		h.load--
+		r.dedupState.countIn(&h.tables.followed)
 	}
 	switch {
 	case log.Deleted:
@@ -140,12 +140,12 @@ func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 		})
 	}
 	if r.open != nil {
-		h.load++
+		r.dedupState.countIn(&h.tables.sequenced)
 	}
 	// A node that was cut off may have followed a successor that an operator has given up since, and
 	// the segment that replaced it has the same number. So no follower takes its table across a gap.
 	if r.open == nil && r.dedupState.table != nil && r.dedupState.table.Tail < c.LostTo {
-		r.dedupState = new(dedupState)
+		r.setDedupState(new(dedupState))
 	}
 }
 
@@ -180,6 +180,7 @@ func (h *Host) arrangeFollowing(log *virtuallog.Log, r *role) {
 		}
 	case log.Deleted || !wanted && r.successor == nil:
 		r.following.Cancel()
+		r.dedupState.countIn(nil)
 		delete(h.roles, log)
 	case !wanted || r.beginning:
 		r.following.Cancel()

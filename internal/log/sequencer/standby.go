@@ -118,7 +118,7 @@ func (h *Host) fetchTable(t *loop.Task, from string, to *address, r *role) error
 	}
 	table, err := decode(t, reply.Blobs[0])
 	if err == nil {
-		r.dedupState = newDedupState(table, reply.At)
+		r.setDedupState(newDedupState(table, reply.At))
 	}
 	return err
 }

@@ -10,16 +10,14 @@ import (
 const (
 	// Any log's table may have leastCeiling bytes, which is room for hundreds of writers, whatever the others hold.
 	leastCeiling = 128 << 10
-	recountEvery = 50 * time.Millisecond
 	// A node goes on reporting tables that it has handed over for this long, by when the next node's report has them.
 	reportedFor = 2 * time.Second
 )
 
-// A tableCount is what the deduplication tables took lately.
+// A tableCount is what the deduplication tables take. Each table keeps its own part up to date, so nothing visits them all.
 type tableCount struct {
-	at time.Time
-	// here has those that this node follows as a standby too, and everywhere has each log's once.
-	here, everywhere tableSize
+	// sequenced has the tables of the roles with an open sequencer, and followed has those of the other roles.
+	sequenced, followed tableSize
 	// reported is the most that those which it sequences have taken since reportedAt.
 	reported   tableSize
 	reportedAt time.Time
@@ -35,38 +33,39 @@ func (s *tableSize) add(more tableSize) {
 // ReportTables tells the other nodes what the tables of the logs that this one sequences take.
 func (h *Host) ReportTables(report *health.Report) {
 	if h.TableBytes != 0 {
-		h.recount(h.Now())
-		report.TableBytes, report.FingerprintBytes = h.tables.reported.bytes, h.tables.reported.fingerprints
+		size := h.tables.report(h.Now())
+		report.TableBytes, report.FingerprintBytes = size.bytes, size.fingerprints
 	}
 }
 
-func (h *Host) recount(now time.Time) {
-	count := &h.tables
-	if now.Sub(count.at).Abs() < recountEvery {
-		return
+// report returns the most that the tables of this node's sequencers have taken lately.
+func (c *tableCount) report(now time.Time) tableSize {
+	if c.sequenced.bytes >= c.reported.bytes || now.Sub(c.reportedAt).Abs() > reportedFor {
+		c.reported, c.reportedAt = c.sequenced, now
 	}
-	count.at, count.here = now, tableSize{}
-	var sequenced tableSize
-	for _, r := range h.roles {
-		l := r.dedupState
-		l.counted = tableSize{logs: 1}
-		if l.table != nil {
-			l.counted.bytes, l.counted.fingerprints = l.table.Bytes()+l.table.FingerprintBytes(), l.table.FingerprintBytes()
-		}
-		count.here.add(l.counted)
-		if r.open != nil {
-			sequenced.add(l.counted)
-		}
+	return c.reported
+}
+
+// countIn makes the table's present size a part of one total and of no other. With nil it is a part of none.
+func (l *dedupState) countIn(total *tableSize) {
+	if l.total != nil {
+		l.total.add(tableSize{-l.counted.logs, -l.counted.bytes, -l.counted.fingerprints})
 	}
-	if sequenced.bytes >= count.reported.bytes || now.Sub(count.reportedAt).Abs() > reportedFor {
-		count.reported, count.reportedAt = sequenced, now
+	l.total, l.counted = total, tableSize{logs: 1}
+	if l.table != nil {
+		l.counted.bytes, l.counted.fingerprints = l.table.Bytes()+l.table.FingerprintBytes(), l.table.FingerprintBytes()
 	}
-	count.everywhere = count.reported
-	for _, p := range h.peers.All() {
-		if p.Name != h.Name && !p.Absent() {
-			count.everywhere.add(tableSize{p.Load, p.TableBytes, p.FingerprintBytes})
-		}
+	if total != nil {
+		total.add(l.counted)
 	}
+}
+
+// setDedupState replaces the role's deduplication state, in the node's totals too.
+func (r *role) setDedupState(l *dedupState) {
+	total := r.dedupState.total
+	r.dedupState.countIn(nil)
+	r.dedupState = l
+	l.countIn(total)
 }
 
 // ceiling is how large a table may grow, or zero if there is no bound but the log's own, and what it may keep beyond the window.
@@ -82,8 +81,13 @@ func (h *Host) ceiling(l *dedupState, now time.Time) (int, dedup.Room) {
 	if h.TableBytes == 0 {
 		return 0, dedup.Room{}
 	}
-	h.recount(now)
-	here, everywhere, own := h.tables.here, h.tables.everywhere, l.counted
+	here, everywhere, own := h.tables.sequenced, h.tables.report(now), l.counted
+	here.add(h.tables.followed)
+	for _, p := range h.peers.All() {
+		if p.Name != h.Name && !p.Absent() {
+			everywhere.add(tableSize{p.Load, p.TableBytes, p.FingerprintBytes})
+		}
+	}
 	free := min(h.TableBytes-here.bytes, 2*h.TableBytes-everywhere.bytes) + own.bytes
 	forFingerprints := min(h.TableBytes/2-here.fingerprints, h.TableBytes-everywhere.fingerprints) + own.fingerprints
 	ceiling, share := max(leastCeiling, free/2), min(h.TableBytes/max(here.logs, 1), 2*h.TableBytes/max(everywhere.logs, 1))

@@ -21,7 +21,7 @@ func TestKeysThatAreLongIdleKeepNoFreshOneOutOfANodesMemory(t *testing.T) {
 	for range 4 {
 		l := newDedupState(dedup.NewTable(dedup.DefaultLimits), virtuallog.ReadPosition{})
 		l.draft, logs = dedup.NewDraft(l.table), append(logs, l)
-		h.roles[new(virtuallog.Log)] = &role{dedupState: l}
+		h.role(new(virtuallog.Log)).setDedupState(l)
 	}
 	key := func(round, i int) batch.Record {
 		return batch.Record{Writer: batch.NameWriter("", fmt.Sprint(round, "-", i)), Named: true}
@@ -40,10 +40,11 @@ func TestKeysThatAreLongIdleKeepNoFreshOneOutOfANodesMemory(t *testing.T) {
 				require.Zero(t, answer.Code, "round %d", round)
 				records = append(records, r)
 			}
-			l.draft.Commit(batch.Encode(1, batch.Boundary{}, now, records).Heads())
+			l.advance(update{heads: batch.Encode(1, batch.Boundary{}, now, records).Heads(), time: now})
 			held += l.table.Bytes() + l.table.FingerprintBytes()
 		}
 		require.LessOrEqual(t, held, h.TableBytes)
+		require.Equal(t, held, h.tables.followed.bytes)
 	}
 	for _, l := range logs {
 		answer, _ := l.draft.Decide(new(key(0, 0)))
