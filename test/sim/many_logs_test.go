@@ -87,3 +87,30 @@ func TestStatusNamesEveryIdleLogWhoseReplicasDoNotAnswer(t *testing.T) {
 		}
 	})
 }
+
+// Most of the logs' files have been closed, and each call to a disk takes 50 ms, which the timeouts allow for.
+func TestAnAppendToEachOfManyIdleLogsMovesNone(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{large: true, timed: true}, func(s *scenario) {
+		clients := s.crowd(250, 0)
+		for _, m := range s.machines {
+			m.node.diskDelay = 50 * time.Millisecond
+		}
+		prepared := 0
+		s.drop(func(m *message) bool {
+			if m.method == "quorum.prepare" {
+				prepared++
+			}
+			return false
+		})
+		s.soon(30*time.Second, "every log has served", s.appendToEach(clients, s.machines...))
+		s.wait(time.Second)
+		s.expect(prepared == 0, "%d copies of new segments were prepared", prepared)
+		for _, m := range s.machines {
+			m.node.diskDelay = 0
+		}
+		for _, c := range clients {
+			c.finish(s.task, []*machine{s.n2}, nil)
+		}
+	})
+}

@@ -148,8 +148,14 @@ func (c *copyFile) create(t *loop.Task) error {
 // load opens the file and recovers its index.
 func (c *copyFile) load(t *loop.Task) error {
 	s := c.store
-	s.loads.wait(t)
-	defer s.loads.leave()
+	// A long search takes memory, so few run at once. But an idle log's file has little or nothing beyond its
+	// sidecar, and the appends or the seals of thousands of such logs may be waiting, with their timeouts running.
+	queue := &s.loads
+	if c.size-c.savedEnd <= scanBytes {
+		queue = &s.reopens
+	}
+	queue.wait(t)
+	defer queue.leave()
 	if c.deleted {
 		return ErrDeleted
 	}

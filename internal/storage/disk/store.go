@@ -121,7 +121,7 @@ type Store struct {
 	spares  spares
 
 	// Each kind of blocking work has its own bound, so none waits for another.
-	writes, creates, prepares, loads, sidecars, scrubs, deletes limiter
+	writes, creates, prepares, reopens, loads, sidecars, scrubs, deletes limiter
 
 	written  uint64    // see [Store.Writes]
 	wrote    time.Time // when the last write was asked for
@@ -164,6 +164,7 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		writes:   limiter{free: 64},
 		creates:  limiter{free: 64},
 		prepares: limiter{free: 32},
+		reopens:  limiter{free: 64},
 		loads:    limiter{free: 4},
 		sidecars: limiter{free: 1},
 		scrubs:   limiter{free: 1},
