@@ -152,6 +152,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 |---|---|
 | [The models](model.md) | The seal, the handover and the prepared successor in Promela, small enough for `make test` |
 | [The simulator](simulator.md) | Whole clusters and their faults from one seed |
+| [The search for a linearization](cross-check.md) | Hopeless branches are cut off, so appends of unknown fate do not stall porcupine |
 | [`verify`](verify.md) | The promises, checked from outside on real processes |
 | [Faults that last](lasting-faults.md) | Service is required while disks are bad and zones are away, and `status` must say so |
 | [Clients under faults](clients-under-faults.md) | The shipped client, through bad links, idleness and the deletion of its log |
