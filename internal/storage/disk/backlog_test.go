@@ -84,3 +84,18 @@ func TestASyncThatTheLoopHasYetToHearOfIsNoStall(t *testing.T) {
 	r.now = r.now.Add(time.Minute)
 	require.Zero(t, r.store.Health().Stalled)
 }
+
+func TestAWriteWhoseFileHangsAsItIsReopenedIsAStall(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	r.writeEach(1, 0, 1)
+	r.rest()
+	r = r.next(fs)
+	r.stall = true
+	r.store.Write(1, 1, batches(1, 1, 2), 0, r.must)
+	r.pass(2 * time.Second)
+	require.Greater(t, r.store.Health().Stalled, time.Second)
+	r.resume()
+	r.rest()
+	require.Zero(t, r.store.Health().Stalled)
+}

@@ -150,9 +150,10 @@ func (c *copyFile) load(t *loop.Task) error {
 	s := c.store
 	// A long search takes memory, so few run at once. But an idle log's file has little or nothing beyond its
 	// sidecar, and the appends or the seals of thousands of such logs may be waiting, with their timeouts running.
-	queue := &s.loads
+	// Only such a short one says anything of the disk's health by the time that it takes.
+	queue, block := &s.loads, s.block
 	if c.size-c.savedEnd <= scanBytes {
-		queue = &s.reopens
+		queue, block = &s.reopens, s.blockTimed
 	}
 	queue.wait(t)
 	defer queue.leave()
@@ -161,7 +162,7 @@ func (c *copyFile) load(t *loop.Task) error {
 	}
 	var r *recovery
 	synced := c.index.end
-	err := s.block(t, func() (err error) {
+	err := block(t, func() (err error) {
 		r, err = recoverFile(s.fs, c.identity, synced, s.opts.FrameBytes)
 		return err
 	})

@@ -11,7 +11,7 @@ type Health struct {
 	// Free includes the files of deleted copies that are not yet given back.
 	// Used is the size of the others.
 	Free, Used uint64
-	// Stalled is how long the oldest write that has not returned has been in the operating system. Time spent
+	// Stalled is how long the oldest write or reopening that has not returned has been in the operating system. Time spent
 	// in a queue, or waiting for the loop, does not count: that shows a busy node, which moving logs makes busier.
 	Stalled time.Duration
 	// Err is a write or sync that failed recently, or [ErrFull].

@@ -103,7 +103,7 @@ type Store struct {
 	open   int       // copies with an open file
 	points int       // in the indexes of those
 	idle   list.List // of *copyFile: see [copyFile.offerToClose]
-	// syscalls times the calls that are changing a copy's file now.
+	// syscalls times the calls that are changing or reopening a copy's file now.
 	syscalls map[*loop.Stopwatch]struct{}
 	writing  map[*copyFile]struct{} // copies with an unanswered write
 
