@@ -485,6 +485,8 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |
 | [With a thousand logs, the loss of one node stops most of them for good](bugs/handover-storm.md) | Found in a review, an outage | Fixed |
+| [One append to each of thousands of idle logs sets off handovers](bugs/reopening-passes-for-stall.md) | Found by a tester, a slowdown | Fixed |
+| [A disk that hangs while a file is reopened passes for healthy](bugs/hung-reopening-unnoticed.md) | Found by a tester, a slowdown | Fixed |
 | [A sequencer whose link has a long queue is voted lost](bugs/queue-passes-for-lost-node.md) | Found by the simulator, a needless handover | Fixed |
 | [A full deduplication table does not fit a frame between nodes](bugs/checkpoint-exceeds-frame.md) | Found later, a hang | Fixed |
 | [After a disk fails during a scrub, the node's next member never gets its vote](bugs/scrub-outlives-member.md) | Found later, a hang | Fixed |

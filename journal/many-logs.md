@@ -53,11 +53,29 @@ only 4,255 had answered their first append after 40 s.
 | `/metrics`, p50 | 1.1 s | 6 s, at which it gives up on the status report |
 | An append's p99, before and during | 71 and 261 ms | 380 and 1,063 ms |
 
+## Ten thousand logs
+
+With 10,000 logs on four cores, one append to each at once, with no fault, caused 8,300 handovers, and all had served after 78 s. With 5,000 logs the same burst took 2 s.
+A dump of the goroutines showed [thousands of files waiting to be reopened, four at a time](bugs/reopening-passes-for-stall.md). These are single runs on six cores of a busy machine, with data on a tmpfs.
+
+| | Four at a time | 64 at a time |
+|---|---|---|
+| The burst: all served | 7.7 s | 3.0 s |
+| Its handovers | About 760 | 9 |
+| An append's p50 and p99 just afterwards | 145 and 663 ms | 18 and 103 ms |
+| A kill and another burst: all served | Not after about 70 s, when the run was ended | 23 s |
+| Seals that then found two replicas silent or more | 1,350 by then | 107 |
+
+The second run read all 82,139 acknowledged entries back. It differs in two more ways, which were not measured apart. It has running totals in place of two visits of every log: the deduplication tables,
+which were added up every 50 ms for 5% of a node's time, and each node's sequencers. And, for the experiment only, `create` did not read every chain from etcd, which made 167 logs a second instead of 41.
+
+The same queue may explain the kill that took 8.7 s on a real disk, but that was not shown. Three more such kills, before this change, took 0.7, 1.6 and 1.6 s.
+
 ## What is left
 
-- With 10,000 logs the four cores were full before the scrapes. **One append to each of them at once, with no fault, caused 8,300 handovers,** most of them because the loglet had failed. That storm did end, and all had served after 78 s. With 5,000 logs the same burst took 2 s.
+- **Overload still causes needless handovers.** That kill took 116 s to end, and 9,054 handovers. About 2,300 of them blamed a failed loglet, a lagging replica or a lack of progress, and not the lost node.
+  The timeouts stretch with slow fsyncs, but not with a long wait for the loop or for a turn at the disk.
 - Each count still encodes every extent, away from the loop: 23% of a node's time with 2,000 logs.
-- A few steps of the loop still visit all of a node's logs. The costliest adds up the deduplication tables every 50 ms, which was 5% with 10,000. It guards the bound on memory, so it was not made to lag.
-  The others choose a new log's sequencer, list a gateway's failed reads, list the copies that are exposed by an absent node, and sort the manifest and the unsettled extents.
+- A few steps of the loop still visit all of a node's logs. They list a gateway's failed reads, list the copies that are exposed by an absent node, and sort the manifest and the unsettled extents.
 - For each status report and each new log, etcd reads every chain.
 - Sequencers do not spread out again. After three faults one node had 819 of 2,000, so each fault enlarges the next.
