@@ -184,6 +184,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Upgrades, admission, networks and settings](runs/operators-attack.md) | What an independent attack on those broke, and what held |
 | [First use](runs/first-use.md) | Where a newcomer stumbled, on one machine and on five |
 | [What 0.1.0 admitted](runs/admitted.md) | Each limit that its documents listed, and whether it was a bug |
+| [An attack on restores that name their parent](runs/restore-parent-attack.md) | Rehearsals, wrong choices, earlier builds and kills, on real processes |
 
 ## The bugs
 
