@@ -36,9 +36,8 @@ type operator struct {
 	from          string
 	ignore        []string
 	takesDetached bool
-	// questions counts the refusals that it has answered. turnedDown are the histories that those named, and that it did not choose.
-	questions  int
-	turnedDown []string
+	// questions counts the refusals that it has answered.
+	questions int
 }
 
 // restore returns once every log serves.
@@ -145,7 +144,6 @@ func (s *story) findings() ([]string, error) {
 
 var (
 	question    = regexp.MustCompile(`metadata restore' again|move that directory away|restore without it|leave one of them out|another --from|gone on without the data directory`)
-	historyID   = regexp.MustCompile(`\b[0-9a-f]{16}\b`)
 	attemptID   = regexp.MustCompile(`If (\w+) was an earlier attempt`)
 	otherDisks  = regexp.MustCompile(`the other disks are of (\w+),.* --from (\w+) to go on from the other disks`)
 	ownerID     = regexp.MustCompile(`cluster (\w+) owns`)
@@ -246,7 +244,6 @@ func (o *operator) answer(text string, refused *disk) bool {
 		o.tell("the operator now wants %s", o.live.name)
 		o.want, o.lossless = o.live, false
 	}
-	o.turnedDown = append(o.turnedDown, slices.DeleteFunc(historyID.FindAllString(text, -1), o.want.cameThrough)...)
 
 	attempt, others := attemptID.FindStringSubmatch(text), otherDisks.FindStringSubmatch(text)
 	switch {

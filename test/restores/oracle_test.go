@@ -214,9 +214,13 @@ func (s *story) setAside(saved map[string]bool) map[*entry]bool {
 
 // pastOf finds the past that a restored log is of. An ID does not say how far a history had got, nor on which copies of its disks.
 // So that may be another than the wanted one, but it must be a single past, and of the chosen history.
-func (o *operator) pastOf(v view, log string) *past {
+// Unless the operator has said otherwise, it must also have every entry that the wanted disks hold of theirs.
+func (o *operator) pastOf(v view, log string, held []holding) *past {
 	for _, p := range slices.Concat([]*past{o.want}, o.pasts) {
-		if p.history == o.want.history && p.explains(v, log) == nil {
+		parted := slices.ContainsFunc(held, func(h holding) bool {
+			return h.log == log && h.disk != nil && h.disk.of == o.want && o.want.acked[h.slot] == h.entry && !p.allows(h.entry)
+		})
+		if p.history == o.want.history && p.explains(v, log) == nil && (!parted || o.takesDetached) {
 			return p
 		}
 	}
@@ -231,7 +235,7 @@ func (o *operator) audit(held []holding, v view) map[string]*past {
 	}
 	shown := map[string]*past{}
 	for _, log := range logs {
-		shown[log] = o.pastOf(v, log)
+		shown[log] = o.pastOf(v, log, held)
 	}
 	if o.lossless {
 		require.NoError(o.t, o.want.isWholeIn(v))
@@ -282,7 +286,7 @@ func (o *operator) mayLeaveOut(h holding, shown *past) bool {
 	case shown.acked[h.slot] == h.entry:
 		return false
 	default: // The operator has turned its history down, or an earlier restore has left that.
-		return slices.Contains(o.turnedDown, history) || slices.Contains(shown.ignored, history) || shown.cameThrough(history)
+		return slices.Contains(o.ignore, history) || slices.Contains(shown.ignored, history) || shown.cameThrough(history)
 	}
 }
 

@@ -25,7 +25,7 @@ var (
 
 // usualSeeds are the stories of 'make test'. Between them they catch the bugs of test/sim/planted/restores.go.
 // A new draw changes every seed's story, so plant those again after adding one.
-var usualSeeds = []uint64{18, 19, 28, 36, 39}
+var usualSeeds = []uint64{18, 19, 24, 27, 28, 32, 39}
 
 func TestStories(t *testing.T) {
 	if runtime.GOOS != "linux" {
@@ -225,7 +225,7 @@ func (s *story) restore(kind string) *past {
 		}
 	}
 	p.adopt(v)
-	p.founders, p.ignored = initialMembers, append(p.ignored, o.turnedDown...)
+	p.founders, p.ignored = initialMembers, append(p.ignored, o.ignore...)
 	p.wroteArchives = forReal && slices.ContainsFunc(s.pasts, func(p *past) bool { return p.wroteArchives })
 	p.purged = purged && p.wroteArchives
 	return s.finish(p)
