@@ -31,7 +31,7 @@ func (w *walk) unchosenCopies(c *chain.Chain) (records []metastore.Kept) {
 		w.t.Breathe(i)
 		own := found.description.Segment
 		var inLog loglet.Offset // The chain has every entry of so many batches.
-		if s := c.Segment(own.Number); s != nil && s.ID == own.ID && s.End != nil && s.Start >= c.Trim {
+		if s := c.Segment(own.Number); s != nil && s.ID == own.ID && s.End != nil && s.Start >= c.Trim && s.Salvages == 0 {
 			inLog = s.End.Offset
 		}
 		for _, held := range found.copies {
@@ -79,17 +79,29 @@ func (r *Rebuilder) setAsideUnclaimed(t *loop.Task, e *evidence) error {
 	if err = cmp.Or(err, store.Sync(t)); err != nil { // A copy is recorded before it is written, so the mirror then has each that was listed.
 		return err
 	}
-	claimed := map[uint64]bool{0: true}
+	claimed := map[uint64]bool{0: true} // IDs of segments and of copies
+	claim := func(id uint64, placements ...loglet.Placement) {
+		claimed[id] = true
+		for _, p := range placements {
+			for _, m := range p.AllMembers() {
+				claimed[m.Copy] = true
+			}
+		}
+	}
 	for i, c := range slices.Clone(store.Chains()) {
 		t.Breathe(i)
-		claimed[c.SuccessorID()] = true
+		if c.Successor != nil {
+			claim(c.Successor.ID, c.Successor.Placement)
+		}
 		for s := range c.Segments.All() {
-			claimed[s.ID] = true
+			if !s.Empty() {
+				claim(s.ID, s.Placements()...)
+			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(e.segments)) {
 		for _, held := range e.segments[id].copies {
-			if claimed[id] || e.segments[id].description != nil && !kept.HasCopy(held.ID) {
+			if ofALog := claimed[id] || e.segments[id].description != nil; claimed[held.ID] || ofALog && !kept.HasCopy(held.ID) {
 				continue
 			}
 			if !kept.HasCopy(held.ID) {
