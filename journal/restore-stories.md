@@ -23,6 +23,22 @@ The first 40 seeds found four bugs: [a clone that passes for the live cluster](b
 
 Four of those seeds also stopped where two of a restore's three initial members proved to be older copies. Each then loses its part of the new store. A second restore succeeds, and `docs/restore.md` says so, but `status` does not.
 
+## Planted bugs
+
+`make planted` has seven for these stories, and the usual seeds were chosen to catch them.
+
+| Bug | Seed | Verdict |
+|---|---|---|
+| `no-parent-gate` | 27 | not asked |
+| `plain-restore-asks` | 39 | refused |
+| `archived-history-is-passed-over` | 24 | passed over |
+| `clone-passes-for-live` | 32 | mixed |
+| `set-aside-deletes` | 18 | lost |
+| `other-past-is-deleted-from-archive` | 28 | lost |
+| `unclaimed-copies-stay` | 18 | lost |
+
+The third and the fourth got through the first oracle. It counted a question about a disk as one about that history's archive, and it accepted a clone's log as long as the live entries were set aside. Both checks are now stricter.
+
 ## Wrong guesses
 
 - **"All the logs of a restore are of one past."** From older disks, one log went on by a clone's archived segments and another by the live cluster's. Nothing in the bytes tells those apart, so the oracle requires one history for all logs, and one past for each.
