@@ -44,3 +44,4 @@ The third and the fourth got through the first oracle. It counted a question abo
 - **"All the logs of a restore are of one past."** From older disks, one log went on by a clone's archived segments and another by the live cluster's. Nothing in the bytes tells those apart, so the oracle requires one history for all logs, and one past for each.
 - **"`detached` can be remembered like any ignored history."** A later restore from older disks would then drop the log's own archived segments unasked. The answer holds for one restore.
 - **"A chain with another segment at the same number is of another past."** An earlier round of the same restore leaves stand-ins for the segments of nodes that had not answered. The simulator caught that in 6 of 150 seeds.
+  A later seed showed that a stripe's commit point proves nothing of its segment, unless that stripe has the first batch.

@@ -103,8 +103,10 @@ func (e *evidence) detachedBackup(l *logEvidence) bool {
 			return true
 		}
 	}
+	// Each stripe commits by itself, so only the one with the first batch speaks for the segment.
+	begun := func(c foundCopy) bool { return c.Commit > 0 && len(c.Description) > 0 }
 	for _, s := range l.described {
-		if s.description.Restore == history && slices.ContainsFunc(s.copies, func(c foundCopy) bool { return c.Commit > 0 }) && displaces(&s.description.Segment) {
+		if s.description.Restore == history && slices.ContainsFunc(s.copies, begun) && displaces(&s.description.Segment) {
 			return true
 		}
 	}
