@@ -281,8 +281,8 @@ func (o *operator) mayLeaveOut(h holding, shown *past) bool {
 	switch history := h.sentIn.history; {
 	case o.want.archives[h.log] != h.archive && !slices.Contains(o.named, h.archive): // The archive is no input.
 		return true
-	case history == shown.history: // Another past of the same history goes by this name.
-		return slices.Contains(o.ignore, "detached")
+	case history == shown.history: // Another past of the same history goes by one of these names.
+		return slices.Contains(o.ignore, "detached") || slices.Contains(o.ignore, "unnamed")
 	case shown.acked[h.slot] == h.entry:
 		return false
 	default: // The operator has turned its history down, or an earlier restore has left that.
