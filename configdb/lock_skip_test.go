@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/replica"
 )
@@ -69,15 +70,19 @@ func TestASkipOfOtherKeysUndoesNoUnlock(t *testing.T) {
 
 func TestASkipOfOtherKeysUndoesNoComparisonInsideATake(t *testing.T) {
 	t.Parallel()
-	log := newLog(t, startCluster(t))
-	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
-	skip := shiftLater(t, log, c, shifts["down"])
-	swapInsideATake(t, c)
-	skip()
-	require.Contains(t, contents(t, c), "key=second, version 2")
+	for name, makeLog := range map[string]func(*testing.T, *client.Client) *client.Log{"version 3": newOlderLog, "version 4": newLog} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			log := makeLog(t, startCluster(t))
+			c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+			skip := shiftLater(t, log, c, shifts["down"])
+			swapInsideATake(t, c)
+			skip()
+			require.Contains(t, contents(t, c), "key=second, version 2")
+		})
+	}
 }
 
-// At version 3 such a take has no stamp.
 func TestASkipBeforeAComparisonInsideAnOlderTakeWaitsForTheOperator(t *testing.T) {
 	t.Parallel()
 	log := newOlderLog(t, startCluster(t))

@@ -57,18 +57,25 @@ func takenKey(req *pb.TxnRequest) []byte {
 //	opTake | the replica's position before it asked the caller | 1 if the key was there, or 0 | the transaction
 //
 // No recipe's transaction names a revision. One that does goes as opStampedTake, which has a [stamp] before the transaction.
+// A database of an earlier version has no command that is both. There it is a plain transaction, which may land late as
+// in etcd, because without a stamp a skip of other keys could undo its acknowledged writes.
 func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	again := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, IgnoreValue: true, IgnoreLease: true}}}
 	txn := &pb.TxnRequest{Compare: req.Compare, Success: req.Success, Failure: append([]*pb.RequestOp{again}, req.Failure...)}
 	op, cs := opTake, conditions{}
 	if cs.gather(req); cs.count() > 0 && db.store.Version() >= stampedTakeVersion {
 		op = opStampedTake
+	} else if cs.count() > 0 {
+		op = opTxn
 	}
 	for {
-		at, absent := db.store.Verdicts(req.Compare)
-		numbers := []uint64{at.Position, 1}
-		if absent[0].Holds {
-			numbers[1] = 0
+		var numbers []uint64
+		if op != opTxn {
+			at, absent := db.store.Verdicts(req.Compare)
+			numbers = []uint64{at.Position, 1}
+			if absent[0].Holds {
+				numbers[1] = 0
+			}
 		}
 		if err := ping.Caller(ctx); err != nil {
 			return nil, etcdError(err)

@@ -15,15 +15,8 @@ import (
 // The transaction takes its key as a recipe does, and also reads a revision.
 func TestALateLockThatAlsoNamesARevisionLeavesTheLockFree(t *testing.T) {
 	t.Parallel()
-	t.Run("as a take", func(t *testing.T) { lockLateWithARevision(t, newFlight(t)) })
-	t.Run("as a stamped take", func(t *testing.T) {
-		f := newFlight(t)
-		require.NoError(t, configdb.Upgrade(testContext(t), f.log))
-		lockLateWithARevision(t, f)
-	})
-}
-
-func lockLateWithARevision(t *testing.T, f *flight) {
+	f := newFlight(t)
+	require.NoError(t, configdb.Upgrade(testContext(t), f.log))
 	lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
 	revision := must(f.quick.Put(testContext(t), "key", ""))(t).Header.Revision
 	key := fmt.Sprintf("door/%x", lease)

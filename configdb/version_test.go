@@ -20,7 +20,7 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-const opTake, opUpgrade, opStampedTake = 15, 17, 18
+const opTake, opAttempt, opUpgrade, opStampedTake = 15, 16, 17, 18
 
 // opOfATake takes a lock with a transaction that also names a revision, and returns the operation of its command.
 func opOfATake(t *testing.T, log *client.Log, c *clientv3.Client) byte {
@@ -57,7 +57,7 @@ func TestANewDatabaseBeginsAtTheNewestVersionUnlessItsClusterCanGoBack(t *testin
 		return err
 	})
 	log = newLog(t, cluster.Client(client.WithDialOptions(unconfirmed)))
-	require.EqualValues(t, opTake, opOfATake(t, log, connect(t, serve(t, log, config))))
+	require.EqualValues(t, opAttempt, opOfATake(t, log, connect(t, serve(t, log, config))))
 }
 
 func TestNewCommandsWaitForTheVersionWhichASnapshotKeeps(t *testing.T) {
@@ -65,7 +65,7 @@ func TestNewCommandsWaitForTheVersionWhichASnapshotKeeps(t *testing.T) {
 	log, dir := newOlderLog(t, startCluster(t)), t.TempDir()
 	config := configdb.Config{LogTimeout: testTimeout}
 	c := connect(t, serve(t, log, config))
-	require.EqualValues(t, opTake, opOfATake(t, log, c))
+	require.EqualValues(t, opAttempt, opOfATake(t, log, c))
 	require.NoError(t, configdb.Upgrade(testContext(t), log))
 	require.EqualValues(t, opStampedTake, opOfATake(t, log, c))
 
