@@ -32,7 +32,11 @@ If some replica has applied the entry, the others need a repair or an upgrade, a
 the skip is refused. The exceptions are commands behind an earlier skip or a loss: one
 that 'switchyard db rejudge' lists, and one on which the replicas stop as they apply it
 again. If the log is trimmed, skipping such a command takes --snapshots too, so that the
-snapshot to which the replicas go back can be read first.`,
+snapshot to which the replicas go back can be read first.
+
+A replica that stops on a command records that in the log. If the replica that proposed
+the command has left no such record, it may have acknowledged the command before it died.
+The skip then shows the command, and needs --accept-loss.`,
 		Example: `  switchyard db skip config --from 5200
   switchyard db skip config --from 5200 --yes`,
 		Args: takes("LOG"),
@@ -40,6 +44,9 @@ snapshot to which the replicas go back can be read first.`,
 	from := cmd.Flags().Uint64("from", 0, "the first `position` to leave out")
 	to := cmd.Flags().Uint64("to", 0, "the `position` to stop before (default: leave out one entry)")
 	yes := cmd.Flags().Bool("yes", false, "do it")
+	// This is the way past a command that hangs or kills its replica. It is off because the log cannot tell such a
+	// command from one that was acknowledged. Turn it on once you have checked the position. See journal/verdicts.md.
+	acceptLoss := cmd.Flags().Bool("accept-loss", false, "skip commands that may have been acknowledged by a replica that is now down")
 	snapshots := cmd.Flags().StringArray("snapshots", nil, "the `URL` of the replicas' snapshots; repeat it if they have a store each")
 	must(cmd.MarkFlagRequired("from"))
 	flags := addLogFlags(cmd)
@@ -49,7 +56,7 @@ snapshot to which the replicas go back can be read first.`,
 		}
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
 			log := c.Log(args[0])
-			if err := refuseIfApplied(ctx, log, *from, *to); err != nil {
+			if err := refuseIfApplied(ctx, log, *from, *to, *acceptLoss); err != nil {
 				return err
 			}
 			result := map[string]any{"from": *from, "to": *to, "skipped": *yes}
@@ -70,7 +77,7 @@ snapshot to which the replicas go back can be read first.`,
 }
 
 // refuseIfApplied keeps a skip from undoing a write that may have been acknowledged.
-func refuseIfApplied(ctx context.Context, log *client.Log, from, to uint64) error {
+func refuseIfApplied(ctx context.Context, log *client.Log, from, to uint64, acceptLoss bool) error {
 	if tail, err := log.Tail(ctx); err != nil {
 		return err
 	} else if to > tail {
@@ -80,18 +87,34 @@ func refuseIfApplied(ctx context.Context, log *client.Log, from, to uint64) erro
 		return err
 	}
 	names, err := replica.AppliedBy(ctx, log, from)
-	if err != nil || len(names) == 0 {
+	if err != nil {
 		return err
 	}
-	question, err := replica.Asked(ctx, log)
-	inDoubt := err == nil && listsAll(question, from, to)
-	if errors.Is(err, replica.ErrNoQuestion) {
-		inDoubt, err = replica.AwaitsReplay(ctx, log, from)
+	if len(names) > 0 {
+		question, err := replica.Asked(ctx, log)
+		if err == nil && listsAll(question, from, to) {
+			return nil
+		}
+		replaying := false
+		if errors.Is(err, replica.ErrNoQuestion) {
+			replaying, err = replica.AwaitsReplay(ctx, log, from)
+		}
+		if err != nil {
+			return err
+		} else if !replaying {
+			return fmt.Errorf("%s went on beyond position %d: repair or upgrade the other replicas, and undo a harmful write with another write", strings.Join(names, ", "), from)
+		}
 	}
-	if err != nil || inDoubt {
+	commands, err := replica.MayBeAnswered(ctx, log, from, to)
+	if err != nil || len(commands) == 0 || acceptLoss {
 		return err
 	}
-	return fmt.Errorf("%s went on beyond position %d: repair or upgrade the other replicas, and undo a harmful write with another write", strings.Join(names, ", "), from)
+	more := ""
+	if len(commands) > 1 {
+		more = fmt.Sprintf(", and so may %d more", len(commands)-1)
+	}
+	return fmt.Errorf("the command at position %d, which begins %s, may have been acknowledged%s: its replica has not recorded that it stopped there; "+
+		"check the position in the replicas' logs, and to give the write up, add --accept-loss", commands[0].Position, commands[0].Description, more)
 }
 
 func listsAll(question *replica.Question, from, to uint64) bool {

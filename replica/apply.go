@@ -80,6 +80,9 @@ func (r *Replica[R]) overcome(obstacle error) error {
 	if lockedOut(err) && r.corrupt == nil {
 		err = r.awaitAccess(err)
 	}
+	if fatal, ok := errors.AsType[*EntryError](err); ok {
+		r.recordHalt(fatal)
+	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()

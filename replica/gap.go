@@ -64,6 +64,7 @@ type saved struct {
 	Listing  *listing  `json:",omitempty"`
 	Question *question `json:",omitempty"`
 	Consent  *consent  `json:",omitempty"`
+	Halt     *halt     `json:",omitempty"`
 }
 
 type announcement struct {

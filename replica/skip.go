@@ -13,6 +13,7 @@ import (
 // AppliedBy names the replicas that have reported a state beyond a position. They
 // could apply the entry there, and their clients may have seen its effect. The
 // remedy for the others is then a repair or an upgrade, rather than [Skip].
+// A replica that died may have applied more than it reported: see [MayBeAnswered].
 func AppliedBy(ctx context.Context, log *client.Log, position uint64) (names []string, err error) {
 	s := lookahead{next: position}
 	err = s.extend(ctx, log, func(_ uint64, k kind, body []byte) {

@@ -166,6 +166,40 @@ func TestAWriteThatNoReportCoversYetCannotBeSkipped(t *testing.T) {
 	require.Contains(t, c.command(t).fails("db", "skip", "accounts", "--from", fmt.Sprint(position), "--yes"), "went on beyond")
 }
 
+func TestASkipAsksAboutAWriteWhoseReplicaDiedBeforeItReported(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3})
+	log, run := c.createLog(t, "accounts", nil), c.command(t)
+	config := replica.Config{Log: log, ReportInterval: time.Hour}
+	r := must(replica.Start(bounded(t), &account{open: true}, config))(t)
+	defer r.Close()
+	await(t, "the check at its start", func() bool { return len(must(replica.AppliedBy(bounded(t), log, 0))(t)) > 0 })
+	paid := must(r.Propose(bounded(t), []byte("pay in")))(t)
+	r.Close()
+
+	skip := []string{"db", "skip", "accounts", "--from", fmt.Sprint(paid), "--yes"}
+	require.Contains(t, run.fails(skip...), "may have been acknowledged")
+	_, err := replica.Start(bounded(t), new(account), config)
+	require.ErrorContains(t, err, "there is no account")
+	require.Contains(t, run.fails(skip...), `"pay in"`, "another replica's failure does not show what the proposer did")
+
+	run.ok(append(skip, "--accept-loss")...)
+	require.NoError(t, must(replica.Start(bounded(t), new(account), config))(t).Close())
+}
+
+func TestASkipAsksNothingAboutACommandOnWhichItsProposerStopped(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3})
+	r := must(replica.Start(bounded(t), new(account), replica.Config{Log: c.createLog(t, "accounts", nil)}))(t)
+	defer r.Close()
+	_, err := r.Propose(bounded(t), []byte("pay in"))
+	require.Error(t, err)
+	await(t, "the replica stops", func() bool { return r.Err() != nil })
+	var failure *replica.EntryError
+	require.ErrorAs(t, r.Err(), &failure)
+	c.command(t).ok("db", "skip", "accounts", "--from", fmt.Sprint(failure.From), "--yes")
+}
+
 func TestACommandThatFailsOnlyBehindACorrectionCanBeSkipped(t *testing.T) {
 	t.Parallel()
 	c := start(t, localcluster.Config{Nodes: 3})
@@ -174,7 +208,8 @@ func TestACommandThatFailsOnlyBehindACorrectionCanBeSkipped(t *testing.T) {
 	r := must(replica.Start(bounded(t), new(account), config))(t)
 	defer r.Close()
 	opened, paid := must(r.Propose(bounded(t), []byte("open")))(t), must(r.Propose(bounded(t), []byte("pay in")))(t)
-	await(t, "a report", func() bool { return len(must(replica.AppliedBy(bounded(t), log, paid))(t)) > 0 })
+	later := must(r.Propose(bounded(t), []byte("open")))(t)
+	await(t, "a report", func() bool { return len(must(replica.AppliedBy(bounded(t), log, later))(t)) > 0 })
 	must(replica.Skip(bounded(t), log, opened, opened+1))(t)
 	_, advice, _ := strings.Cut(run.eventually("db", "rejudge", "accounts"), "  switchyard ")
 	require.False(t, must(replica.AwaitsReplay(bounded(t), log, paid))(t), "the operator has not consented")
@@ -182,6 +217,7 @@ func TestACommandThatFailsOnlyBehindACorrectionCanBeSkipped(t *testing.T) {
 	await(t, "the replica stops", func() bool { return r.Err() != nil })
 
 	require.False(t, must(replica.AwaitsReplay(bounded(t), log, opened))(t), "only what lies behind the skipped entry is judged again")
+	require.Contains(t, run.fails("db", "skip", "accounts", "--from", fmt.Sprint(later), "--yes"), "may have been acknowledged", "no replica has failed on that one")
 	run.ok("db", "skip", "accounts", "--from", fmt.Sprint(paid), "--yes")
 	require.NoError(t, must(replica.Start(bounded(t), new(account), config))(t).Close())
 }
