@@ -395,6 +395,8 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A skip or a loss of other keys undoes compare-and-swaps and unlocks](bugs/skip-rejudges-locks.md) | Found later, a loss | Fixed |
 | [An accepted loss turns transactions that the log still has](bugs/loss-turns-transactions.md) | Found later, a loss | Fixed |
 | [`db skip` takes away a write that was acknowledged moments ago](bugs/skip-outruns-reports.md) | Found by a tester, a loss | Fixed |
+| [`db skip` takes away a write whose replica died before it reported](bugs/skip-of-a-dead-replicas-write.md) | Found by a tester, a loss | Fixed |
+| [Until `db upgrade`, a skip of other keys undoes a comparison inside a take](bugs/take-lost-its-stamp.md) | Found by a tester, a loss | Fixed |
 | [A command that fails only when it is judged again cannot be skipped](bugs/rejudged-command-cannot-be-skipped.md) | Found by a tester, an outage | Fixed |
 | [Replicas wait for ever on a question that the log has lost](bugs/question-outlives-its-correction.md) | Found by a tester, an outage | Fixed |
 | [Some commands are judged again without being listed](bugs/rejudged-but-not-listed.md) | Found by a tester, a wrong answer | Fixed |

@@ -11,8 +11,8 @@ Found by a tester of the clients, a hang. **Fixed.**
   A `Campaign` that makes its key now sends that command too, in a form that is never void. And the log's first take is one of no key, which lands before any other is sent. A replica that has applied it holds none back,
   and one that has not, and would hold one back, takes a tail check first. Neither needs a new command, so logs replay as they did.
 - **Third fix.** Two kinds of call still went as plain transactions, and could land late: any while a replica of 0.1.0 might run, and one whose transaction also names a revision, because that needs [a stamp](skip-rejudges-locks.md).
-  Replicas of 0.1.0 can no longer run beside these, so takes are always sent, and the take of no key is gone. A transaction that names a revision is a take too. From version 4 of the database it is a new command, which also has the stamp.
-  Before that it has none, which is safe because [no replay judges it again unasked](../verdicts.md).
+  Replicas of 0.1.0 can no longer run beside these, so takes are always sent, and the take of no key is gone. From version 4 of the database, a transaction that names a revision is a take too, by a new command that also has the stamp.
+  Until `db upgrade` it can still land late, as in etcd, since [a take without a stamp was worse](take-lost-its-stamp.md).
 - **Tried.** At first any put or delete of the key counted. That was read from the history, so a compaction or [a skip](skip-rejudges-locks.md) changed the verdict.
 - **Tests.** `TestARecipesLockThatLandsAfterTheUnlockLeavesTheLockFree`, `TestARecipesCampaignThatLandsAfterTheServicesResignLeavesNoLeader` and `TestARecipesCampaignThatLandsAfterAResignDuringAnUpgradeLeavesNoLeader`, in `configdb`.
   For the third fix, `TestARecipesCampaignThatWasSentBesideAnOlderReplicaLeavesNoLeader` and `TestALateLockThatAlsoNamesARevisionLeavesTheLockFree`.

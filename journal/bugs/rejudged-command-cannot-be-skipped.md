@@ -6,4 +6,4 @@ Found by a tester, an outage. **Fixed.**
 - **Cause.** The reports from before the correction said that the entry had been applied.
 - **Fix.** The command takes such an entry from the operator's consent until a replica has got past the correction.
 - **Tests.** `TestACommandThatFailsOnlyBehindACorrectionCanBeSkipped`, in `test/e2e`.
-- **Cost.** During a long replay the command takes any entry behind the one left out, since it cannot tell a slow replica from one that has stopped.
+- **Cost.** If the replica that proposed the command has restarted since, the skip [needs `--accept-loss`](skip-of-a-dead-replicas-write.md).

@@ -18,7 +18,7 @@ Found by testers of the fixes and of the clients, a loss. **Fixed.**
   If a skip takes the very write that made an attempt void, that attempt runs and the later ones do not. A compaction to a future revision is refused before it is proposed, so a replay knows how far history had been compacted.
 - **Attack.** A transaction that takes a lock as the recipes do went without a stamp, even if one nested in it compared a revision. Such a transaction is now [a stamped take](recipe-lock-nobody-holds.md).
 - **What stamps cannot cover.** A correction that 0.1.0 makes is replayed as 0.1.0 would, without stamps. A command of 0.1.0 has no stamp, and the three kinds were not attempts while a replica of 0.1.0 ran.
-  A take that names a revision has no stamp until the database is at version 4, and is never an attempt. And any transaction still depends on the entries of the keys that it compares.
+  From version 4, a take that names a revision has a stamp, but is never an attempt. And any transaction still depends on the entries of the keys that it compares.
 - **Third fix.** The replicas [list every conditional command behind the entries left out, and wait for the operator](../verdicts.md). Stamps now only limit the damage once the operator has consented. Attempts are always sent.
 - **Tests.** All of `configdb/stamp_test.go`, `attempt_test.go` and `lock_skip_test.go`, the three `TestASkip…` of `in_flight_test.go`, and `TestAComparisonIsJudgedAsIfNoRevisionHadShifted` in `mvcc`. For older builds, `TestASkipBeforeAComparisonWithoutAStampWaitsForTheOperator`, `TestAnUndatedSkipWaitsForTheOperator` and, for the three kinds, `TestASkipTurnsNoTransactionThatWasOnItsWayDuringAnUpgrade`.
 - **Cost.** Such a transaction has about 21 bytes more, and its proposer makes its comparisons once more. If it names a revision that the replica has not reached, it takes a tail check. The takes of the last 262,144 entries are kept, in at most 4 MiB, in snapshots too.
