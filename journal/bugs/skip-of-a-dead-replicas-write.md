@@ -8,5 +8,5 @@ Found by a tester, a loss. **Fixed.**
 - **Fix.** A replica that stops on an entry records that in the log. Only the replica that proposed a command answers it, so the command asks for `--accept-loss` unless it finds that replica's record.
   The record is an optional field, which `110b5a70` ignores.
 - **Considered.** To ask every time needs no record. But operators would then add the flag by habit, and a mistyped position would lose a write as before.
-- **Tests.** `TestASkipAsksAboutAWriteWhoseReplicaDiedBeforeItReported`, `TestASkipAsksNothingAboutACommandOnWhichItsProposerStopped` and `TestACommandThatFailsOnlyBehindACorrectionCanBeSkipped`, in `test/e2e`.
+- **Tests.** `TestASkipAsksAboutAWriteWhoseReplicaDiedBeforeItReported`, `TestASkipAsksNothingAboutACommandOnWhichItsProposerStopped` and `TestASkipDuringAReplayAsksAboutAWriteOnWhichNobodyFailed`, in `test/e2e`.
 - **Cost.** Each stop on an entry appends one entry, and waits up to ten seconds for that. A command that hangs or kills its replica needs the flag.

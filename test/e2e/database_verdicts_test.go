@@ -208,8 +208,7 @@ func TestACommandThatFailsOnlyBehindACorrectionCanBeSkipped(t *testing.T) {
 	r := must(replica.Start(bounded(t), new(account), config))(t)
 	defer r.Close()
 	opened, paid := must(r.Propose(bounded(t), []byte("open")))(t), must(r.Propose(bounded(t), []byte("pay in")))(t)
-	later := must(r.Propose(bounded(t), []byte("open")))(t)
-	await(t, "a report", func() bool { return len(must(replica.AppliedBy(bounded(t), log, later))(t)) > 0 })
+	await(t, "a report", func() bool { return len(must(replica.AppliedBy(bounded(t), log, paid))(t)) > 0 })
 	must(replica.Skip(bounded(t), log, opened, opened+1))(t)
 	_, advice, _ := strings.Cut(run.eventually("db", "rejudge", "accounts"), "  switchyard ")
 	require.False(t, must(replica.AwaitsReplay(bounded(t), log, paid))(t), "the operator has not consented")
@@ -217,9 +216,24 @@ func TestACommandThatFailsOnlyBehindACorrectionCanBeSkipped(t *testing.T) {
 	await(t, "the replica stops", func() bool { return r.Err() != nil })
 
 	require.False(t, must(replica.AwaitsReplay(bounded(t), log, opened))(t), "only what lies behind the skipped entry is judged again")
-	require.Contains(t, run.fails("db", "skip", "accounts", "--from", fmt.Sprint(later), "--yes"), "may have been acknowledged", "no replica has failed on that one")
 	run.ok("db", "skip", "accounts", "--from", fmt.Sprint(paid), "--yes")
 	require.NoError(t, must(replica.Start(bounded(t), new(account), config))(t).Close())
+}
+
+func TestASkipDuringAReplayAsksAboutAWriteOnWhichNobodyFailed(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3})
+	log, run := c.createLog(t, "accounts", nil), c.command(t)
+	r := must(replica.Start(bounded(t), new(account), replica.Config{Log: log, ReportInterval: 100 * time.Millisecond}))(t)
+	defer r.Close()
+	propose := func(command string) uint64 { return must(r.Propose(bounded(t), []byte(command)))(t) }
+	opened, _, harmless := propose("open"), propose("pay in"), propose("open")
+	await(t, "a report", func() bool { return len(must(replica.AppliedBy(bounded(t), log, harmless))(t)) > 0 })
+	must(replica.Skip(bounded(t), log, opened, opened+1))(t)
+	_, advice, _ := strings.Cut(run.eventually("db", "rejudge", "accounts"), "  switchyard ")
+	run.ok(strings.Fields(advice)...)
+	await(t, "the replica stops", func() bool { return r.Err() != nil })
+	require.Contains(t, run.fails("db", "skip", "accounts", "--from", fmt.Sprint(harmless), "--yes"), "may have been acknowledged")
 }
 
 // An account fails on any command unless "open" came first. A command's result is its position. It has no store for snapshots.
