@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -145,6 +146,9 @@ func (s *lookahead) noteAnswer(position uint64, k kind, body []byte) {
 			s.reported = max(s.reported, other.Position)
 		}
 	case kindSaved:
+		if !bytes.Contains(body, []byte(`"Consent"`)) { // Parts and listings are large, and every lookahead would decode them.
+			return
+		}
 		if other, ok := parseMessage[saved](body); ok && other.Consent != nil && other.Consent.Correction < position {
 			if s.consents == nil {
 				s.consents = map[consent]uint64{}
