@@ -3,7 +3,9 @@ package blob_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,4 +27,32 @@ func TestAGatewaysWebPageIsNotAnEmptyListing(t *testing.T) {
 	})
 	_, err := store.List(t.Context(), "")
 	require.ErrorContains(t, err, "a web page")
+}
+
+func TestAGatewaysWebPageIsNotAnObject(t *testing.T) {
+	const stored = "<html>An object whose type the store has guessed</html>"
+	store := faultyBucket(t, func(w http.ResponseWriter, r *http.Request, bucket http.Handler) {
+		switch {
+		case r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/hidden"):
+			fmt.Fprint(w, "<html><body>Down for maintenance</body></html>")
+		case r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/served"):
+			http.ServeContent(w, r, "", time.Time{}, strings.NewReader(stored))
+		default:
+			bucket.ServeHTTP(w, r)
+		}
+	})
+	for _, name := range []string{"hidden", "served"} {
+		require.NoError(t, store.Put(t.Context(), name, strings.NewReader(stored)))
+	}
+	_, err := store.Get(t.Context(), "hidden")
+	require.ErrorContains(t, err, "a web page")
+	_, err = store.GetRange(t.Context(), "hidden", 0, 10)
+	require.ErrorContains(t, err, "a web page")
+
+	whole, err := store.Get(t.Context(), "served")
+	require.NoError(t, err)
+	require.NoError(t, whole.Close())
+	part, err := store.GetRange(t.Context(), "served", 0, 10)
+	require.NoError(t, err)
+	require.Equal(t, stored[:10], string(part))
 }

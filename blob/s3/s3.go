@@ -93,7 +93,22 @@ func (b *bucket) get(ctx context.Context, name string, byteRange *string) (io.Re
 	if err != nil {
 		return nil, err
 	}
+	if strings.HasPrefix(aws.ToString(out.ContentType), "text/html") && !b.isListed(ctx, name, out) {
+		out.Body.Close()
+		return nil, fmt.Errorf("s3://%s/%s%s is answered with a web page: check the endpoint, and any proxy before it", b.name, b.prefix, name)
+	}
 	return out.Body, nil
+}
+
+// isListed reports whether the bucket lists an object with the size that an answer claims for it.
+// A content type alone cannot tell a proxy's page from an object, since some stores guess it from the content.
+func (b *bucket) isListed(ctx context.Context, name string, answer *s3.GetObjectOutput) bool {
+	size := fmt.Sprint(aws.ToInt64(answer.ContentLength))
+	if _, total, ranged := strings.Cut(aws.ToString(answer.ContentRange), "/"); ranged {
+		size = total
+	}
+	listed, _ := b.List(ctx, name)
+	return len(listed) > 0 && listed[0].Name == name && fmt.Sprint(listed[0].Size) == size
 }
 
 func (b *bucket) List(ctx context.Context, prefix string) ([]blob.Object, error) {
