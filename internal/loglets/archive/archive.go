@@ -6,6 +6,7 @@
 //	ID[:2]/ID.v5.000000 ...         parts, each a few megabytes of blocks
 //	ID[:2]/ID.v5.index              where the blocks are; written last, and can be made again from the parts
 //	NAME.kept.CLUSTER               a copy of either that a takeover made, since it was being deleted (keep.go)
+//	NAME.kept.cut-SUM               a copy of a part with batches that were given up, made before a repair wrote over it (fill.go)
 //	owners/LOG                      the cluster that may write and delete the segments of the log with that ID
 //	owners/notice.LOG.ID.SECONDS    from when the owner means to delete a segment (notice.go)
 //	owners/LOG.deleting.ID.CLUSTER  while that cluster deletes a segment

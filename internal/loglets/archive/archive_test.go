@@ -143,3 +143,13 @@ func TestOnlyALogsOwnerWritesAndDeletes(t *testing.T) {
 		require.NoError(t, remove(restored, p))
 	})
 }
+
+func TestAListingThatFailsSaysWhyOnce(t *testing.T) {
+	file, n := filepath.Join(t.TempDir(), "file"), startNode(t)
+	require.NoError(t, os.WriteFile(file, nil, 0o600))
+	_, err := loop.Run(t.Context(), n.Loop, func(task *loop.Task) ([]loglet.Placement, error) {
+		return n.Store.(loglet.Lister).List(task, "file://"+file)
+	})
+	require.Error(t, err)
+	require.Equal(t, 1, strings.Count(err.Error(), "not a directory"), err)
+}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"slices"
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -69,6 +71,26 @@ func check(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.
 	return err
 }
 
+// keepCutOff copies a part that is about to be written over, if it has intact batches from length on. An accepted loss has cut those off.
+func keepCutOff(t *loop.Task, blobs blob.Store, site loglet.Placement, number int, length loglet.Offset) error {
+	listed, err := list(t, blobs, partName(site, number))
+	if err != nil || len(listed) == 0 || listed[0].Name != partName(site, number) {
+		return err
+	}
+	part := listed[0]
+	return request(t, writePatience, func(ctx context.Context) error {
+		data := make([]byte, part.Size)
+		if err := readAround(ctx, blobs, part.Name, 0, data); err != nil {
+			return err
+		}
+		islets, err := newScan(site, nil, number, bytes.Clone(data)).run(ctx)
+		if err != nil || !slices.ContainsFunc(islets, func(i islet) bool { return i.To > length }) {
+			return err
+		}
+		return blobs.Put(ctx, fmt.Sprintf("%s%scut-%08x", part.Name, keptInfix, crc32.Checksum(data, castagnoli)), bytes.NewReader(data))
+	})
+}
+
 // write puts every part, and then the index.
 func write(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.Offset, source loglet.Source) error {
 	put := func(name string, pieces [][]byte) error {
@@ -84,6 +106,11 @@ func write(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.
 		}
 		for _, b := range batches {
 			if n, part := l.add(b, l.next+1 == length); part != nil {
+				if l.next == length {
+					if err := keepCutOff(t, blobs, site, n, length); err != nil {
+						return err
+					}
+				}
 				if err := put(partName(site, n), part); err != nil {
 					return err
 				}

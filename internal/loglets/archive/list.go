@@ -29,13 +29,14 @@ func (s *Store) List(t *loop.Task, location string) ([]loglet.Placement, error) 
 	var all []loglet.Placement
 	for first := 0; first < 256; first += listsAtOnce {
 		found := make([][]blob.Object, listsAtOnce)
-		err := loop.Each(t, found, func(t *loop.Task, i int, _ []blob.Object) (err error) {
-			found[i], err = fetch(t, writePatience, func(ctx context.Context) ([]blob.Object, error) {
+		failures := make([]error, listsAtOnce)
+		_ = loop.Each(t, found, func(t *loop.Task, i int, _ []blob.Object) error {
+			found[i], failures[i] = fetch(t, writePatience, func(ctx context.Context) ([]blob.Object, error) {
 				return blobs.List(ctx, fmt.Sprintf("%02x/", first+i))
 			})
-			return err
+			return nil
 		})
-		if err != nil {
+		if err := cmp.Or(failures...); err != nil { // The others would only repeat it.
 			return nil, err
 		}
 		for _, object := range slices.Concat(found...) {
