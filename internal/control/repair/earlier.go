@@ -3,8 +3,11 @@ package repair
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
@@ -13,41 +16,89 @@ import (
 )
 
 // A segment may have been repaired or moved before it was lost. Its earlier copies are then garbage that no record of the loss names, yet
-// one on a node that was away, or in an archive that has given notice, may be the only one that is intact. Garbage does not say
-// which segment it was, so while there are any records, the collector reads a batch of whatever it is about to delete.
+// one on a node that was away, or in an archive that has given notice, may be the only one that is intact. Garbage does not say which
+// segment it was, so the collector reads a batch of it, if it is stale or if there are any records. An earlier copy of a segment with a
+// record is set aside. A stale copy of any other segment stays in its bin until all of the segment can be read where it is now.
 
-// mayBeGivenUp reports whether one of this node's copies is of a segment with a record, or cannot be shown not to be.
-func (k *Repairer) mayBeGivenUp(t *loop.Task, kept metastore.AllKept, id uint64) bool {
+// staleAfter is how long garbage is deleted on the word of the move that replaced it, which has just written or checked the new copies.
+const staleAfter = 30 * time.Second
+
+var (
+	errSetAside    = errors.New("the copy may have entries that were given up")
+	errStillNeeded = errors.New("an earlier copy stays until its segment can be read")
+)
+
+// checkCopy returns nil if one of this node's copies that no chain names may be deleted, and otherwise errSetAside or errStillNeeded.
+func (k *Repairer) checkCopy(t *loop.Task, kept metastore.AllKept, id uint64, stale bool) error {
 	if kept.HasCopy(id) {
-		return true
+		return errSetAside
+	} else if len(kept) == 0 && !stale {
+		return nil
 	}
-	for ; len(kept) > 0 && k.disk.Has(id); t.Sleep(maxRest) {
+	switch segment, err := k.segmentOfCopy(t, id); {
+	case errors.Is(err, disk.ErrDeleted): // The sweep and the collector may both come to a copy.
+	case err != nil || segment != 0 && len(kept.Of(segment)) > 0:
+		return errSetAside
+	case segment != 0 && stale:
+		return k.checkReplaced(t, segment)
+	}
+	return nil
+}
+
+// segmentOfCopy returns the ID of the segment that one of this node's copies holds, or zero if the copy is empty or gone.
+func (k *Repairer) segmentOfCopy(t *loop.Task, id uint64) (uint64, error) {
+	for ; k.disk.Has(id); t.Sleep(maxRest) {
 		contents, err := loop.Await(t, func(done func(disk.Contents, error)) { k.disk.Inspect(id, done) })
 		if err != nil || len(contents.Stored) == 0 {
-			return err != nil
+			return 0, err
 		}
 		at := contents.Stored[0].From
 		raw, err := loop.Await(t, func(done func([][]byte, error)) {
 			k.disk.Read(id, at, at+1, 1, loglet.Priority{Class: loglet.Repair}, done)
 		})
 		if !errors.Is(err, loglet.ErrOverloaded) {
-			segment, err := segmentOf(raw, err)
-			return err != nil || len(kept.Of(segment)) > 0
+			return segmentOf(raw, err)
 		}
 	}
-	return false
+	return 0, nil
 }
 
-// keepIfGivenUp returns errNotDue if one location of some archived garbage holds a segment with a record. The garbage then has a record too.
-func (k *Repairer) keepIfGivenUp(t *loop.Task, kept metastore.AllKept, p, site loglet.Placement) error {
-	if len(kept) == 0 || slices.ContainsFunc(kept, func(r metastore.Kept) bool { return slices.Contains(r.Earlier, p.ID) }) {
+// checkReplaced returns errStillNeeded if a log still needs the sealed segment with an ID, and some batch of that cannot be read.
+func (k *Repairer) checkReplaced(t *loop.Task, id uint64) error {
+	for c, s := range k.segments(t, func(c *chain.Chain, s *chain.Segment) bool {
+		return s.ID == id && s.End != nil && s.End.Position > c.Trim
+	}) {
+		// The batch that failed last time comes first, so that a retry which fails again is cheap.
+		for _, span := range []loglet.Span{{From: k.unreadable[id], To: s.End.Offset}, {To: min(k.unreadable[id], s.End.Offset)}} {
+			for at := span.From; at < span.To; {
+				batches, err := k.read(t, s, loglet.Range{From: at, To: span.To, Limit: chunkBytes}, c.ID)
+				if err != nil {
+					k.unreadable[id] = at
+					return fmt.Errorf("%w: segment %d of log %q: %v", errStillNeeded, s.Number, c.Name, err)
+				}
+				at += loglet.Offset(len(batches))
+				t.Sleep(k.spend(uint64(batch.Size(batches))))
+			}
+		}
+	}
+	delete(k.unreadable, id)
+	return nil
+}
+
+// checkShared is [Repairer.checkCopy] for one location of garbage that is on no node. If that holds
+// a segment with a record, the garbage gets a record too, and the error is errNotDue.
+func (k *Repairer) checkShared(t *loop.Task, kept metastore.AllKept, p, site loglet.Placement, stale bool) error {
+	if len(kept) == 0 && !stale || slices.ContainsFunc(kept, func(r metastore.Kept) bool { return slices.Contains(r.Earlier, p.ID) }) {
 		return nil
 	}
 	segment, err := k.segmentIn(t, site)
 	records := kept.Of(segment)
-	if errors.Is(err, errUnreadable) {
+	switch {
+	case errors.Is(err, errUnreadable):
 		return nil
-	} else if err != nil || len(records) == 0 {
+	case err == nil && len(records) == 0 && stale:
+		return k.checkReplaced(t, segment)
+	case err != nil || len(records) == 0:
 		return err
 	}
 	own := records[0]

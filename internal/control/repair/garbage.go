@@ -39,6 +39,7 @@ func (k *Repairer) collectGarbage() {
 // there may be thousands of items for it and each may cost a timeout.
 func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 	garbage, failure := k.logs.Store.Garbage(t, bin)
+	listed := t.Now()
 	var kept metastore.AllKept
 	if len(garbage) > 0 {
 		if kept, failure = k.logs.Store.Kept(t); failure != nil {
@@ -77,16 +78,22 @@ func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 				return nil
 			}
 			store, err := k.logs.Protocols.Store(place.Protocol)
+			stale := listed.Sub(g.Condemned()).Abs() > staleAfter
 			for _, m := range g.Placement.AllMembers() {
-				if err == nil && k.mayBeGivenUp(t, kept, m.Copy) {
+				if err == nil {
+					err = k.checkCopy(t, kept, m.Copy, stale)
+				}
+				if err == errSetAside {
 					err = t.Wait(func(done func(error)) { k.disk.SetAside(m.Copy, done) })
 				}
 			}
 			if err == nil {
-				err = k.deleteGarbage(t, store, g.Placement, kept)
+				err = k.deleteGarbage(t, store, g.Placement, kept, stale)
 			}
 			if err == errNotDue {
 				return nil
+			} else if errors.Is(err, errStillNeeded) { // The place has not failed.
+				return err
 			}
 			if other, ok := errors.AsType[*chain.NotOwnerError](err); ok {
 				failing[logPlace{place, chain.ArchivedOf(g.Placement).Log}], notOwned = true, other

@@ -51,9 +51,14 @@ func (k *Repairer) lookGap() time.Duration {
 }
 
 // deleteGarbage deletes a placement. In an archive it gives notice first, and returns errNotDue until that has run out.
-func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Placement, kept metastore.AllKept) error {
+func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Placement, kept metastore.AllKept, stale bool) error {
 	archive, shared := store.(chain.Archive)
 	if !shared {
+		if stale && !hasMembers(p) {
+			if err := k.checkShared(t, kept, p, p, stale); err != nil {
+				return err
+			}
+		}
 		return store.Delete(t, p)
 	}
 	w, known := k.waits[keyOf(p)]
@@ -79,7 +84,7 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 				continue
 			}
 		}
-		err := k.keepIfGivenUp(t, kept, p, site)
+		err := k.checkShared(t, kept, p, site, stale)
 		if err == errNotDue {
 			delete(k.waits, keyOf(p))
 			return err

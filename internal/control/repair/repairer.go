@@ -23,6 +23,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -91,6 +92,8 @@ type Repairer struct {
 	waits      map[waitKey]wait
 	objections []objection
 	givenUp    givenUpListing
+	// unreadable has a batch that could not be read, by the ID of each segment whose earlier copies stay for that reason.
+	unreadable map[uint64]loglet.Offset
 
 	viewRefresh, audit, retirement, sharedGarbage *background.Job
 }
@@ -136,7 +139,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 		},
 		retrying:  map[*logState]bool{},
 		logStates: map[*virtuallog.Log]*logState{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
-		probed: map[string]proof{}, waits: map[waitKey]wait{},
+		probed: map[string]proof{}, waits: map[waitKey]wait{}, unreadable: map[uint64]loglet.Offset{},
 	}
 	k.fills, k.moves = newLane(k, true), newLane(k, false)
 	k.viewRefresh = k.newJob("refreshing the view of the nodes", background.After(0), k.refreshView)

@@ -155,7 +155,7 @@ func (k *Repairer) sweep(t *loop.Task, copies []uint64) {
 			continue
 		}
 		discard := k.disk.Delete
-		if k.logs.Store.Restoration().ID != 0 || k.mayBeGivenUp(t, kept, id) { // A restored store has forgotten what was to be kept.
+		if k.logs.Store.Restoration().ID != 0 || k.checkCopy(t, kept, id, true) != nil { // A restored store has forgotten what was to be kept.
 			discard = k.disk.SetAside
 		}
 		if t.Wait(func(done func(error)) { discard(id, done) }) != nil {

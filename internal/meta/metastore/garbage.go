@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -47,6 +49,12 @@ type Garbage struct {
 	key       string
 }
 
+// Condemned is when it became garbage, by the clock of the node that made it so. That is 1970 if its key does not say.
+func (g Garbage) Condemned() time.Time {
+	seconds, _ := strconv.ParseInt(strings.TrimPrefix(path.Ext(g.key), "."), 10, 64)
+	return time.Unix(seconds, 0)
+}
+
 // OnGarbage calls f when a bin may have more in it. Of the nodes' bins, that can
 // be relied on only for this node's own.
 func (s *Store) OnGarbage(f func(Bin)) { s.onGarbage = append(s.onGarbage, f) }
@@ -60,7 +68,7 @@ func (s *Store) announceGarbage(bins ...Bin) {
 }
 
 func (s *Store) condemn(p loglet.Placement) Pair {
-	return Pair{Key: fmt.Sprintf("%s%016x", Unsorted, s.endpoint.NewID()), Value: encode(p)}
+	return Pair{Key: fmt.Sprintf("%s%016x.%d", Unsorted, s.endpoint.NewID(), s.endpoint.Now().Unix()), Value: encode(p)}
 }
 
 // CondemnAgain is for a placement that is dead already, and may have been written to since.

@@ -1,0 +1,121 @@
+package repair_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
+)
+
+// archiveWithoutN4 archives a segment while n4, which has a copy, is down. It then cuts the archive's part in half.
+func (r *rig) archiveWithoutN4() (replaced string, mend func()) {
+	dir := r.t.TempDir()
+	r.create(chain.Layout{}, "n2", "n3", "n4")
+	r.grow(1, 10, "n1", "n2", "n3")
+	r.awaitRepaired()
+	replaced = r.named("n4")[0]
+	r.kill("n4")
+	r.Sleep(2 * time.Second)
+	r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+	r.Sleep(time.Minute)
+	return replaced, r.halve(r.archivedPart(dir, 0))
+}
+
+// halve cuts a file in half, until mend is called.
+func (r *rig) halve(file string) (mend func()) {
+	intact, err := os.ReadFile(file)
+	require.NoError(r.t, err)
+	require.NoError(r.t, os.Truncate(file, int64(len(intact)/2)))
+	return func() { require.NoError(r.t, os.WriteFile(file, intact, 0o600)) }
+}
+
+func TestAReplacedCopyThatReturnsStaysUntilItsSegmentCanBeRead(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
+		replaced, mend := r.archiveWithoutN4()
+		r.start("n4")
+		r.Sleep(2 * time.Minute)
+		require.Contains(t, r.nodes["n4"].copies(), replaced)
+		mend()
+		r.awaitTidy()
+		require.False(t, r.nodes["n4"].hasSetAside())
+	})
+}
+
+func TestAReplacedCopyThatReturnsBeforeTheLossIsAcceptedIsSetAside(t *testing.T) {
+	for _, newIdentity := range []bool{false, true} {
+		t.Run(fmt.Sprint("after an empty disk has stood in: ", newIdentity), func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(4), func(r *rig) {
+				r.archiveWithoutN4()
+				away := r.nodes["n4"]
+				if old := away.fs; newIdentity {
+					away.fs, away.identity = memfs.New(), r.NewID()
+					r.start("n4")
+					r.Sleep(3 * time.Second)
+					r.kill("n4")
+					away.fs, away.identity = old, r.NewID()
+				}
+				r.start("n4")
+				r.Sleep(time.Minute)
+				_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+				require.NoError(t, err)
+				r.awaitTidy()
+				require.True(t, away.hasSetAside())
+			})
+		})
+	}
+}
+
+func TestAnArchiveThatASegmentHasLeftKeepsItUntilTheNewOneCanBeRead(t *testing.T) {
+	scenario(t, minutesNotice, nodes(3), func(r *rig) {
+		first, second := t.TempDir(), t.TempDir()
+		r.create(chain.Layout{})
+		r.append(5)
+		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + first})
+		part := r.archivedPart(first, 0)
+		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + second})
+		mend := r.halve(r.archivedPart(second, 0))
+		r.Sleep(3 * time.Minute)
+		require.FileExists(t, part)
+		mend()
+		r.Sleep(3 * time.Minute)
+		require.NoFileExists(t, part)
+	})
+}
+
+// The segment keeps its first entries, and so its placement. The part then returns whole, and is written again since its index has not.
+func TestMendingAnArchiveOverwritesNothingThatWasGivenUp(t *testing.T) {
+	for _, format4 := range []bool{false, true} {
+		t.Run(fmt.Sprint("in format 4: ", format4), func(t *testing.T) {
+			scenario(t, scrubbing, nodes(3), func(r *rig) {
+				dir := t.TempDir()
+				r.format4 = format4
+				r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+				part := r.archivedPart(dir, 0)
+				index := part[:len(part)-len("000000")] + "index"
+				mend := r.halve(part)
+				lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+				require.NoError(t, err)
+				require.True(t, 0 < lost.From && lost.To == r.tail)
+
+				mend()
+				require.NoError(t, os.Remove(index))
+				r.Sleep(2 * time.Minute)
+				require.FileExists(t, index)
+				listed, _, err := r.home().Repairer.ListGivenUp(r.Task)
+				require.NoError(t, err)
+				r.givenUp = nil
+				_, err = r.home().Repairer.SaveGivenUp(r.Task, listed[0].Name)
+				require.NoError(t, err)
+				require.EqualValues(t, r.tail, bytes.Count(r.givenUp, []byte("\n")))
+			})
+		})
+	}
+}
