@@ -3202,7 +3202,14 @@ type AcceptLossResponse struct {
 	SavedEntries uint64 `protobuf:"varint,4,opt,name=saved_entries,json=savedEntries,proto3" json:"saved_entries,omitempty"`
 	SavedTo      string `protobuf:"bytes,5,opt,name=saved_to,json=savedTo,proto3" json:"saved_to,omitempty"`
 	// So many entries behind the first lost position are intact, and stay in the log at their positions.
-	KeptEntries   uint64 `protobuf:"varint,6,opt,name=kept_entries,json=keptEntries,proto3" json:"kept_entries,omitempty"`
+	KeptEntries uint64 `protobuf:"varint,6,opt,name=kept_entries,json=keptEntries,proto3" json:"kept_entries,omitempty"`
+	// Says why each of the segment's archives that cannot be reached fails. What is counted as lost may be intact there.
+	OutOfReach string `protobuf:"bytes,7,opt,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"`
+	// The loss of an open segment has been accepted, but the log has yet to go on. If it
+	// finds the segment's true end first, it goes on from there, with no gap and with its fence.
+	Pending bool `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`
+	// The log has done that during this call, so its end was not given up. Ask again to learn whether the segment, now sealed, lacks anything.
+	EndFound      bool `protobuf:"varint,9,opt,name=end_found,json=endFound,proto3" json:"end_found,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3277,6 +3284,27 @@ func (x *AcceptLossResponse) GetKeptEntries() uint64 {
 		return x.KeptEntries
 	}
 	return 0
+}
+
+func (x *AcceptLossResponse) GetOutOfReach() string {
+	if x != nil {
+		return x.OutOfReach
+	}
+	return ""
+}
+
+func (x *AcceptLossResponse) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *AcceptLossResponse) GetEndFound() bool {
+	if x != nil {
+		return x.EndFound
+	}
+	return false
 }
 
 var File_switchyard_v1_admin_proto protoreflect.FileDescriptor
@@ -3539,14 +3567,18 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06log_id\x18\x05 \x01(\x04R\x05logId\x12!\n" +
 	"\fkeep_entries\x18\x06 \x01(\x04R\vkeepEntries\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattemptB\x0f\n" +
-	"\r_give_up_fromJ\x04\b\x03\x10\x04\"\xb5\x01\n" +
+	"\r_give_up_fromJ\x04\b\x03\x10\x04\"\x8e\x02\n" +
 	"\x12AcceptLossResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x18\n" +
 	"\abatches\x18\x03 \x01(\x04R\abatches\x12#\n" +
 	"\rsaved_entries\x18\x04 \x01(\x04R\fsavedEntries\x12\x19\n" +
 	"\bsaved_to\x18\x05 \x01(\tR\asavedTo\x12!\n" +
-	"\fkept_entries\x18\x06 \x01(\x04R\vkeptEntries2\xcf\r\n" +
+	"\fkept_entries\x18\x06 \x01(\x04R\vkeptEntries\x12 \n" +
+	"\fout_of_reach\x18\a \x01(\tR\n" +
+	"outOfReach\x12\x18\n" +
+	"\apending\x18\b \x01(\bR\apending\x12\x1b\n" +
+	"\tend_found\x18\t \x01(\bR\bendFound2\xcf\r\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
 	"\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n" +

@@ -7,11 +7,13 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 	"github.com/switchyard-log/switchyard/internal/serve/apijson"
 )
 
@@ -30,7 +32,8 @@ never used again, and a reader that comes to one gets an error with the position
 which the log goes on. If the open segment is lost, nobody knows how far it got, so
 the log goes on at a far higher position, every writer is forgotten, and the fence
 begins a new generation, which shuts every leader out. No copy of what was given up
-is deleted, even on a node that returns: see 'switchyard given-up'.
+is deleted, even on a node that returns: see 'switchyard given-up'. If the nodes return
+before the log has gone on, it may find its true end. It then makes no gap.
 
 A segment that keeps entries behind lost ones is copied, for which the nodes need room.
 Entries that are intact, but that nothing proves final, cannot stay. It says how many,
@@ -66,6 +69,10 @@ A log whose open segment is lost can be deleted only after this.`,
 			err := flags.call(cmd, func(ctx context.Context, c *client.Client) (err error) {
 				if giveUp != nil {
 					answer, err = c.Log(args[0]).AcceptLossKeeping(ctx, segment, *giveUp, shown[segment])
+					answer = awaitOutcome(ctx, func(ctx context.Context) (*api.GetChainResponse, error) {
+						_, _ = c.Log(args[0]).Bounds(ctx) // A log that nobody uses may wait until somebody does.
+						return c.Log(args[0]).Chain(ctx)
+					}, segment, answer)
 				} else {
 					answer, err = c.Log(args[0]).Loss(ctx, segment)
 					shown[segment] = answer.GetKeptEntries() + answer.GetSavedEntries()
@@ -90,9 +97,30 @@ A log whose open segment is lost can be deleted only after this.`,
 		}
 		result := map[string]any{"lost": apijson.List(ranges), "segments_with_lost_empty_batches": entryless, "accepted": *yes}
 		result["saved"], result["kept_entries"] = apijson.List(found.saved), found.kept
+		result["out_of_reach"], result["pending"], result["end_found"] = found.outOfReach, found.pending, found.endFound
 		return flags.print(cmd, result, func(w io.Writer) { fmt.Fprint(w, found.describe(args[0], *yes)) })
 	}
 	return cmd
+}
+
+// outcomePatience allows for a handover that first waits for the lost nodes. A log may also need more nodes, or a swap, before it goes on.
+const outcomePatience = 15 * time.Second
+
+// awaitOutcome waits a while for the log to go on after a pending loss, and returns the answer that is true then.
+func awaitOutcome(ctx context.Context, chain func(context.Context) (*api.GetChainResponse, error), segment uint64, answer *api.AcceptLossResponse) *api.AcceptLossResponse {
+	ctx, cancel := context.WithTimeout(ctx, outcomePatience)
+	defer cancel()
+	for answer.GetPending() && sleep.For(ctx, 100*time.Millisecond) {
+		now, _ := chain(ctx) // The loss has been accepted, whether or not this fails.
+		segments := now.GetSegments()
+		if i := slices.IndexFunc(segments, func(s *api.Segment) bool { return s.Number == segment+1 }); i > 0 {
+			if segments[i-1].GetEnd() == segments[i].Start {
+				return &api.AcceptLossResponse{EndFound: true}
+			}
+			answer.Pending = false
+		}
+	}
+	return answer
 }
 
 // A loss is consecutive positions that cannot be read.
@@ -115,6 +143,10 @@ type losses struct {
 	// saved are the answers that count entries for a file, and kept counts those that stay in the log behind lost ones.
 	saved []*api.AcceptLossResponse
 	kept  uint64
+	// outOfReach is from the first answer that names an archive which cannot be reached.
+	outOfReach string
+	// pending is set if the log has yet to go on after the loss of its end, and endFound if it has gone on from its true end instead.
+	pending, endFound bool
 }
 
 // An askLoss asks what a segment has lost. Given a position from which all may be given up, it gives that up.
@@ -174,6 +206,8 @@ func (l loss) names(found loss) bool {
 
 func (all *losses) add(s *api.Segment, next *api.AcceptLossResponse) {
 	all.kept += next.KeptEntries
+	all.outOfReach = cmp.Or(all.outOfReach, next.OutOfReach)
+	all.pending, all.endFound = all.pending || next.Pending, all.endFound || next.EndFound
 	if next.SavedEntries > 0 {
 		all.saved = append(all.saved, next)
 	}
@@ -214,6 +248,8 @@ func (all losses) describe(log string, accepted bool) string {
 		}
 	}
 	switch n := len(all.entryless); {
+	case all.endFound:
+		return text.String() + "the log has found its true end after all, so it has made no gap, and keeps its fence and its leader: 'switchyard status' says if anything is still missing\n"
 	case len(all.ranges) > 0: // The batches without entries in and beside a range go with it.
 	case n == 0:
 		return "nothing is lost: every entry of the range can be read, apart from any that were given up already\n"
@@ -223,8 +259,14 @@ func (all losses) describe(log string, accepted bool) string {
 		}
 		advice = []loss{{from: all.entryless[0].Start, to: *all.entryless[n-1].End}}
 	}
+	if all.pending {
+		fmt.Fprintln(&text, "the log has not gone on yet: see 'switchyard status'. If it finds its true end first, it makes no gap, and keeps its fence and its leader")
+	}
 	if accepted {
 		return text.String()
+	}
+	if all.outOfReach != "" {
+		fmt.Fprintf(&text, "they may be intact, since %s: mend that instead, unless the archive is gone for good\n", all.outOfReach)
 	}
 	fmt.Fprintln(&text, "nothing has changed; to give them up:")
 	for _, l := range advice {

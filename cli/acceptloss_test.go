@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -89,4 +90,23 @@ func TestAcceptLossGivesUpNoMoreInsideARangeThanItsAdviceWasFor(t *testing.T) {
 	_, err = named.accept("orders", found, log.ask)
 	require.ErrorContains(t, err, "must name exactly")
 	require.Empty(t, log.cut)
+}
+
+func TestAcceptLossSaysWhatIsNotCertainlyLost(t *testing.T) {
+	describe := func(answer *api.AcceptLossResponse, accepted bool) string {
+		var all losses
+		all.add(damagedSegments[3], answer)
+		return all.describe("orders", accepted)
+	}
+	require.Contains(t, describe(&api.AcceptLossResponse{From: 8, To: 100, OutOfReach: "s3://old is out of reach"}, false), "may be intact, since s3://old is out of reach")
+	require.Contains(t, describe(&api.AcceptLossResponse{From: 8, To: 100, Pending: true}, true), "has not gone on yet")
+	goingOnAt := func(start uint64) string {
+		return describe(awaitOutcome(t.Context(), func(context.Context) (*api.GetChainResponse, error) {
+			return &api.GetChainResponse{Segments: []*api.Segment{{Number: 3, Start: 8, End: new(uint64(8))}, {Number: 4, Start: start}}}, nil
+		}, 3, &api.AcceptLossResponse{From: 8, To: 100, Pending: true}), true)
+	}
+	require.Equal(t, "positions 8 to 100 are lost\n", goingOnAt(100))
+	found := goingOnAt(8)
+	require.Contains(t, found, "has made no gap")
+	require.NotContains(t, found, "can be read")
 }

@@ -157,6 +157,7 @@ func (e *Engine) AcceptLossKeeping(t *loop.Task, ref Ref, number uint64, giveUp 
 			e.Recorder.PublishTimelines(t)
 			e.works(t, log) // It may need more nodes first, which is for status to say.
 			e.fillHoles(t, log, number, giveUp, lost.Kept)
+			lost = outcome(log.Chain, number, lost)
 		}
 	}
 	if err == nil && !lost.Any() && giveUp != nil {
@@ -174,6 +175,19 @@ func (e *Engine) AcceptLossKeeping(t *loop.Task, ref Ref, number uint64, giveUp 
 		err = e.Recorder.Record(t) // No description says that a sealed segment has been cut.
 	}
 	return lost, err
+}
+
+// outcome says what has come of an open segment's accepted loss. A handover prefers the true end, if a seal or the sequencer gives
+// that after all. The log then makes no gap, and keeps its generation, since the next sequencer knows every fence that was raised.
+func outcome(c *chain.Chain, number uint64, accepted repair.Loss) repair.Loss {
+	s := c.Segment(number)
+	if s != nil && s.End == nil {
+		accepted.Pending = s.AcceptedEnd != nil && s.Restored == nil && !s.Contested
+	}
+	if s == nil || s.End == nil || s.End.Position < c.Segment(number+1).Start {
+		return accepted
+	}
+	return repair.Loss{EndFound: true}
 }
 
 // fillHoles finishes the loss of an open segment with holes, which can be filled only once the log has gone on. It outlives the caller.

@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -89,6 +90,21 @@ func (k *Repairer) doubtLoss(t *loop.Task, s *chain.Segment, at loglet.Offset, f
 	}
 	// A command that claims the log may have put its record into a bare mount point.
 	return fmt.Errorf("%w; if the archive is a directory, see that it is mounted", failure)
+}
+
+// archivesOutOfReach says which of a placement's locations fail or do not know the log, and why.
+func (k *Repairer) archivesOutOfReach(t *loop.Task, p loglet.Placement) string {
+	archive, archived := k.logs.Protocols[p.Protocol].(chain.Archive)
+	if !archived {
+		return ""
+	}
+	var failures []string
+	for _, site := range chain.Sites(p) {
+		if err := archive.FindOwner(t, site); err != nil {
+			failures = append(failures, fmt.Sprintf("%s is out of reach (%v)", site.Location, err))
+		}
+	}
+	return strings.Join(failures, ", and ")
 }
 
 // giveWayEvery is how often a move to or from an archive looks whether it holds up a repair.

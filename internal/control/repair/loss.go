@@ -37,6 +37,11 @@ type Loss struct {
 	// Saved counts those that are intact, but cannot be proven final. Once they are given up, File says on which node and where they are.
 	Saved uint64
 	File  string
+	// OutOfReach says why each of the segment's archives that cannot be reached fails. The entries may be intact there.
+	OutOfReach string
+	// Pending is set if the loss of an open segment has been accepted, and the log has yet to go on.
+	// EndFound is set if it has gone on from the segment's true end, and so has made no gap.
+	Pending, EndFound bool
 }
 
 // Any reports whether there is something to give up.
@@ -95,6 +100,7 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	}
 	accepted := s.End == nil && s.AcceptedEnd != nil && *s.AcceptedEnd == left.end && left.notedIn(s)
 	if lost.Saved = saved; giveUp == nil {
+		lost.OutOfReach = k.archivesOutOfReach(t, s.Remains().Placement)
 		return lost, nil
 	} else if lost.From < lost.To && lost.Kept+saved < keep && !accepted {
 		return Loss{}, api.Errorf(api.Error_INVALID, "only %d entries from position %d on can be read now, and not %d, so nothing of segment %d was given up", lost.Kept+saved, lost.From, keep, s.Number)

@@ -141,6 +141,7 @@ func (s *Server) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*a
 		lost, err := s.Engine.AcceptLossKeeping(t, ref(req), req.Segment, (*batch.Position)(req.GiveUpFrom), req.KeepEntries)
 		return &api.AcceptLossResponse{
 			From: uint64(lost.From), To: uint64(lost.To), Batches: lost.Batches, KeptEntries: lost.Kept, SavedEntries: lost.Saved, SavedTo: lost.File,
+			OutOfReach: lost.OutOfReach, Pending: lost.Pending, EndFound: lost.EndFound,
 		}, err
 	})
 }

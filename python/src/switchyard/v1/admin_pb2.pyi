@@ -1513,6 +1513,9 @@ class AcceptLossResponse(_message.Message):
     SAVED_ENTRIES_FIELD_NUMBER: _builtins.int
     SAVED_TO_FIELD_NUMBER: _builtins.int
     KEPT_ENTRIES_FIELD_NUMBER: _builtins.int
+    OUT_OF_REACH_FIELD_NUMBER: _builtins.int
+    PENDING_FIELD_NUMBER: _builtins.int
+    END_FOUND_FIELD_NUMBER: _builtins.int
     to: _builtins.int
     batches: _builtins.int
     """How many batches of a sealed segment are lost. Some batches hold no entries, so this may be above
@@ -1525,6 +1528,14 @@ class AcceptLossResponse(_message.Message):
     saved_to: _builtins.str
     kept_entries: _builtins.int
     """So many entries behind the first lost position are intact, and stay in the log at their positions."""
+    out_of_reach: _builtins.str
+    """Says why each of the segment's archives that cannot be reached fails. What is counted as lost may be intact there."""
+    pending: _builtins.bool
+    """The loss of an open segment has been accepted, but the log has yet to go on. If it
+    finds the segment's true end first, it goes on from there, with no gap and with its fence.
+    """
+    end_found: _builtins.bool
+    """The log has done that during this call, so its end was not given up. Ask again to learn whether the segment, now sealed, lacks anything."""
     def __init__(
         self,
         *,
@@ -1533,10 +1544,13 @@ class AcceptLossResponse(_message.Message):
         saved_entries: _builtins.int = ...,
         saved_to: _builtins.str = ...,
         kept_entries: _builtins.int = ...,
+        out_of_reach: _builtins.str = ...,
+        pending: _builtins.bool = ...,
+        end_found: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "from", b"from", "kept_entries", b"kept_entries", "saved_entries", b"saved_entries", "saved_to", b"saved_to", "to", b"to"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "end_found", b"end_found", "from", b"from", "kept_entries", b"kept_entries", "out_of_reach", b"out_of_reach", "pending", b"pending", "saved_entries", b"saved_entries", "saved_to", b"saved_to", "to", b"to"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
