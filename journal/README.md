@@ -270,6 +270,10 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [`accept-loss` reports a gap that the log does not make](bugs/loss-of-a-known-end.md) | Found by a test, a wrong answer | Fixed |
 | [A repeated `accept-loss` reports less than was lost](bugs/retried-loss-omits-holes.md) | Found by a tester, a wrong answer | Fixed |
 | [An accepted loss lets a segment's earlier copies be deleted](bugs/loss-deletes-earlier-copies.md) | Found by a tester, a loss | Fixed |
+| [A replaced copy is deleted, though it has become the only intact one](bugs/replaced-copy-was-the-last.md) | Found by a tester, a loss | Fixed |
+| [Mending an archive overwrites batches that were given up](bugs/mending-overwrites-given-up.md) | Found by a tester, a loss | Fixed |
+| [`accept-loss` says that positions are lost, and the log then finds its end](bugs/loss-that-is-not-made.md) | Found by a tester, a wrong answer | Fixed |
+| [`accept-loss` does not say that an archive is only out of reach](bugs/dry-run-hides-unreachable-archive.md) | Found by a tester, a wrong answer | Fixed |
 | [A lost or trimmed position hides a fork](bugs/gap-hides-fork.md) | Found by a tester, a wrong answer | Fixed |
 | [A reader at the trim point is told of a fork that never was](bugs/false-fork-at-trim-point.md) | Found by a tester, a wrong answer | Fixed |
 | [After a lost end, a deposed leader appends again](bugs/lost-end-admits-old-leader.md) | Found in a review, a wrong answer | Fixed |

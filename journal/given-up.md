@@ -37,4 +37,5 @@ A pipelined writer names its generation even if it has no fence. It is no leader
 ## What it costs
 
 Space comes back only with a purge, and `status` warns until then. A node of `110b5a70` knows nothing of the records and still deletes its copies.
+If such a node answers `accept-loss` it writes no record, and if it is the first sequencer after the gap it begins no new generation.
 A leader must read the generation from a tail check after a lost end, as after a reset.

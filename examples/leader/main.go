@@ -47,6 +47,8 @@ func takeOver(ctx context.Context, ledger *client.Log) (*leader, error) {
 	return l, nil
 }
 
+// catchUp fails with client.ErrLost if an operator has given up some entries. They may have
+// been invoices, so a leader that read on could issue a number twice. A person must decide.
 func (l *leader) catchUp(ctx context.Context, ledger *client.Log) error {
 	for entry, err := range ledger.Read(ctx) {
 		if err != nil {

@@ -26,7 +26,31 @@ The planted bug `any-cluster-deletes-in-an-archive` had come to switch off every
 ## Seen, and left
 
 - A restore forgets the garbage that was waiting out its notice. If no chain names that archive any more, `take-archives` does not find it, and its objects stay. That costs only space.
-- `examples/leader` stops at `LOST` when it reads the log, as it did before. It cannot know which invoice numbers the lost entries had. This is from reading the code.
-- A repair rewrites an archive's location at the segment's new length. If a location returns damaged after the segment was cut, that may overwrite given-up batches in the last part. This is from reading the code too.
+- `examples/leader` stops at `LOST`, with the same code as in `110b5a70`, and no document promises more. That is right, since a leader that read on could issue an invoice number twice. Its comment now says so.
 
-Buckets, slow archives, and a loss that is accepted while builds are mixed were not tried.
+## A second reading
+
+Another model, which had written neither the code nor those fixes, took up what the first had left. Each find was reproduced by a test before its fix: the first four on simulated nodes with real directories as archives.
+
+| Suspicion | Result |
+|---|---|
+| A replaced copy that returns before `accept-loss` is deleted | [Real](../bugs/replaced-copy-was-the-last.md), for an archive too, and fixed |
+| Mending a cut archive overwrites what was given up | [Real](../bugs/mending-overwrites-given-up.md) in both formats, and fixed |
+| `accept-loss` reports a gap that is never made | [Real](../bugs/loss-that-is-not-made.md), and the answer is fixed |
+| The dry run hides that an archive is out of reach | [Real](../bugs/dry-run-hides-unreachable-archive.md), and fixed |
+| A proxy's web page passes for a damaged object | [Real](../bugs/web-page-is-empty-listing.md), and fixed |
+| An archive that is a file gives the same error sixteen times | Real, and fixed |
+
+It found no changed test that was less strict than before.
+
+### Mixed builds
+
+Seven real nodes of `110b5a70` ran, of which four were then upgraded. There was no load.
+
+| Attack | Result |
+|---|---|
+| Twelve trims, among swaps to sequencers of both builds. A reader at the trim point asked every node | No reader was wrongly told of a fork. The old build ignores the head's `dropped`, and leaves it out when it writes the head, so it is never stale. In six of the twelve rounds no node noticed a false claim |
+| Four logs lost their open segments. Each build answered two `accept-loss` commands, and the three nodes returned | The upgraded nodes set aside the copies of the two losses that an upgraded node had accepted, and those could be listed, saved and purged. Nothing of the other two was set aside, and nothing on the old node |
+| A deposed leader appended after the gap, and after each of three swaps | It stayed out under sequencers of both builds if an upgraded node was the first after the gap. It was let in when an old node was, as in `110b5a70` |
+
+So both promises hold only once every node is upgraded, as the changelog says. Real buckets and slow archives were not tried.
