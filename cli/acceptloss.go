@@ -68,8 +68,10 @@ A log whose open segment is lost can be deleted only after this.`,
 		ask := func(segment uint64, giveUp *uint64) (answer *api.AcceptLossResponse, _ error) {
 			err := flags.call(cmd, func(ctx context.Context, c *client.Client) (err error) {
 				if giveUp != nil {
+					patient, cancel := context.WithTimeout(ctx, outcomePatience)
+					defer cancel()
 					answer, err = c.Log(args[0]).AcceptLossKeeping(ctx, segment, *giveUp, shown[segment])
-					answer = awaitOutcome(ctx, func(ctx context.Context) (*api.GetChainResponse, error) {
+					answer = awaitOutcome(patient, func(ctx context.Context) (*api.GetChainResponse, error) {
 						_, _ = c.Log(args[0]).Bounds(ctx) // A log that nobody uses may wait until somebody does.
 						return c.Log(args[0]).Chain(ctx)
 					}, segment, answer)
@@ -103,13 +105,11 @@ A log whose open segment is lost can be deleted only after this.`,
 	return cmd
 }
 
-// outcomePatience allows for a handover that first waits for the lost nodes. A log may also need more nodes, or a swap, before it goes on.
+// outcomePatience allows for the call, and for a handover that first waits for the lost nodes. A log may also need more nodes, or a swap, before it goes on.
 const outcomePatience = 15 * time.Second
 
-// awaitOutcome waits a while for the log to go on after a pending loss, and returns the answer that is true then.
+// awaitOutcome waits until the log has gone on after a pending loss, or ctx ends, and returns the answer that is true then.
 func awaitOutcome(ctx context.Context, chain func(context.Context) (*api.GetChainResponse, error), segment uint64, answer *api.AcceptLossResponse) *api.AcceptLossResponse {
-	ctx, cancel := context.WithTimeout(ctx, outcomePatience)
-	defer cancel()
 	for answer.GetPending() && sleep.For(ctx, 100*time.Millisecond) {
 		now, _ := chain(ctx) // The loss has been accepted, whether or not this fails.
 		segments := now.GetSegments()
