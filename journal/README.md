@@ -459,6 +459,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [`--retain-bytes` keeps a fraction of what it says](bugs/retention-keeps-too-little.md) | Found by a tester, a loss | Fixed |
 | [`--retain-bytes` rolls a quiet log for its own checkpoint, and trims all but its last seconds](bugs/checkpoints-eat-retention.md) | Found by a tester, a loss | Fixed |
 | [`--retain-bytes` does not bound a log with many keys that is handed over often](bugs/checkpoints-pass-retention.md) | Found by a tester, a full disk | **Open** |
+| [After an outage, a full deduplication table refuses new writers for about as long again](bugs/outage-lengthens-window.md) | Found by the simulator, an outage | Fixed |
 | [`--retain-bytes` bounds nothing while a log rolls before each checkpoint is whole](bugs/retention-rolls-before-checkpoint.md) | Found by a tester, a full disk | Fixed |
 | [With an own etcd, a new disk does not know which cluster was restored](bugs/own-etcd-forgets-ancestors.md) | Found by a tester, leading to a loss | Fixed |
 | [With an own etcd, a node on a new disk serves from a store that a restore has yet to fill](bugs/new-disk-reads-unfilled-store.md) | Found in a review, a wrong answer | Fixed |

@@ -23,7 +23,15 @@ const TickEvery = time.Millisecond
 func Tick(elapsed, longestCommit time.Duration, limits Limits) batch.Record {
 	return batch.Record{
 		Verdict: batch.Tick, Sequence: uint64(elapsed), Fence: uint64(longestCommit), Epoch: uint64(limits.Window), Settled: uint64(limits.Bytes),
+		Named: true, // See AtVersion1.
 	}
+}
+
+// AtVersion1 returns a tick as cluster version 1 writes it, after which a table remembers a slow commit for longer
+// than it needs to. The tick says which rule applies, because the tables of all nodes must forget the same writers.
+func AtVersion1(tick batch.Record) batch.Record {
+	tick.Named = false
+	return tick
 }
 
 // Room is what the sequencer's node has memory for, of the things that a table keeps beyond the window and would
@@ -45,18 +53,23 @@ func (t *Table) tick(r *batch.Record) {
 	elapsed := time.Duration(r.Sequence).Truncate(TickEvery) // as a checkpoint keeps it
 	t.clock += elapsed
 	t.limits.Window, t.limits.Bytes = time.Duration(r.Epoch), int(r.Settled)
-	t.commits.observe(time.Duration(r.Fence), elapsed, t.limits.Window)
+	period := t.limits.Window
+	if !r.Named {
+		period += t.commits.get()
+	}
+	t.commits.observe(time.Duration(r.Fence), elapsed, period)
 }
 
-// A recentMax is the longest commit among the batches whose writers may still be within the window.
+// A recentMax is the longest commit among the batches whose writers may still be within the window. Those
+// windows began when their batches committed, so a commit is remembered for at least one window after it was last reported.
 type recentMax struct {
 	current, previous time.Duration
 	age               time.Duration // of current
 }
 
-func (m *recentMax) observe(d, elapsed, window time.Duration) {
+func (m *recentMax) observe(d, elapsed, period time.Duration) {
 	m.age += elapsed
-	if m.age > window+m.get()+TickEvery {
+	if m.age > period+TickEvery {
 		m.previous, m.current, m.age = m.current, 0, 0
 	}
 	m.current = max(m.current, d)
