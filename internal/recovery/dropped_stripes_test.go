@@ -1,0 +1,32 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A striped successor may be dropped after its second stripe has committed. Once its first has, only a clone can have another in its place.
+func TestOneStripeOfADroppedSuccessorDoesNotDetachTheBackup(t *testing.T) {
+	for _, firstStripe := range []loglet.Offset{0, 8} {
+		known, err := (*chain.Chain)(nil).Apply("log", 0, &chain.Change{
+			Head:     chain.Head{ID: 1, Recovery: new(chain.Recovery)},
+			Segments: []*chain.Segment{{ID: 2, Placement: loglet.Placement{ID: 2}, Restored: &batch.Boundary{Offset: 3}}},
+		})
+		require.NoError(t, err)
+		other := &traces{description: &chain.Description{Segment: chain.Segment{ID: 1}}}
+		for stripe, commit := range []loglet.Offset{firstStripe, 8} {
+			contents := disk.Contents{Stored: []disk.Range{{To: 9}}, Commit: commit}
+			other.copies = append(other.copies, foundCopy{"a", copyReport{Contents: contents, Index: loglet.Offset(stripe), Width: 2}})
+		}
+		other.copies[0].Description = other.description.Encode()
+		e := &evidence{segments: map[uint64]*traces{1: other}}
+		l := &logEvidence{known: known, records: make([]LogRecord, 1), described: []*traces{other}}
+		require.Equal(t, firstStripe > 0, e.detachedBackup(l), "the first stripe has committed %d batches", firstStripe)
+	}
+}
