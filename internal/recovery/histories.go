@@ -39,6 +39,12 @@ func (r *Rebuilder) checkHistories(t *loop.Task, e *evidence) error {
 	for _, l := range logs {
 		shown = e.appendHistories(t, l, shown)
 	}
+	// The first disks to answer may be stale ones. What does not follow from them may follow from the rest, so that question must not outlast this round.
+	var provisional []lineage.Input
+	if i := slices.IndexFunc(shown, func(in lineage.Input) bool { return in.ID == lineage.Detached }); i >= 0 && (len(e.silent) > 1 || r.awaitsLateNode(e)) {
+		provisional = append(provisional, shown[i])
+		shown = slices.Delete(shown, i, i+1)
+	}
 	unnoted := slices.DeleteFunc(shown, func(in lineage.Input) bool {
 		onlyProof := in.ID == e.descent.Parent() && !e.descent.HasParent()
 		return e.answers(in) && !onlyProof || store.Restoration().HasNoted(in)
@@ -49,7 +55,7 @@ func (r *Rebuilder) checkHistories(t *loop.Task, e *evidence) error {
 		}
 	}
 	if question == "" && (store.Holding() || len(logs) > 0) {
-		question = e.question(store.Restoration().Others)
+		question = e.question(slices.Concat(store.Restoration().Others, provisional))
 	}
 	for _, c := range store.Chains() {
 		if c.Recovering() && c.Recovery.Unchosen != question {
@@ -178,8 +184,11 @@ func (e *evidence) question(noted []lineage.Input) string {
 			return fmt.Sprintf("the restore has been given two histories: %s is of %s, and the other disks are of %s, which was restored from that, for real or in a rehearsal. "+
 				"%s, with --from %s to go on from the other disks, or with --from %[2]s to go back to that one", in.Source, in.ID, parent, lineage.Again, lineage.ID(e.restore))
 		case in.ID == lineage.Detached:
-			others = append(others, fmt.Sprintf("%s is of history %s (it does not follow from these disks: either they are older copies, "+
-				"or copies of them were started without a restore)", in.Source, in.ID))
+			why := "it does not follow from these disks: either they are older copies, or copies of them were started without a restore"
+			if len(e.silent) > 0 {
+				why += fmt.Sprintf(". First start %s if you can, since it may follow from their disks", strings.Join(e.silent, " and "))
+			}
+			others = append(others, fmt.Sprintf("%s is of history %s (%s)", in.Source, in.ID, why))
 		case len(in.Ancestors) == 1 && in.Ancestors[0] != "":
 			others = append(others, fmt.Sprintf("%s is of history %s, which was restored from %s", in.Source, in.ID, in.Ancestors[0]))
 		default:
