@@ -176,22 +176,34 @@ func TestARehearsalsBackupDoesNotTrimTheLiveLog(t *testing.T) {
 	}
 }
 
-// The first restore had rebuilt the log without the machines that knew most, when a backup was taken and it was begun again.
-func TestABackupOfARestoreThatNeverWentOnIsNoRehearsals(t *testing.T) {
-	tell(t, setting{}, func(s *scenario) {
-		s.write(s.n1)
-		s.swapTo("quorum")
-		s.write(s.n1)
-		backup := s.backUpMetadata(s.task)
-		asRehearsed(backup).Recovery = &chain.Recovery{By: "n1", Inventoried: true, Undecided: "n2 has not answered"}
-		s.wait(2 * time.Minute)
-		s.write(s.n1)
-		s.swapTo("quorum")
-		s.wait(15 * time.Second)
+// A restore had only rebuilt the log when a backup was taken. Only a disk that joined it can show that it got no further afterwards.
+func TestABackupOfARestoreThatHadNotGoneOnNeedsADiskOfThatRestore(t *testing.T) {
+	for kind, joined := range map[string]bool{"one disk had joined it": true, "all the disks are from before it": false} {
+		t.Run(kind, func(t *testing.T) {
+			tell(t, setting{}, func(s *scenario) {
+				s.write(s.n1)
+				s.swapTo("quorum")
+				s.write(s.n1)
+				backup := s.backUpMetadata(s.task)
+				asRehearsed(backup).Recovery = &chain.Recovery{By: "n1", Inventoried: true, Undecided: "n2 has not answered"}
+				s.wait(2 * time.Minute)
+				s.write(s.n1)
+				s.swapTo("quorum")
+				s.wait(15 * time.Second)
+				if joined {
+					s.n1.charter = charter{backup.Cluster, &lineage.Descent{Inputs: []lineage.Input{lineage.Disk("n1", firstHistory, nil, nil)}}}
+				}
 
-		s.restoreFrom(backup.Cluster, backup, s.machines...)
-		s.awaitGoingOn()
-	})
+				s.restoreFrom(backup.Cluster, backup, s.machines...)
+				if !joined {
+					s.expectRecovering("in history " + backup.Cluster)
+					s.restoreFrom("", nil, s.machines...)
+					s.soon(rebuildLimit, "the log is found", func() bool { return s.audit.truth.Chain(s.name) != nil })
+				}
+				s.awaitGoingOn()
+			})
+		})
+	}
 }
 
 // The backup's history had gone on with one log, and had only rebuilt the other. It may have gone on with that too, and none of its disks is here.

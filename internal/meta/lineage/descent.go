@@ -30,19 +30,9 @@ func (d Descent) HasParent() bool {
 	return slices.ContainsFunc(d.Inputs, func(in Input) bool { return in.ID == d.Parent() })
 }
 
-// LostParent reports whether the parent has gone on with some log, and all the disks are from before it.
-// A parent that only an archive shows has gone on, or it would have written nothing there.
+// LostParent reports whether all the disks are from before the parent. It may then have gone on with any log, whatever its backup shows.
 func (d Descent) LostParent() bool {
-	var onDisks, written []string
-	for _, in := range d.Inputs {
-		if in.Disk {
-			onDisks = Union(onDisks, in.line())
-		} else if in.ID == d.Parent() {
-			written = Union(written, in.Written)
-		}
-	}
-	missed := func(id string) bool { return !slices.Contains(onDisks, id) }
-	return len(onDisks) > 0 && missed(d.Parent()) && (!d.HasParent() || slices.ContainsFunc(written, missed))
+	return d.first().Disk && !slices.ContainsFunc(d.Inputs, func(in Input) bool { return in.Disk && slices.Contains(in.line(), d.Parent()) })
 }
 
 // first returns the first disk among the inputs, or else the backup.
