@@ -75,3 +75,12 @@ func TestAnArchivedSegmentOfAnotherPastIsSetAside(t *testing.T) {
 		require.Equal(t, cloned.description.Segment.ID, kept[0].ID)
 	})
 }
+
+func TestOlderDisksWithALaterArchiveAreToldWhereTheLossBegins(t *testing.T) {
+	tell(t, func(s *scenario) {
+		onDisk := s.write(chain.Description{Lineage: true}, 2)
+		s.remember(onDisk)
+		s.goOn(onDisk, 28)
+		s.expectAfterRestore("0-2 2-30", "so their disks may be older copies: if that cannot be put right, see 'switchyard log accept-loss log --from 30'")
+	})
+}

@@ -195,7 +195,7 @@ func (c *Chain) Refusal() error {
 			"if neither that machine nor an archive can bring them back, see 'switchyard log accept-loss %s --from %[1]d'", *h.Missing, c.Name)
 	case h.Undecided != "":
 		text = fmt.Sprintf("was restored, and is read-only up to position %d, because %s: if that cannot be put right, see 'switchyard log accept-loss %s --from %d'",
-			open.Restored.Position, h.Undecided, c.Name, *cmp.Or(h.Missing, &open.Start))
+			open.Restored.Position, h.Undecided, c.Name, *cmp.Or(h.Missing, &open.Restored.Position))
 	case h.Missing != nil:
 		text = fmt.Sprintf("was restored, and is read-only, because no copy was found of some entries from position %d on: "+
 			"if they are in an archive, see that every node can read it, and otherwise see 'switchyard log accept-loss %s --from %[1]d'", *h.Missing, c.Name)
