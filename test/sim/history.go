@@ -1,6 +1,11 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/recovery"
@@ -27,6 +32,44 @@ type restoreCommand struct {
 func (w *world) chooseParent(restored *store) {
 	if w.store.descent != nil && w.store.descent.Parent() != "" {
 		restored.from = []string{w.store.history}
+	}
+}
+
+// answerQuestions restores again if the status asks for that, as it may when several machines are absent: those may have been
+// all the parent's, or all that were up to date. It returns the absent machines that may still return.
+func (w *world) answerQuestions(t *loop.Task, absent []*machine) []*machine {
+	if parent := w.store.descent.Parent(); w.asks(t, "or with another --from") {
+		w.restoreAgain(t)
+		absent = slices.DeleteFunc(slices.Clone(absent), func(m *machine) bool { // The operator moves away a disk of the history that was not chosen.
+			manifest, _ := recovery.ReadManifest(m.manifest)
+			return slices.Contains(manifest.Written(), parent)
+		})
+	}
+	if len(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !w.mayBeMissing(m) })) > 1 && w.asks(t, "is of history "+lineage.Detached) {
+		w.restoreAgain(t, lineage.Detached)
+	}
+	return absent
+}
+
+// asks reports whether a restore gets nowhere, and some machine's status has a text.
+func (w *world) asks(t *loop.Task, text string) bool {
+	for began := w.now; w.audit.truth.Inventoried() != nil; t.Sleep(200 * time.Millisecond) {
+		if w.now-began > excusedLimit {
+			return slices.ContainsFunc(w.machines, func(m *machine) bool {
+				problems, _ := ask(t, m, 10*time.Second, func(t *loop.Task, n *node) ([]string, error) { return n.engine.Problems(t), nil })
+				return strings.Contains(fmt.Sprint(problems), text)
+			})
+		}
+	}
+	return false
+}
+
+func (w *world) restoreAgain(t *loop.Task, from ...string) {
+	w.replaceStore(w.fillStore(t, nil))
+	w.store.from = append(w.store.from, from...)
+	for _, m := range w.machines {
+		m.powered = true // As in [world.acceptLosses].
+		m.start()
 	}
 }
 

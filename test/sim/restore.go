@@ -458,6 +458,9 @@ func (w *world) acceptLosses(t *loop.Task, loads []*workload, absent []*machine)
 			}
 			return
 		}
+		if round == 0 {
+			absent = w.answerQuestions(t, absent)
+		}
 		for _, l := range loads {
 			if round == 0 {
 				given[l.name] = w.audit.highestPosition(l.name)
