@@ -115,6 +115,9 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 				return err
 			}
 		}
+		if err := c.logs.Store.Keep(t, c.logs.Store.Unheard(log.Chain, open.Number+1)...); err != nil {
+			return err
+		}
 		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID, successor.Identity(), request); err != nil {
 			return err
 		}

@@ -48,8 +48,19 @@ func (k *Repairer) watchful(w *logState) bool {
 
 func (k *Repairer) trim(t *loop.Task, w *logState) error {
 	k.measure(t, w)
+	store, keptBelow := k.logs.Store, uint64(0)
+	if change := k.drop(w, w.Chain); change != nil {
+		keptBelow = change.Head.First
+		if err := store.Keep(t, store.Unheard(w.Chain, keptBelow)...); err != nil {
+			return err
+		}
+	}
 	err := k.update(t, w, func(c *chain.Chain) *chain.Change {
 		if change := k.drop(w, c); change != nil {
+			if change.Head.First > keptBelow && len(store.Unheard(c, change.Head.First)) > 0 {
+				w.trimming.TriggerIn(retainEvery) // That run writes the records.
+				return nil
+			}
 			return change
 		}
 		return c.Retain(k.peers.Reached(), w.CommitPoint(), k.counted(w))
