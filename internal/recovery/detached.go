@@ -121,8 +121,8 @@ func (e *evidence) detachedBackup(l *logEvidence) bool {
 			return true
 		}
 	}
-	// The chain may have trimmed all that the nodes know. One missing machine cannot be hiding its later segments.
-	return furthest.Number < l.known.First && len(e.missing()) <= 1 && len(last.Nodes()) > 1
+	// The chain may have trimmed all that the nodes know. A segment with one replica may just be on a missing machine.
+	return furthest.Number < l.known.First && len(last.Nodes()) > 1
 }
 
 // dropDetached leaves out what does not follow from the disks, unless the operator has chosen to go on from that.

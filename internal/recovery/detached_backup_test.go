@@ -30,3 +30,16 @@ func TestOneStripeOfADroppedSuccessorDoesNotDetachTheBackup(t *testing.T) {
 		require.Equal(t, firstStripe > 0, e.detachedBackup(l), "the first stripe has committed %d batches", firstStripe)
 	}
 }
+
+// The missing machines may have the backup's segments, or it may be a clone's.
+func TestABackupThatHasTrimmedAllThatTheDisksKnowIsDetachedThoughMachinesAreMissing(t *testing.T) {
+	placement := loglet.Placement{ID: 2, Members: []loglet.Member{{Node: "a"}, {Node: "b"}, {Node: "c"}}}
+	known, err := (*chain.Chain)(nil).Apply("log", 0, &chain.Change{
+		Head:     chain.Head{ID: 1, First: 5, Trim: 50, Recovery: new(chain.Recovery)},
+		Segments: []*chain.Segment{{Number: 5, ID: 2, Start: 50, Placement: placement, Restored: &batch.Boundary{Offset: 3, Position: 52}}},
+	})
+	require.NoError(t, err)
+	e := &evidence{segments: map[uint64]*traces{}, diskLost: []string{"b", "c"}}
+	record := LogRecord{Open: chain.Link{Number: 1, ID: 1, End: batch.Boundary{Offset: 2, Position: 9}}}
+	require.True(t, e.detachedBackup(&logEvidence{known: known, records: []LogRecord{record}}))
+}
