@@ -8,5 +8,5 @@ Found by a tester, a loss. **Fixed.**
 - **Fix.** Before a restored disk joins a cluster whose logs have gone on, it compares its counts with each node's. If either side has heard more of the other than that holds, the node exits and leaves its directory as it is.
 - **Rejected.** To compare before the logs have gone on too. A current disk must be able to refute older ones then, or those would go on without it.
 - **Cost.** An older copy of a disk that is late for a real restore no longer joins by itself. The operator starts that node on an empty directory.
-- **Limit.** A disk whose counts show nothing does join: the rehearsal had no copy of it, and it has heard nothing since from the originals of the disks that answer. It has the same bytes as a late disk.
+- **Limit.** A disk whose counts show nothing does join: the rehearsal had no copy of it, and it has heard nothing since from the originals of the disks that answer. It has the same bytes as a late disk, and [keeps what only it may hold](late-disk-deletes-only-copy.md).
 - **Tests.** `TestARestoredDiskDoesNotJoinARehearsalThatIsRunning` and `TestARestoredDiskDoesNotJoinARehearsalOnAnOwnEtcd`, in `test/e2e`.

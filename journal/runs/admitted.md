@@ -110,9 +110,6 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
-- **Seen once each, in 1,500 seeds at `1b94eb0c`, with `-restores 2`.** Later commits changed the timing, so the seeds pass there without a fix.
-  With seed 8307294, a restore called the cluster's own backup `detached`, and waited. Some copy had a commit point, and the backup had another segment with its number.
-  With seed 8307305, the simulated operator gave `--from` a history whose disks never came back, and did not restore again as `status` advised.
 - **Seen once, in the test of `docs/restore.md`.** After a lost majority, the two old nodes restarted themselves because their witnesses had been replaced. That dropped a `node vouch` given just before, and the log waited for another.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
 - **Seen once, in [the last check](promises-once-more.md).** `busy-blackout` broke B14 by 0.9 s on shared cores. `TestChaos` in `replica` did not resume after a wipe, on four busy cores, and its seed is lost.

@@ -13,7 +13,7 @@ A tester who had not written [the design](../restore-parent.md) tried to break i
 | Random kills of `metadata restore` and of starting nodes: seven restores, and seven with TLS | Nothing was lost. Three restores that were repeated before `node admit` asked for `--from`, and the advice worked |
 | An own etcd: a mistyped `--from`, and kills of starting nodes in four restores | Nothing was lost |
 | Thirteen bad or odd flags, and nodes with different flags | Each malformed or contradictory one was refused with its reason |
-| 3,500 fresh seeds with two restores each, on three successive commits | One found [a deleted log that was enabled](../bugs/round-forgets-deletion.md), which is fixed. Two stalled, and [are open](admitted.md) |
+| 3,500 fresh seeds with two restores each, on three successive commits | One found [a deleted log that was enabled](../bugs/round-forgets-deletion.md), which is fixed. Two stalled at `1b94eb0c`. Seed 8307294 met [a needless question](../bugs/own-inputs-called-detached.md). Seed 8307305 met a right one, which the simulated operator now answers |
 
 No client was writing during the attacks on real nodes.
 
