@@ -33,7 +33,7 @@ type nameCheck struct {
 	// passed has the addresses of the peers that have answered, and vacant those at which no namesake did.
 	passed, vacant sync.Map
 	askedAll       sync.Once
-	// firstAsked has the time of the first connection to each peer.
+	// firstAsked has the time of the first connection to each peer, or of its last answer if that disputed the name.
 	firstAsked sync.Map
 	// seconded is set once a peer has had the name at this node's address.
 	seconded atomic.Bool
@@ -79,7 +79,11 @@ func (r *incarnation) awaitAnswer(peer string) error {
 	if !again {
 		r.config.Logger.Warn("this node does not speak to a peer yet, as it cannot check there that no other machine has its name", "asked", shift(peer, httpPort), "error", err)
 	}
-	if errors.Is(err, errDisputed) || time.Since(first.(time.Time)) < nameCheckTimeout {
+	if errors.Is(err, errDisputed) {
+		r.nameCheck.firstAsked.Store(peer, time.Now())
+		return err
+	}
+	if time.Since(first.(time.Time)) < nameCheckTimeout {
 		return err
 	}
 	r.nameCheck.passed.Store(peer, true)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -134,4 +135,25 @@ func TestANodeThatAPeerHasAtAFormerAddressWaitsForAnotherPeer(t *testing.T) {
 	require.ErrorIs(t, r.connectTo(nodes["b"]), errDisputed)
 	require.NoError(t, r.connectTo(servePeer(t, says(here, own))))
 	require.NoError(t, r.connectTo(nodes["b"]))
+}
+
+func TestAPeerThatHasLongDisputedTheNameIsNotPassedForOneLostAnswer(t *testing.T) {
+	here, former := servePeer(t, busy), servePeer(t, busy)
+	var silent atomic.Bool
+	peer := servePeer(t, func(w http.ResponseWriter, r *http.Request) {
+		if silent.Load() {
+			busy(w, r)
+		} else {
+			says(former, vouch.Counter{Disk: 7, Boot: 1, Incarnation: 2, Count: 1})(w, r)
+		}
+	})
+	r := startingNode(t, map[string]string{"a": here, "b": peer}, vouch.Counter{Disk: 7, Incarnation: 1, Count: 9})
+	r.dataDir.get().FormerAddresses = []string{former}
+	r.nameCheck.firstAsked.Store(peer, time.Now().Add(-time.Hour))
+	answered := time.Now()
+	require.ErrorIs(t, r.connectTo(peer), errDisputed)
+	silent.Store(true)
+	if r.connectTo(peer) == nil {
+		require.GreaterOrEqual(t, time.Since(answered), nameCheckTimeout, "the peer has been passed")
+	}
 }
