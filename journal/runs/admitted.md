@@ -110,6 +110,7 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
+- **Seen once, in story 18 of `test/restores`, on a busy machine.** It failed in its last restore, after a log had gone on, apparently in a wait of two minutes. Its message was not kept, and 14 later runs passed.
 - **Seen once, in the test of `docs/restore.md`.** After a lost majority, the two old nodes restarted themselves because their witnesses had been replaced. That dropped a `node vouch` given just before, and the log waited for another.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
 - **Seen once, in [the last check](promises-once-more.md).** `busy-blackout` broke B14 by 0.9 s on shared cores. `TestChaos` in `replica` did not resume after a wipe, on four busy cores, and its seed is lost.
