@@ -111,10 +111,9 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, in story 18 of `test/restores`, on a busy machine.** It failed in its last restore, after a log had gone on, apparently in a wait of two minutes. Its message was not kept, and 14 later runs passed.
-- **Seen once, in the test of `docs/restore.md`.** After a lost majority, the two old nodes restarted themselves because their witnesses had been replaced. That dropped a `node vouch` given just before, and the log waited for another.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
 - **Seen once, in [the last check](promises-once-more.md).** `busy-blackout` broke B14 by 0.9 s on shared cores. `TestChaos` in `replica` did not resume after a wipe, on four busy cores, and its seed is lost.
   After a swap from five replicas to three, the old segments kept `node retire` waiting. A swap that lost two of five nodes stopped its log, probably as in [this bug](../bugs/successor-lost-in-swap.md).
-- **Only read, then.** Two builds that both call their version "unknown" pass for one version in an upgrade. `--archive-after` without an archive may be ignored. A token's digest leaves out the generation.
-  A retired key may tell a node that missed the retirement that all the others have retired. A `Lock` call that shared another's put may leave its key if both give up. A snapshot with a damaged header counts among the two that are kept.
-  A witness may keep a count of an unmet node before it knows that node for a rival. A read that finds another segment's batches in one archive does not search the mirror. Private copies of an archive from before [that fix](../bugs/archive-mended-privately.md) are not noticed.
+- **Only read, then.** A retired key may tell a node that missed the retirement that all the others have retired. A `Lock` call that shared another's put may leave its key if both give up.
+  A witness may keep a count of an unmet node before it knows that node for a rival. Private copies of an archive from before [that fix](../bugs/archive-mended-privately.md) are not noticed.
+- **Only read.** The check of a disk that comes late to a restore (`node/late.go`) passes if no peer answers it. The disk then joins, and sets aside what the cluster has no use for.
