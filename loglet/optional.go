@@ -19,6 +19,8 @@ type Holders struct {
 	Nodes []string
 	// Majority is set if enough of them answer for a write, and Whole if no copy is missing.
 	Majority, Whole bool
+	// AllDown is set if it is known which they are, and none of them is up.
+	AllDown bool
 	// Full, if set, says that too few of them have room for more entries, and why.
 	Full string
 }

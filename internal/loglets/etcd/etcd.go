@@ -36,6 +36,8 @@ const (
 	// minorityTimeout takes its place for a read while no majority answers. That waits for no election: a member
 	// has the batch or none has, and since nobody can say the latter, only the timeout ends a read beyond the tail.
 	minorityTimeout = 1500 * time.Millisecond
+	// allDownTimeout is for a read while no member's node is up. It allows for one that has returned just now.
+	allDownTimeout = 300 * time.Millisecond
 
 	// etcd's default limit is 128 operations in a transaction.
 	maxGroupBatches = 128
@@ -159,8 +161,11 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 		batches [][]byte
 		size    int
 	)
-	page, limit, majority := firstPage, timeout, l.Holders(p).Majority
-	if !majority {
+	holders := l.Holders(p)
+	page, limit, majority := firstPage, timeout, holders.Majority
+	if holders.AllDown {
+		page, limit = 1, allDownTimeout
+	} else if !majority {
 		page, limit = 1, minorityTimeout
 	}
 	for {

@@ -309,6 +309,9 @@ func (p *Part) Holders(generation uint64) loglet.Holders {
 		}
 	}
 	holders.Whole = holders.Majority && voters >= max(initialMembers, host.Fillable())
+	mayBeUp := func(name string) bool { return name == "" || p.config.Members.Peers.Get(name).Up }
+	holders.AllDown = !holders.Majority && len(holders.Nodes) > 0 && !slices.ContainsFunc(holders.Nodes, mayBeUp) &&
+		!slices.ContainsFunc(host.State.Memberships, func(m etcd.Membership) bool { return mayBeUp(m.Name) })
 	return holders
 }
 
