@@ -82,7 +82,12 @@ func (k *Repairer) checkReplaced(t *loop.Task, id uint64) error {
 		}
 	}
 	delete(k.unreadable, id)
-	return nil
+	// The segment also reads well if its loss has been accepted since the caller listed the records, which may be hours ago.
+	kept, err := k.logs.Store.Kept(t)
+	if err == nil && len(kept.Of(id)) > 0 {
+		return errStillNeeded
+	}
+	return err
 }
 
 // checkShared is [Repairer.checkCopy] for one location of garbage that is on no node. If that holds

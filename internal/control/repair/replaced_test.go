@@ -119,3 +119,26 @@ func TestMendingAnArchiveOverwritesNothingThatWasGivenUp(t *testing.T) {
 		})
 	}
 }
+
+// The collector reads at the rate of repair, so one round through a bin may take hours.
+func TestAReplacedCopyIsSetAsideIfTheLossIsAcceptedWhileTheCollectorReads(t *testing.T) {
+	scenario(t, repair.Options{Rate: 10 << 10}, nodes(4), func(r *rig) {
+		dir := t.TempDir()
+		r.entryBytes = 100 << 10
+		r.create(chain.Layout{}, "n2", "n3", "n4")
+		r.grow(1, 1, "n2", "n3", "n4")
+		r.grow(1, 1, "n1", "n2", "n3")
+		r.awaitRepaired()
+		r.kill("n4")
+		r.Sleep(2 * time.Second)
+		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		r.Sleep(2 * time.Minute)
+		r.start("n4")
+		r.Sleep(3 * time.Second)
+		require.NotEmpty(t, r.nodes["n4"].copies())
+		r.loseArchived(dir, 0)
+		r.loseArchived(dir, 1)
+		r.awaitTidy()
+		require.True(t, r.nodes["n4"].hasSetAside())
+	})
+}
