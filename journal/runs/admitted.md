@@ -117,3 +117,4 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Only read, then.** A retired key may tell a node that missed the retirement that all the others have retired. A `Lock` call that shared another's put may leave its key if both give up.
   A witness may keep a count of an unmet node before it knows that node for a rival. Private copies of an archive from before [that fix](../bugs/archive-mended-privately.md) are not noticed.
 - **Only read.** The check of a disk that comes late to a restore (`node/late.go`) passes if no peer answers it. The disk then joins, and sets aside what the cluster has no use for.
+  A node that cannot see an archive keeps its replaced copies of that archive's segments for ever, and says so only in its debug log.
