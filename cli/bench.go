@@ -1,23 +1,18 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/netip"
-	"os"
-	"runtime/pprof"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/bench"
-	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -65,7 +60,7 @@ finish.`,
 	f.BoolVar(&config.Named, "named", false, "use named writers")
 	f.BoolVar(&config.TokenEach, "token-each", false, "make an access token for each client, which expires a day later")
 	f.Var(&buffer, "buffer", "what the writers may hold unanswered, all together (default 512MiB, or 32MiB with --rate 0)")
-	f.BoolVar(&driven, "commands", false, "report each tenth of a second as JSON, and obey lines of standard input: "+benchCommands)
+	f.BoolVar(&driven, "commands", false, "report each tenth of a second as JSON, and obey lines of standard input: "+bench.Commands)
 	f.StringSliceVar(&sources, "sources", nil, "local `addresses` that the clients connect from, in turn")
 	f.IntVar(&config.Readers, "readers", 0, "how many readers follow each log")
 	f.DurationVar(&config.Behind, "behind", 0, "have the readers replay what is at least this old, instead of following")
@@ -117,7 +112,7 @@ finish.`,
 		}
 		defer context.AfterFunc(cmd.Context(), load.Stop)()
 		if driven {
-			go steer(ctx, cmd, load) // A read of standard input cannot be interrupted, so this ends with the process.
+			go load.Obey(ctx, cmd.InOrStdin(), cmd.ErrOrStderr()) // A read of standard input cannot be interrupted, so this ends with the process.
 		}
 
 		result, err := load.Wait()
@@ -129,53 +124,6 @@ finish.`,
 		return errors.Join(err, flags.print(cmd, result, func(w io.Writer) { printBench(w, config, result) }))
 	}
 	return cmd
-}
-
-const benchCommands = "'rate N', 'deadline SECONDS', 'cut' and 'profile SECONDS FILE'"
-
-// steer carries out the commands of --commands.
-func steer(ctx context.Context, cmd *cobra.Command, load *bench.Load) {
-	for lines := bufio.NewScanner(cmd.InOrStdin()); lines.Scan(); {
-		var (
-			number float64
-			path   string
-		)
-		switch verb, rest, _ := strings.Cut(lines.Text(), " "); {
-		case verb == "cut":
-			load.Cut()
-		case verb == "rate" && scans(rest, &number) && number > 0:
-			load.SetRate(number)
-		case verb == "deadline" && scans(rest, &number):
-			load.SetDeadline(time.Duration(number * float64(time.Second)))
-		case verb == "profile" && scans(rest, &number, &path):
-			go func() {
-				if err := profile(ctx, path, time.Duration(number*float64(time.Second))); err != nil {
-					fmt.Fprintln(cmd.ErrOrStderr(), "profile:", err)
-				}
-			}()
-		default:
-			fmt.Fprintf(cmd.ErrOrStderr(), "%q is none of %s\n", lines.Text(), benchCommands)
-		}
-	}
-}
-
-func scans(text string, into ...any) bool {
-	_, err := fmt.Sscan(text, into...)
-	return err == nil
-}
-
-func profile(ctx context.Context, path string, length time.Duration) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := pprof.StartCPUProfile(file); err != nil {
-		return err
-	}
-	sleep.For(ctx, length)
-	pprof.StopCPUProfile()
-	return nil
 }
 
 func printProgress(w io.Writer, f bench.Figures) {

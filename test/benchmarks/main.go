@@ -30,7 +30,8 @@ var (
 	// This measures a cluster as it is deployed. It is off because the recorded figures are mostly in the clear; at 150,000 appends
 	// a second TLS took half as much CPU again. Turn it on to size a secure cluster. See journal/security.md.
 	secure   = flag.Bool("secure", false, "use TLS everywhere, and an access token for each client")
-	profiles = flag.String("profile", "", "a directory for CPU profiles of every node and load process, in the phases that have no events")
+	profiles = flag.String("profile", "", "a directory for profiles of CPU and allocations, of every node and load process, in the phases that have no events")
+	top      = flag.Int("top", 0, "with -profile, print so many of the costliest functions of the sequencer's node, a gateway and a load process")
 	nodes    = flag.Int("nodes", 0, "how many nodes to run (default five, or up to nine if the clients need them)")
 	readers  = flag.Int("readers", 12, "how many readers follow the log, in the cases that have any")
 	warmup   = flag.Duration("warmup", 10*time.Second, "how long a heavy load runs first; by default until trimming has begun, and files are reused")
@@ -59,12 +60,18 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 
-	var failures error
+	var (
+		failures  error
+		summaries []string
+	)
 	for run := range *runs {
 		for _, c := range chosen {
 			report, err := measure(ctx, c)
 			if err != nil {
 				failures = errors.Join(failures, fmt.Errorf("%s FAILED: %.400s", c.name, err))
+			}
+			if report != nil {
+				summaries = append(summaries, report.summary())
 			}
 			if *out != "" && report != nil {
 				failures = errors.Join(failures, report.save(*out, run+1))
@@ -73,6 +80,9 @@ func main() {
 	}
 	if *out != "" {
 		failures = errors.Join(failures, drawAll(*out))
+	}
+	for _, summary := range summaries {
+		fmt.Println(summary)
 	}
 	if failures != nil {
 		log.Fatal(failures)

@@ -19,6 +19,7 @@ func startOn(name, protocol string) phase {
 // calm measures the load with nothing going on.
 func calm(name string, d time.Duration) phase {
 	return phase{name, func(r *rig) error {
+		defer r.profileAllocations()()
 		defer r.profile(scaled(d))()
 		return r.during(func() error { r.sleep(scaled(d)); return nil })
 	}}
@@ -26,12 +27,12 @@ func calm(name string, d time.Duration) phase {
 
 // during reports the load's figures, and what it costs, for as long as something takes.
 func (r *rig) during(do func() error) error {
+	heapsBefore := r.heaps()
 	from := r.nextSlot()
-	nodeCPU, loadCPU := meter(r.pids()), meter(r.fleet.pids())
+	before := r.coreTimes()
 	err := do()
 	to := r.nextSlot()
-	nodeSeconds, _ := nodeCPU()
-	loadSeconds, _ := loadCPU()
+	after, heapsAfter := r.coreTimes(), r.heaps()
 	slots := r.fleet.between(from, to)
 	f := slots.Figures()
 	r.add("rate", f.AppendsPerSecond)
@@ -43,8 +44,8 @@ func (r *rig) during(do func() error) error {
 	r.addIfAny("lag_p99", f.ReaderLag.P99)
 	r.addIfAny("tail_p99", slots.Quantiles(tailCheck).P99)
 	r.addIfAny("late_p99", slots.Quantiles(sendDelay).P99)
-	r.add("node_us", 1e6*nodeSeconds/float64(max(f.Appends, 1)))
-	r.add("load_us", 1e6*loadSeconds/float64(max(f.Appends, 1)))
+	r.addCoreTimes(before, after, f.AppendsPerSecond)
+	r.addAllocations(heapsBefore, heapsAfter, slots)
 	r.addIfAny("refused", float64(f.Refused))
 	r.addIfAny("dials", float64(f.Dials))
 	return err

@@ -77,6 +77,30 @@ func (r *report) plot(slots bench.Timeline) {
 	}
 }
 
+// The summary has these figures of a phase that has a p99, and these of any other.
+var (
+	ofSteady = strings.Fields("rate p50 p99 lag_p99 node_us load_us node_wait_us load_wait_us node_bytes load_bytes node_cores idle_cores")
+	ofOthers = strings.Fields("worst rate drained_s unasked violations unacknowledged")
+)
+
+// summary is the run in one line.
+func (r *report) summary() string {
+	var phases []string
+	for _, l := range r.Lines {
+		text, wanted := l.Phase, ofOthers
+		if slices.ContainsFunc(l.Figures, func(f figure) bool { return f.Name == "p99" }) {
+			wanted = ofSteady
+		}
+		for _, f := range l.Figures {
+			if slices.Contains(wanted, f.Name) {
+				text += fmt.Sprintf(" %s=%s", f.Name, f)
+			}
+		}
+		phases = append(phases, text)
+	}
+	return "summary of " + r.Case + ": " + strings.Join(phases, "; ")
+}
+
 // String gives the value, or of several the median and the highest.
 func (f figure) String() string {
 	if len(f.Values) == 1 {

@@ -35,6 +35,7 @@ type Load struct {
 	tailClients []*client.Client
 	lookups     lookups
 	steering    steering
+	allocated   uint64 // by the process, when the last slot closed
 
 	found          violations
 	unacknowledged atomic.Uint64
@@ -83,6 +84,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	}
 	sleep.For(ctx, time.Until(start))
 	l.steering.dials.Store(0)
+	l.allocated = allocated()
 	l.stopped, l.stop = context.WithCancel(context.Background())
 	l.meter = newMeter(start, config.Warmup, l.end)
 	l.meter.observe = l.observe
@@ -204,6 +206,9 @@ func (l *Load) reportSlots() {
 func (l *Load) observe(s *Slot) {
 	end := s.End().Sub(l.meter.start)
 	s.Dials = l.steering.dials.Swap(0)
+	before := l.allocated
+	l.allocated = allocated()
+	s.Allocated = l.allocated - before
 	for _, w := range l.writers {
 		if n := w.unanswered.Load(); n > 0 {
 			s.Backlog, s.Silence = s.Backlog+uint64(n), max(s.Silence, end-time.Duration(w.silentSince.Load()))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"runtime/metrics"
 
 	"github.com/switchyard-log/switchyard/internal/process/files"
 	"github.com/switchyard-log/switchyard/internal/process/heap"
@@ -24,4 +25,11 @@ func TuneRuntime(ctx context.Context, config Config) {
 	if procs := max(2, int(config.Rate/10_000)); config.Rate > 0 && many && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(procs, runtime.GOMAXPROCS(0)))
 	}
+}
+
+// allocated is how many bytes this process has ever taken from the heap.
+func allocated() uint64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }

@@ -30,6 +30,8 @@ type Slot struct {
 	// As the slot ended, Backlog appends were unanswered, and some client had waited for Silence without any answer.
 	Backlog uint64        `json:"backlog"`
 	Silence time.Duration `json:"silence"`
+	// Allocated is the bytes that the load's process took from the heap.
+	Allocated uint64 `json:"allocated,omitempty"`
 }
 
 // End is when the next slot starts.
@@ -43,6 +45,7 @@ func (s *Slot) Add(other Slot) {
 	s.Refused += other.Refused
 	s.Dials += other.Dials
 	s.Backlog += other.Backlog
+	s.Allocated += other.Allocated
 	s.Pause, s.Silence = max(s.Pause, other.Pause), max(s.Silence, other.Silence)
 	s.Latency.add(other.Latency)
 	s.Lag.add(other.Lag)
