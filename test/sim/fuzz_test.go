@@ -57,7 +57,9 @@ func sightings() (all []sighting) {
 		w := silentWorld(seed)
 		w.net.addRule(func(m *message) bool {
 			if s, seen := earliest[m.method]; m.frame.Head != nil && (!seen || w.now < s.at) {
-				earliest[m.method] = sighting{seed, w.now, m}
+				seen := *m
+				seen.frame = m.frame.Pooled()
+				earliest[m.method] = sighting{seed, w.now, &seen}
 			}
 			return false
 		})

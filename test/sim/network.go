@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -16,6 +17,8 @@ type message struct {
 	frame  rpc.Frame
 	arrive func()
 }
+
+func init() { buffer.Quarantine() }
 
 const replySuffix = ".reply"
 
@@ -150,13 +153,13 @@ func (from *node) Send(to string, f rpc.Frame) {
 	if from.dead {
 		return
 	}
-	n := from.w.net
+	n, delivery := from.w.net, f.Deliveries()
 	n.send(&message{from: from.name, to: to, method: n.methodOf(f), frame: f, arrive: func() {
 		switch m := n.w.machine(to); {
 		case m == nil: // A forged frame has named a node that does not exist.
 		case from.store != n.w.store: // The cluster has been restored since, and has another identity.
 		case m.node != nil:
-			node := m.node
+			node, f := m.node, delivery()
 			node.deliver(func() { node.engine.Receive(from.name, f) })
 		case m.powered:
 			n.reset(to, from.name)

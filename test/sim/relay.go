@@ -1,6 +1,10 @@
 package sim
 
-import "github.com/switchyard-log/switchyard/internal/transport/rpc"
+import (
+	"hash/crc32"
+
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+)
 
 // relayed matches the batches that one replica passes on to another.
 func relayed(m *message) bool { return m.method == "quorum.append" && m.frame.Forwarded() }
@@ -29,13 +33,13 @@ func (n *network) overtakes(m *message) bool { return n.w.plan.Relaying && m.fra
 // watchRelays reaches the rare events of relaying.
 func (w *world) watchRelays() {
 	type delivery struct {
-		batch *byte
+		batch uint32
 		to    string
 	}
 	sent := map[delivery]bool{}
 	w.net.addRule(func(m *message) bool {
 		if w.plan.Relaying && m.method == "quorum.append" && len(m.frame.Blobs) == 1 && len(m.frame.Blobs[0]) > 0 {
-			d := delivery{&m.frame.Blobs[0][0], m.to}
+			d := delivery{crc32.ChecksumIEEE(m.frame.Blobs[0]), m.to}
 			w.reachIf(Relayed, relayed(m))
 			w.reachIf(RelayBypassed, sent[d] && !relayed(m))
 			sent[d] = sent[d] || relayed(m)

@@ -177,7 +177,7 @@ type port struct {
 }
 
 func (p *port) Send(to string, f rpc.Frame) {
-	delay := 100 * time.Microsecond
+	delay, delivery := 100*time.Microsecond, f.Deliveries()
 	if p.delayed != "" {
 		if _, _, method, _ := f.Parse(); string(method) == p.delayed {
 			delay = 500 * time.Millisecond
@@ -188,7 +188,7 @@ func (p *port) Send(to string, f rpc.Frame) {
 			return
 		}
 		if n, isolated := p.nodes[to], strings.Fields(p.isolated); n.Engine != nil && slices.Contains(isolated, to) == slices.Contains(isolated, p.from) {
-			n.Receive(p.from, f)
+			n.Receive(p.from, delivery())
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 )
 
@@ -62,7 +63,7 @@ func readHello(r *bufio.Reader) (h hello, err error) {
 
 var errTooLarge = errors.New("frame is over the limit")
 
-// readFrame returns a frame whose parts share one new buffer.
+// readFrame returns a frame whose parts share one pooled buffer.
 func readFrame(r *bufio.Reader, limit int) (rpc.Frame, error) {
 	count, err := readLength(r)
 	if err != nil {
@@ -81,15 +82,16 @@ func readFrame(r *bufio.Reader, limit int) (rpc.Frame, error) {
 			return rpc.Frame{}, errTooLarge
 		}
 	}
-	buffer := make([]byte, total)
-	if _, err := io.ReadFull(r, buffer); err != nil {
+	b := buffer.Get(total)
+	rest := b.B
+	if _, err := io.ReadFull(r, rest); err != nil {
 		return rpc.Frame{}, err
 	}
 	parts := make([][]byte, count)
 	for i, n := range lengths {
-		parts[i], buffer = buffer[:n:n], buffer[n:]
+		parts[i], rest = rest[:n:n], rest[n:]
 	}
-	return rpc.Frame{Head: parts[0], Blobs: parts[1:]}, nil
+	return rpc.Frame{Head: parts[0], Blobs: parts[1:], Refs: b.Refs()}, nil
 }
 
 func readLength(r *bufio.Reader) (int, error) {
@@ -105,8 +107,9 @@ func readLength(r *bufio.Reader) (int, error) {
 // An encoder gathers frames into one write.
 type encoder struct {
 	parts   net.Buffers
-	scratch []byte // the small parts
-	mark    int    // how much of scratch is in parts
+	scratch []byte      // the small parts
+	mark    int         // how much of scratch is in parts
+	held    buffer.Refs // until the parts are written
 }
 
 func (e *encoder) add(f rpc.Frame) {
@@ -130,6 +133,9 @@ func (e *encoder) flush(w io.Writer) error {
 	parts := e.parts
 	_, err := parts.WriteTo(w)
 	clear(e.parts)
+	e.held.Release()
+	clear(e.held)
+	e.held = e.held[:0]
 	e.parts, e.scratch, e.mark = e.parts[:0], e.scratch[:0], 0
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -38,6 +39,38 @@ type Frame struct {
 	Lane  Lane
 	Head  []byte
 	Blobs [][]byte
+	// Refs are the pooled buffers in which the head and the blobs lie.
+	Refs buffer.Refs
+}
+
+// Pooled returns a copy of the frame in one pooled buffer, as a transport delivers it.
+func (f Frame) Pooled() Frame {
+	b := buffer.Get(f.Size())
+	rest := b.B
+	place := func(part []byte) []byte {
+		n := copy(rest, part)
+		part, rest = rest[:n:n], rest[n:]
+		return part
+	}
+	pooled := Frame{Lane: f.Lane, Head: place(f.Head), Blobs: make([][]byte, len(f.Blobs)), Refs: b.Refs()}
+	for i, blob := range f.Blobs {
+		pooled.Blobs[i] = place(blob)
+	}
+	return pooled
+}
+
+// Deliveries is Send for a simulated transport, which may deliver a frame late, twice or never. It retains the frame until the
+// first delivery, and each call of the result returns a copy for one receiver. Early releases then show as they would on a real network.
+func (f Frame) Deliveries() func() Frame {
+	f.Head, f.Blobs, f.Refs = slices.Clone(f.Head), slices.Clone(f.Blobs), slices.Clone(f.Refs).Retain()
+	return func() Frame {
+		if sent := f.Refs; len(sent) > 0 {
+			f = f.Pooled()
+			f.Refs = nil
+			sent.Release()
+		}
+		return f.Pooled()
+	}
 }
 
 const (
@@ -72,6 +105,7 @@ func (f Frame) Forwarded() bool { return len(f.Head) > 0 && f.Head[0] == kindFor
 
 // A Transport carries frames to other nodes, without blocking.
 type Transport interface {
+	// Send retains the frame's buffers until it has written or dropped the frame.
 	Send(to string, f Frame)
 }
 
@@ -87,7 +121,7 @@ type Endpoint struct {
 	Sent, Received uint64
 
 	transport Transport
-	handlers  map[string]func(from string, call uint64, body []byte, blobs [][]byte)
+	handlers  map[string]func(from string, call uint64, body []byte, p Payload)
 	local     map[string]any // of Handler, by method
 	calls     map[uint64]pending
 	heard     map[string]traffic
@@ -105,14 +139,14 @@ const lastChance = 1500 * time.Millisecond
 
 type pending struct {
 	to     string
-	settle func(body []byte, blobs [][]byte, err error)
+	settle func(body []byte, p Payload, err error)
 }
 
 // NewEndpoint returns the endpoint of the named node.
 func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 	return &Endpoint{
 		Loop: l, Name: name, transport: transport,
-		handlers: map[string]func(string, uint64, []byte, [][]byte){},
+		handlers: map[string]func(string, uint64, []byte, Payload){},
 		local:    map[string]any{},
 		calls:    map[uint64]pending{},
 		heard:    map[string]traffic{},
@@ -120,18 +154,23 @@ func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 	}
 }
 
-// Receive takes a frame from the transport. It drops one that makes no sense.
+// Receive takes a frame from the transport, and with it one reference to each of its buffers. It drops one that makes no sense.
 func (e *Endpoint) Receive(from string, f Frame) {
 	size := uint64(f.Size())
 	e.Received += size
 	e.heard[from] = traffic{e.Now(), e.heard[from].bytes + size}
 	kind, id, name, body := f.Parse()
+	defer f.Refs.Release()
+	p := Payload{Blobs: f.Blobs}
+	if len(f.Blobs) > 0 {
+		p.Refs = f.Refs
+	}
 	if kind == kindForwarded && len(body) > 0 && len(body) > int(body[0]) {
 		kind, from, body = kindRequest, string(body[1:][:body[0]]), body[1:][body[0]:]
 	}
 	if kind == kindRequest {
 		if handle, ok := e.handlers[string(name)]; ok {
-			handle(from, id, body, f.Blobs)
+			handle(from, id, body, p)
 		} else {
 			e.fail(from, id, fmt.Errorf("no method %q in this version", name))
 		}
@@ -140,9 +179,9 @@ func (e *Endpoint) Receive(from string, f Frame) {
 	switch call, ok := e.calls[id]; {
 	case !ok || call.to != from:
 	case kind == kindReply:
-		call.settle(body, f.Blobs, nil)
+		call.settle(body, p, nil)
 	case kind == kindFailure:
-		call.settle(nil, nil, errors.New(string(body)))
+		call.settle(nil, Payload{}, errors.New(string(body)))
 	}
 }
 
@@ -163,7 +202,7 @@ func (e *Endpoint) Broken(node string) {
 	slices.Sort(broken)
 	for _, id := range broken {
 		if call, ok := e.calls[id]; ok {
-			call.settle(nil, nil, ErrBroken)
+			call.settle(nil, Payload{}, ErrBroken)
 		}
 	}
 }
@@ -184,13 +223,25 @@ func head(kind byte, call uint64, name string) []byte {
 }
 
 // Payload gives a message that embeds it blobs, which bypass the encoding.
+//
+// A sender lists in Refs the pooled buffers in which its blobs lie, and keeps its own references: sending takes
+// new ones. Whoever is handed a request or a reply owns one reference to each of its Refs, and may release them.
 type Payload struct {
-	Blobs [][]byte `cbor:"-"`
+	Blobs [][]byte    `cbor:"-"`
+	Refs  buffer.Refs `cbor:"-"`
 }
 
-func (p *Payload) blobs() *[][]byte { return &p.Blobs }
+func (p *Payload) payload() *Payload { return p }
 
-type carrier interface{ blobs() *[][]byte }
+type carrier interface{ payload() *Payload }
+
+// retained takes the references for the receiver of a message that stays on this node.
+func retained[T any](message *T) *T {
+	if c, ok := any(message).(carrier); ok && message != nil {
+		c.payload().Refs.Retain()
+	}
+	return message
+}
 
 // Nothing is the reply that says only that it worked.
 type Nothing struct{}
@@ -210,8 +261,8 @@ type Handler[Req, Resp any] func(from string, req *Req, reply func(*Resp, error)
 // Handle serves the method on e.
 func (m Method[Req, Resp]) Handle(e *Endpoint, h Handler[Req, Resp]) {
 	e.local[m.Name] = h
-	e.handlers[m.Name] = func(from string, call uint64, body []byte, blobs [][]byte) {
-		req, err := decode[Req](body, blobs)
+	e.handlers[m.Name] = func(from string, call uint64, body []byte, p Payload) {
+		req, err := decode[Req](body, p)
 		if err != nil {
 			e.fail(from, call, err)
 			return
@@ -241,8 +292,10 @@ func (m Method[Req, Resp]) Go(e *Endpoint, to string, req *Req, timeout time.Dur
 		e.send(to, m.frame(head(kindRequest, id, m.Name), req))
 		return
 	}
+	retained(req)
 	e.Soon(func() {
 		e.local[m.Name].(Handler[Req, Resp])(to, req, func(resp *Resp, err error) {
+			retained(resp)
 			e.Soon(func() { finish(resp, err) })
 		})
 	})
@@ -277,11 +330,11 @@ func (m Method[Req, Resp]) begin(e *Endpoint, to string, timeout time.Duration, 
 	} else {
 		stop = e.After(timeout-lastChance, func() { stop = e.After(lastChance, expire) })
 	}
-	e.calls[id] = pending{to, func(body []byte, blobs [][]byte, err error) {
+	e.calls[id] = pending{to, func(body []byte, p Payload, err error) {
 		if err != nil {
 			finish(nil, err)
 		} else {
-			finish(decode[Resp](body, blobs))
+			finish(decode[Resp](body, p))
 		}
 	}}
 	return id, finish
@@ -321,16 +374,16 @@ func (m Method[Req, Resp]) frame(head []byte, message any) Frame {
 		panic(fmt.Sprintf("rpc: %T cannot be encoded: %v", message, err))
 	}
 	f := Frame{Head: append(head, body...)}
-	if c, ok := message.(carrier); ok && len(*c.blobs()) > 0 {
-		f.Lane, f.Blobs = m.Lane, *c.blobs()
+	if c, ok := message.(carrier); ok && len(c.payload().Blobs) > 0 {
+		f.Lane, f.Blobs, f.Refs = m.Lane, c.payload().Blobs, c.payload().Refs
 	}
 	return f
 }
 
-func decode[T any](body []byte, blobs [][]byte) (*T, error) {
+func decode[T any](body []byte, p Payload) (*T, error) {
 	message := new(T)
 	if c, ok := any(message).(carrier); ok {
-		*c.blobs() = blobs
+		*c.payload() = Payload{p.Blobs, p.Refs.Retain()}
 	}
 	return message, cbor.Unmarshal(body, message)
 }

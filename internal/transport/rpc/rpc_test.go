@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc/rpctest"
 	"github.com/switchyard-log/switchyard/loop"
@@ -30,6 +31,7 @@ func scenario(t *testing.T, body func(task *loop.Task, network *rpctest.Network,
 					reply(nil, errors.New("as you wish"))
 				} else {
 					reply(&message{from + " said " + m.Text, m.Payload}, nil)
+					m.Refs.Release()
 				}
 			})
 		}
@@ -42,7 +44,7 @@ func TestACallIsTheSameOnThisNodeAndOnAnother(t *testing.T) {
 		for _, to := range []string{"a", "b"} {
 			blob := []byte("blob")
 			reply, err := echo.Call(task, a, to, &message{"hello", rpc.Payload{Blobs: [][]byte{blob}}}, time.Second)
-			if err != nil || reply.Text != "a said hello" || len(reply.Blobs) != 1 || &reply.Blobs[0][0] != &blob[0] {
+			if err != nil || reply.Text != "a said hello" || len(reply.Blobs) != 1 || string(reply.Blobs[0]) != "blob" {
 				t.Errorf("%s answered %+v, %v", to, reply, err)
 			}
 			var failure error
@@ -52,6 +54,26 @@ func TestACallIsTheSameOnThisNodeAndOnAnother(t *testing.T) {
 			}
 			if task.Sleep(time.Minute); failure == nil || failure.Error() != "echo on "+to+": as you wish" {
 				t.Errorf("%s failed with %v", to, failure)
+			}
+		}
+	})
+}
+
+func TestABufferLastsUntilSenderAndReceiverHaveBothReleasedIt(t *testing.T) {
+	scenario(t, func(task *loop.Task, _ *rpctest.Network, a *rpc.Endpoint) {
+		for _, to := range []string{"a", "b"} {
+			b := buffer.Copy([]byte("blob"))
+			sent := b.B
+			reply, err := loop.Await(task, func(done func(*message, error)) {
+				echo.Go(a, to, &message{"hello", rpc.Payload{Blobs: [][]byte{sent}, Refs: b.Refs()}}, time.Second, done)
+				b.Release()
+			})
+			if err != nil || string(reply.Blobs[0]) != "blob" {
+				t.Errorf("%s answered %+v, %v", to, reply, err)
+				continue
+			}
+			if reply.Refs.Release(); sent[0] != buffer.Poison || reply.Blobs[0][0] != buffer.Poison {
+				t.Errorf("a call to %s kept a reference", to)
 			}
 		}
 	})

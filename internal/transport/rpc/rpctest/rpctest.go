@@ -47,11 +47,11 @@ type port struct {
 }
 
 func (p *port) Send(to string, f rpc.Frame) {
-	from := p.own.Name
+	from, delivery := p.own.Name, f.Deliveries()
 	deliver := func() {
 		p.loop.After(Latency, func() {
 			if e := p.endpoints[to]; e != nil {
-				e.Receive(from, f)
+				e.Receive(from, delivery())
 			}
 		})
 	}
