@@ -2,14 +2,19 @@
 package main
 
 import (
+	"log"
 	"os"
 
 	"github.com/switchyard-log/switchyard/cli"
+	"github.com/switchyard-log/switchyard/internal/process/stamps"
 )
 
 // version is set by the linker.
 var version = "unknown"
 
 func main() {
+	if err := stamps.Join(); err != nil {
+		log.Fatal(err)
+	}
 	os.Exit(cli.Main(version))
 }

@@ -22,6 +22,7 @@ const (
 func (r *rig) felt(calm baseline, began, ended time.Time) (drained time.Time, err error) {
 	drained, err = r.fleet.awaitDrained(calm, ended)
 	window := r.fleet.between(began, drained)
+	r.explain(began, drained, false)
 	r.add("worst", worst(window, latency))
 	r.add("calm", calm.worst(max(len(window), 1)))
 	r.addIfAny("lag", worst(window, readerLag))

@@ -32,6 +32,7 @@ var (
 	secure   = flag.Bool("secure", false, "use TLS everywhere, and an access token for each client")
 	profiles = flag.String("profile", "", "a directory for profiles of CPU and allocations, of every node and load process, in the phases that have no events")
 	top      = flag.Int("top", 0, "with -profile, print so many of the costliest functions of the sequencer's node, a gateway and a load process")
+	stages   = flag.Bool("stages", false, "say at which stages of their way the appends wait")
 	nodes    = flag.Int("nodes", 0, "how many nodes to run (default five, or up to nine if the clients need them)")
 	readers  = flag.Int("readers", 12, "how many readers follow the log, in the cases that have any")
 	warmup   = flag.Duration("warmup", 10*time.Second, "how long a heavy load runs first; by default until trimming has begun, and files are reused")

@@ -34,6 +34,7 @@ func (r *rig) during(do func() error) error {
 	to := r.nextSlot()
 	after, heapsAfter := r.coreTimes(), r.heaps()
 	slots := r.fleet.between(from, to)
+	r.explain(from, to, true)
 	f := slots.Figures()
 	r.add("rate", f.AppendsPerSecond)
 	r.add("p50", f.Latency.P50)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
+	"github.com/switchyard-log/switchyard/internal/process/stamps"
 )
 
 const logName = "bench"
@@ -21,6 +22,7 @@ type rig struct {
 	fleet  *fleet // while the load runs
 	chain  *chainWatch
 	report *report
+	board  *stamps.Board // with -stages
 	// protocol is the one that the log starts on, and best the highest rate that has been found.
 	protocol string
 	best     float64
@@ -41,6 +43,11 @@ func measure(ctx context.Context, b benchmark) (_ *report, err error) {
 	ctx, cancel := context.WithTimeout(ctx, max(scaled(30*time.Minute), 30*time.Minute))
 	defer cancel()
 	b.load = b.load.sized()
+	board, removeBoard, err := openBoard()
+	defer removeBoard()
+	if err != nil {
+		return nil, err
+	}
 	c, err := startCluster(ctx, b)
 	if err != nil {
 		return nil, err
@@ -50,7 +57,7 @@ func measure(ctx context.Context, b benchmark) (_ *report, err error) {
 			err = fmt.Errorf("the nodes' logs are in %s: %w", c.dir, err)
 		}
 	}()
-	r := &rig{cluster: c, ctx: ctx, report: &report{Case: b.name}, protocol: "quorum"}
+	r := &rig{cluster: c, ctx: ctx, board: board, report: &report{Case: b.name}, protocol: "quorum"}
 	fmt.Printf("%s: %d nodes, %d clients, TLS %v\n", b.name, len(c.nodes), max(b.load.clients, 1), *secure)
 	r.sleep(2 * time.Second) // Nodes that have just started are still touching their heaps.
 	if err := r.runAll(b.before); err != nil {

@@ -13,7 +13,7 @@ import (
 const testLoad = 77
 
 func entryOf(load uint64, writer uint32, sequence uint64) []byte {
-	return slices.Clone(newSource(100, false).next(header{load: load, writer: writer, sequence: sequence})[0])
+	return slices.Clone(stamped(newSource(100, false), header{load: load, writer: writer, sequence: sequence}))
 }
 
 // In the honest log writers 0 and 1 take turns with a stranger: position 3n+w
@@ -92,7 +92,7 @@ func TestCheckerRemembersOnlyWhatIsUnanswered(t *testing.T) {
 	from := newSource(headerBytes, false)
 	const ahead = 50
 	for n := range uint64(100_000) {
-		c.see(n, from.next(header{load: testLoad, sequence: n})[0])
+		c.see(n, stamped(from, header{load: testLoad, sequence: n}))
 		if n >= ahead {
 			told.acknowledge(n - ahead)
 		}
@@ -107,7 +107,7 @@ func TestEntriesAreIncompressible(t *testing.T) {
 	w, _ := flate.NewWriter(&compressed, flate.BestCompression)
 	from := newSource(1024, false)
 	for sequence := range uint64(200) {
-		w.Write(from.next(header{load: testLoad, sequence: sequence})[0])
+		w.Write(stamped(from, header{load: testLoad, sequence: sequence}))
 	}
 	w.Close()
 	if compressed.Len() < 200*(1024-headerBytes) {
@@ -126,4 +126,10 @@ func TestMixedSizes(t *testing.T) {
 	if least < headerBytes || median < 480 || median > 520 || most != api.MaxBatchBytes {
 		t.Errorf("sizes run from %d through %d to %d", least, median, most)
 	}
+}
+
+func stamped(from *source, h header) []byte {
+	entry := from.next()[0]
+	h.stamp(entry)
+	return entry
 }

@@ -72,12 +72,11 @@ func newSource(size int, mixed bool) *source {
 	return &source{size: size, mixed: mixed, random: cipher.NewCTR(block, seed[aes.BlockSize:])}
 }
 
-// next returns a batch of one entry, which is valid until the next call.
-func (s *source) next(h header) [][]byte {
+// next returns a batch of one entry without its header, which is valid until the next call.
+func (s *source) next() [][]byte {
 	size := s.nextSize()
 	entry := slices.Grow(s.scratch[0][:0], size)[:size]
 	s.random.XORKeyStream(entry, entry)
-	h.stamp(entry)
 	s.scratch[0] = entry
 	return s.scratch[:]
 }
