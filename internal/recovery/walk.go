@@ -26,6 +26,8 @@ type walk struct {
 	reopening bool
 	// segments are those so far, last first.
 	segments []*chain.Segment
+	// skipped is a segment that the chain does without, and from whose link the walk goes on. See [walk.prependBefore].
+	skipped *chain.Segment
 	// doubted is the ID of a segment whose remnant must not be kept: see [walk.setAsideForRemnant].
 	doubted uint64
 	// showing has the answers of [walk.shows].
@@ -230,7 +232,8 @@ func (w *walk) makeHead(last *chain.Segment) {
 func (w *walk) walkBack() {
 	for i := 0; ; i++ {
 		w.t.Breathe(i)
-		next := w.segments[len(w.segments)-1]
+		next := cmp.Or(w.skipped, w.segments[len(w.segments)-1])
+		w.skipped = nil
 		link := w.previous(next)
 		if link == nil {
 			return
@@ -262,10 +265,7 @@ func (w *walk) walkBack() {
 		if _, relinked := w.relink(next); relinked {
 			s.Shortened = true // So that the next manifests have the link too.
 		}
-		w.prepend(s)
-		if !whole {
-			w.recovery.Missing = &s.Start
-		}
+		w.prependBefore(s, whole)
 	}
 }
 
@@ -446,12 +446,19 @@ func (w *walk) bridge(link chain.Link) {
 	w.prependBefore(before, whole)
 }
 
+// prependBefore adds a sealed segment, if there is one, and records that it is missing unless it was found whole.
+// A segment with no entries is never missing. An idle log gets one at each failover, and a backup
+// may name one that an earlier restore has already done without.
 func (w *walk) prependBefore(before *chain.Segment, whole bool) {
-	if before != nil {
+	switch {
+	case before == nil:
+	case whole:
 		w.prepend(before)
-		if !whole {
-			w.recovery.Missing = &before.Start
-		}
+	case before.Start == before.End.Position:
+		w.skipped = before
+	default:
+		w.prepend(before)
+		w.recovery.Missing = &before.Start
 	}
 }
 
