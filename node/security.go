@@ -165,7 +165,9 @@ func (s security) guardClients(connections *overload.Connections, gate *admissio
 	}
 	guards.Admit = connections.Tap(gate.Tap(grpcapi.ClassOf, identify))
 	guards.Unary, guards.Stream, guards.Reserve = overload.Unary(guards.Unary), overload.Stream(guards.Stream), overload.Reserve
-	guards.Poll = func(call context.Context, hangUp func()) direct.Meter { return overload.From(call).Poll(hangUp) }
+	guards.Poll = func(ctx context.Context, inCall bool, hangUp func()) (direct.Meter, bool) {
+		return connections.Poll(ctx, inCall, hangUp)
+	}
 	return handshake, append(options, grpc.InTapHandle(guards.Admit)), guards
 }
 

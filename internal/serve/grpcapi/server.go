@@ -114,7 +114,7 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 // DirectServer returns a server for the calls that the Go client sends by the direct transport.
 func (s *Server) DirectServer(guards direct.Guards) *direct.Server {
 	l := direct.NewServer(codec{}, guards)
-	l.Post = s.Loop.Post
+	l.NewRound = func() direct.Round { return &round{loop: s.Loop} }
 	api.RegisterLogServer(l, s)
 	grpc_health_v1.RegisterHealthServer(l, s.healthServer())
 	return l

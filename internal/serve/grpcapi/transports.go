@@ -1,15 +1,18 @@
 package grpcapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A blockingStream is an append stream over gRPC. One goroutine receives, and another is started whenever there is something to send.
@@ -64,62 +67,95 @@ func (b *blockingStream) send() {
 // The call's interceptors have returned by then, so the stream itself heeds the lapse of its caller's token.
 type polledStream struct {
 	appendStream
+	conn         *direct.PolledConn
 	caller       *auth.Caller
 	stopWatching func() bool // for the lapse
+	// ctx ends with the stream.
+	ctx    context.Context
+	cancel context.CancelFunc
 	// refusing is set once a request has failed. It belongs to whoever lets requests in.
-	refusing bool
+	refusing atomic.Bool
 	turn     *turn // of the request that is being read, likewise
 }
 
-func (s *Server) servePolled(call context.Context, polled *direct.PolledConn, first *appendRequest) {
-	p := &polledStream{caller: auth.From(call)}
-	p.init(s, polled)
-	p.sending = true // Nothing may wake the connection before it has its session.
+// A round is what a poller has received since it last posted to the loop.
+type round struct {
+	loop *loop.Live
+	work []func()
+	// waits may begin only once the work is posted, or a stream's request could overtake those before it.
+	waits []func()
+}
+
+// End implements [direct.Round].
+func (r *round) End() {
+	if work := r.work; len(work) > 0 {
+		r.loop.Post(func() {
+			for _, f := range work {
+				f()
+			}
+		})
+	}
+	for _, wait := range r.waits {
+		go wait()
+	}
+	r.work, r.waits = nil, nil
+}
+
+func (s *Server) servePolled(call context.Context, conn *direct.PolledConn, first *appendRequest) {
+	p := &polledStream{conn: conn, caller: auth.From(call)}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.init(s, p)
 	p.stopWatching = p.caller.OnLapse(func() {
 		p.update(func() { p.failure = cmp.Or(p.failure, context.Canceled) })
-		polled.HangUpSoon()
+		conn.HangUpSoon()
 	})
-	polled.Serve(call, p, p.await(first))
-	polled.Wake()
+	conn.Serve(p)
+	go p.await(first)
 }
 
 // Expect implements [direct.Session].
-func (p *polledStream) Expect(size int) (wait func(context.Context)) {
-	if p.refusing || size <= max(api.SmallRequestBytes, p.quantum) || !p.budget.hasQueue(p.logKey) {
-		return nil
+func (p *polledStream) Expect(size int) bool {
+	if p.refusing.Load() || size <= max(api.SmallRequestBytes, p.quantum) || !p.budget.hasQueue(p.logKey) {
+		return true
 	}
-	return func(ctx context.Context) {
+	r := p.conn.Round().(*round)
+	r.waits = append(r.waits, func() {
+		defer p.conn.Resume()
 		p.mu.Lock()
 		p.receiving = true
 		p.pace(false)
 		p.mu.Unlock()
 		defer p.setReceiving(nil)
 		var err error
-		if p.turn, err = p.budget.awaitTurn(ctx, p.logKey, size); err != nil {
+		if p.turn, err = p.budget.awaitTurn(p.ctx, p.logKey, size); err != nil {
 			p.ReceiveEnd(err)
 		}
-	}
+	})
+	return false
 }
 
 // Receive implements [direct.Session].
-func (p *polledStream) Receive(message []byte) (work func(), wait func(context.Context)) {
+func (p *polledStream) Receive(message []byte) bool {
 	turn := p.turn // If it is not used, it expires.
 	p.turn = nil
-	if p.refusing || p.hasEnded() {
-		return nil, nil
+	if p.refusing.Load() || p.hasEnded() {
+		return true
 	}
-	req := new(appendRequest)
-	if err := req.decode(message); err != nil {
+	req, r := new(appendRequest), p.conn.Round().(*round)
+	if err := req.decode(bytes.Clone(message)); err != nil {
 		p.ReceiveEnd(api.Errorf(api.Error_INVALID, "the message is malformed: %v", err))
 	} else if err := p.caller.Require(auth.Known, ""); err != nil {
 		p.ReceiveEnd(err)
-	} else if work = p.trySubmit(req, turn); work == nil {
+	} else if work := p.trySubmit(req, turn); work != nil {
+		r.work = append(r.work, work)
+	} else {
 		if turn != nil {
 			req.waited = turn.waited
 		}
-		wait = p.await(req)
+		r.waits = append(r.waits, func() { p.await(req) })
+		return false
 	}
-	return work, wait
+	return true
 }
 
 func (p *polledStream) hasEnded() bool {
@@ -128,44 +164,49 @@ func (p *polledStream) hasEnded() bool {
 	return p.ended
 }
 
-func (p *polledStream) await(req *appendRequest) func(context.Context) {
-	return func(ctx context.Context) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		if err := p.receive(p.caller.Bind(ctx), req); err != nil {
-			p.ReceiveEnd(err)
-		}
+func (p *polledStream) await(req *appendRequest) {
+	defer p.conn.Resume()
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	if err := p.receive(p.caller.Bind(ctx), req); err != nil {
+		p.ReceiveEnd(err)
 	}
 }
 
 // ReceiveEnd implements [direct.Session].
 func (p *polledStream) ReceiveEnd(why error) {
-	p.refusing = true
+	p.refusing.Store(true)
 	p.update(func() { p.closing = cmp.Or(p.closing, why) })
 }
 
-// Next implements [direct.Session].
-func (p *polledStream) Next(buffer []byte) (message []byte, end func(context.Context) error) {
-	response, why := p.take() // It gives the same reason again after the last response.
-	if response != nil {
-		message, err := proto.MarshalOptions{}.MarshalAppend(buffer, response)
-		if err == nil {
-			return message, nil
+func (p *polledStream) Wake() { go p.send() }
+
+// send returns when there is nothing to send, or has ended the stream.
+func (p *polledStream) send() {
+	for {
+		response, why := p.take()
+		if response != nil {
+			message, err := proto.Marshal(response)
+			if why = cmp.Or(err, why); err == nil {
+				p.conn.Send(message)
+			}
 		}
-		why = err
-	}
-	if why == nil {
-		return nil, nil
-	}
-	p.end()
-	return nil, func(ctx context.Context) error {
-		ctx = p.caller.Bind(ctx)
-		return auth.Explain(ctx, p.status(ctx, why))
+		if why != nil {
+			p.end()
+			defer p.cancel()
+			ctx := p.caller.Bind(p.ctx)
+			p.conn.End(auth.Explain(ctx, p.status(ctx, why)))
+			return
+		}
+		if response == nil {
+			return
+		}
 	}
 }
 
 // Closed implements [direct.Session].
 func (p *polledStream) Closed() {
 	p.end()
+	p.cancel()
 	p.stopWatching()
 }

@@ -1,6 +1,8 @@
 package grpcapi
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -8,9 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 const (
@@ -29,69 +35,173 @@ type watchers struct {
 	byNode map[string]map[*watcher]struct{}
 }
 
+// A watcher is one call. It has either a polled connection or, by gRPC, a stream.
 type watcher struct {
-	stream api.Log_WatchNodeServer
+	server *Server
+	conn   *direct.PolledConn
+	stream *watchStream
+	// node is guarded by the lock of the watchers.
+	node string
+	// inUse is called when the client is told to move here or the call ends, so that its connection is no longer closed as a spare.
+	inUse func()
+
+	// These belong to whoever receives the questions.
+	asked        time.Time
+	caller       *auth.Caller
+	stopWatching func() bool // for the lapse of the caller's token
+}
+
+// A watchStream may block, so a goroutine is started for each response that its handler does not send.
+type watchStream struct {
+	api.Log_WatchNodeServer
 	// due is set while a goroutine is on its way to say that the node is lost.
 	due atomic.Bool
 
 	mu    sync.Mutex // orders the responses
-	node  string
 	ended bool
-	// inUse is called when the client is told to move here, so that its connection is no longer closed as a spare.
-	inUse func()
 }
 
 // WatchNode implements [api.LogServer].
 func (s *Server) WatchNode(stream api.Log_WatchNodeServer) error {
-	w := &watcher{stream: stream}
+	req, err := receiveQuestion(stream)
+	if req == nil {
+		return err
+	}
+	w := &watcher{server: s, inUse: func() {}}
+	if req.Node != "" {
+		var ok bool
+		if w.inUse, ok = overload.Spare(stream.Context()); !ok {
+			return api.Errorf(api.Error_REFUSED, "this node is short of file descriptors, and takes no spare connections")
+		}
+	}
 	s.watchers.count.Add(1)
+	if w.conn = direct.Poll(stream.Context()); w.conn != nil {
+		w.servePolled(auth.From(stream.Context()), req.Node)
+		return nil
+	}
+
+	w.stream = &watchStream{Log_WatchNodeServer: stream}
 	defer func() {
-		s.watchers.count.Add(-1)
-		s.watchers.watch(w, "")
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.ended = true
+		w.leave()
+		w.stream.mu.Lock()
+		defer w.stream.mu.Unlock()
+		w.stream.ended = true
 	}()
-	for asked := (time.Time{}); ; asked = time.Now() {
-		req, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil && req.Node != "" {
-			err = controller.CheckName("node", req.Node)
-		}
-		if err != nil {
-			return public(err)
-		}
-		if asked.IsZero() && req.Node != "" {
-			release, ok := overload.Spare(stream.Context())
-			if !ok {
-				return api.Errorf(api.Error_REFUSED, "this node is short of file descriptors, and takes no spare connections")
-			}
-			defer release()
-			w.inUse = release
-		}
-		time.Sleep(questionSpacing - time.Since(asked))
-		s.watchers.watch(w, req.Node)
-		if err := s.respond(w); err != nil {
+	for ; req != nil; req, err = receiveQuestion(stream) {
+		time.Sleep(questionSpacing - time.Since(w.asked))
+		w.watch(req.Node)
+		if err := w.respond(); err != nil {
 			return err
 		}
+		w.asked = time.Now()
+	}
+	return err
+}
+
+// receiveQuestion returns nil once there will be no more.
+func receiveQuestion(stream api.Log_WatchNodeServer) (*api.WatchNodeRequest, error) {
+	req, err := stream.Recv()
+	if errors.Is(err, io.EOF) {
+		return nil, nil
+	} else if err == nil {
+		err = checkQuestion(req)
+	}
+	if err != nil {
+		return nil, public(err)
+	}
+	return req, nil
+}
+
+func checkQuestion(req *api.WatchNodeRequest) error {
+	if req.Node == "" {
+		return nil
+	}
+	return controller.CheckName("node", req.Node)
+}
+
+// servePolled leaves the call to its poller. The interceptors will have returned, so the watcher itself heeds the lapse of its caller's token.
+func (w *watcher) servePolled(caller *auth.Caller, node string) {
+	w.caller = caller
+	w.stopWatching = caller.OnLapse(func() {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		w.conn.End(auth.Explain(caller.Bind(ctx), context.Canceled))
+	})
+	w.asked = time.Now()
+	w.watch(node)
+	w.conn.Serve(w)
+	w.conn.Resume()
+}
+
+// Expect implements [direct.Session].
+func (*watcher) Expect(int) bool { return true }
+
+// Receive implements [direct.Session].
+func (w *watcher) Receive(message []byte) bool {
+	req := new(api.WatchNodeRequest)
+	if err := proto.Unmarshal(message, req); err != nil {
+		w.conn.End(api.Errorf(api.Error_INVALID, "the message is malformed: %v", err))
+		return false
+	} else if err := cmp.Or(w.caller.Require(auth.Known, ""), checkQuestion(req)); err != nil {
+		w.conn.End(public(err))
+		return false
+	}
+	early := questionSpacing - time.Since(w.asked)
+	w.asked = time.Now().Add(max(early, 0))
+	w.watch(req.Node)
+	if early > 0 {
+		time.AfterFunc(early, w.conn.Resume)
+	}
+	return early <= 0
+}
+
+// ReceiveEnd implements [direct.Session].
+func (w *watcher) ReceiveEnd(why error) {
+	if errors.Is(why, io.EOF) {
+		why = nil
+	}
+	w.conn.End(why)
+}
+
+// Closed implements [direct.Session].
+func (w *watcher) Closed() {
+	w.leave()
+	w.stopWatching()
+}
+
+func (w *watcher) leave() {
+	ws := &w.server.watchers
+	ws.count.Add(-1)
+	w.inUse()
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.move(w, "")
+}
+
+// watch changes the node that a call watches. It answers a polled call under the lock, so that no answer passes a newer one.
+func (w *watcher) watch(node string) {
+	ws := &w.server.watchers
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.move(w, node); w.conn != nil {
+		response := w.server.news(node)
+		if response.Leave {
+			w.inUse()
+		}
+		w.conn.Send(encodeNews(response))
 	}
 }
 
-// watch changes the node that a call watches. It is called only by the call's handler.
-func (ws *watchers) watch(w *watcher, node string) {
-	w.mu.Lock()
-	before := w.node
-	w.node = node
-	w.mu.Unlock()
-
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	delete(ws.byNode[before], w)
-	if len(ws.byNode[before]) == 0 {
-		delete(ws.byNode, before)
+// move is called with the lock held.
+func (ws *watchers) move(w *watcher, node string) {
+	if node == w.node {
+		return
 	}
-	if node == "" {
+	delete(ws.byNode[w.node], w)
+	if len(ws.byNode[w.node]) == 0 {
+		delete(ws.byNode, w.node)
+	}
+	if w.node = node; node == "" {
 		return
 	}
 	if ws.byNode[node] == nil {
@@ -104,20 +214,41 @@ func (ws *watchers) watch(w *watcher, node string) {
 func (s *Server) tell(node string) {
 	s.watchers.mu.Lock()
 	defer s.watchers.mu.Unlock()
+	var out direct.Output
+	defer out.Flush()
+	response := s.news(node)
+	encoded := encodeNews(response)
 	for w := range s.watchers.byNode[node] {
-		if !w.due.Swap(true) {
-			go func() { _ = s.respond(w) }() // The handler learns of a failure for itself.
+		if w.conn != nil {
+			out.Send(w.conn, encoded)
+		} else if !w.stream.due.Swap(true) {
+			go func() { _ = w.respond() }() // The handler learns of a failure for itself.
+		}
+		if response.Leave {
+			w.inUse()
 		}
 	}
 }
 
-func (s *Server) respond(w *watcher) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.due.Store(false)
-	if w.ended {
+// respond sends a stream the news of its node.
+func (w *watcher) respond() error {
+	w.stream.mu.Lock()
+	defer w.stream.mu.Unlock()
+	w.stream.due.Store(false)
+	if w.stream.ended {
 		return nil
 	}
+	w.server.watchers.mu.Lock()
+	response := w.server.news(w.node)
+	w.server.watchers.mu.Unlock()
+	if response.Leave {
+		w.inUse()
+	}
+	return w.stream.Send(response)
+}
+
+// news is what the watchers of a node are told now.
+func (s *Server) news(node string) *api.WatchNodeResponse {
 	spread := spreadPerClient
 	if s.Keyring != nil {
 		spread = spreadPerTLSClient
@@ -127,11 +258,13 @@ func (s *Server) respond(w *watcher) error {
 		SpreadMs: uint32(s.watchers.count.Load() * int64(spread) / int64(time.Millisecond)),
 	}
 	if r := s.routing.Load(); r != nil {
-		response.Leave = response.Serving && slices.Contains(r.lost, w.node)
+		response.Leave = response.Serving && slices.Contains(r.lost, node)
 		response.Endpoints, response.SameZone = r.stay.Endpoints, r.sameZone
 	}
-	if response.Leave && w.inUse != nil {
-		w.inUse()
-	}
-	return w.stream.Send(response)
+	return response
+}
+
+func encodeNews(response *api.WatchNodeResponse) []byte {
+	encoded, _ := proto.Marshal(response) // It fails only for a string that is not UTF-8, and these are names and addresses.
+	return encoded
 }

@@ -90,6 +90,8 @@ type Conn struct {
 	socket syscall.RawConn
 	hangUp func()
 	unsent int64 // by a polled connection
+	// polledInCall is set unless the connection was last polled between calls.
+	polledInCall bool
 	// consumed is about how many of the bytes that were read from the socket are done with, and
 	// queued how many it has been given to send.
 	consumed, queued int64

@@ -115,7 +115,8 @@ func TestAPolledLineCountsItsOwnMemoryAndIsEvictedThroughItsOwner(t *testing.T) 
 	require.NoError(t, err)
 
 	conn := From(all.Attach(t.Context(), server.LocalAddr(), server.RemoteAddr()))
-	conn.Poll(conn.Closed)
+	_, open := all.Poll(all.Attach(t.Context(), server.LocalAddr(), server.RemoteAddr()), true, conn.Closed)
+	require.True(t, open)
 	server.Close() // as the connection does, once it has its own descriptor
 	require.Equal(t, 1, all.Count())
 	require.Zero(t, conn.hoard())

@@ -287,7 +287,7 @@ func TestAStrangerIsHungUpOnThoughTheDeadlineIsCleared(t *testing.T) {
 		}})
 		defer s.Stop()
 		near, far := net.Pipe()
-		s.adopt(&serverConn{raw: far}, far, nil)
+		s.adopt(&link{raw: far})
 		c := &Client{
 			Transport: insecure.NewCredentials(), Codec: encoding.GetCodecV2(proto.Name),
 			Dial: func(context.Context, string) (net.Conn, error) { return unclosable{near}, nil },

@@ -1,15 +1,15 @@
 package direct
 
 import (
-	"context"
 	"io"
 	"syscall"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 )
 
 const (
-	// A connection reads small messages through a buffer of this size, which is not its own. A connection that is paused keeps no more than this.
+	// A connection reads small messages through a buffer of this size, which is its poller's. A connection that is paused keeps no more than this.
 	turnBuffer = 4 << 10
 	// After it has read turnBytes, the other connections have their turn.
 	turnBytes = 2 * api.CoalesceBytes
@@ -20,70 +20,74 @@ type input struct {
 	// unparsed is part of a header, or the frames that had arrived behind one that must wait.
 	unparsed []byte
 	// arriving is the start of a message that is to have size bytes, and is nil between messages.
-	arriving []byte
+	arriving *buffer.Buffer
 	size     int
-	// expected is set if the session has waited for the first message in unparsed.
-	expected bool
 	// credit is as in [framedConn].
 	credit int
 	// turn is how much more may be read before the other connections are served.
 	turn int
-	// discarding is set after the caller's last message.
-	discarding bool
+	// expected is set if the session has been told of the first message in unparsed.
+	expected bool
+	// finished is set once the caller has sent its end, and discarding if nothing that it sends from now on matters.
+	finished, discarding bool
 }
 
-// receive gives the session the messages that have arrived, up to one that must wait.
-func (p *PolledConn) receive(r *round) (wait func(context.Context)) {
-	data := r.buffer[:copy(r.buffer, p.unparsed)]
-	p.turn = turnBytes
+// receive gives the session the messages that have arrived, up to one that must wait. It takes about so many bytes from the socket at most.
+func (p *PolledConn) receive(turn int) {
+	room, data := p.poller.buffer, p.unparsed
+	p.turn = turn
 	for err := error(nil); ; {
-		data, wait = p.parse(data, r)
-		if wait != nil || err != nil {
+		if data = p.parse(data); p.paused || err != nil {
 			p.unparsed = clone(data)
-			if wait == nil && err != syscall.EAGAIN {
+			if p.transmitSealed(); !p.paused && err != syscall.EAGAIN {
 				p.lost(err)
 			}
-			return wait
+			return
 		}
 		var n int
 		if p.arriving == nil {
-			kept := copy(r.buffer, data)
-			n, err = p.conn.Read(r.buffer[kept:])
-			data = r.buffer[:kept+n]
+			kept := copy(room, data)
+			n, err = p.read(room[kept:])
+			data = room[:kept+n]
 		} else {
-			if len(p.arriving) == cap(p.arriving) {
-				p.grow(p.arriving)
+			if len(p.arriving.B) == cap(p.arriving.B) {
+				p.grow(p.arriving.B)
 			}
-			n, err = p.conn.Read(p.arriving[len(p.arriving):cap(p.arriving)])
-			p.arriving = p.arriving[:len(p.arriving)+n]
+			start := p.arriving.B
+			n, err = p.read(start[len(start):cap(start)])
+			p.arriving.B = start[:len(start)+n]
 		}
 		p.credit = min(p.credit+n, api.MaxMessageBytes)
 	}
 }
 
-// parse hands on the messages that are whole, and returns the bytes that it has not used.
-func (p *PolledConn) parse(data []byte, r *round) (rest []byte, wait func(context.Context)) {
-	if message := p.arriving; message != nil && len(message) == p.size {
-		p.arriving = nil
-		if p.size > firstCredit {
-			p.meter.Reserve(0)
-		}
-		wait = r.add(p.session.Receive(message))
+func (p *PolledConn) read(b []byte) (int, error) {
+	if p.link.secured != nil {
+		return p.link.secured.Read(b)
 	}
-	for wait == nil && !p.discarding && len(data) >= headerSize {
+	return p.readSocket(b)
+}
+
+// parse hands on the messages that are whole, and returns the bytes that it has not used.
+func (p *PolledConn) parse(data []byte) (rest []byte) {
+	if p.arriving != nil && len(p.arriving.B) == p.size {
+		p.paused = !p.session.Receive(p.arriving.B)
+		p.dropArriving()
+	}
+	for !p.paused && !p.finished && !p.discarding && len(data) >= headerSize {
 		kind, size := parseHeader(data)
-		if kind == kindMessage && size <= api.MaxMessageBytes && headerSize+size > len(data) && !p.expected {
-			wait = p.session.Expect(size)
-			if wait != nil {
-				p.expected = true
-				return data, wait
-			}
+		if kind == kindMessage && size <= api.MaxMessageBytes && headerSize+size > len(data) && !p.expected && !p.session.Expect(size) {
+			p.expected, p.paused = true, true
+			return data
 		}
 		p.expected = false
 		data = data[headerSize:]
 		switch {
 		case size > api.MaxMessageBytes:
 			p.discardAfter(tooLarge(api.MaxMessageBytes))
+		case kind == kindEnd && size == 0 && p.reusable:
+			p.finished = true
+			p.session.ReceiveEnd(io.EOF)
 		case kind == kindEnd:
 			p.discardAfter(io.EOF)
 		case kind != kindMessage:
@@ -91,15 +95,16 @@ func (p *PolledConn) parse(data []byte, r *round) (rest []byte, wait func(contex
 		case size > len(data):
 			p.size = size
 			p.grow(data)
-			return nil, nil
+			return nil
 		default:
-			wait, data = r.add(p.session.Receive(clone(data[:size]))), data[size:]
+			p.paused, data = !p.session.Receive(data[:size:size]), data[size:]
 		}
 	}
 	if p.discarding {
-		return nil, nil
+		return nil
 	}
-	return data, wait
+	p.paused = p.paused || p.finished // What follows the end is the next call's.
+	return data
 }
 
 func (p *PolledConn) discardAfter(why error) {
@@ -113,6 +118,18 @@ func (p *PolledConn) grow(start []byte) {
 	if p.size > firstCredit {
 		p.meter.Reserve(room)
 	}
-	grown := make([]byte, room)
-	p.arriving = grown[:copy(grown, start)]
+	grown := buffer.Get(room)
+	grown.B = grown.B[:copy(grown.B, start):room]
+	p.arriving.Release()
+	p.arriving = grown
+}
+
+func (p *PolledConn) dropArriving() {
+	if p.arriving == nil {
+		return
+	}
+	p.arriving.Release()
+	if p.arriving = nil; p.size > firstCredit {
+		p.meter.Reserve(0)
+	}
 }

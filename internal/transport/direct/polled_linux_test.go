@@ -2,6 +2,7 @@ package direct
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,7 +12,6 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,56 +27,56 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 )
 
-// An echo is a session that sends each message back. One that begins with "w" waits first, and
-// any other goes by way of [Server.Post], so the order shows whether one path can overtake the other.
+// An echo is a session that sends each message back. After one that begins with "w" it pauses, and answers from another
+// goroutine. Any other is answered at the end of the round, so the order shows whether one path can overtake the other.
 type echo struct {
 	polled *PolledConn
 	closed chan struct{}
 	// received counts bytes. The rest is the session's meter.
 	received, reserved, unsent atomic.Int64
-
-	mu  sync.Mutex
-	due [][]byte
-	why error
 }
 
-func (e *echo) Receive(message []byte) (work func(), wait func(context.Context)) {
+type echoRound struct {
+	Output
+	waits []func()
+}
+
+func (r *echoRound) End() {
+	r.Flush()
+	for _, wait := range r.waits {
+		go wait()
+	}
+	r.waits = nil
+}
+
+func (e *echo) round() *echoRound { return e.polled.Round().(*echoRound) }
+
+func (e *echo) Receive(message []byte) bool {
 	e.received.Add(int64(len(message)))
-	reply := func() { e.update(func() { e.due = append(e.due, message) }) }
-	if bytes.HasPrefix(message, []byte("w")) {
-		return nil, func(context.Context) { reply() }
+	if !bytes.HasPrefix(message, []byte("w")) {
+		e.round().Send(e.polled, message)
+		return true
 	}
-	return reply, nil
+	kept := bytes.Clone(message)
+	e.round().waits = append(e.round().waits, func() {
+		e.polled.Send(kept)
+		e.polled.Resume()
+	})
+	return false
 }
 
-func (e *echo) Expect(size int) (wait func(context.Context)) {
-	if size%2 == 0 {
-		return nil
+func (e *echo) Expect(size int) bool {
+	if size%2 == 1 {
+		go e.polled.Resume()
 	}
-	return func(context.Context) { runtime.Gosched() }
+	return size%2 == 0
 }
 
-func (e *echo) ReceiveEnd(why error) { e.update(func() { e.why = why }) }
-
-func (e *echo) update(f func()) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	f()
-	e.polled.Wake()
-}
-
-func (e *echo) Next(buffer []byte) (message []byte, end func(context.Context) error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	switch why := e.why; {
-	case len(e.due) > 0:
-		message, e.due = append(buffer, e.due[0]...), e.due[1:]
-	case errors.Is(why, io.EOF):
-		end = func(context.Context) error { return nil }
-	case why != nil:
-		end = func(context.Context) error { return why }
+func (e *echo) ReceiveEnd(why error) {
+	if errors.Is(why, io.EOF) {
+		why = nil
 	}
-	return message, end
+	e.round().Output.End(e.polled, why)
 }
 
 func (e *echo) Closed() { close(e.closed) }
@@ -85,6 +85,7 @@ type echoMeter struct{ *echo }
 
 func (m echoMeter) Reserve(bytes int) { m.reserved.Store(int64(bytes)) }
 func (m echoMeter) Unsent(bytes int)  { m.unsent.Store(int64(bytes)) }
+func (echoMeter) Returned(net.Conn)   {}
 func (echoMeter) Closed()             {}
 
 // A lot is a server whose append streams are echoes.
@@ -95,17 +96,31 @@ type lot struct {
 	address string
 	tls     *tls.Config // the client's
 	echoes  chan *echo
-	latest  *echo
-	hangUp  func()
+	latest  atomic.Pointer[echo]
+	hangUp  atomic.Value
 }
 
 func (l *lot) AppendStream(stream api.Log_AppendStreamServer) error {
-	if _, err := stream.Recv(); err != nil {
+	return l.serve(stream, new(api.AppendStreamRequest))
+}
+
+func (l *lot) WatchNode(stream api.Log_WatchNodeServer) error {
+	return l.serve(stream, new(api.WatchNodeRequest))
+}
+
+func (l *lot) Tail(context.Context, *api.TailRequest) (*api.TailResponse, error) {
+	return new(api.TailResponse), nil
+}
+
+func (l *lot) serve(stream grpc.ServerStream, first any) error {
+	if err := stream.RecvMsg(first); err != nil {
 		return err
 	}
-	e := &echo{polled: Poll(stream.Context()), closed: make(chan struct{})}
-	l.latest = e
-	e.polled.Serve(stream.Context(), e, func(context.Context) {})
+	e := &echo{closed: make(chan struct{})}
+	l.latest.Store(e)
+	e.polled = Poll(stream.Context())
+	e.polled.Serve(e)
+	e.polled.Resume()
 	l.echoes <- e
 	return nil
 }
@@ -120,11 +135,11 @@ func inTheClearAndByTLS(t *testing.T, test func(*testing.T, *lot)) {
 				handshake = credentials.NewTLS(&tls.Config{Certificates: web.TLS.Certificates})
 				l.tls = &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}}
 			}
-			l.conns = NewServer(encoding.GetCodecV2(proto.Name), Guards{Poll: func(_ context.Context, hangUp func()) Meter {
-				l.hangUp = hangUp
-				return echoMeter{l.latest}
+			l.conns = NewServer(encoding.GetCodecV2(proto.Name), Guards{Poll: func(_ context.Context, _ bool, hangUp func()) (Meter, bool) {
+				l.hangUp.Store(hangUp)
+				return echoMeter{cmp.Or(l.latest.Load(), new(echo))}, true
 			}})
-			l.conns.Post = func(work func()) { work() }
+			l.conns.NewRound = func() Round { return new(echoRound) }
 			api.RegisterLogServer(l.conns, l)
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
@@ -171,6 +186,17 @@ func (c *choppy) Write(b []byte) (int, error) {
 
 // call opens a polled connection. Whatever is behind goes in the same write as the first message.
 func (l *lot) call(behind ...byte) *caller {
+	c := l.connect(slices.Concat(opening(api.Log_AppendStream_FullMethodName), behind))
+	c.echo = <-l.echoes
+	return c
+}
+
+// opening is a call and its first message.
+func opening(method string) []byte {
+	return slices.Concat(frame(kindCall, []byte(method)), frame(kindMessage, nil))
+}
+
+func (l *lot) connect(first []byte) *caller {
 	conn, err := net.Dial("tcp", l.address)
 	require.NoError(l.t, err)
 	raw := &choppy{TCPConn: conn.(*net.TCPConn)}
@@ -179,9 +205,9 @@ func (l *lot) call(behind ...byte) *caller {
 	if conn = raw; l.tls != nil {
 		conn = tls.Client(raw, l.tls)
 	}
-	_, err = conn.Write(slices.Concat([]byte(preface), frame(kindCall, []byte(api.Log_AppendStream_FullMethodName)), frame(kindMessage, nil), behind))
+	_, err = conn.Write(slices.Concat([]byte(preface), first))
 	require.NoError(l.t, err)
-	c := &caller{newFramedConn(conn, nil), <-l.echoes, raw}
+	c := &caller{newFramedConn(conn, nil), nil, raw}
 	ok, err := c.readPreface()
 	require.True(l.t, ok, err)
 	return c
@@ -283,13 +309,60 @@ func TestPolledConnsHaveNoGoroutinesAndAreAllHungUp(t *testing.T) {
 
 		callers[0].raw.Close()
 		<-callers[0].closed
-		l.hangUp()
+		l.hangUp.Load().(func())()
 		<-callers[len(callers)-1].closed
 		l.conns.Stop()
 		for _, c := range callers {
 			<-c.closed
 			_, _, err := c.read(api.MaxMessageBytes, nil)
 			require.Error(t, err)
+		}
+	})
+}
+
+// A client moves to its spare with one write, which ends the watch and begins an append stream.
+func TestTheNextCallMayBeSentWithTheEndOfAPolledOne(t *testing.T) {
+	inTheClearAndByTLS(t, func(t *testing.T, l *lot) {
+		for _, size := range []int{1, readBuffer, turnBuffer, turnBytes} {
+			c := l.connect(opening(api.Log_WatchNode_FullMethodName))
+			watch, message := <-l.echoes, bytes.Repeat([]byte("a"), size)
+			go c.conn.Write(slices.Concat(frame(kindMessage, []byte("wait")), frame(kindEnd, nil), opening(api.Log_AppendStream_FullMethodName), frame(kindMessage, message)))
+			require.Equal(t, "wait", string(c.expect(t, kindMessage)))
+			require.Empty(t, c.expect(t, kindStatus))
+			<-watch.closed
+			<-l.echoes
+			watch.polled.Send([]byte("from a call that is over"))
+			require.Equal(t, message, c.expect(t, kindMessage))
+			for range 10 { // The stream changes its descriptor on the way.
+				_, err := c.conn.Write(frame(kindMessage, message))
+				require.NoError(t, err)
+				require.Equal(t, message, c.expect(t, kindMessage))
+			}
+		}
+	})
+}
+
+func TestAConnBetweenCallsHasNoGoroutineAndIsHungUpInTheEnd(t *testing.T) {
+	inTheClearAndByTLS(t, func(t *testing.T, l *lot) {
+		l.conns.mu.Lock()
+		l.conns.parkAfter, l.conns.idleLimit = time.Millisecond, 5*time.Second
+		l.conns.mu.Unlock()
+		before, callers := runtime.NumGoroutine(), make([]*caller, 50)
+		for i := range callers {
+			callers[i] = l.connect(nil)
+		}
+		for range 3 {
+			for _, c := range callers {
+				_, err := c.conn.Write(opening(api.Log_Tail_FullMethodName))
+				require.NoError(t, err)
+				c.expect(t, kindMessage)
+				require.Empty(t, c.expect(t, kindStatus))
+			}
+			require.Eventually(t, func() bool { return runtime.NumGoroutine() < before+10 }, time.Minute, time.Millisecond)
+		}
+		for _, c := range callers {
+			_, _, err := c.read(api.MaxMessageBytes, nil)
+			require.ErrorIs(t, err, io.EOF)
 		}
 	})
 }

@@ -2,24 +2,31 @@ package direct
 
 import (
 	"context"
-	"maps"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // To wake a thread costs more than to serve a small message. So a poller that is busy with thousands of
 // connections starts its rounds a little apart, and serves several messages in each, as a network card
 // coalesces its interrupts. With few connections, or after a quiet spell, it never makes a message wait.
+// Orders never wait: they begin a round at once.
 const (
 	gapPerConn     = 250 * time.Nanosecond
-	minGap, maxGap = 75 * time.Microsecond, time.Millisecond
+	minGap, maxGap = 75 * time.Microsecond, 500 * time.Microsecond
 )
 
 // The first few connections may be heavy writers, so they are spread over the cores. Thousands
 // are not, and fill one poller after another, so that each round has more messages.
-const fewConns, manyConns = 8, 4096
+const fewConns, manyConns = 8, 8192
+
+// A round reads so many connections at most, and then passes on what it has.
+const maxReady = 256
+
+// A poller looks for connections that have been idle for too long so many times in [idleLimit].
+const sweepsWhileIdle = 8
 
 // What a socket is watched for.
 type interest uint8
@@ -30,177 +37,200 @@ const (
 	writable
 )
 
-// A poller serves polled connections with two goroutines. One reads whichever sockets are ready,
-// and the other writes for whichever sessions have woken their connections.
+// A Round is where one poller's sessions gather what they receive. Only that poller's goroutine uses it.
+type Round interface {
+	// End is called after each pass in which sessions may have been called, and must not block.
+	End()
+}
+
+// A poller is one goroutine that owns its connections' sockets. In each round it carries out the orders that other goroutines
+// have posted, reads the sockets that are ready, and lets the sessions pass on all that they received.
 type poller struct {
 	server  *Server
 	sockets *socketSet
-	woke    chan struct{}
+	round   Round
+	// quiet is set for the poller of the connections that seldom carry anything: spares, and those between calls.
+	// When a node is lost, thousands of those are busy at once, and no append waits behind them.
+	quiet bool
+	count atomic.Int64 // of conns
 
-	mu      sync.Mutex
-	conns   map[int]*PolledConn // by descriptor
-	woken   []*PolledConn
-	stopped bool
+	conns map[int]*PolledConn // by descriptor
+	// buffer is what small messages are read into, and sealed what TLS has written for the connection that is being served.
+	buffer, sealed []byte
+
+	mu     sync.Mutex
+	posted orders
+	// sweepDue is like an order that is about all connections.
+	sweepDue bool
+	// woken is set unless the poller may be waiting, and has yet to be told of what is posted.
+	woken, stopped bool
 }
 
-// choosePoller returns the poller for a new connection, and starts each with its first. It returns nil if it cannot.
-func (s *Server) choosePoller() *poller {
+// choosePoller returns the poller for a connection, and starts each with its first. It returns nil if it cannot.
+func (s *Server) choosePoller(quiet bool) *poller {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ctx.Err() != nil {
+	switch {
+	case s.ctx.Err() != nil:
 		return nil
-	}
-	if len(s.pollers) < max(runtime.GOMAXPROCS(0)/2, 1) {
-		sockets, err := newSocketSet()
-		if err != nil {
-			return nil
+	case quiet:
+		if s.quiet == nil {
+			s.quiet = s.startPoller(true)
 		}
-		p := &poller{server: s, sockets: sockets, woke: make(chan struct{}, 1), conns: map[int]*PolledConn{}}
-		s.serving.Go(p.read)
-		s.serving.Go(p.write)
-		s.pollers = append(s.pollers, p)
+		return s.quiet
+	case len(s.pollers) < max(runtime.GOMAXPROCS(0)/2, 1):
+		p := s.startPoller(false)
+		if p != nil {
+			s.pollers = append(s.pollers, p)
+		}
 		return p
 	}
-	emptiest := slices.MinFunc(s.pollers, func(a, b *poller) int { return a.len() - b.len() })
-	if i := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.len() < manyConns }); i >= 0 && emptiest.len() >= fewConns {
+	emptiest := slices.MinFunc(s.pollers, func(a, b *poller) int { return int(a.count.Load() - b.count.Load()) })
+	if i := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.count.Load() < manyConns }); i >= 0 && emptiest.count.Load() >= fewConns {
 		return s.pollers[i]
 	}
 	return emptiest
 }
 
-func (p *poller) len() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.conns)
+func (s *Server) startPoller(quiet bool) *poller {
+	sockets, err := newSocketSet()
+	if err != nil {
+		return nil
+	}
+	p := &poller{server: s, sockets: sockets, quiet: quiet, conns: map[int]*PolledConn{}, buffer: make([]byte, turnBuffer)}
+	if s.NewRound != nil {
+		p.round = s.NewRound()
+	}
+	s.serving.Go(p.run)
+	if quiet {
+		s.serving.Go(p.askForSweeps)
+	}
+	return p
 }
 
-func (p *poller) add(l *PolledConn) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.stopped || l.fd < 0 {
-		return false
-	}
-	p.conns[l.fd] = l
-	return true
+func (p *poller) add(conn *PolledConn, fd int) {
+	conn.fd, p.conns[fd] = fd, conn
+	p.count.Add(1)
 }
 
 func (p *poller) remove(fd int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	delete(p.conns, fd)
+	p.count.Add(-1)
 }
 
-// A round is one pass over the connections that have something to read.
-type round struct {
-	buffer []byte
-	work   []func()
-	waits  []waiting
+// post gives the poller an order, and reports whether it will be carried out.
+func (p *poller) post(o order, payload []byte) bool {
+	return p.deliver(func() { p.posted.add(o, payload) })
 }
 
-type waiting struct {
-	conn *PolledConn
-	wait func(context.Context)
+// postAll empties a list of orders into the poller's.
+func (p *poller) postAll(o *orders) {
+	p.deliver(func() {
+		p.posted.list, p.posted.frames = append(p.posted.list, o.list...), append(p.posted.frames, o.frames...)
+	})
+	o.reset()
 }
 
-// add takes the results of [Session.Receive].
-func (r *round) add(work func(), wait func(context.Context)) func(context.Context) {
-	if work != nil {
-		r.work = append(r.work, work)
-	}
-	return wait
-}
-
-// post hands over the round's work all at once. Only after that may a connection's next message wait
-// for its turn in another goroutine, or it could overtake the messages before it.
-func (r *round) post(s *Server) {
-	if work := slices.Clone(r.work); len(work) > 0 {
-		s.Post(func() {
-			for _, f := range work {
-				f()
-			}
-		})
-	}
-	for _, w := range r.waits {
-		w.conn.await(w.wait)
-	}
-	clear(r.work)
-	clear(r.waits)
-	r.work, r.waits = r.work[:0], r.waits[:0]
-}
-
-func (p *poller) read() {
-	defer p.stop()
-	defer context.AfterFunc(p.server.ctx, p.sockets.interrupt)()
-	var (
-		r     = round{buffer: make([]byte, turnBuffer)}
-		ready []*PolledConn
-		began time.Time
-	)
-	for {
-		fds, err := p.sockets.wait()
-		if err != nil {
-			return
-		}
-		last := began
-		began = time.Now()
-		p.mu.Lock()
-		for _, fd := range fds {
-			if l := p.conns[fd]; l != nil { // A descriptor that has been reused meanwhile is only read in vain.
-				ready = append(ready, l)
-			}
-		}
-		gap := min(time.Duration(len(p.conns))*gapPerConn, maxGap)
-		p.mu.Unlock()
-		for _, l := range ready {
-			l.ready(&r)
-		}
-		r.post(p.server)
-		if busy := len(fds) > 1 || began.Sub(last) < gap; busy && gap-time.Since(began) >= minGap {
-			p.sockets.sleep(gap - time.Since(began))
-		}
-		clear(ready)
-		ready = ready[:0]
-	}
-}
-
-func (p *poller) stop() {
-	p.mu.Lock()
-	lines := slices.Collect(maps.Values(p.conns))
-	p.stopped = true
-	p.mu.Unlock()
-	for _, l := range lines {
-		l.hangUp()
-	}
-	p.sockets.close()
-}
-
-func (p *poller) wake(l *PolledConn) {
+// deliver makes a change under the lock and wakes the poller, unless that has stopped.
+func (p *poller) deliver(change func()) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.woken = append(p.woken, l)
-	if len(p.woken) == 1 {
-		select {
-		case p.woke <- struct{}{}:
-		default:
-		}
+	if p.stopped {
+		return false
 	}
+	change()
+	if !p.woken {
+		p.woken = true
+		p.sockets.interrupt()
+	}
+	return true
 }
 
-func (p *poller) write() {
-	var due []*PolledConn
-	for buffer := make([]byte, turnBuffer); ; clear(due) {
+func (p *poller) askForSweeps() {
+	for tick := time.Tick(p.server.idleLimit / sweepsWhileIdle); ; {
 		select {
-		case <-p.woke:
+		case <-tick:
+			p.deliver(func() { p.sweepDue = true })
 		case <-p.server.ctx.Done():
 			return
 		}
-		p.mu.Lock()
-		due, p.woken = p.woken, due[:0]
+	}
+}
+
+func (p *poller) run() {
+	defer context.AfterFunc(p.server.ctx, func() { p.deliver(func() { p.stopped = true }) })()
+	var (
+		due   orders
+		began time.Time
+		rest  time.Duration
+	)
+	for {
+		ready := p.sockets.wait(rest)
+		last := began
+		began = time.Now()
+		stopped := p.obey(&due)
+		for _, fd := range ready {
+			// An order may have closed the descriptor since, and another given its number to a new connection. That one is only read in vain.
+			if conn := p.conns[fd]; conn != nil {
+				conn.ready()
+			}
+		}
+		if stopped {
+			for _, conn := range p.conns {
+				conn.hangUp()
+			}
+		}
+		if p.round != nil {
+			p.round.End()
+		}
+		if stopped {
+			p.sockets.close()
+			return
+		}
+		gap := min(time.Duration(len(p.conns))*gapPerConn, maxGap)
+		busy := len(ready) > 1 || len(ready) == 1 && began.Sub(last) < gap
+		if rest = gap - time.Since(began); p.quiet || !busy || rest < minGap || len(ready) == maxReady {
+			rest = 0
+		}
+	}
+}
+
+// obey carries out what has been posted, and reports whether nothing more will be. It swaps due, which is empty, for that.
+func (p *poller) obey(due *orders) (stopped bool) {
+	p.mu.Lock()
+	if !p.woken {
 		p.mu.Unlock()
-		for _, l := range due {
-			buffer = l.send(buffer)
+		return false
+	}
+	p.sockets.rearm()
+	*due, p.posted = p.posted, *due
+	sweep, stopped := p.sweepDue, p.stopped
+	p.woken, p.sweepDue = false, false
+	p.mu.Unlock()
+
+	frames := due.frames
+	for _, o := range due.list {
+		var own []byte
+		if o.verb >= send {
+			own, frames = frames[:o.size], frames[o.size:]
+		}
+		o.conn.obey(o, own)
+	}
+	due.reset()
+	if sweep {
+		p.sweep()
+	}
+	return stopped
+}
+
+// sweep hangs up the connections that have had no call for [idleLimit].
+func (p *poller) sweep() {
+	for _, conn := range p.conns {
+		if !conn.idle {
+			continue
+		}
+		if conn.age++; conn.age > sweepsWhileIdle {
+			conn.hangUp()
 		}
 	}
 }

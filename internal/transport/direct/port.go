@@ -23,20 +23,26 @@ type sharedPort struct {
 func (p sharedPort) Clone() credentials.TransportCredentials { return p }
 
 func (p sharedPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	l, beneath := &serverConn{raw: raw}, raw
-	if plain, ok := raw.(*net.TCPConn); ok && p.Info().SecurityProtocol == "tls" {
-		l.beneathTLS = &switchable{halfCloser: plain}
-		beneath = l.beneathTLS
+	l, beneath := &link{raw: raw}, raw
+	secure := p.Info().SecurityProtocol == "tls"
+	if secure {
+		beneath = l
 	}
 	conn, auth, err := p.TransportCredentials.ServerHandshake(beneath)
 	if err != nil {
 		return nil, nil, err
 	}
-	first, conn, err := peek(conn)
+	first, whole, err := peek(conn)
 	if err != nil || first != preface[0] {
-		return conn, auth, err
+		return whole, auth, err
 	}
-	p.conns.adopt(l, conn, auth)
+	if l.auth = auth; secure {
+		l.secured = conn
+	}
+	if whole != conn {
+		l.early = []byte{first}
+	}
+	p.conns.adopt(l)
 	return nil, nil, credentials.ErrConnDispatched
 }
 

@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
+	"os"
 	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
@@ -28,6 +27,8 @@ const (
 	// A connection may go this long without a call: at first, and after one.
 	firstCallLimit = 10 * time.Second
 	idleLimit      = time.Minute
+	// After a call, a goroutine waits this long for the next before it leaves the waiting to a poller.
+	parkAfter = time.Second
 	// deafLimit is how long a caller may take nothing that is sent to it, because it has
 	// vanished or does not read. A connection has no pings, so it is TCP that finds out.
 	deafLimit = time.Minute
@@ -44,8 +45,9 @@ type Guards struct {
 	Ready func(ctx context.Context, method string) error
 	// Reserve is told of each large buffer before it is made for a call's message, and is given zero when the message is whole.
 	Reserve func(ctx context.Context, bytes int)
-	// Poll is told that a call's connection lives on as a polled connection, and is given the way to hang that up.
-	Poll func(ctx context.Context, hangUp func()) Meter
+	// Poll is told that a poller has a connection, for the rest of a call or until the next. From then on, it may close the
+	// connection only by hangUp. It returns false if it has begun to close it already. The context has the [peer.Peer].
+	Poll func(ctx context.Context, inCall bool, hangUp func()) (meter Meter, open bool)
 }
 
 // A Server answers the direct connections that arrive at a gRPC server's port. See [Server.Beside].
@@ -53,35 +55,40 @@ type Guards struct {
 // Nobody reads a connection while its handler does not, so a handler learns that its
 // caller has gone only when it next sends or receives.
 type Server struct {
-	// Post runs the work of polled connections' sessions, in order. It must be set before any connection is polled.
-	Post func(work func())
+	// NewRound, if set, is called for each poller. It must be set before any connection is polled.
+	NewRound func() Round
 
-	codec     encoding.CodecV2
-	guards    Guards
-	methods   map[string]method
-	deafLimit time.Duration
+	codec                           encoding.CodecV2
+	guards                          Guards
+	methods                         map[string]method
+	deafLimit, idleLimit, parkAfter time.Duration
 
 	ctx     context.Context
 	cancel  context.CancelFunc
 	mu      sync.Mutex // orders the start of a connection with Stop
 	serving sync.WaitGroup
+	// pollers have the append streams, and quiet all other polled connections.
 	pollers []*poller
+	quiet   *poller
 }
 
-// A serverConn is the server's end of a connection.
+// A serverConn is the server's end of a connection, for as long as one goroutine serves it.
 type serverConn struct {
 	framedConn
-	server     *Server
-	raw        net.Conn
-	beneathTLS *switchable // nil in the clear
-	polled     *PolledConn // set once a handler has given it to a poller
+	*link
+	server *Server
+	// disown keeps [Server.Stop] from closing the socket, and reports whether it was in time.
+	disown func() bool
+	// reusable is set if the connection may take another call after the one that it has.
+	reusable bool
+	polled   bool // set once it has gone to a poller
 }
 
 type method func(*serverStream) error
 
 // NewServer returns a server without methods. Messages that the codec decodes are its own to keep.
 func NewServer(codec encoding.CodecV2, guards Guards) *Server {
-	s := &Server{codec: codec, guards: guards, methods: map[string]method{}, deafLimit: deafLimit}
+	s := &Server{codec: codec, guards: guards, methods: map[string]method{}, deafLimit: deafLimit, idleLimit: idleLimit, parkAfter: parkAfter}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -124,36 +131,67 @@ func (s *Server) Stop() {
 }
 
 // adopt takes over a connection that has made its handshake.
-func (s *Server) adopt(l *serverConn, conn net.Conn, auth credentials.AuthInfo) {
-	raw := l.raw
+func (s *Server) adopt(link *link) {
+	s.attend(link, firstCallLimit, func(l *serverConn) bool {
+		tcp.GiveUpAfter(l.raw, s.deafLimit)
+		if ok, _ := l.readPreface(); !ok {
+			return false
+		}
+		_, err := io.WriteString(l.conn, preface)
+		return err == nil
+	})
+}
+
+// resume takes a connection back from its poller, with the credit that it has earned.
+func (s *Server) resume(link *link, credit int) {
+	s.attend(link, s.idleLimit, func(l *serverConn) bool {
+		l.credit, l.reusable = credit, true
+		return l.raw.SetDeadline(time.Time{}) == nil
+	})
+}
+
+// attend has a goroutine prepare a connection and then serve its calls, until it is hung up or goes to a poller. The first must come within a limit.
+func (s *Server) attend(link *link, limit time.Duration, prepare func(*serverConn) bool) {
+	raw := link.raw
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil {
 		raw.Close()
 		return
 	}
-	tcp.GiveUpAfter(raw, s.deafLimit)
 	s.serving.Go(func() {
-		defer raw.Close()
-		defer context.AfterFunc(s.ctx, func() { raw.Close() })()
-		l.framedConn, l.server = newFramedConn(conn, s.codec), s
+		l := &serverConn{link: link, server: s, disown: context.AfterFunc(s.ctx, func() { raw.Close() })}
+		l.framedConn = newFramedConn(link.stream(), s.codec)
+		l.in.Reset((*lateReader)(link))
 		// A deadline would not do: gRPC clears it as it lets go of the connection.
-		hangUp := time.AfterFunc(firstCallLimit, func() { raw.Close() })
-		defer hangUp.Stop()
-		if ok, _ := l.readPreface(); !ok {
-			return
-		}
-		if _, err := io.WriteString(conn, preface); err != nil {
-			return
-		}
-		ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: auth})
-		for {
+		hangUp := time.AfterFunc(limit, func() { raw.Close() })
+		ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: link.auth})
+		for more := prepare(l); more && !l.park(ctx, hangUp); {
 			kind, call, err := l.read(maxCallBytes, nil)
-			if err != nil || kind != kindCall || !hangUp.Stop() || !s.serveCall(ctx, l, string(call.ReadOnlyData()), hangUp) {
-				return
-			}
+			more = err == nil && kind == kindCall && hangUp.Stop() && s.serveCall(ctx, l, string(call.ReadOnlyData()), hangUp)
+		}
+		if hangUp.Stop(); !l.polled {
+			l.disown()
+			raw.Close()
 		}
 	})
+}
+
+// park gives a connection that has had a call to a poller unless the next comes soon, and reports whether it has done so.
+func (l *serverConn) park(ctx context.Context, hangUp *time.Timer) bool {
+	if !l.reusable || l.in.Buffered() > 0 {
+		return false
+	}
+	l.raw.SetReadDeadline(time.Now().Add(l.server.parkAfter))
+	_, err := l.in.Peek(1) // The next read meets any other error again.
+	l.raw.SetReadDeadline(time.Time{})
+	if !errors.Is(err, os.ErrDeadlineExceeded) || !hangUp.Stop() {
+		return false
+	}
+	if l.poll(ctx, true) == nil {
+		hangUp.Reset(l.server.idleLimit)
+	}
+	return l.polled
 }
 
 // serveCall reports whether the connection can take another. It sets the timer that hangs up as soon as the handler returns.
@@ -162,6 +200,7 @@ func (s *Server) serveCall(ctx context.Context, l *serverConn, call string, hang
 	if len(fields)%2 != 1 {
 		return false
 	}
+	l.reusable = reusable(fields[0])
 	stream := &serverStream{framedConn: &l.framedConn}
 	stream.ctx, stream.cancel = context.WithCancel(context.WithValue(ctx, connKey{}, l))
 	handle, err := s.admit(stream, fields[0], metadata.Pairs(fields[1:]...))
@@ -170,17 +209,18 @@ func (s *Server) serveCall(ctx context.Context, l *serverConn, call string, hang
 			l.reserve = func(bytes int) { s.guards.Reserve(stream.ctx, bytes) }
 		}
 		// What ends the call also frees a handler that waits for its caller.
-		running := context.AfterFunc(stream.ctx, func() { l.conn.SetDeadline(time.Now().Add(lastWords)) })
+		raw := l.raw
+		running := context.AfterFunc(stream.ctx, func() { raw.SetDeadline(time.Now().Add(lastWords)) })
 		if err = handle(stream); !running() && err == nil {
 			err = stream.ctx.Err()
 		}
 	}
 	stream.cancel()
-	if l.polled != nil {
+	if l.polled {
 		return false
 	}
-	if err == nil && reusable(fields[0]) {
-		hangUp.Reset(idleLimit)
+	if err == nil && l.reusable {
+		hangUp.Reset(s.idleLimit)
 		return stream.sendStatus(nil) == nil
 	}
 

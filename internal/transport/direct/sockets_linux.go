@@ -14,16 +14,19 @@ import (
 
 // A socketSet is an epoll instance that a goroutine can wait for without holding a thread.
 //
-// Go's own poller watches the outer set, which is an epoll instance that holds only the set. While
-// the goroutine sleeps between rounds, the outer set is disarmed, so arriving messages wake no thread.
+// Go's own poller watches the outer set, which is an epoll instance that holds only the set and a timer: Go's own timers may be
+// a millisecond late. While the goroutine rests between rounds, the set is disarmed in the outer one, so arriving messages wake no thread.
 type socketSet struct {
 	set, outer, timer int
-	// These let Go's poller wait for the outer set and for the timer. Go's own timers may be a millisecond late.
-	outerFile, timerFile *os.File
-	outerReady           syscall.RawConn
+	outerFile         *os.File
+	outerReady        syscall.RawConn
+	// look is [socketSet.lookOrRest], which would be allocated for each wait.
+	look func(uintptr) bool
 
+	// rest is what the timer is yet to be set to.
+	rest   time.Duration
 	shut   bool
-	events [256]unix.EpollEvent
+	events [maxReady]unix.EpollEvent
 	fds    []int
 }
 
@@ -32,10 +35,12 @@ func newSocketSet() (*socketSet, error) {
 	outer, outerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	timer, timerErr := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	err := errors.Join(setErr, outerErr, timerErr, unix.SetNonblock(outer, true),
-		unix.EpollCtl(outer, unix.EPOLL_CTL_ADD, set, &unix.EpollEvent{Events: unix.EPOLLIN}))
-	s := &socketSet{set: set, outer: outer, timer: timer, outerFile: os.NewFile(uintptr(outer), "outer set"), timerFile: os.NewFile(uintptr(timer), "timer")}
+		unix.EpollCtl(outer, unix.EPOLL_CTL_ADD, set, &unix.EpollEvent{Events: unix.EPOLLIN}),
+		unix.EpollCtl(outer, unix.EPOLL_CTL_ADD, timer, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	s := &socketSet{set: set, outer: outer, timer: timer, outerFile: os.NewFile(uintptr(outer), "outer set")}
+	s.look = s.lookOrRest
 	if err == nil { // A deadline is refused if Go's poller has not taken the file.
-		err = errors.Join(s.outerFile.SetReadDeadline(time.Time{}), s.timerFile.SetReadDeadline(time.Time{}))
+		err = s.outerFile.SetReadDeadline(time.Time{})
 	}
 	if err == nil {
 		s.outerReady, err = s.outerFile.SyscallConn()
@@ -64,16 +69,28 @@ func (s *socketSet) change(fd int, from, to interest) error {
 	return unix.EpollCtl(s.set, op, fd, &event)
 }
 
-// wait returns some of the sockets that are ready. It fails once the set has been interrupted.
-func (s *socketSet) wait() ([]int, error) {
-	err := s.outerReady.Read(func(uintptr) bool {
+// wait lets messages gather for a rest, and then waits for sockets that are ready. An interruption cuts either short.
+func (s *socketSet) wait(rest time.Duration) []int {
+	if s.rest = rest; s.outerReady.Read(s.look) != nil {
 		s.poll()
-		if len(s.fds) == 0 && s.shut {
-			s.armOuter(false) // That notices whatever has arrived since the poll.
+	}
+	return s.fds
+}
+
+// lookOrRest reports whether the wait is over. Go's poller forgets what happened before it is first called, so only then may the timer be set.
+func (s *socketSet) lookOrRest(uintptr) bool {
+	if s.rest > 0 {
+		s.armOuter(true)
+		expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(s.rest))}
+		s.rest = 0
+		if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timer), 0, uintptr(unsafe.Pointer(&expiry)), 0, 0, 0); errno == 0 {
+			return false
 		}
-		return len(s.fds) > 0
-	})
-	return s.fds, err
+	}
+	if s.poll(); len(s.fds) == 0 {
+		s.armOuter(false) // That notices whatever has arrived since the poll.
+	}
+	return len(s.fds) > 0
 }
 
 func (s *socketSet) poll() {
@@ -87,48 +104,36 @@ func (s *socketSet) poll() {
 }
 
 func (s *socketSet) armOuter(shut bool) {
+	if s.shut == shut {
+		return
+	}
 	event := unix.EpollEvent{Events: unix.EPOLLIN}
-	s.shut = shut
-	if shut {
+	if s.shut = shut; shut {
 		event.Events = 0
 	}
 	_ = unix.EpollCtl(s.outer, unix.EPOLL_CTL_MOD, s.set, &event) // It allocates nothing, so it cannot fail.
 }
 
-// sleep lets messages gather.
-func (s *socketSet) sleep(d time.Duration) {
-	if !s.shut {
-		s.armOuter(true)
-	}
-	if unix.TimerfdSettime(s.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, 1)))}, nil) == nil {
-		var expirations [8]byte
-		_, _ = s.timerFile.Read(expirations[:]) // To wake early does no harm.
-	}
-}
-
-func (s *socketSet) interrupt() { _ = s.outerFile.SetReadDeadline(time.Unix(0, 1)) } // It fails only once closed.
+// interrupt ends the wait, and every later one until rearm is called. It takes no system call. Neither fails before the set is closed.
+func (s *socketSet) interrupt() { _ = s.outerFile.SetReadDeadline(time.Unix(0, 1)) }
+func (s *socketSet) rearm()     { _ = s.outerFile.SetReadDeadline(time.Time{}) }
 
 func (s *socketSet) close() {
 	s.outerFile.Close()
-	s.timerFile.Close()
+	unix.Close(s.timer)
 	unix.Close(s.set)
 }
 
-// duplicate returns a descriptor for a connection's socket that Go's poller does not watch.
-func duplicate(conn net.Conn) (fd int, err error) {
-	plain, ok := conn.(*net.TCPConn)
-	if !ok {
-		return -1, errors.ErrUnsupported
-	}
-	socket, err := plain.SyscallConn()
-	if err != nil {
-		return -1, err
-	}
-	if closed := socket.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }); closed != nil {
-		return -1, closed
+// descriptor returns a connection's, which is valid until the connection is closed.
+func descriptor(conn *net.TCPConn) (fd int, err error) {
+	socket, err := conn.SyscallConn()
+	if err == nil {
+		err = socket.Control(func(own uintptr) { fd = int(own) })
 	}
 	return fd, err
 }
+
+func duplicate(fd int) (int, error) { return unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) }
 
 // receiveNow and sendNow never block, so they need not tell the scheduler of their system calls.
 func receiveNow(fd int, b []byte) (int, error) {
@@ -149,10 +154,9 @@ func sendNow(fd int, b []byte) (int, error) {
 	return int(n), nil
 }
 
-// closeSocket closes a descriptor. With reset, the kernel does not keep what the peer has failed to read.
-func closeSocket(fd int, reset bool) {
-	if reset {
-		_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-	}
-	unix.Close(fd)
+// resetOnClose keeps the kernel from holding on to what the peer has failed to read.
+func resetOnClose(fd int) {
+	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 }
+
+func closeSocket(fd int) { unix.Close(fd) }

@@ -13,12 +13,14 @@ type socketSet struct{}
 
 func newSocketSet() (*socketSet, error)                 { return nil, errors.ErrUnsupported }
 func (*socketSet) change(int, interest, interest) error { return errors.ErrUnsupported }
-func (*socketSet) wait() ([]int, error)                 { return nil, errors.ErrUnsupported }
-func (*socketSet) sleep(time.Duration)                  {}
+func (*socketSet) wait(time.Duration) []int             { return nil }
 func (*socketSet) interrupt()                           {}
+func (*socketSet) rearm()                               {}
 func (*socketSet) close()                               {}
 
-func duplicate(net.Conn) (int, error)     { return -1, errors.ErrUnsupported }
-func receiveNow(int, []byte) (int, error) { return 0, errors.ErrUnsupported }
-func sendNow(int, []byte) (int, error)    { return 0, errors.ErrUnsupported }
-func closeSocket(int, bool)               {}
+func descriptor(*net.TCPConn) (int, error) { return -1, errors.ErrUnsupported }
+func duplicate(int) (int, error)           { return -1, errors.ErrUnsupported }
+func receiveNow(int, []byte) (int, error)  { return 0, errors.ErrUnsupported }
+func sendNow(int, []byte) (int, error)     { return 0, errors.ErrUnsupported }
+func resetOnClose(int)                     {}
+func closeSocket(int)                      {}

@@ -196,7 +196,7 @@ func TestTheServerKeepsToTheVectors(t *testing.T) {
 			}
 		}
 		conn := record(clientSends)
-		s.adopt(&serverConn{raw: conn}, conn, nil)
+		s.adopt(&link{raw: conn})
 		s.serving.Wait()
 		require.Equal(t, joined(serverSends), conn.ours.Bytes())
 	})
