@@ -44,7 +44,7 @@ func TestAClosedWriterSendsNothingMore(t *testing.T) {
 	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
 		f.nodes[0].holding.shut()
 		l := newNumberedWriter(t, log.client)
-		for range 2 { // A quiet writer holds the second back.
+		for range quietRequests + 1 { // A quiet writer holds the last back.
 			l.send(1)
 			time.Sleep(ms)
 		}
@@ -54,7 +54,7 @@ func TestAClosedWriterSendsNothingMore(t *testing.T) {
 		}
 		f.nodes[0].holding.open()
 		time.Sleep(time.Minute)
-		if got := f.contents(); len(l.errs) != 2 || len(got) != 2 {
+		if got := f.contents(); len(l.errs) != quietRequests+1 || len(got) != 1+quietRequests {
 			t.Errorf("%d Sends failed, and the log has %q", len(l.errs), got)
 		}
 	})

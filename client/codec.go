@@ -14,8 +14,8 @@ import (
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
-// codec speaks ordinary protobuf, but handles the two messages that carry
-// entries by hand: the generated code would allocate and copy each entry.
+// codec speaks ordinary protobuf, but handles the messages that carry entries and
+// positions by hand: the generated code would allocate for each, and copy each entry.
 type codec struct{}
 
 func (codec) Name() string { return proto.Name }
@@ -30,6 +30,11 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	if response, ok := v.(*readResponse); ok {
 		return response.decode(data)
+	}
+	if response, ok := v.(*appendResponse); ok {
+		whole := data.MaterializeToBuffer(direct.Buffers)
+		defer whole.Free()
+		return response.Decode(whole.ReadOnlyData())
 	}
 	return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
 }
@@ -61,63 +66,6 @@ func encodedSize(entries [][]byte) (size int) {
 		size += 1 + protowire.SizeBytes(len(entry))
 	}
 	return size
-}
-
-// encodeGreeting encodes the fields that only a stream's first request has.
-func encodeGreeting(log string, writer *api.Writer) []byte {
-	identity := appendBytes(nil, writerName, []byte(writer.Name))
-	if writer.Epoch != nil {
-		identity = appendNumber(identity, writerEpoch, *writer.Epoch)
-	}
-	identity = appendNumber(identity, writerLogID, writer.LogId)
-	if writer.Replays {
-		identity = appendNumber(identity, writerReplays, 1)
-	}
-	return appendBytes(appendBytes(nil, requestLog, []byte(log)), requestWriter, identity)
-}
-
-// terms are what a request says of all its batches.
-type terms struct {
-	settled, pipelineStart uint64
-	generation             *uint64
-	independent            bool
-}
-
-// encodeRequest encodes an api.AppendStreamRequest whose batches are numbered
-// from sequence. The result holds references to their entries, not copies.
-func encodeRequest(greeting []byte, batches []*batch, sequence uint64, t terms) mem.BufferSlice {
-	pieces := make(mem.BufferSlice, 0, 2*len(batches)+1)
-	glue := append(make([]byte, 0, len(greeting)+16*len(batches)+16), greeting...)
-	for i, b := range batches {
-		var scratch [48]byte
-		fields := appendNumber(scratch[:0], batchSequence, sequence+uint64(i))
-		if b.conditional {
-			fields = appendNumber(fields, batchExpectTail, b.expectTail)
-		}
-		if b.fence != 0 {
-			fields = appendNumber(fields, batchFence, b.fence)
-		}
-		if b.fence != 0 || b.generation != 0 {
-			fields = appendNumber(fields, batchGeneration, b.generation)
-		} else if t.generation != nil {
-			fields = appendNumber(fields, batchGeneration, *t.generation)
-		}
-		if b.each < b.entries {
-			fields = appendNumber(fields, batchEntriesEach, uint64(b.each))
-		}
-		entries := b.share()
-		glue = protowire.AppendTag(glue, requestBatches, protowire.BytesType)
-		glue = protowire.AppendVarint(glue, uint64(entries.Len()+len(fields)))
-		pieces = append(pieces, mem.SliceBuffer(glue), entries)
-		glue = append(glue[len(glue):], fields...)
-	}
-	glue = appendNumber(glue, requestSettled, t.settled)
-	if t.independent {
-		glue = appendNumber(glue, requestIndependent, 1)
-	} else if t.pipelineStart != 0 {
-		glue = appendNumber(glue, requestPipelineStart, t.pipelineStart)
-	}
-	return append(pieces, mem.SliceBuffer(glue))
 }
 
 // A readResponse is an api.ReadResponse whose entries lie in one buffer.

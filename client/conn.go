@@ -48,7 +48,7 @@ type conn struct {
 	shared []*sharedConn
 	// left says why the router has moved on, and is nil until then.
 	left error
-	// waiting are the calls that the node owes a response.
+	// waiting are the calls that the node owes a response, and the streams that it will owe more.
 	waiting map[*watchdog]struct{}
 	// heard counts the node's responses. Since the last, calls that were given up have waited from silentFrom to silentTo.
 	heard                uint64
@@ -128,7 +128,7 @@ func (c *conn) Invoke(ctx context.Context, method string, request, response any,
 		return err
 	}
 	if !c.nodes.onlyGRPC && direct.Carries(method) {
-		c.watch.end(ctx)
+		c.watch.end()
 		if err := c.direct.Invoke(ctx, method, request, response); !errors.Is(err, direct.ErrNoConn) {
 			return err
 		}
@@ -152,9 +152,12 @@ func checkRequest(request any) error {
 	return nil
 }
 
+// duplex describes a call with a stream in each direction.
+var duplex = &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+
 func (c *conn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
 	if !c.nodes.onlyGRPC && direct.Carries(method) {
-		c.watch.end(ctx)
+		c.watch.end()
 		if stream, err := c.direct.NewStream(ctx, desc, method); !errors.Is(err, direct.ErrNoConn) {
 			return stream, err
 		}
@@ -234,7 +237,9 @@ func (c *conn) leave(why error, closeAfter time.Duration) {
 	c.abandon()
 	if why != errMoving {
 		for d := range c.waiting {
-			d.cancel(why)
+			if d.running {
+				d.cancel(why)
+			}
 		}
 	}
 	time.AfterFunc(closeAfter, c.close)

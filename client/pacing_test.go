@@ -33,22 +33,26 @@ func TestNoAppendWaitsWhileAHeavyWriterConnectsToTheNextSequencer(t *testing.T) 
 	})
 }
 
-func TestOnlyAQuietWriterHoldsItsAppendsBehindOneThatIsUnanswered(t *testing.T) {
-	for earlier, want := range map[int]int{1: 1, 100: 5} {
+func TestOnlyAQuietWriterHoldsItsAppendsBehindThoseThatAreUnanswered(t *testing.T) {
+	for _, test := range []struct {
+		earlier int
+		apart   time.Duration
+		want    int
+	}{{1, 2 * ms, quietRequests}, {1, slowAnswer, 1}, {100, 2 * ms, 6}, {100, slowAnswer, 6}} {
 		virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
 			l := &numberedWriter{t: t, w: log.NewWriter(), sent: []string{""}, positions: []uint64{0}}
-			l.send(earlier)
+			l.send(test.earlier)
 			l.flush()
 			f.nodes[0].holding.shut()
-			for range 5 {
+			for range 6 {
 				l.send(1)
-				time.Sleep(2 * ms)
+				time.Sleep(test.apart)
 			}
 			l.w.mu.Lock()
 			out := l.w.queue.window.Len()
 			l.w.mu.Unlock()
-			if out != want {
-				t.Errorf("after %d Sends, %d requests are out, and %d should be", earlier, out, want)
+			if out != test.want {
+				t.Errorf("%d requests are out, in the case %+v", out, test)
 			}
 			f.nodes[0].holding.open()
 			l.flush()

@@ -6,21 +6,23 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 // A watch is the call of WatchNode with which every connection of a [router] begins. Its first response
 // says which node has answered. On a spare it then stays open, for the word that the active node is lost.
 type watch struct {
-	stream api.Log_WatchNodeClient
+	stream grpc.ClientStream
 	node   string // the name of the one that is watched
-	ended  chan struct{}
 
 	sending sync.Mutex
-	closed  bool // for sending
+	closed  atomic.Bool // for sending
 }
 
 // greet connects, and starts to watch a node, or none. The response is nil if
@@ -29,11 +31,11 @@ func (c *conn) greet(ctx context.Context, watched string) (*api.WatchNodeRespons
 	defer context.AfterFunc(ctx, c.close)()
 	c.greeting.Store(true)
 	defer c.greeting.Store(false)
-	stream, err := api.NewLogClient(c).WatchNode(c.ctx)
-	var response *api.WatchNodeResponse
+	stream, err := c.NewStream(c.ctx, duplex, api.Log_WatchNode_FullMethodName)
+	response := new(api.WatchNodeResponse)
 	if err == nil {
-		_ = stream.Send(&api.WatchNodeRequest{Node: watched}) // Recv says what went wrong.
-		response, err = stream.Recv()
+		_ = stream.SendMsg(&api.WatchNodeRequest{Node: watched}) // RecvMsg says what went wrong.
+		err = stream.RecvMsg(response)
 	}
 	if err != nil && (final(err) != nil || isFromNode(err)) {
 		return nil, nil
@@ -43,7 +45,7 @@ func (c *conn) greet(ctx context.Context, watched string) (*api.WatchNodeRespons
 		defer c.greetingDial.Unlock()
 		return nil, err
 	}
-	c.watch = &watch{stream: stream, node: watched, ended: make(chan struct{})}
+	c.watch = &watch{stream: stream, node: watched}
 	c.name, c.sameZone = response.Node, response.SameZone
 	return response, nil
 }
@@ -57,10 +59,10 @@ func isFromNode(err error) bool {
 
 // listen passes on each response until the watch ends. It returns nil if it was asked to.
 func (w *watch) listen(hear func(*api.WatchNodeResponse)) error {
-	defer close(w.ended)
 	for {
-		response, err := w.stream.Recv()
-		if errors.Is(err, io.EOF) {
+		response := new(api.WatchNodeResponse)
+		err := w.stream.RecvMsg(response)
+		if errors.Is(err, io.EOF) || err != nil && w.closed.Load() { // The call that has taken the connection reports its failure.
 			return nil
 		} else if err != nil {
 			return err
@@ -74,25 +76,25 @@ func (w *watch) ask() {
 	go func() {
 		w.sending.Lock()
 		defer w.sending.Unlock()
-		if !w.closed {
-			_ = w.stream.Send(&api.WatchNodeRequest{Node: w.node}) // listen says what went wrong.
+		if !w.closed.Load() {
+			_ = w.stream.SendMsg(&api.WatchNodeRequest{Node: w.node}) // listen says what went wrong.
 		}
 	}()
 }
 
-// end frees the watch's connection for another call, and waits for that. It does nothing to a nil watch.
-func (w *watch) end(ctx context.Context) {
+// end frees the watch's connection for the next call, without a word to the node. It does nothing to a nil watch.
+func (w *watch) end() {
 	if w == nil {
 		return
 	}
 	w.sending.Lock()
-	if !w.closed {
-		w.closed = true
-		_ = w.stream.CloseSend() // listen says what went wrong.
+	defer w.sending.Unlock()
+	if w.closed.Swap(true) {
+		return
 	}
-	w.sending.Unlock()
-	select {
-	case <-w.ended:
-	case <-ctx.Done():
+	if own, ok := w.stream.(*direct.Stream); ok {
+		own.Yield()
+	} else {
+		_ = w.stream.CloseSend() // The other calls share its connection, and report a failure.
 	}
 }

@@ -13,6 +13,8 @@ type watchdog struct {
 
 	// Guarded by the connection's lock.
 	timer   *time.Timer
+	alarm   time.Time // when the timer goes off; zero if it will not
+	listed  bool      // among the connection's waiting calls
 	running bool
 	began   time.Time // less what earlier calls had waited for the same silence
 	timeout time.Duration
@@ -33,17 +35,26 @@ func (d *watchdog) start(timeout time.Duration) {
 	if c.waiting == nil {
 		c.waiting = map[*watchdog]struct{}{}
 	}
-	c.waiting[d] = struct{}{}
+	if !d.listed {
+		c.waiting[d], d.listed = struct{}{}, true
+	}
 	now := time.Now()
 	d.running, d.began, d.timeout, d.heard = true, now, timeout, c.heard
 	if !c.silentTo.IsZero() {
 		uncounted := max(now.Sub(c.silentTo)-silence/2, 0)
 		d.began = c.silentFrom.Add(uncounted)
 	}
-	if left := timeout - now.Sub(d.began); d.timer == nil {
-		d.timer = time.AfterFunc(left, d.expire)
+	if due := d.began.Add(timeout); d.alarm.IsZero() || due.Before(d.alarm) {
+		d.setAlarm(due)
+	}
+}
+
+// setAlarm sets the timer. The connection's lock is held.
+func (d *watchdog) setAlarm(at time.Time) {
+	if d.alarm = at; d.timer == nil {
+		d.timer = time.AfterFunc(time.Until(at), d.expire)
 	} else {
-		d.timer.Reset(left)
+		d.timer.Reset(time.Until(at))
 	}
 }
 
@@ -61,15 +72,22 @@ func (d *watchdog) stop() {
 	c := d.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !d.running {
-		return
+	if d.listed {
+		d.timer.Stop()
+		delete(c.waiting, d)
 	}
-	d.running = false
-	d.timer.Stop()
-	delete(c.waiting, d)
-	if c.heard == d.heard {
+	if d.running && c.heard == d.heard {
 		c.silentFrom, c.silentTo = d.began, time.Now()
 	}
+	d.running, d.listed, d.alarm = false, false, time.Time{}
+}
+
+// answered ends a wait of a stream that will wait again, and that calls stop when it ends. The timer is
+// left to go off and see how things stand then, so that a stream sets it once for each timeout, and not for each request.
+func (d *watchdog) answered() {
+	d.conn.mu.Lock()
+	defer d.conn.mu.Unlock()
+	d.running = false
 }
 
 func (d *watchdog) expire() {
@@ -77,9 +95,14 @@ func (d *watchdog) expire() {
 	c.mu.Lock()
 	waited, alive := time.Since(d.began), c.heard != d.heard
 	due := d.running && waited >= d.timeout
-	if due {
+	switch {
+	case due:
 		d.heard = c.heard
-		d.timer.Reset(silence)
+		d.setAlarm(time.Now().Add(silence))
+	case d.running:
+		d.setAlarm(d.began.Add(d.timeout))
+	default:
+		d.alarm = time.Time{}
 	}
 	stalled := waited >= d.timeout+stall
 	c.mu.Unlock()

@@ -37,8 +37,8 @@ type Batch struct {
 // until the caller has waited for the failure in [Writer.Append] or [Writer.Flush].
 // (After [ErrExpired], those that had been sent already fail with [ErrUnknown] instead.)
 // So batches that each expect the tail which the last one leaves make a write-ahead
-// log without holes. See [Independent] for the alternative. Sends with the same fence and
-// no expected tail may have been joined under one token, and then fail with the same error.
+// log without holes. See [Independent] for the alternative. Sends with the same fence may have been joined under one token, and then
+// fail with the same error. But of those that expect a tail only the first fails a condition, and the rest are stopped.
 type Writer struct {
 	log                *Log
 	name               string
@@ -67,9 +67,11 @@ type Writer struct {
 	accepted, finished uint64
 	activity           activity
 	patience           patience
+	receipts           receipts
 	// Closed when either of queue.memory and finished moves; nil if nobody waits.
 	progress chan struct{}
-	alarmSet bool // see wakeAfter
+	alarm    *time.Timer // see wakeAfter
+	alarmSet bool
 	// The log remembers the writer for at least window after lastUse.
 	lastUse time.Time
 	window  time.Duration
@@ -154,6 +156,7 @@ func (l *Log) NewWriter(opts ...WriterOption) *Writer {
 	if !w.named {
 		w.epoch = nil
 	}
+	w.queue.chain = !w.independent
 	w.calls, w.hangUp = context.WithCancel(l.client.ctx)
 	w.ctx, w.cancel = context.WithCancel(w.calls)
 	if !l.client.spawn(w.run) {
@@ -232,7 +235,7 @@ func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{},
 	if w.queue.quiet || w.queue.window.Len() == 0 {
 		w.queue.quiet = w.activity.quiet(w.accepted)
 	}
-	w.wakeIfReady()
+	w.sendIfReady()
 	return nil, nil
 }
 
@@ -241,33 +244,25 @@ func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{},
 // a failure that stopped the pipeline, or [ErrStopped], the next batch starts a new one.
 func (w *Writer) Append(ctx context.Context, b Batch) (position uint64, err error) {
 	w.mu.Lock()
-	pipeline := w.pipeline
+	pipeline, r := w.pipeline, w.receipts.take()
 	w.mu.Unlock()
-	resume := func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
+	var stopped bool
+	if err = w.Send(ctx, b, r.done); err != nil {
+		stopped = errors.Is(err, ErrStopped)
+	} else {
+		select {
+		case err = <-r.failure:
+			position, stopped = r.position, err != nil && !errors.Is(err, ErrAlreadyLanded)
+		case <-ctx.Done(): // The receipt stays with the batch, which is still to be answered.
+			return 0, w.log.client.gaveUp(ctx)
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.receipts.put(r); stopped {
 		w.resume(pipeline)
 	}
-	type answer struct {
-		position uint64
-		err      error
-	}
-	answered := make(chan answer, 1)
-	if err := w.Send(ctx, b, func(position uint64, err error) { answered <- answer{position, err} }); err != nil {
-		if errors.Is(err, ErrStopped) {
-			resume()
-		}
-		return 0, err
-	}
-	select {
-	case a := <-answered:
-		if a.err != nil && !errors.Is(a.err, ErrAlreadyLanded) {
-			resume()
-		}
-		return a.position, a.err
-	case <-ctx.Done():
-		return 0, w.log.client.gaveUp(ctx)
-	}
+	return position, err
 }
 
 // Flush waits until every batch sent before the call has had its done called. If the
@@ -301,43 +296,16 @@ func (w *Writer) nextProgress() <-chan struct{} {
 	return w.progress
 }
 
-func (w *Writer) wakeIfReady() {
-	switch s, delay := w.stream, w.queue.delay(); {
-	case delay == window.UntilAnswered:
-	case delay > 0:
-		w.wakeAfter(delay)
-	case s == nil:
-		select {
-		case w.wake <- struct{}{}:
-		default:
-		}
-	case !s.sending:
-		s.sending = true
-		s.helpers.Go(s.send)
-	}
-}
-
-// wakeAfter sees to it that a request which the window holds back goes even if nothing more is sent or answered.
-func (w *Writer) wakeAfter(delay time.Duration) {
-	if w.alarmSet {
-		return
-	}
-	w.alarmSet = true
-	time.AfterFunc(delay, func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.alarmSet = false
-		w.wakeIfReady()
-	})
-}
-
-// finish records that the Sends of these batches have had their done called. The lock is held.
+// finish records that the Sends of these batches have had their done called, and recycles the batches. The lock is held.
 func (w *Writer) finish(batches []*batch) {
 	for _, b := range batches {
 		w.finished += uint64(len(b.sends))
-		if b.err != nil && w.unreported == nil && slices.ContainsFunc(b.sends, func(s send) bool { return s.done == nil }) {
-			w.unreported = b.err
+		if b.err != nil && w.unreported == nil {
+			if i := slices.IndexFunc(b.sends, func(s send) bool { return s.done == nil }); i >= 0 {
+				w.unreported = b.errorOf(i)
+			}
 		}
+		b.recycle()
 	}
 	if w.progress != nil {
 		close(w.progress)

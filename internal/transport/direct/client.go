@@ -11,17 +11,12 @@ import (
 	"syscall"
 	"time"
 
-	spb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/switchyard-log/switchyard/api"
 )
 
 // maxConns bounds a client's connections to one server. More calls than this at
@@ -71,6 +66,10 @@ type news struct {
 type clientConn struct {
 	framedConn
 	client *Client
+	outlet *outlet
+	secure bool // whether TLS lies between the frames and the outlet
+	// yielded is the call that has given up the connection and may not have had its status yet. See [Stream.Yield].
+	yielded *Stream
 	// ctx ends when the connection is hung up.
 	ctx    context.Context
 	hangUp context.CancelFunc
@@ -128,7 +127,7 @@ func (c *Client) tryTake() (*clientConn, *news, error) {
 	for len(c.idle) > 0 {
 		l := c.idle[len(c.idle)-1]
 		c.idle = slices.Delete(c.idle, len(c.idle)-1, len(c.idle))
-		if l.expiry.Stop() {
+		if l.expiry.Stop() && l.ctx.Err() == nil {
 			return l, nil, nil
 		}
 	}
@@ -210,6 +209,10 @@ func (c *Client) connect(ctx context.Context) (*clientConn, error) {
 }
 
 func (l *clientConn) greet(raw net.Conn) error {
+	l.outlet, l.secure = newOutlet(raw), l.client.Transport.Info().SecurityProtocol == "tls"
+	if l.secure {
+		raw = l.outlet
+	}
 	conn, _, err := l.client.Transport.ClientHandshake(l.ctx, l.client.Endpoint, raw)
 	if err != nil {
 		return err
@@ -249,7 +252,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	return nil
 }
 
-// NewStream begins a call, which holds its connection until it has a status or ctx ends.
+// NewStream begins a call, which is a [Stream] and holds its connection until it has a status or ctx ends.
 func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	if !Carries(method) {
 		return nil, ErrNoConn
@@ -268,100 +271,11 @@ func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 	if err != nil {
 		return nil, err
 	}
-	s := &clientStream{conn: l, ctx: ctx, streaming: desc.ClientStreams, reusable: reusable(method), unsent: frames{}.add(kindCall, mem.SliceBuffer(call))}
+	s := &Stream{conn: l, ctx: ctx, streaming: desc.ClientStreams, reusable: reusable(method)}
+	if l.yielded != nil {
+		s.unsent, s.after, l.yielded = s.unsent.add(kindEnd), l.yielded.over, nil
+	}
+	s.unsent = s.unsent.add(kindCall, mem.SliceBuffer(call))
 	s.release = context.AfterFunc(ctx, l.hangUp)
 	return s, nil
-}
-
-type clientStream struct {
-	conn                *clientConn
-	ctx                 context.Context
-	release             func() bool // the connection from ctx
-	streaming, reusable bool
-
-	unsent frames // the call, which goes with the first message
-	ended  atomic.Pointer[error]
-}
-
-func (s *clientStream) Context() context.Context   { return s.ctx }
-func (*clientStream) Header() (metadata.MD, error) { return nil, nil }
-func (*clientStream) Trailer() metadata.MD         { return nil }
-
-func (s *clientStream) SendMsg(message any) error {
-	f, err := s.conn.encode(s.unsent, message)
-	if err != nil {
-		return s.fail(err)
-	}
-	return s.write(f)
-}
-
-func (s *clientStream) CloseSend() error {
-	if s.streaming {
-		_ = s.write(s.unsent.add(kindEnd)) // RecvMsg says what went wrong.
-	}
-	return nil
-}
-
-// write leaves it to RecvMsg to say why it failed, since a status may be on its way.
-func (s *clientStream) write(f frames) error {
-	s.unsent = nil
-	if s.conn.write(f) != nil && s.streaming {
-		return io.EOF
-	}
-	return nil
-}
-
-func (s *clientStream) RecvMsg(message any) error {
-	if err := s.ended.Load(); err != nil {
-		return *err
-	}
-	kind, payload, err := s.conn.read(api.MaxMessageBytes, Buffers)
-	switch {
-	case err != nil:
-	case kind == kindMessage:
-		err = s.conn.decode(payload, message)
-	case kind == kindStatus:
-		return s.finish(payload.ReadOnlyData())
-	default:
-		err = errors.New("the server sent a frame of an unknown kind")
-	}
-	if err != nil {
-		return s.fail(err)
-	}
-	return nil
-}
-
-// finish ends the call as the server says, and lets go of the connection.
-func (s *clientStream) finish(encoded []byte) error {
-	var verdict spb.Status
-	if err := proto.Unmarshal(encoded, &verdict); err != nil {
-		return s.fail(err)
-	}
-	err := status.ErrorProto(&verdict)
-	if s.release() && err == nil && s.reusable {
-		c := s.conn.client
-		c.mu.Lock()
-		c.rest(s.conn)
-		c.mu.Unlock()
-	} else {
-		s.conn.hangUp()
-	}
-	if err == nil {
-		err = io.EOF
-	}
-	s.ended.Store(&err)
-	return err
-}
-
-// fail ends the call without a word from the server.
-func (s *clientStream) fail(err error) error {
-	s.release()
-	s.conn.hangUp()
-	if s.ctx.Err() != nil {
-		err = status.FromContextError(s.ctx.Err()).Err()
-	} else {
-		err = status.Errorf(codes.Unavailable, "connection error: %v", err)
-	}
-	s.ended.CompareAndSwap(nil, &err)
-	return *s.ended.Load()
 }

@@ -1,0 +1,218 @@
+package direct
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	spb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// A Stream is a client's call. It is a [google.golang.org/grpc.ClientStream], and as there, one goroutine may send while another receives.
+type Stream struct {
+	conn                *clientConn
+	ctx                 context.Context
+	release             func() bool // the connection from ctx
+	streaming, reusable bool
+
+	unsent frames // the call, which goes with the first message
+	// after is closed once the connection's previous call has been read to its end. It is nil if that is known.
+	after <-chan struct{}
+	// over is made by Yield, and closed when the call ends. The client's lock guards it, and the setting of ended.
+	over  chan struct{}
+	ended atomic.Pointer[error]
+}
+
+// A Decoder is a message that decodes itself, from bytes that it may not keep. A small one is then received without an allocation.
+type Decoder interface{ Decode(message []byte) error }
+
+// Context returns the call's context.
+func (s *Stream) Context() context.Context { return s.ctx }
+
+// Header returns nothing, since a direct connection has no response headers.
+func (*Stream) Header() (metadata.MD, error) { return nil, nil }
+
+// Trailer returns nothing either.
+func (*Stream) Trailer() metadata.MD { return nil }
+
+// SendMsg sends a message, and waits until the kernel has taken it.
+func (s *Stream) SendMsg(message any) error {
+	f, err := s.conn.encode(s.unsent, message)
+	if err != nil {
+		return s.fail(err)
+	}
+	return s.write(f)
+}
+
+// CanTrySend reports whether the connection is of a kind that can be written without waiting.
+func (s *Stream) CanTrySend() bool { return s.conn.outlet.socket != nil }
+
+// TrySend sends an encoded message with one system call, and never waits. It does not keep the message.
+// If the kernel has not taken all of it, TrySend returns false, and [Stream.Flush] must be the next call of a sender.
+func (s *Stream) TrySend(message []byte) (sent bool) {
+	l, before := s.conn, mem.BufferSlice(s.unsent)
+	s.unsent = nil
+	start := before.Len()
+	whole := Buffers.Get(start + headerSize + len(message))
+	defer Buffers.Put(whole)
+	before.CopyTo(*whole)
+	putHeader((*whole)[start:], kindMessage, len(message))
+	copy((*whole)[start+headerSize:], message)
+
+	l.outlet.hold(len(*whole))
+	to := io.Writer(l.outlet)
+	if l.secure {
+		to = l.conn
+	}
+	if _, err := to.Write(*whole); err != nil {
+		l.hangUp() // RecvMsg then says that the connection is broken.
+	}
+	return l.outlet.tryFlush()
+}
+
+// Flush waits until the kernel has taken what [Stream.TrySend] has left. It fails as SendMsg does.
+func (s *Stream) Flush() error { return s.sendError(s.conn.outlet.flush()) }
+
+// CloseSend says that the call has no more messages.
+func (s *Stream) CloseSend() error {
+	if s.streaming {
+		_ = s.write(s.unsent.add(kindEnd)) // RecvMsg says what went wrong.
+	}
+	return nil
+}
+
+// Yield is CloseSend for a call whose connection is wanted for another at once. The next call takes the connection without
+// waiting for this one's status, and this one's end travels in that call's first write. So a client moves to its spare without a round trip.
+//
+// The caller must go on receiving until the call ends, since the next call's responses come behind its status.
+// It must have sent a message. A failure of the connection may from now on be the next call's doing.
+func (s *Stream) Yield() {
+	c := s.conn.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.ended.Load() == nil && s.release() {
+		s.over, s.conn.yielded = make(chan struct{}), s
+		c.rest(s.conn)
+	}
+}
+
+func (s *Stream) write(f frames) error {
+	s.unsent = nil
+	l := s.conn
+	if !l.secure {
+		return s.sendError(l.write(f))
+	}
+	l.outlet.hold(mem.BufferSlice(f).Len())
+	return s.sendError(errors.Join(l.write(f), l.outlet.flush()))
+}
+
+// sendError leaves it to RecvMsg to say why a write failed, since a status may be on its way.
+func (s *Stream) sendError(err error) error {
+	if err != nil && s.streaming {
+		return io.EOF
+	}
+	return nil
+}
+
+// RecvMsg waits for the next message. It returns [io.EOF] if the call has ended well.
+func (s *Stream) RecvMsg(message any) error {
+	if err := s.ended.Load(); err != nil {
+		return *err
+	}
+	if s.after != nil {
+		<-s.after // The end of ctx hangs up, and so ends the previous call too.
+		s.after = nil
+		if err := s.conn.ctx.Err(); err != nil {
+			return s.fail(errors.New("the connection's previous call has failed"))
+		}
+	}
+	if decoder, ok := message.(Decoder); ok {
+		if done, err := s.decodeInPlace(decoder); err != nil {
+			return s.fail(err)
+		} else if done {
+			return nil
+		}
+	}
+	kind, payload, err := s.conn.read(api.MaxMessageBytes, Buffers)
+	switch {
+	case err != nil:
+	case kind == kindMessage:
+		err = s.conn.decode(payload, message)
+	case kind == kindStatus:
+		return s.finish(payload.ReadOnlyData())
+	default:
+		err = errors.New("the server sent a frame of an unknown kind")
+	}
+	if err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+// decodeInPlace takes the next frame if it is a message that fits in the connection's buffer.
+func (s *Stream) decodeInPlace(message Decoder) (done bool, _ error) {
+	in := s.conn.in
+	frame, err := in.Peek(headerSize)
+	if err != nil {
+		return false, err
+	}
+	kind, size := parseHeader(frame)
+	if kind != kindMessage || size > in.Size()-headerSize {
+		return false, nil
+	}
+	if frame, err = in.Peek(headerSize + size); err != nil {
+		return false, err
+	}
+	_, _ = in.Discard(len(frame)) // They are in the buffer, and stay there until the next read.
+	return true, message.Decode(frame[headerSize:])
+}
+
+// finish ends the call as the server says, and lets go of the connection.
+func (s *Stream) finish(encoded []byte) error {
+	var verdict spb.Status
+	if err := proto.Unmarshal(encoded, &verdict); err != nil {
+		return s.fail(err)
+	}
+	if err := status.ErrorProto(&verdict); err != nil {
+		return s.end(err)
+	}
+	return s.end(io.EOF)
+}
+
+// fail ends the call without a word from the server.
+func (s *Stream) fail(err error) error {
+	if s.ctx.Err() != nil {
+		return s.end(status.FromContextError(s.ctx.Err()).Err())
+	}
+	return s.end(status.Errorf(codes.Unavailable, "connection error: %v", err))
+}
+
+// end records how the call has ended, unless that is known, and returns it. Only [io.EOF] leaves the connection open.
+func (s *Stream) end(how error) error {
+	c := s.conn.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !s.ended.CompareAndSwap(nil, &how) {
+		return *s.ended.Load()
+	}
+	switch {
+	case s.over != nil:
+		if how != io.EOF {
+			s.conn.hangUp()
+		}
+		close(s.over)
+	case s.release() && how == io.EOF && s.reusable:
+		c.rest(s.conn)
+	default:
+		s.conn.hangUp()
+	}
+	return how
+}

@@ -1,0 +1,94 @@
+package direct
+
+import (
+	"net"
+	"sync"
+	"syscall"
+)
+
+// An outlet is a client's socket, beneath TLS if there is any. It can hold back what is written to it, so that
+// all the TLS records of a message take one system call, and so that a caller who must not wait can write.
+type outlet struct {
+	net.Conn
+	// socket is nil unless the connection is plain TCP. A dialer's own kind of connection must see every Write.
+	socket syscall.RawConn
+	// offerOnce is [outlet.offer], bound once so that a write allocates nothing.
+	offerOnce func(fd uintptr) bool
+
+	// TLS may also write while it reads, as when it answers a key update.
+	mu   sync.Mutex
+	held *[]byte // nil unless writes are held back
+}
+
+func newOutlet(conn net.Conn) *outlet {
+	o := &outlet{Conn: conn}
+	if plain, ok := conn.(*net.TCPConn); ok {
+		o.socket, _ = plain.SyscallConn() // If that fails, every write is one that may wait.
+		o.offerOnce = o.offer
+	}
+	return o
+}
+
+// hold keeps what is written from now on, which is about so many bytes, until a flush has sent it all.
+func (o *outlet) hold(bytes int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.held == nil {
+		o.held = Buffers.Get(bytes + bytes/32 + 64) // TLS adds 22 bytes to a record, and its first ones have about 1,200.
+		*o.held = (*o.held)[:0]
+	}
+}
+
+func (o *outlet) Write(b []byte) (int, error) {
+	o.mu.Lock()
+	if o.held == nil {
+		o.mu.Unlock()
+		return o.Conn.Write(b)
+	}
+	defer o.mu.Unlock()
+	if size := len(*o.held) + len(b); size > cap(*o.held) {
+		larger := Buffers.Get(size)
+		*larger = append((*larger)[:0], *o.held...)
+		Buffers.Put(o.held)
+		o.held = larger
+	}
+	*o.held = append(*o.held, b...)
+	return len(b), nil
+}
+
+// tryFlush gives the kernel what it has room for, and reports whether that was all. Otherwise [outlet.flush] must follow.
+func (o *outlet) tryFlush() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.socket.Write(o.offerOnce) != nil || len(*o.held) > 0 {
+		return false
+	}
+	Buffers.Put(o.held)
+	o.held = nil
+	return true
+}
+
+// offer makes one system call, which does not block. It leaves any error for flush to meet again.
+func (o *outlet) offer(fd uintptr) (done bool) {
+	if n, _ := syscall.Write(int(fd), *o.held); n > 0 {
+		*o.held = (*o.held)[:copy(*o.held, (*o.held)[n:])]
+	}
+	return true
+}
+
+// flush waits until the kernel has taken all that is held.
+func (o *outlet) flush() (err error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(*o.held) > 0 && err == nil {
+		due := o.held
+		o.held = Buffers.Get(0)
+		o.mu.Unlock()
+		_, err = o.Conn.Write(*due)
+		Buffers.Put(due)
+		o.mu.Lock()
+	}
+	Buffers.Put(o.held)
+	o.held = nil
+	return err
+}
