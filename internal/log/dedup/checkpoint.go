@@ -23,9 +23,9 @@ const MaxCheckpoint = api.MaxDedupBytes + maxSettled*answerBytes + maxFingerprin
 func (t *Table) Checkpoint() []byte {
 	// Counting in order of address also fetches the writers, far faster than the lists would.
 	size := 128 + t.forgotten.bytes/2
-	for _, block := range t.blocks {
+	for _, block := range t.writers.blocks {
 		for i := range block {
-			size += 40 + 8*len(block[i].answers)
+			size += 40 + 8*block[i].len()
 		}
 	}
 	b := make([]byte, 0, size)
@@ -42,9 +42,10 @@ func (t *Table) Checkpoint() []byte {
 		put(uint64(list.count))
 		for w := list.oldest; w != nil; w = w.next {
 			b = append(b, w.id[:]...)
-			put(w.pastEpoch, uint64((t.clock - w.lastUsed).Milliseconds()), w.first, w.settled, w.sequence, w.stoppedBelow, uint64(len(w.answers)))
+			put(w.pastEpoch, uint64((t.clock - w.lastUsed).Milliseconds()), w.first, w.settled, w.sequence, w.stoppedBelow, uint64(w.len()))
 			var previous uint64
-			for _, a := range w.answers {
+			for back := w.len(); back > 0; back-- {
+				a := w.latest(back)
 				b = append(binary.LittleEndian.AppendUint32(b, a.digest), byte(a.verdict))
 				put(protowire.EncodeZigZag(int64(a.value - previous)))
 				previous = a.value
@@ -68,7 +69,7 @@ func Restore(checkpoint []byte) (*Table, error) {
 	t.commits = recentMax{time.Duration(d.number()), time.Duration(d.number()), time.Duration(d.number())}
 	for _, named := range []bool{true, false} {
 		for n := d.count(); n > 0 && !d.failed; n-- {
-			w := t.add(batch.WriterID(d.bytes(16)))
+			w := t.writers.add(batch.WriterID(d.bytes(16)))
 			w.named, w.pastEpoch, w.lastUsed = named, d.number(), -time.Duration(d.number()%(1<<40))*time.Millisecond
 			w.first, w.settled, w.sequence, w.stoppedBelow = d.number(), d.number(), d.number(), d.number()
 			var value uint64
@@ -76,9 +77,9 @@ func Restore(checkpoint []byte) (*Table, error) {
 				digest, verdict := binary.LittleEndian.Uint32(d.bytes(4)), batch.Verdict(d.bytes(1)[0])
 				d.failed = d.failed || verdict >= batch.Tick
 				value += uint64(protowire.DecodeZigZag(d.number()))
-				w.answers = append(w.answers, remembered{value, digest, verdict})
+				w.push(w.sequence-1, remembered{value, digest, verdict}) // The sequence number is already that after the last.
 			}
-			d.failed = d.failed || w.settled >= w.sequence || uint64(len(w.answers)) > w.sequence
+			d.failed = d.failed || w.settled >= w.sequence || uint64(w.len()) > w.sequence
 			t.link(w)
 			t.charge(w, w.bytes())
 		}

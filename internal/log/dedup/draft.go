@@ -10,9 +10,10 @@ import (
 // A Draft is a table together with the decisions that are not yet committed.
 // None of its answers is true until the batch being built commits.
 type Draft struct {
-	table   *Table
-	state   State
-	pending map[batch.WriterID]pending
+	table *Table
+	state State
+	// pending has each writer's uncommitted decisions: its history and where its pipelines have stopped, and nothing else.
+	pending roster
 	// records counts the pending records, and reserved those of each principal.
 	records  int
 	reserved map[batch.PrincipalID]int
@@ -26,16 +27,13 @@ type Draft struct {
 	OnFull func()
 }
 
-// pending is one writer's uncommitted decisions.
-type pending struct {
-	history
-	stoppedBelow uint64
-}
+// nobody stands for a writer that has no pending decisions, and never changes.
+var nobody writer
 
 // NewDraft starts to decide where the table ends. From now on the table must be
 // moved only through [Draft.Commit].
 func NewDraft(t *Table) *Draft {
-	return &Draft{table: t, state: t.State, pending: map[batch.WriterID]pending{}, reserved: map[batch.PrincipalID]int{}}
+	return &Draft{table: t, state: t.State, pending: newRoster(), reserved: map[batch.PrincipalID]int{}}
 }
 
 // State is the state after all the decisions so far.
@@ -46,10 +44,14 @@ func (d *Draft) State() State { return d.state }
 func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	w := d.table.writers.get(r.Writer)
 	known := w != nil
-	p, busy := d.pending[r.Writer]
+	p := d.pending.get(r.Writer)
+	busy := p != nil
+	if !busy {
+		p = &nobody
+	}
 	if !known {
 		// As far as the table can tell, the writer starts with its oldest pending record.
-		w = &writer{named: r.Named, first: p.sequence - uint64(len(p.answers))}
+		w = &writer{named: r.Named, first: p.sequence - uint64(p.len())}
 	}
 	stranger := !known && !busy
 	next, stoppedBelow := max(w.sequence, p.sequence), max(w.stoppedBelow, p.stoppedBelow)
@@ -73,7 +75,7 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 
 	switch {
 	case r.Sequence < next:
-		return d.repeat(r, w, &p, next, stoppedBelow), false
+		return d.repeat(r, w, p, next, stoppedBelow), false
 	case r.PipelineStart < stoppedBelow:
 		return Answer{Code: api.Error_STOPPED}, false
 	case r.Sequence > next:
@@ -87,6 +89,9 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	} else {
 		r.Digest = r.FullDigest()
 	}
+	if !busy {
+		p = d.pending.add(r.Writer)
+	}
 	r.Verdict = d.state.judge(r)
 	if r.Verdict != batch.Landed {
 		r.Count, r.Entries, p.stoppedBelow = 0, nil, r.Sequence+1
@@ -97,14 +102,13 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	decided := d.state.advance(r)
 	p.stoppedBelow = max(p.stoppedBelow, stoppedBelow)
 	p.push(r.Sequence, decided)
-	d.pending[r.Writer] = p
 	d.records++
 	d.reserved[r.Writer.Principal()]++
 	return decided.answer(), true
 }
 
 // repeat answers a record whose token is used up.
-func (d *Draft) repeat(r *batch.Record, w *writer, p *pending, next, stoppedBelow uint64) Answer {
+func (d *Draft) repeat(r *batch.Record, w, p *writer, next, stoppedBelow uint64) Answer {
 	// A stopped append leaves its sequence number free, so a later pipeline may have used it.
 	if r.PipelineStart < stoppedBelow && (w.failedBetween(r.PipelineStart, r.Sequence) || p.failedBetween(r.PipelineStart, r.Sequence)) {
 		return Answer{Code: api.Error_STOPPED}
@@ -177,23 +181,25 @@ func (d *Draft) hasRoom(r *batch.Record, w *writer, stranger bool) bool {
 	return room
 }
 
+// idleBlocks is how many blocks of pending writers a draft keeps once a burst has committed.
+const idleBlocks = 32
+
 // Commit moves the oldest batch of decisions into the table.
 func (d *Draft) Commit(b batch.Heads) {
-	d.table.Apply(b)
-	for r := range b.Records() {
-		if r.Verdict == batch.Tick {
-			continue
-		}
+	d.table.apply(b, func(r *batch.Record) {
 		d.records--
-		d.reserved[r.Writer.Principal()]--
-		if d.reserved[r.Writer.Principal()] == 0 {
-			delete(d.reserved, r.Writer.Principal())
-		}
-		if p := d.pending[r.Writer]; len(p.answers) > 1 {
-			p.answers = p.answers[1:]
-			d.pending[r.Writer] = p
+		if principal := r.Writer.Principal(); d.reserved[principal] == 1 {
+			delete(d.reserved, principal)
 		} else {
-			delete(d.pending, r.Writer)
+			d.reserved[principal]--
 		}
+		if p := d.pending.get(r.Writer); p.len() > 1 {
+			p.keep(p.len() - 1)
+		} else {
+			d.pending.free(p)
+		}
+	})
+	if d.records == 0 && len(d.pending.blocks) > idleBlocks {
+		d.pending = newRoster()
 	}
 }

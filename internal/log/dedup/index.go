@@ -6,6 +6,40 @@ import (
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
+// A roster makes writers, and finds them by ID. They are made in blocks, since visiting
+// 60,000 that are strewn over the heap is one cache miss after another.
+type roster struct {
+	index
+	blocks []*[blockWriters]writer
+	spare  *writer // lists those that are not in use
+}
+
+const blockWriters = 32
+
+func newRoster() roster { return roster{index: newIndex()} }
+
+// add makes a writer that has nothing but its ID.
+func (r *roster) add(id batch.WriterID) *writer {
+	if r.spare == nil {
+		block := new([blockWriters]writer)
+		for i := range block {
+			block[i].next, r.spare = r.spare, &block[i]
+		}
+		r.blocks = append(r.blocks, block)
+	}
+	w := r.spare
+	r.spare, w.next, w.id = w.next, nil, id
+	r.put(w)
+	return w
+}
+
+// free takes back a writer that is in no list.
+func (r *roster) free(w *writer) {
+	r.remove(w)
+	*w = writer{next: r.spare}
+	r.spare = w
+}
+
 // An index finds a table's writers by ID. It is a hash table with linear probing, where Go's
 // own map would do but for one thing: a lookup's cache misses can be started ahead of it. See [prefetchGroup].
 //

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -30,7 +32,7 @@ func BenchmarkManyWriters(b *testing.B) {
 	appendFrom := func(writers []int) {
 		records := make([]batch.Record, len(writers))
 		for i, w := range writers {
-			records[i] = batch.Record{HasEpoch: true, Sequence: sequences[w], Settled: sequences[w], Count: 1, Entries: batch.Entries("\x0a\x00")}
+			records[i] = batch.Record{HasEpoch: true, Sequence: sequences[w], Settled: sequences[w], Count: 1, Entries: emptyEntry}
 			binary.LittleEndian.PutUint64(records[i].Writer[:], uint64(w)<<32)
 			sequences[w]++
 		}
@@ -67,3 +69,29 @@ func BenchmarkManyWriters(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 	runtime.KeepAlive(others)
 }
+
+func TestDecidingAndCommittingAllocateNothing(t *testing.T) {
+	var (
+		draft     = NewDraft(NewTable(DefaultLimits))
+		sequences [1000]uint64
+		heads     batch.Heads
+	)
+	round := func() {
+		heads = heads[:0]
+		for i := range 3 * len(sequences) { // Each writer has three appends out.
+			w := i % len(sequences)
+			r := batch.Record{HasEpoch: true, Sequence: sequences[w], Settled: sequences[w] / 3 * 3, Count: 1, Entries: emptyEntry}
+			binary.LittleEndian.PutUint64(r.Writer[:], uint64(w)<<32)
+			sequences[w]++
+			if _, fresh := draft.Decide(&r); !fresh {
+				t.Fatalf("%+v was turned down", r)
+			}
+			heads = r.AppendHead(heads)
+		}
+		draft.Commit(heads)
+	}
+	heads = make(batch.Heads, 0, 1<<20)
+	require.Zero(t, testing.AllocsPerRun(20, round))
+}
+
+var emptyEntry = batch.PackEntries([][]byte{nil})

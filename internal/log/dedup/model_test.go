@@ -258,8 +258,8 @@ func (m *machine) check(t *rapid.T) {
 		if w == nil {
 			continue
 		}
-		if size, settled = size+w.bytes(), settled+len(w.answers)-w.unsettled(); len(w.answers) > limits.Answers {
-			t.Fatalf("a writer has %d answers", len(w.answers))
+		if size, settled = size+w.bytes(), settled+w.len()-w.unsettled(); w.len() > limits.Answers {
+			t.Fatalf("a writer has %d answers", w.len())
 		}
 	}
 	for _, used := range m.table.used {
@@ -268,8 +268,8 @@ func (m *machine) check(t *rapid.T) {
 	if size > limits.Bytes || settled > limits.Settled || size != m.table.Bytes() || size != charged || settled != m.table.named.settled {
 		t.Fatalf("the table holds %d bytes and %d settled answers, and counts %d, %d and %d", size, settled, m.table.Bytes(), charged, m.table.named.settled)
 	}
-	if len(m.draft.pending) > len(m.uncommitted) || m.draft.records != len(m.uncommitted) {
-		t.Fatalf("the draft has %d writers for %d records", len(m.draft.pending), len(m.uncommitted))
+	if m.draft.pending.count > len(m.uncommitted) || m.draft.records != len(m.uncommitted) {
+		t.Fatalf("the draft has %d writers for %d records", m.draft.pending.count, len(m.uncommitted))
 	}
 }
 

@@ -34,14 +34,14 @@ func (t *Table) prefetch(group []batch.Record, changing bool) (sum uint64) {
 		}
 	}
 	for _, w := range found {
-		sum += uint64(w.id[0]) + w.first + uint64(w.longest) // one from each of its cache lines
+		sum += uint64(w.id[0]) + w.room[1].value + w.room[3].value + w.stoppedBelow // one from each of its cache lines
 	}
 	for _, w := range found {
 		if changing && w.prev != nil && w.prev.next == w && w.next != nil && w.next.prev == w {
 			sum++
 		}
-		if changing && len(w.answers) > 0 {
-			sum += w.answers[len(w.answers)-1].value
+		if changing && w.larger != nil {
+			sum += w.latest(0).value
 		}
 	}
 	return sum

@@ -52,18 +52,13 @@ type Table struct {
 	clock   time.Duration
 	commits recentMax
 
-	writers index
+	writers roster
 	// Writers outstay the window while there is room: named ones may come back after a restart, and others after a long cut.
 	named, unnamed lru
 	// used is what each account holds of limits.Bytes. It has no zeros.
 	used map[account]int
 	// depth is how many settled answers a named writer may keep. See [Table.shed].
 	depth int
-
-	// Writers are made in blocks, since visiting 60,000 that are strewn over the heap
-	// is one cache miss after another. Those not in use are listed in spare.
-	blocks []*[blockWriters]writer
-	spare  *writer
 
 	group []batch.Record // scratch; see [prefetchGroup]
 }
@@ -97,7 +92,7 @@ func (s *State) advance(r *batch.Record) remembered {
 
 // NewTable returns the table of an empty log.
 func NewTable(limits Limits) *Table {
-	return &Table{limits: limits, depth: limits.Answers, writers: newIndex(), used: map[account]int{}}
+	return &Table{limits: limits, depth: limits.Answers, writers: newRoster(), used: map[account]int{}}
 }
 
 // Len is how many writers the table holds.
@@ -113,32 +108,31 @@ func (t *Table) FingerprintBytes() int { return t.forgotten.bytes }
 func (t *Table) Limits() Limits { return t.limits }
 
 // Apply moves the table past the next committed batch. One without records changes nothing.
-func (t *Table) Apply(b batch.Heads) {
+func (t *Table) Apply(b batch.Heads) { t.apply(b, func(*batch.Record) {}) }
+
+// apply is Apply, and calls applied after each record that is an append.
+func (t *Table) apply(b batch.Heads, applied func(*batch.Record)) {
 	if len(b) == 0 {
 		return
 	}
-	for r := range b.Records() {
-		t.group = append(t.group, *r)
-		if len(t.group) == prefetchGroup {
-			t.applyGroup()
+	for len(b) > 0 {
+		for t.group = t.group[:0]; len(b) > 0 && len(t.group) < prefetchGroup; {
+			t.group = append(t.group, batch.Record{})
+			b = b.Next(&t.group[len(t.group)-1])
+		}
+		t.prefetch(t.group, true)
+		for i := range t.group {
+			if r := &t.group[i]; r.Verdict == batch.Tick {
+				t.tick(r)
+			} else {
+				t.remember(r)
+				applied(r)
+			}
 		}
 	}
-	t.applyGroup()
 	t.forget()
 	t.shed()
 	t.room = Room{}
-}
-
-func (t *Table) applyGroup() {
-	t.prefetch(t.group, true)
-	for i := range t.group {
-		if r := &t.group[i]; r.Verdict == batch.Tick {
-			t.tick(r)
-		} else {
-			t.remember(r)
-		}
-	}
-	t.group = t.group[:0]
 }
 
 func (t *Table) remember(r *batch.Record) {
@@ -146,7 +140,7 @@ func (t *Table) remember(r *batch.Record) {
 	if w == nil {
 		// This may be a writer that was forgotten while the record was in flight. Its
 		// earlier pipelines then stay stopped, because they began before this one.
-		w = t.add(r.Writer)
+		w = t.writers.add(r.Writer)
 		w.named, w.first, w.settled, w.stoppedBelow = r.Named, r.Sequence, r.Sequence, min(r.PipelineStart, r.Sequence)
 	} else {
 		charged = w.bytes()
@@ -208,11 +202,11 @@ func (t *Table) shed() {
 	}
 	for t.named.settled > t.limits.Settled {
 		t.depth /= 2
-		for _, block := range t.blocks { // In order of address, which is far faster than the list's.
+		for _, block := range t.writers.blocks { // In order of address, which is far faster than the list's.
 			for i := range block {
-				if w, before := &block[i], len(block[i].answers); w.named && before > t.depth {
+				if w, before := &block[i], block[i].len(); w.named && before > t.depth {
 					t.trim(w)
-					t.named.settled -= before - len(w.answers)
+					t.named.settled -= before - w.len()
 				}
 			}
 		}

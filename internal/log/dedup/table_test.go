@@ -164,7 +164,7 @@ func TestAWriterGivesBackTheMemoryOfABurst(t *testing.T) {
 		r.send(w)
 		w.Sequence++
 	}
-	require.LessOrEqual(t, max(cap(r.writers.get(w.Writer).answers), r.writers.get(w.Writer).longest), 16)
+	require.LessOrEqual(t, len(r.writers.get(w.Writer).ring()), 16)
 }
 
 func TestAPipelineStaysStoppedWhenItsWriterIsForgottenWithAnAppendInFlight(t *testing.T) {

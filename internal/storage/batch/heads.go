@@ -31,16 +31,21 @@ func (h Heads) Check() (err error) {
 	return err
 }
 
-// Records yields the records, in one reused value. They have their count, but no entries.
+// Next decodes the first record, which gets its count but no entries, and returns the others.
+func (h Heads) Next(r *Record) Heads {
+	_, rest, err := r.ParseHead(h)
+	if err != nil {
+		panic(err)
+	}
+	return rest
+}
+
+// Records yields the records, in one reused value.
 func (h Heads) Records() iter.Seq[*Record] {
 	return func(yield func(*Record) bool) {
 		var r Record
 		for rest := h; len(rest) > 0; {
-			var err error
-			if _, rest, err = r.ParseHead(rest); err != nil {
-				panic(err)
-			}
-			if !yield(&r) {
+			if rest = rest.Next(&r); !yield(&r) {
 				return
 			}
 		}
