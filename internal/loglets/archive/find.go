@@ -53,7 +53,7 @@ func (d *directory) add(position uint32, raw []byte, stored [][]byte) {
 	r := row{First: uint64(header.Start().Position), Segment: header.Segment(), Offset: header.Start().Offset, Position: position, Rest: wholeBatches}
 	size := uint32(4 + len(raw))
 	if size > sectionBytes {
-		for _, s := range batch.Sections(raw, sectionBytes) {
+		for s := range batch.Sections(raw, sectionBytes) {
 			r.First, r.Rest = uint64(s.First), int32(s.Rest)
 			r.BatchSize, r.BatchStart, r.Fence, r.Generation, r.Time = uint32(s.BatchSize), uint64(s.BatchStart), s.Fence, s.Generation, header.Time()
 			r.Position, r.Size, r.Sum = position+uint32(4+s.From), uint32(s.To-s.From), crc32.Checksum(raw[s.From:s.To], castagnoli)

@@ -84,9 +84,19 @@ const (
 	maxHead   = fixedHead + 10*binary.MaxVarintLen64
 )
 
-// flags lists the record's booleans in the order of their bits.
-func (r *Record) flags() [6]*bool {
-	return [...]*bool{&r.HasEpoch, &r.Named, &r.Conditional, &r.MayNotRaise, &r.HasGeneration, &r.EndsGeneration}
+// flags has the record's booleans as bits. [Record.setFlags] undoes it.
+func (r *Record) flags() (flags byte) {
+	for bit, set := range [...]bool{r.HasEpoch, r.Named, r.Conditional, r.MayNotRaise, r.HasGeneration, r.EndsGeneration} {
+		if set {
+			flags |= 1 << bit
+		}
+	}
+	return flags
+}
+
+func (r *Record) setFlags(flags byte) {
+	r.HasEpoch, r.Named, r.Conditional = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	r.MayNotRaise, r.HasGeneration, r.EndsGeneration = flags&8 != 0, flags&16 != 0, flags&32 != 0
 }
 
 // Sign sets the digest from the entries and the conditions.
@@ -133,13 +143,7 @@ func (r *Record) MaxSize() int { return maxHead + len(r.Entries) }
 //	| writer (16) | digest (4) | verdict (1) | flags (1) | varints |
 //	varints: sequence, epoch, settled, pipeline start, expected tail, fence, generation, count, size, each
 func (r *Record) AppendHead(b []byte) []byte {
-	var flags byte
-	for bit, set := range r.flags() {
-		if *set {
-			flags |= 1 << bit
-		}
-	}
-	b = append(le.AppendUint32(append(b, r.Writer[:]...), r.Digest), byte(r.Verdict), flags)
+	b = append(le.AppendUint32(append(b, r.Writer[:]...), r.Digest), byte(r.Verdict), r.flags())
 	for _, v := range [...]uint64{
 		r.Sequence, r.Epoch, r.Settled, r.PipelineStart, uint64(r.ExpectTail), r.Fence, r.Generation,
 		uint64(r.Count), uint64(len(r.Entries)), uint64(r.Each),
@@ -175,9 +179,7 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 	r.Writer, r.Digest, r.Verdict, r.Entries = WriterID(b), le.Uint32(b[16:]), verdict, nil
 	r.Sequence, r.Epoch, r.Settled, r.PipelineStart, r.ExpectTail = v[0], v[1], v[2], v[3], Position(v[4])
 	r.Fence, r.Generation, r.Count, r.Each = v[5], v[6], int(v[7]), int(v[9])
-	for bit, set := range r.flags() {
-		*set = flags&(1<<bit) != 0
-	}
+	r.setFlags(flags)
 	return int(v[8]), rest, nil
 }
 

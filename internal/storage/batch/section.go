@@ -3,6 +3,7 @@ package batch
 import (
 	"errors"
 	"hash/crc32"
+	"iter"
 	"sort"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -45,18 +46,23 @@ func Whole(b Batch) Section {
 
 // Sections divides a batch's entries into sections. Only one with a single entry is
 // larger than size, and any two neighbours together are.
-func Sections(b Batch, size int) []Section {
-	var sections []Section
-	whole := Whole(b)
-	whole.walk(b[whole.From:whole.To], func(entry Section) bool {
-		if n := len(sections); n > 0 && entry.To-sections[n-1].From <= size {
-			sections[n-1].To = entry.To
-		} else {
-			sections = append(sections, entry)
+func Sections(b Batch, size int) iter.Seq[Section] {
+	return func(yield func(Section) bool) {
+		var section Section // It ends at zero until it has an entry.
+		whole, wanted := Whole(b), true
+		whole.walk(b[whole.From:whole.To], func(entry Section) bool {
+			if section.To > 0 && entry.To-section.From <= size {
+				section.To = entry.To
+			} else {
+				wanted = section.To == 0 || yield(section)
+				section = entry
+			}
+			return wanted
+		})
+		if wanted && section.To > 0 {
+			yield(section)
 		}
-		return true
-	})
-	return sections
+	}
 }
 
 // walk visits each entry as a section of its own, given the bytes of s. It stops at anything malformed.

@@ -50,7 +50,7 @@ func TestSpansDescribeEachEntry(t *testing.T) {
 		from := rapid.IntRange(0, len(want)-1).Draw(t, "from")
 		to := rapid.IntRange(from+1, len(want)).Draw(t, "to")
 		x := Extract{Query: loglet.Query{From: uint64(first + from), To: uint64(first + to)}, Time: b.Time()}
-		for _, s := range Sections(b, rapid.IntRange(1, 100).Draw(t, "section")) {
+		for s := range Sections(b, rapid.IntRange(1, 100).Draw(t, "section")) {
 			if s.First < Position(x.Query.To) {
 				x.Add(s, b[s.From:s.To])
 			}

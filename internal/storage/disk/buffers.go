@@ -2,6 +2,7 @@ package disk
 
 import (
 	"math/bits"
+	"slices"
 	"syscall"
 	"unsafe"
 )
@@ -54,13 +55,21 @@ func (b *buffers) room() int64 {
 // take returns an idle buffer for n bytes. If there is none, use [newBuffer].
 func (b *buffers) take(n int64) (buf []byte, large bool) {
 	if n > smallGroup && n <= b.room() {
-		return shift(&b.large), true
+		return pop(&b.large), true
 	}
 	if idle := &b.small[sizeClass(n)]; len(*idle) > 0 {
-		buf = shift(idle)
+		buf = pop(idle)
 		b.smallBytes -= len(buf)
 	}
 	return buf, false
+}
+
+// pop removes and returns the top of a stack. What was used last is the likeliest to be in the processor's caches.
+func pop[T any](stack *[]T) T {
+	last := len(*stack) - 1
+	top := (*stack)[last]
+	*stack = slices.Delete(*stack, last, last+1)
+	return top
 }
 
 func newBuffer(n int64) []byte { return aligned(1 << sizeClass(n)) }

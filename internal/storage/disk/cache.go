@@ -1,11 +1,15 @@
 package disk
 
-import "github.com/switchyard-log/switchyard/loglet"
+import (
+	"github.com/switchyard-log/switchyard/internal/flow/fifo"
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
+	"github.com/switchyard-log/switchyard/loglet"
+)
 
 // A cache keeps the batches most recently written to a store, by reference.
 // Files bypass the page cache, so this is what readers at the tail are served from.
 type cache struct {
-	entries []cacheEntry // oldest first
+	entries fifo.Queue[cacheEntry]
 	bytes   int64
 }
 
@@ -20,41 +24,53 @@ type cacheEntry struct {
 // Writes that fill a hole below them are for old readers, and are not kept.
 type recent struct {
 	from    loglet.Offset
-	batches [][]byte
+	batches fifo.Queue[[]byte]
+	// holders has a reference for each batch, to the buffer that it lies in.
+	holders fifo.Queue[*buffer.Buffer]
 }
 
 // cachedOverhead is roughly what it takes to keep track of a batch.
 const cachedOverhead = 64
 
-func (c *cache) add(r *recent, from loglet.Offset, batches [][]byte, maxBytes int64) {
-	to, cachedTo := from+loglet.Offset(len(batches)), r.from+loglet.Offset(len(r.batches))
+func (c *cache) add(r *recent, w *write, maxBytes int64) {
+	batches, to, cachedTo := w.batches, w.from+loglet.Offset(len(w.batches)), r.end()
 	switch {
 	case len(batches) == 0 || to <= cachedTo:
 		return
-	case from > cachedTo:
-		*r = recent{from: from}
+	case w.from > cachedTo:
+		r.dropBelow(cachedTo)
+		r.from = w.from
 	default:
-		batches = batches[cachedTo-from:]
+		batches = batches[cachedTo-w.from:]
 	}
-	r.batches = append(r.batches, batches...)
 	entry := cacheEntry{recent: r, to: to}
 	for _, batch := range batches {
+		r.batches.Push(batch)
+		r.holders.Push(w.holder.Retain())
 		entry.bytes += int64(len(batch)) + cachedOverhead
 	}
-	c.entries = append(c.entries, entry)
+	if w.holder != nil {
+		entry.bytes = max(entry.bytes, int64(cap(w.holder.B))+cachedOverhead)
+	}
+	c.entries.Push(entry)
 	for c.bytes += entry.bytes; c.bytes > maxBytes; {
-		oldest := shift(&c.entries)
+		oldest := c.entries.Pop()
 		c.bytes -= oldest.bytes
-		for r := oldest.recent; len(r.batches) > 0 && r.from < oldest.to; r.from++ {
-			shift(&r.batches)
-		}
+		oldest.recent.dropBelow(oldest.to)
 	}
 }
 
-// at returns the cached batches from offset from on.
-func (r *recent) at(from loglet.Offset) [][]byte {
-	if from < r.from || from-r.from >= loglet.Offset(len(r.batches)) {
-		return nil
+func (r *recent) end() loglet.Offset { return r.from + loglet.Offset(r.batches.Len()) }
+
+func (r *recent) dropBelow(offset loglet.Offset) {
+	for ; r.batches.Len() > 0 && r.from < offset; r.from++ {
+		r.batches.Pop()
+		r.holders.Pop().Release()
 	}
-	return r.batches[from-r.from:]
+	if r.batches.Len() == 0 {
+		*r = recent{from: r.from} // Most copies are never written again.
+	}
 }
+
+// has reports whether the batch at an offset is cached.
+func (r *recent) has(offset loglet.Offset) bool { return r.from <= offset && offset < r.end() }

@@ -223,7 +223,7 @@ func (c *copyFile) refuse(err error) {
 // been full. It closes the file, so that the next write recovers it, which trusts nothing beyond the last sync that succeeded.
 func (c *copyFile) forgetFailure() {
 	s := c.store
-	if c.refusal == nil || c.deleted || c.users > 0 || c.unsaved || len(c.queue) > 0 || s.loop.Since(c.refusedAt) < failureMemory {
+	if c.refusal == nil || c.deleted || c.users > 0 || c.unsaved || c.queue.Len() > 0 || s.loop.Since(c.refusedAt) < failureMemory {
 		return
 	}
 	if file := c.detach(); file != nil {

@@ -19,7 +19,8 @@ func (s *Store) Delete(id uint64, done func(error)) {
 		done(nil)
 		return
 	}
-	c.deleted, c.refusal, c.recent = true, ErrDeleted, recent{}
+	c.deleted, c.refusal = true, ErrDeleted
+	c.recent.dropBelow(c.recent.end())
 	c.deleting = append(c.deleting, done)
 	if len(c.deleting) == 1 {
 		s.loop.Go(func(t *loop.Task) {

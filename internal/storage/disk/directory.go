@@ -47,9 +47,9 @@ func directorySize(raw []byte, sectionBytes int) int64 {
 
 // encodeDirectory fills buf, whose length is from [directorySize].
 func (i identity) encodeDirectory(buf []byte, offset loglet.Offset, b batch.Batch, sectionBytes int) {
-	sections := batch.Sections(b, sectionBytes)
-	d := le.AppendUint32(append(buf[batchOverhead:batchOverhead:len(buf)], b[:batch.HeaderSize]...), uint32(len(sections)))
-	for _, s := range sections {
+	d := le.AppendUint32(append(buf[batchOverhead:batchOverhead:len(buf)], b[:batch.HeaderSize]...), 0)
+	for s := range batch.Sections(b, sectionBytes) {
+		le.PutUint32(d[batch.HeaderSize:], uint32(directory(d).count()+1))
 		for _, n := range [...]int{int(s.First - b.Start().Position), s.From, s.To, s.Rest, int(s.BatchStart - b.Start().Position), s.BatchSize} {
 			d = le.AppendUint32(d, uint32(n))
 		}

@@ -26,7 +26,7 @@ func (s *Store) Find(id uint64, q loglet.Query, done func(loglet.Excerpt, error)
 		done(loglet.Excerpt{}, ErrAbsent)
 		return
 	}
-	if e := batch.Find(c.recent.from, c.recent.batches, q); e.Next > c.recent.from && (len(e.Entries) > 0 || c.recent.at(e.Next) != nil) {
+	if e := batch.Find(c.recent.from, c.recent.batches.Items(), q); e.Next > c.recent.from && (len(e.Entries) > 0 || c.recent.has(e.Next)) {
 		done(e, nil)
 		return
 	}

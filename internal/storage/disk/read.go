@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -33,13 +34,10 @@ func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, priority logl
 		done(nil, ErrAbsent)
 		return
 	}
-	batches := c.recent.at(from)
-	if batches == nil {
-		batches = c.unanswered(from)
-	}
-	switch {
+	// The references are never released, so the caller may keep the batches for as long as it likes.
+	switch batches, _ := s.Borrow(id, from, to, limit); {
 	case batches != nil:
-		done(slices.Clone(prefix(batches, to-from, limit)), nil)
+		done(batches, nil)
 	case !c.made:
 		done(nil, ErrAbsent)
 	default:
@@ -53,6 +51,23 @@ func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, priority logl
 			done(c.read(t, Range{from, to}, limit, priority))
 		})
 	}
+}
+
+// Borrow is [Store.Read] for the batches that were written lately, which are still in memory. It returns none if the first is not.
+// The caller gets a reference to each buffer that they lie in.
+func (s *Store) Borrow(id uint64, from, to loglet.Offset, limit int) ([][]byte, buffer.Refs) {
+	c := s.copies[id]
+	if c == nil || c.deleted || from >= to {
+		return nil, nil
+	}
+	if r := &c.recent; r.has(from) {
+		batches := prefix(r.batches.Items()[from-r.from:], to-from, limit)
+		return slices.Clone(batches), buffer.Refs(slices.Clone(r.holders.Items()[from-r.from:][:len(batches)])).Retain()
+	}
+	if w := c.unanswered(from); w != nil {
+		return slices.Clone(prefix(w.batches[from-w.from:], to-from, limit)), w.holder.Refs().Retain()
+	}
+	return nil, nil
 }
 
 // prefix returns up to count batches, stopping at a missing one or once they reach limit bytes.

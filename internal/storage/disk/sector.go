@@ -34,16 +34,24 @@ func frameSize(n int64) int64 {
 	return roundUp((n + sectorData - 1) / sectorData * sectorSize)
 }
 
-// spread deals the bytes at the start of buf out over all its sectors, for writing at position.
-func spread(buf []byte, position int64) {
-	for n := len(buf)/sectorSize - 1; n >= 0; n-- {
-		sector := buf[n*sectorSize:][:sectorSize]
-		copy(sector[:sectorData], buf[n*sectorData:])
-		le.PutUint32(sector[sectorData:], sectorCRC(sector, position+int64(n)*sectorSize))
+// spread copies data to a place among a frame's bytes, in buf, which has the frame's sectors. It returns the place after the data.
+func spread(buf []byte, at int, data []byte) int {
+	sector, skip := buf[at/sectorData*sectorSize:], at%sectorData
+	for rest := data; len(rest) > 0; sector, skip = sector[sectorSize:], 0 {
+		rest = rest[copy(sector[skip:sectorData], rest):]
+	}
+	return at + len(data)
+}
+
+// sealSectors zeroes what follows the first used bytes of a frame, and ends each sector in its checksum, for writing at position.
+func sealSectors(buf []byte, used int, position int64) {
+	clear(buf[used/sectorData*sectorSize+used%sectorData:])
+	for ; len(buf) > 0; buf, position = buf[sectorSize:], position+sectorSize {
+		le.PutUint32(buf[sectorData:], sectorCRC(buf, position))
 	}
 }
 
-// gather undoes spread, in place, and returns the frame's bytes.
+// gather takes the checksums out of some sectors, in place, and returns the frame's bytes.
 func gather(buf []byte) []byte {
 	frame := buf[:0]
 	for ; len(buf) > 0; buf = buf[sectorSize:] {

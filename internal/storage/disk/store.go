@@ -117,6 +117,7 @@ type Store struct {
 	pieces  pieces
 	queues  [loglet.Classes]queue
 	buffers buffers
+	groups  []*groupWrite // idle
 	space   space
 	spares  spares
 
@@ -304,22 +305,16 @@ func (s *Store) block(t *loop.Task, work func() error) error {
 	return t.Wait(func(done func(error)) { s.offload(work, done) })
 }
 
-// offloadTimed is offload for work by which the disk is judged. The work runs its system calls under the stopwatch.
-func (s *Store) offloadTimed(work func(*loop.Stopwatch) error, done func(took time.Duration, err error)) {
-	watch := s.loop.NewStopwatch()
-	s.syscalls[watch] = struct{}{}
-	s.offload(func() error { return work(watch) }, func(err error) {
-		delete(s.syscalls, watch)
-		done(watch.Took(), err)
-	})
-}
-
-// blockTimed is offloadTimed for a task whose work is nothing but system calls.
+// blockTimed is block for work that is nothing but system calls, by whose time the disk is judged.
 func (s *Store) blockTimed(t *loop.Task, work func() error) error {
-	_, err := loop.Await(t, func(done func(time.Duration, error)) {
-		s.offloadTimed(func(watch *loop.Stopwatch) error { return watch.Time(work) }, done)
+	return t.Wait(func(done func(error)) {
+		watch := s.loop.NewStopwatch()
+		s.syscalls[watch] = struct{}{}
+		s.offload(func() error { return watch.Time(work) }, func(err error) {
+			delete(s.syscalls, watch)
+			done(err)
+		})
 	})
-	return err
 }
 
 // fail records a write or a sync that failed, for [Store.Health].

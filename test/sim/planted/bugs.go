@@ -12,7 +12,7 @@ const (
 var bugs = []bug{
 	// The disk and the replica.
 	{"no-sync", "BUG_ACK_BEFORE_SYNC", []edit{
-		{"internal/storage/disk/write.go", "return writeAndSync(file, buf[:size], g.start)", "_, err := file.WriteAt(buf[:size], g.start); return err"},
+		{"internal/storage/disk/write.go", "return writeAndSync(g.file, g.buf[:g.size], g.start)", "_, err := g.file.WriteAt(g.buf[:g.size], g.start); return err"},
 	}},
 	{"ack-before-sync", "BUG_ACK_BEFORE_SYNC", []edit{
 		{replica, "c.next += loglet.Offset(len(req.Blobs))", "c.next += loglet.Offset(len(req.Blobs)); reply(&openReply{}, nil)"},
