@@ -6,6 +6,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -153,7 +154,11 @@ func (a *auditor) takeHeld(d *dossier) {
 	}
 }
 
-func (a *spiedAppender) Append(raw []byte, done func(error)) {
+func (a *spiedAppender) Append(raw []byte, done func(error)) { a.AppendLent(raw, nil, done) }
+
+// AppendLent keeps a copy, so that the lent buffer is poisoned as soon as the nodes have released it.
+func (a *spiedAppender) AppendLent(lent []byte, holder *buffer.Buffer, done func(error)) {
+	raw := slices.Clone(lent)
 	a.batches = append(a.batches, raw)
 	a.w.appended(raw)
 	if len(a.batches) == 1 {
@@ -163,7 +168,7 @@ func (a *spiedAppender) Append(raw []byte, done func(error)) {
 		a.written, a.checkpointed = append(a.written, b.Body()...), b.Kind() == batch.CheckpointEnd
 		a.w.audit.checkCheckpoint(a.dossier)
 	}
-	a.Appender.Append(raw, func(err error) {
+	batch.Lend(a.Appender, lent, holder, func(err error) {
 		if err == nil {
 			a.held++
 			a.w.audit.checkSeals(a.dossier)

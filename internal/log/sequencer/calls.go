@@ -175,7 +175,7 @@ func (h *Host) serve() {
 			switch {
 			case s.Err == nil && s.Stalled() > s.Patience()+h.peers.Stretch(timeouts.Coping-timeouts.Stall):
 				reply(nil, fmt.Errorf("nothing has committed for %v", s.Stalled()))
-			case s.is(Open) && len(s.flights) == 0:
+			case s.is(Open) && s.flights.Len() == 0:
 				// With no append to stall, only a tail check shows whether it reaches its loglet.
 				s.checkTail(func(_ *Tail, err error) { reply(&rpc.Nothing{}, err) })
 			default:

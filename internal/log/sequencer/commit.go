@@ -64,7 +64,7 @@ func (s *Sequencer) awaitBatches(after loglet.Offset, reply func(*commitPointRep
 
 func (s *Sequencer) keepForFollowers(b batch.Batch) {
 	if s.followed && len(b) <= inlineBytes {
-		s.log.Keep(s.Segment.ID, b)
+		s.log.Keep(s.Segment.ID, slices.Clone(b))
 	}
 }
 

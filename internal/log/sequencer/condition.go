@@ -28,7 +28,7 @@ func (s *Sequencer) fills(e batch.Boundary) bool {
 
 // Stalled is how long the loglet has had batches and committed none, while this node was running.
 func (s *Sequencer) Stalled() time.Duration {
-	if len(s.flights) == 0 {
+	if s.flights.Len() == 0 {
 		return 0
 	}
 	return min(s.host.Since(s.progress), s.host.Since(s.host.peers.Resumed()))
@@ -45,7 +45,7 @@ func (s *Sequencer) Patience() time.Duration {
 
 // Active reports whether the sequencer has batches in flight, or has committed one within some time.
 func (s *Sequencer) Active(within time.Duration) bool {
-	return len(s.flights) > 0 || s.host.Since(s.progress) < within
+	return s.flights.Len() > 0 || s.host.Since(s.progress) < within
 }
 
 // Failing names the nodes that the loglet has given up on.

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/fifo"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -38,14 +40,14 @@ type dedupState struct {
 	undecided bool
 
 	// recent has every batch of records from recentFrom to at, for the nodes that follow this one.
-	recent      []update
+	recent      fifo.Queue[keptUpdate]
 	recentFrom  virtuallog.ReadPosition
 	recentBytes int
 
 	// While another thread encodes the table, it stays as it was at frozenAt, and the batches wait in backlog.
 	encoders int
 	frozenAt virtuallog.ReadPosition
-	backlog  []batch.Heads
+	backlog  fifo.Queue[*buffer.Buffer] // of heads
 	thawed   loop.Signal
 }
 
@@ -56,40 +58,51 @@ type update struct {
 	time  time.Time
 }
 
+// A keptUpdate is an update that has its heads in a buffer of its own.
+type keptUpdate struct {
+	heads *buffer.Buffer
+	end   virtuallog.ReadPosition
+	time  time.Time
+}
+
 func newDedupState(table *dedup.Table, at virtuallog.ReadPosition) *dedupState {
 	return &dedupState{table: table, at: at, recentFrom: at}
 }
 
-// advance moves the deduplication state past the next batch.
+// advance moves the deduplication state past the next batch. It copies the heads.
 func (l *dedupState) advance(u update) {
 	l.at = u.end
 	if len(u.heads) == 0 {
 		return
 	}
-	l.backlog = append(l.backlog, u.heads)
+	heads := buffer.Copy(u.heads)
+	l.backlog.Push(heads.Retain())
 	if l.encoders == 0 {
 		l.applyOldest()
 	}
-	l.recent, l.recentBytes = append(l.recent, u), l.recentBytes+len(u.heads)
-	for oldest := l.recent[0]; len(l.recent) > 1 && (l.recentBytes > recentBytes || u.time.Sub(oldest.time) > recentFor); oldest = l.recent[0] {
-		l.recent[0] = update{}
-		l.recent, l.recentFrom, l.recentBytes = l.recent[1:], oldest.end, l.recentBytes-len(oldest.heads)
+	l.recent.Push(keptUpdate{heads, u.end, u.time})
+	l.recentBytes += len(u.heads)
+	for l.recent.Len() > 1 && (l.recentBytes > recentBytes || u.time.Sub(l.recent.Items()[0].time) > recentFor) {
+		oldest := l.recent.Pop()
+		l.recentFrom, l.recentBytes = oldest.end, l.recentBytes-len(oldest.heads.B)
+		oldest.heads.Release()
 	}
 }
 
 func (l *dedupState) applyOldest() {
+	heads := l.backlog.Pop()
 	if l.draft != nil {
-		l.draft.Commit(l.backlog[0])
+		l.draft.Commit(heads.B)
 	} else {
-		l.table.Apply(l.backlog[0])
+		l.table.Apply(heads.B)
 	}
-	l.backlog = slices.Delete(l.backlog, 0, 1)
+	heads.Release()
 	l.countIn(l.total)
 }
 
 // applyBacklog brings a table that is not being encoded up to date.
 func (l *dedupState) applyBacklog() {
-	for len(l.backlog) > 0 {
+	for l.backlog.Len() > 0 {
 		l.applyOldest()
 	}
 }
@@ -97,22 +110,22 @@ func (l *dedupState) applyBacklog() {
 // thaw is applyBacklog one batch at a time, between the loop's other work. Thousands of appends
 // commit while a large table is encoded, and to apply them all at once would stop those behind for milliseconds.
 func (l *dedupState) thaw(on *loop.Loop) {
-	if l.encoders == 0 && len(l.backlog) > 0 {
+	if l.encoders == 0 && l.backlog.Len() > 0 {
 		l.applyOldest()
 		on.Soon(func() { l.thaw(on) })
 	}
 }
 
 // since returns the batches after a place, if the deduplication state still has them all.
-func (l *dedupState) since(place virtuallog.ReadPosition) (_ []update, ok bool) {
+func (l *dedupState) since(place virtuallog.ReadPosition) (_ []keptUpdate, ok bool) {
 	if l.table == nil || l.undecided || place.Compare(l.recentFrom) < 0 || place.Compare(l.at) > 0 {
 		return nil, false
 	}
-	i, found := slices.BinarySearchFunc(l.recent, place, func(u update, b virtuallog.ReadPosition) int { return u.end.Compare(b) })
+	i, found := slices.BinarySearchFunc(l.recent.Items(), place, func(u keptUpdate, b virtuallog.ReadPosition) int { return u.end.Compare(b) })
 	if found {
 		i++
 	}
-	return l.recent[i:], true
+	return l.recent.Items()[i:], true
 }
 
 // encode calls done, now or later, with a checkpoint of the table and the place that it is of.
@@ -217,7 +230,7 @@ func (l *dedupState) skip(c *chain.Chain, p batch.Position) {
 		l.table.Skip(p)
 		l.countIn(l.total)
 		l.restoreFence(c, p)
-		l.recent, l.recentBytes, l.recentFrom = nil, 0, virtuallog.ReadPosition{Segment: l.at.Segment + 1}
+		l.recent, l.recentBytes, l.recentFrom = fifo.Queue[keptUpdate]{}, 0, virtuallog.ReadPosition{Segment: l.at.Segment + 1}
 	}
 }
 

@@ -93,7 +93,7 @@ func (s *Sequencer) closeFor(next *chain.Successor, done func()) {
 
 // closeIfDrained passes the queue to a successor on this node, so that the gateways need not send anything again.
 func (s *Sequencer) closeIfDrained() {
-	if !s.is(Draining) || len(s.flights) > 0 {
+	if !s.is(Draining) || s.flights.Len() > 0 {
 		return
 	}
 	if next := s.host.Successor(s.log); next != nil && next.Segment.ID == s.drainingFor && next.is(Invited) && len(next.streams) == 0 {
@@ -120,7 +120,10 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 	s.commitPoint, s.next = s.Segment.Beginning(), s.Segment.Beginning()
 	undecided := handover.End != log.CommitPoint() || handover.Next.Start != handover.End.Position
 	r.dedupState.undecided, r.beginning = undecided, true
-	s.mayStandIn, s.voting = !undecided && log.Chain.Open().Restored == nil, vote != nil
+	s.mayStandIn = !undecided && log.Chain.Open().Restored == nil
+	if vote != nil {
+		s.vote = awaitingVotes
+	}
 	defer func() {
 		r.beginning = false
 		if s.Started.IsZero() {
@@ -139,7 +142,7 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 	}
 	r.dedupState.undecided = undecided
 	h.announce(log, handover, false)
-	if s.voting {
+	if s.Voting() {
 		h.Go(func(t *loop.Task) { s.endVote(vote(t)) })
 	}
 	s.extraPatience = min(time.Duration(r.lateBegins)*timeouts.Stall, maxExtraPatience)
@@ -160,10 +163,9 @@ func (s *Sequencer) endVote(err error) {
 		s.close(err)
 		return
 	}
-	held := s.held
-	s.voting, s.held = false, nil
-	if held != nil {
-		held()
+	held := s.vote == holdingBegin
+	if s.vote = elected; held {
+		s.appended(0, s.heldAnswer)
 	}
 	s.cutSoon()
 }

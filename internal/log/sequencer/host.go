@@ -195,7 +195,7 @@ func (h *Host) newSequencer(log *virtuallog.Log, s *chain.Segment) *Sequencer {
 		commitPoint: s.Beginning(), next: s.Beginning(),
 		window: window.Window{Spacing: batchSpacing, MinSpacing: minBatchSpacing, FirstBytes: firstWindowBytes, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
 	}
-	made.window.MaxLatency = made.maxLatency
+	made.window.MaxLatency, made.onNextCut = made.maxLatency, made.cutNext
 	if store := h.logs.Store; store.Guarded() {
 		made.unsaved = true
 		h.Go(func(t *loop.Task) {

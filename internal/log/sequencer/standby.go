@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
@@ -52,7 +53,7 @@ type tableReply struct {
 	rpc.Payload
 }
 
-// deltaAfter returns the delta for a deduplication state that is at a place.
+// deltaAfter returns the delta for a deduplication state that is at a place. It borrows the heads, so it must be sent at once.
 func (s *Sequencer) deltaAfter(place virtuallog.ReadPosition) *delta {
 	f := &delta{CommitPoint: s.commitPoint, From: place, To: virtuallog.ReadPosition{Segment: s.Segment.Number, Offset: s.commitPoint.Offset}}
 	if max(s.lastCommit, s.window.Age(s.host.Now())) > timeouts.Queueing/2 {
@@ -61,10 +62,10 @@ func (s *Sequencer) deltaAfter(place virtuallog.ReadPosition) *delta {
 	if s.Started.IsZero() || s.dedupState.at != f.To {
 		return f // The deduplication state is not, or no longer, this sequencer's.
 	}
-	var updates []update
-	updates, f.Whole = s.dedupState.since(place)
+	updates, whole := s.dedupState.since(place)
+	f.Whole, f.Ends, f.Blobs, f.Refs = whole, slices.Grow(f.Ends, len(updates)), slices.Grow(f.Blobs, len(updates)), slices.Grow(f.Refs, len(updates))
 	for _, u := range updates {
-		f.Ends, f.Blobs = append(f.Ends, u.end), append(f.Blobs, u.heads)
+		f.Ends, f.Blobs, f.Refs = append(f.Ends, u.end), append(f.Blobs, u.heads.B), append(f.Refs, u.heads)
 	}
 	return f
 }
@@ -96,6 +97,7 @@ func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 		if err == nil {
 			log.Publish(open.ID, f.CommitPoint)
 			err = r.dedupState.take(f, t.Now())
+			f.Refs.Release()
 		}
 		if errors.Is(err, errFarBehind) {
 			err = h.fetchTable(t, open.Sequencer, to, r)

@@ -3,6 +3,8 @@ package sequencer
 import (
 	"fmt"
 	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/flow/fifo"
 )
 
 // A State is where a sequencer is in its life. Suppose that node B takes a log over from node A:
@@ -43,6 +45,23 @@ func (s State) String() string {
 	return [...]string{"Prepared", "Invited", "Replaying", "Beginning", "Open", "Draining", "Failed", "Closed"}[s]
 }
 
+// A voteState is how far a successor's guards have got with their vote, which runs while it is [Replaying] and [Beginning].
+//
+//	awaitingVotes ──the loglet answers the begin──> holdingBegin ──the vote succeeds──> elected
+//	      └────────────────────────────the vote succeeds───────────────────────────────────^
+//
+// A vote that fails closes the sequencer.
+type voteState uint8
+
+const (
+	// elected has its guards' votes, or has no guards.
+	elected voteState = iota
+	// awaitingVotes may write its begin, and nothing after that.
+	awaitingVotes
+	// holdingBegin has the loglet's answer to the begin, and acts on it only once it is elected.
+	holdingBegin
+)
+
 // A Transition is a change of state. Its name is the one in spec/states.pml.
 type Transition struct {
 	Name     string
@@ -56,7 +75,7 @@ func (s *Sequencer) State() State { return s.state }
 func (s *Sequencer) Waiting() bool { return s.is(Prepared, Invited) }
 
 // Voting reports whether this is a successor that does not have its guards' votes.
-func (s *Sequencer) Voting() bool { return s.voting }
+func (s *Sequencer) Voting() bool { return s.vote != elected }
 
 func (s *Sequencer) is(states ...State) bool { return slices.Contains(states, s.state) }
 
@@ -135,7 +154,7 @@ func (s *Sequencer) fail(err error) {
 //
 // The old sequencer must have published that boundary. The next successor might otherwise find a lower one.
 func (s *Sequencer) failBegin(err error) {
-	if s.mayStandIn && !s.voting {
+	if s.mayStandIn && !s.Voting() {
 		s.fail(err)
 	} else {
 		s.close(err)
@@ -166,10 +185,8 @@ func (s *Sequencer) endAppends(err error) {
 		s.appender.Close()
 		s.dedupState.draft = nil
 	}
-	for _, f := range slices.Backward(s.flights) {
-		s.queue = append(f.completes, s.queue...)
-	}
-	s.flights = nil
+	s.queue = slices.Concat(s.decided.Items(), s.queue)
+	s.flights, s.decided = fifo.Queue[flight]{}, fifo.Queue[*submission]{}
 	s.abandon(everything, err)
 	s.host.notify(s.log)
 }

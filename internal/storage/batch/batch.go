@@ -21,6 +21,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -90,31 +91,42 @@ func Checkpoint(segment uint64, at Boundary, now time.Time, description, part []
 
 // begin returns a blank header and a description, which may be empty, with room for a body.
 func begin(description []byte, bodySize int) Batch {
+	return beginIn(make([]byte, 0, headerSize+len(description)+bodySize), description)
+}
+
+// beginIn is begin in memory that may hold anything.
+func beginIn(room, description []byte) Batch {
 	if len(description) > MaxDescription {
 		panic(fmt.Sprintf("batch: a description has %d bytes", len(description)))
 	}
-	b := make(Batch, headerSize, headerSize+len(description)+bodySize)
+	b := Batch(room[:headerSize])
+	clear(b)
 	le.PutUint16(b[6:], uint16(len(description)))
 	return append(b, description...)
 }
 
 // Encode makes the batch of records that follows a boundary.
 func Encode(segment uint64, at Boundary, now time.Time, records []Record) Batch {
-	return EncodeFirst(segment, at, now, nil, records)
+	return EncodePooled(segment, at, now, nil, records).Batch
 }
 
-// EncodeFirst is [Encode] with a segment's description.
-func EncodeFirst(segment uint64, at Boundary, now time.Time, description []byte, records []Record) Batch {
-	size, entries := 0, 0
+// EncodePooled is [Encode] into pooled buffers, with a description if the batch is its segment's first.
+func EncodePooled(segment uint64, at Boundary, now time.Time, description []byte, records []Record) Pooled {
+	heads, size, entries := buffer.Get(maxHead*len(records)), headerSize+len(description), 0
 	for i := range records {
 		size += records[i].MaxSize()
 		entries += records[i].Count
 	}
-	b := begin(description, size)
+	holder := buffer.Get(size)
+	b := beginIn(holder.B, description)
+	heads.B = heads.B[:0]
 	for i := range records {
-		b = append(records[i].AppendHead(b), records[i].Entries...)
+		start := len(heads.B)
+		heads.B = records[i].AppendHead(heads.B)
+		b = append(append(b, heads.B[start:]...), records[i].Entries...)
 	}
-	return b.finish(Records, segment, at, now, entries)
+	holder.B = b.finish(Records, segment, at, now, entries)
+	return Pooled{Batch: holder.B, Heads: heads.B, Holder: holder, headsHolder: heads}
 }
 
 func (b Batch) finish(kind Kind, segment uint64, at Boundary, now time.Time, entries int) Batch {

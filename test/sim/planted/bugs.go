@@ -193,7 +193,7 @@ var bugs = []bug{
 		{successor, " && replaced.AcceptedEnd != nil\n\t\tif err == nil || givenUp {", " && replaced.AcceptedEnd != nil\nif err == nil || errors.Is(err, ErrUnended) {"},
 	}},
 	{"answer-without-vote", "BUG=ANSWER_WITHOUT_VOTE", []edit{
-		{sequencer, "if s.voting {", "if false {"},
+		{sequencer, "case s.Voting():", "case false:"},
 	}},
 	{"guard-votes-twice", "BUG=VOTE_TWICE", []edit{
 		{"internal/control/handover/guard.go", "req.Vote.Attempt > d.votes", "req.Vote.Attempt >= d.votes"},
@@ -269,7 +269,7 @@ var bugs = []bug{
 		{"internal/log/gateway/tails.go", "c.answer(sharing, tail, nil)", "c.answer(c.arrived(), tail, nil)"},
 	}},
 	{"read-uncommitted", "BUG_READ_UNCOMMITTED", []edit{
-		{sequencer, "	s.appender.Append(b, ", "s.log.Publish(s.Segment.ID, b.End()); s.appender.Append(b, "},
+		{sequencer, "	batch.Lend(s.appender, ", "s.log.Publish(s.Segment.ID, s.next); batch.Lend(s.appender, "},
 	}},
 	{"read-past-the-end", "BUG_READ_PAST_END", []edit{
 		{
@@ -364,8 +364,8 @@ var bugs = []bug{
 	}},
 	{"duplicate-answered-at-once", "BUG_DUPLICATE_ANSWERED_AT_ONCE", []edit{
 		{
-			sequencer, "	s.send(batch.EncodeFirst(",
-			"if len(s.records) == 0 { for _, sub := range s.queue[:whole] { sub.reply(sub.answers, nil) }; s.queue = slices.Delete(s.queue, 0, whole); return }\ns.send(batch.EncodeFirst(",
+			sequencer, "	s.send(batch.EncodePooled(",
+			"if len(s.records) == 0 { earlier := s.decided.Len() - whole; all := slices.Clone(s.decided.Items()); s.decided = fifo.Queue[*submission]{}; for i, sub := range all { if i < earlier { s.decided.Push(sub) } else { sub.reply(sub.answers, nil) } }; s.queue = slices.Delete(s.queue, 0, whole); return }\ns.send(batch.EncodePooled(",
 		},
 	}},
 	{"any-sequence-lands", "BUG_ANY_SEQUENCE", []edit{
