@@ -127,22 +127,6 @@ func (t *Times) add(other Times) {
 	t.Bars, t.Max = append(t.Bars, other.Bars...), max(t.Max, other.Max)
 }
 
-// take empties the histogram.
-func (h *histogram) take() Times {
-	t := Times{Max: h.max}
-	if h.TotalCount() == 0 {
-		return t
-	}
-	for _, bar := range h.Distribution() {
-		if bar.Count > 0 {
-			t.Bars = binary.AppendUvarint(binary.AppendUvarint(t.Bars, uint64(bar.From)), uint64(bar.Count))
-		}
-	}
-	h.Reset()
-	h.max = 0
-	return t
-}
-
 func (h *histogram) add(t Times) {
 	h.max = max(h.max, t.Max)
 	for rest := t.Bars; len(rest) > 0; {
@@ -156,10 +140,11 @@ func (h *histogram) add(t Times) {
 // A series is one kind of time, as a whole and since it was last taken.
 type series struct {
 	sync.Mutex
-	whole, recent histogram
+	whole  histogram
+	recent tally
 }
 
-func newSeries() *series { return &series{whole: newHistogram(3), recent: newHistogram(2)} }
+func newSeries() *series { return &series{whole: newHistogram(3)} }
 
 // record is called with the lock held.
 func (s *series) record(d time.Duration, warm bool) {
