@@ -22,7 +22,8 @@ func TuneRuntime(ctx context.Context, config Config) {
 		heap.Warm(ctx)
 	}
 	// Many clients take several such processes on one machine, and each idle thread spins before it sleeps.
-	if procs := max(2, int(config.Rate/10_000)); config.Rate > 0 && many && os.Getenv("GOMAXPROCS") == "" {
+	// A reader of the whole log works for milliseconds on end, so each has a thread besides those of the writers.
+	if procs := max(2, int(config.Rate/10_000)) + config.Readers; config.Rate > 0 && many && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(procs, runtime.GOMAXPROCS(0)))
 	}
 }
