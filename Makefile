@@ -162,7 +162,7 @@ s3-tests: ## Run the tests that use a bucket against SeaweedFS, whose weed must 
 ##@ Measuring
 
 rigs: ## Build the programs of test/ into bin, among them sizing, which measures separate machines.
-	CGO_ENABLED=0 go -C test build -o ../bin/ ./benchmarks ./dbload ./manylogs ./sizing ./sim/planted
+	CGO_ENABLED=0 go -C test build -o ../bin/ ./benchmarks ./lean ./dbload ./manylogs ./sizing ./sim/planted
 
 headline: build rigs ## Run Kestrel's scenario with 60,000 clients, and plot it in out/. Try ARGS='-size 0.1' on a small machine.
 	bin/benchmarks -out out $(ARGS) headline

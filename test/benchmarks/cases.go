@@ -99,6 +99,10 @@ var cases = []benchmark{
 		name: "handovers", about: "the README's plot: swaps at peak with 12 readers, and the sequencer's node killed and frozen", load: withReaders,
 		phases: []phase{calm("calm", 5*second), swaps("swap", 3), faults("sequencer-killed", 1, sequencer, killed), faults("sequencer-frozen", 1, sequencer, frozen)},
 	},
+	{
+		name: "twelve", about: "twelve writers and twelve readers at peak, through swaps and a killed and a frozen sequencer", load: load{rate: peak, clients: 12, readers: true},
+		phases: []phase{calm("calm", 5*second), swaps("swap", 3), faults("kill", 1, sequencer, killed), faults("freeze", 1, sequencer, frozen)},
+	},
 	{name: "swaps", about: "100 swaps at peak with 12 readers, each to another sequencer", load: withReaders, phases: []phase{swaps("swap", 100)}},
 	{
 		name: "etcd-swaps", about: "20 swaps to the etcd loglet and back, at a tenth of peak", load: load{rate: peak / 10, readers: true},

@@ -236,7 +236,12 @@ func (c *cluster) get(ctx context.Context, n *node, path string, into io.Writer)
 
 // client returns a client command of the binary, which prints JSON.
 func (c *cluster) client(ctx context.Context, args ...string) *exec.Cmd {
-	argv := slices.Concat(c.onLoadCores, []string{c.binary}, args, []string{"--json", "--timeout", "1m", "--endpoints", strings.Join(c.manifest.Endpoints, ",")})
+	return c.program(ctx, c.binary, args...)
+}
+
+// program is the same for any program that takes the flags of a client command.
+func (c *cluster) program(ctx context.Context, path string, args ...string) *exec.Cmd {
+	argv := slices.Concat(c.onLoadCores, []string{path}, args, []string{"--json", "--timeout", "1m", "--endpoints", strings.Join(c.manifest.Endpoints, ",")})
 	if *secure {
 		argv = append(argv, "--ca", c.manifest.CA, "--access-token-file", c.manifest.AccessTokenFile)
 	}

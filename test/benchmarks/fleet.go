@@ -72,19 +72,29 @@ func (l load) processes() (each [][]string) {
 }
 
 func (r *rig) startFleet(l load) (*fleet, error) {
-	f, err := r.startProcesses(l.processes()...)
+	command := r.bench
+	if *lean != "" {
+		command = func(args []string) *exec.Cmd { return r.program(r.ctx, *lean, args...) }
+	}
+	f, err := startLoads(command, l.processes())
 	if err == nil {
 		f.rate, f.clients = l.rate, max(l.clients, 1)
 	}
 	return f, err
 }
 
-// startProcesses starts a process for each list of arguments, and returns once all their clients are connected.
-func (r *rig) startProcesses(each ...[]string) (*fleet, error) {
+func (r *rig) bench(args []string) *exec.Cmd {
+	return r.client(r.ctx, append([]string{"bench", "--commands", "--duration", "0"}, args...)...)
+}
+
+func (r *rig) startProcesses(each ...[]string) (*fleet, error) { return startLoads(r.bench, each) }
+
+// startLoads starts a process for each list of arguments, and returns once all their clients are connected.
+func startLoads(command func(args []string) *exec.Cmd, each [][]string) (*fleet, error) {
 	f := &fleet{slots: bench.Timeline{{Start: time.Now().Truncate(bench.SlotLength)}}}
 	f.grew = sync.NewCond(&f.mu)
 	for _, args := range each {
-		p := &loadProcess{cmd: r.client(r.ctx, append([]string{"bench", "--commands", "--duration", "0"}, args...)...)}
+		p := &loadProcess{cmd: command(args)}
 		p.cmd.Stdout = &p.output
 		reports, err := p.cmd.StderrPipe()
 		if err != nil {

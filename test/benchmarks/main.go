@@ -22,6 +22,7 @@ import (
 var (
 	binary   = flag.String("binary", "bin/switchyard", "the build to measure")
 	out      = flag.String("out", "", "a directory for each run's figures and timeline as JSON, their plots, and a table")
+	lean     = flag.String("lean", "", "a build of test/lean, to make a case's load in place of 'switchyard bench' and so measure the nodes alone")
 	drawOnly = flag.Bool("draw", false, "run nothing, and only draw what is already in the -out directory")
 	runs     = flag.Int("runs", 1, "how often to run each case")
 	only     = flag.String("phases", "", "run only the phases whose names begin with one of these, separated by commas")

@@ -67,6 +67,8 @@ type Config struct {
 	// has yet to check. It is deleted when the load ends.
 	Cursor string
 
+	// Substitute, if set, may give a client something other than the library to send with. It returns nil for the library.
+	Substitute func(Caller) Sender
 	// Begin, if set, is called once everything is connected, and returns when the load is to start.
 	Begin func(context.Context) (time.Time, error)
 	// Apart leaves the reading to other processes, which each take a [Census].

@@ -47,28 +47,18 @@ func (l *Load) connect(ctx context.Context) error {
 		return err
 	}
 	for i, share := range shares(c.Clients, c.Skew) {
-		opts := []client.Option{l.dialerOf(i)}
-		if c.TokenEach {
-			opts = append(opts, client.WithAccessToken(tokens[i]))
-		}
-		own, err := l.dial(opts...)
+		log := l.logs[i%c.Logs]
+		sender, err := l.newSender(Caller{
+			Index: i, Log: log.Name(), Bounds: log.opened, AccessToken: tokens[i], BufferBytes: c.bufferBytes(share), Dial: l.dialerOf(i),
+		})
 		if err != nil {
 			return err
 		}
-		log := l.logs[i%c.Logs]
-		kind := []client.WriterOption{client.BufferBytes(c.bufferBytes(share))}
-		if c.Named {
-			kind = append(kind, client.Named(l.nameOf(i), 0))
-		}
-		w := &writer{
-			Writer: own.Log(log.Name()).NewWriter(kind...),
-			load:   l, log: log, index: i, number: uint32(len(log.told)), share: share,
-		}
+		w := &writer{Sender: sender, load: l, log: log, index: i, number: uint32(len(log.told)), share: share}
 		l.writers, log.told = append(l.writers, w), append(log.told, &w.told)
 	}
 	err = l.each(ctx, c.Clients, func(ctx context.Context, i int) error {
-		// An empty batch opens the writer's stream, and takes no position.
-		if _, err := l.writers[i].Append(ctx, client.Batch{}); err != nil {
+		if err := open(ctx, l.writers[i]); err != nil {
 			return fmt.Errorf("connect client %d: %w", i, err)
 		}
 		return nil
@@ -106,14 +96,16 @@ func (l *Load) connect(ctx context.Context) error {
 
 func (l *Load) openLog(ctx context.Context, admin *client.Client, name string) (*loadedLog, error) {
 	log := admin.Log(name)
-	_, err := log.Tail(ctx)
+	bounds, err := log.Bounds(ctx)
 	if errors.Is(err, client.ErrNoSuchLog) {
-		err = admin.CreateLog(ctx, name, l.config.Layout)
+		if err = admin.CreateLog(ctx, name, l.config.Layout); err == nil || errors.Is(err, client.ErrLogExists) {
+			bounds, err = log.Bounds(ctx)
+		}
 	}
-	if err != nil && !errors.Is(err, client.ErrLogExists) {
+	if err != nil {
 		return nil, fmt.Errorf("open log %s: %w", name, err)
 	}
-	return &loadedLog{Log: log}, nil
+	return &loadedLog{Log: log, opened: bounds}, nil
 }
 
 // dial returns a client that the load closes when it ends.
@@ -144,10 +136,10 @@ func (l *Load) nameOf(writer int) string { return fmt.Sprintf("bench-%x-%d", l.i
 // makeTokens returns an access token for each client, if they are to have their own. Each has its own principal.
 func (l *Load) makeTokens(ctx context.Context, admin *client.Client) ([]string, error) {
 	c := l.config
-	if !c.TokenEach {
-		return nil, nil
-	}
 	tokens := make([]string, c.Clients)
+	if !c.TokenEach {
+		return tokens, nil
+	}
 	return tokens, l.each(ctx, c.Clients, func(ctx context.Context, i int) error {
 		request := &api.CreateAccessTokenRequest{
 			Principal: l.nameOf(i), Grants: []string{"append:" + c.logName(i%c.Logs)}, Ttl: durationpb.New(c.Warmup + c.Duration + tokenLife),
@@ -160,13 +152,13 @@ func (l *Load) makeTokens(ctx context.Context, admin *client.Client) ([]string, 
 	})
 }
 
-// dialerOf returns the option that makes a writer's connections.
-func (l *Load) dialerOf(writer int) client.Option {
+// dialerOf returns what makes a writer's connections.
+func (l *Load) dialerOf(writer int) dialFunc {
 	dial := dial.TCP
 	if sources := l.config.Sources; len(sources) > 0 {
 		dial = from(sources[writer%len(sources)])
 	}
-	return client.WithDialer(l.steering.track(writer, dial))
+	return l.steering.track(writer, dial)
 }
 
 func from(source netip.Addr) dialFunc {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
@@ -13,7 +14,8 @@ import (
 // A loadedLog is one of the logs under load.
 type loadedLog struct {
 	*client.Log
-	start   uint64 // the tail before the load
+	opened  *api.TailResponse // before any writer had connected
+	start   uint64            // the tail before the load
 	told    []*answers
 	readers []*reader
 	covered atomic.Uint64 // what a tail check that begins now must reach
