@@ -4,27 +4,34 @@ import "time"
 
 // An Alarm runs a function once, however often it is asked to before then.
 // It lets a sender gather what arrives in one turn of the loop, or within a delay.
+// An Alarm must not be copied once it has been set.
 type Alarm struct {
-	soon bool
-	stop func() // of the timer, while that is set
+	f     func()
+	soon  bool
+	timer *Timer
 }
 
 // Set has f run after a delay or, if that is zero, after whatever is already due. If the
 // alarm is set already, only a delay of zero brings it forward.
+//
+// A method value is allocated wherever it is written, so a busy caller keeps f in a field.
 func (a *Alarm) Set(l *Loop, delay time.Duration, f func()) {
-	if a.soon || a.stop != nil && delay > 0 {
+	if a.soon || a.timer.IsSet() && delay > 0 {
 		return
-	} else if a.stop != nil {
-		a.stop()
 	}
-	ring := func() {
-		*a = Alarm{}
-		f()
+	if a.timer == nil {
+		a.timer = l.NewTimer(a.ring)
 	}
-	*a = (Alarm{soon: delay == 0})
-	if a.soon {
-		l.Soon(ring)
+	if a.f, a.soon = f, delay == 0; a.soon {
+		a.timer.Stop()
+		l.Soon(a.timer.f)
 	} else {
-		a.stop = l.After(delay, ring)
+		a.timer.Reset(delay)
 	}
+}
+
+func (a *Alarm) ring() {
+	f := a.f
+	a.f, a.soon = nil, false
+	f()
 }

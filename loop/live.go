@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,15 +17,17 @@ var ErrStopped = errors.New("the node is stopping")
 
 // Live is a loop on the real clock.
 //
-// It has no goroutine of its own. Whoever posts to an idle loop runs it, which
+// No one goroutine runs it. Whoever posts to an idle loop runs it, which
 // saves a thread's wake-up on every message and every sync; whoever posts to a
 // busy one leaves the work in its queue.
 type Live struct {
 	*Loop
 
-	ctx       context.Context
-	cancel    context.CancelFunc
-	offloaded sync.WaitGroup
+	ctx         context.Context
+	cancel      context.CancelFunc
+	offloaded   sync.WaitGroup
+	jobs        chan job
+	idleWorkers atomic.Int32
 	// clockError is added to the wall clock.
 	clockError time.Duration
 
@@ -39,7 +42,7 @@ type Live struct {
 }
 
 // borrowedRounds is how often a poster empties the queue before it hands the
-// loop to a new goroutine and returns to its own work.
+// loop to a worker and returns to its own work.
 const borrowedRounds = 8
 
 // Start returns a running loop.
@@ -50,10 +53,11 @@ func Start() *Live { return StartSkewed(0) }
 func StartSkewed(clockError time.Duration) *Live {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	l := &Live{clockError: clockError}
+	l := &Live{clockError: clockError, jobs: make(chan job)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.Loop = New(liveDriver{l}, rand.NewChaCha8(seed))
-	l.timers.alarm = time.AfterFunc(0, func() { l.Post(l.timers.fire) })
+	l.timers = timers{alarm: time.NewTimer(never), began: time.Now(), armed: never}
+	go l.keepTime()
 	return l
 }
 
@@ -81,7 +85,7 @@ func (l *Live) drain(rounds int) {
 		}
 		if rounds == 0 {
 			l.mu.Unlock()
-			go l.drain(-1)
+			l.start(job{})
 			return
 		}
 		due := l.queue
@@ -151,15 +155,15 @@ func (d liveDriver) Now() time.Time { return time.Now().Add(d.l.clockError) }
 
 func (d liveDriver) Soon(f func()) { d.l.Post(f) }
 
-func (d liveDriver) After(delay time.Duration, f func()) func() { return d.l.timers.add(delay, f) }
+func (d liveDriver) After(delay time.Duration, f func()) func() {
+	t := d.l.NewTimer(f)
+	d.l.timers.add(t, delay)
+	return t.Stop
+}
 
 func (d liveDriver) Offload(work func(context.Context), done func()) {
 	d.l.offloaded.Add(1)
-	go func() {
-		work(d.l.ctx)
-		d.l.offloaded.Done()
-		d.l.Post(done)
-	}()
+	d.l.start(job{work, done})
 }
 
 // withStack keeps a task's stack, which its panic would lose on the way to the loop.

@@ -19,14 +19,14 @@ type waiter struct {
 
 // Broadcast wakes every task that is waiting now.
 func (s *Signal) Broadcast() {
-	waiters := s.waiters
-	s.waiters = nil
-	for _, w := range waiters {
+	for _, w := range s.waiters {
 		w.woken = true
 		if !w.timedOut {
 			w.task.wake()
 		}
 	}
+	clear(s.waiters)
+	s.waiters = s.waiters[:0]
 }
 
 // Wait waits for the next broadcast.
@@ -39,20 +39,26 @@ func (s *Signal) Wait(t *Task) {
 func (s *Signal) WaitFor(t *Task, d time.Duration) bool {
 	w := s.add(t)
 	defer s.forget(w)
-	defer t.After(d, func() {
-		if !w.woken {
-			w.timedOut = true
-			t.wake()
-		}
-	})()
+	if t.timer == nil {
+		t.timer = t.NewTimer(w.timeOut)
+	}
+	t.timer.Reset(d)
+	defer t.timer.Stop()
 	t.park()
 	return !w.timedOut
 }
 
 func (s *Signal) add(t *Task) *waiter {
-	w := &waiter{task: t}
-	s.waiters = append(s.waiters, w)
-	return w
+	t.waiter = waiter{task: t}
+	s.waiters = append(s.waiters, &t.waiter)
+	return &t.waiter
+}
+
+func (w *waiter) timeOut() {
+	if !w.woken {
+		w.timedOut = true
+		w.task.wake()
+	}
 }
 
 func (s *Signal) forget(w *waiter) {

@@ -23,6 +23,9 @@ type Task struct {
 	yield  func(struct{}) bool
 	// stepFunc is the method step as a value, which would otherwise be allocated for each wait.
 	stepFunc func()
+	// waiter is its place among those who wait for a signal, and timer ends that wait.
+	waiter waiter
+	timer  *Timer
 
 	entry     *list.Element
 	children  []*Task
