@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 
@@ -32,7 +33,8 @@ func (id *Identity) dial(ctx context.Context, address string, adjust func(*tls.C
 	config.ServerName, _, _ = net.SplitHostPort(address)
 	config.NextProtos = []string{"h2"}
 	adjust(config)
-	c := tls.Client(raw, config)
+	out := &outlet{raw, raw}
+	c := tls.Client(out, config)
 	if err := c.HandshakeContext(ctx); err != nil {
 		if ctx.Err() == nil {
 			id.complaints.add("a TLS handshake failed", address, err)
@@ -40,7 +42,7 @@ func (id *Identity) dial(ctx context.Context, address string, adjust func(*tls.C
 		raw.Close()
 		return nil, err
 	}
-	return &conn{Conn: raw, id: id, secured: func() (*tls.Conn, error) { return c, nil }}, nil
+	return &conn{Conn: raw, id: id, outlet: out, secured: func() (*tls.Conn, error) { return c, nil }}, nil
 }
 
 // A conn reads and writes through TLS. All else goes to the socket, even Close:
@@ -49,6 +51,7 @@ type conn struct {
 	net.Conn
 	id      *Identity
 	secured func() (*tls.Conn, error)
+	outlet  *outlet // of a connection that this end made
 
 	identify sync.Once
 	node     string // at the other end, if it is one
@@ -83,6 +86,25 @@ func (c *conn) Write(p []byte) (int, error) {
 
 // NetConn returns the connection beneath TLS.
 func (c *conn) NetConn() net.Conn { return c.Conn }
+
+// An outlet is a socket whose output may go elsewhere.
+type outlet struct {
+	net.Conn
+	to io.Writer
+}
+
+func (o *outlet) Write(p []byte) (int, error) { return o.to.Write(p) }
+
+// Divert has a connection that [Identity.DialNode] has just made give its TLS records to w, which
+// can then write several to the socket at once. It returns that socket, or false if there is no TLS.
+func Divert(connection net.Conn, w io.Writer) (socket net.Conn, secure bool) {
+	c, ok := connection.(*conn)
+	if !ok {
+		return connection, false
+	}
+	c.outlet.to = w
+	return c.Conn, true
+}
 
 // CloseWrite lets an HTTP server end its answer to a request that it will not read.
 func (c *conn) CloseWrite() error {

@@ -37,10 +37,12 @@ type Config struct {
 	// Supports is the highest cluster version that this build supports. See [Mesh.Require].
 	Supports uint32
 
-	// Receive and Broken are called from the mesh's goroutines. Broken means that
-	// frames to or from the node may have been lost.
+	// Post runs a function on the node's loop, after what is due already. If Post is nil, the mesh calls such functions at once.
+	Post func(func())
+	// Receive is called through Post, and owns a reference to the frame's buffer.
 	Receive func(from string, f rpc.Frame)
-	Broken  func(node string)
+	// Broken is called from the mesh's goroutines. It means that frames to or from the node may have been lost.
+	Broken func(node string)
 	// Greeted, if set, is called likewise with the address that a node gives as it connects.
 	Greeted func(node, address string)
 }
@@ -61,8 +63,8 @@ type Mesh struct {
 
 	required atomic.Uint32 // see [Mesh.Require]
 
-	// directUntil moves on by directCost with each direct write, in Unix nanoseconds.
-	directUntil atomic.Int64
+	// unflushed are the links that have been given frames since the last flush.
+	unflushed *handoff[*link]
 }
 
 type peer struct {
@@ -84,6 +86,10 @@ type peer struct {
 func New(config Config) *Mesh {
 	m := &Mesh{config: config, process: rand.Uint64(), deafLimit: deafLimit, peers: map[string]*peer{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
+	if config.Post == nil {
+		m.config.Post = func(f func()) { f() }
+	}
+	m.unflushed = newHandoff(m.config.Post, m.flush)
 	return m
 }
 
@@ -126,13 +132,30 @@ func (m *Mesh) refusesBuild(p *peer, h hello) bool {
 	return supports < required
 }
 
-// Send queues a frame.
+// Send queues a frame. All that a link is given in one round of the loop leaves in one write.
 func (m *Mesh) Send(to string, f rpc.Frame) {
 	p := m.peer(to)
 	if p.unanswered.Load() == 0 {
 		p.unanswered.Store(time.Now().UnixNano())
 	}
-	p.linkFor(f).send(f)
+	if l := p.linkFor(f); l.send(f) {
+		m.unflushed.add(l)
+		m.unflushed.post()
+	}
+}
+
+// To wake a link's goroutine takes longer than a small write, so the loop makes small writes itself. But
+// encrypting and copying would soon fill the loop's core, so beyond inlineBudget a flush writes only the smallest.
+const (
+	inlineBudget = 48 << 10
+	alwaysInline = 2 << 10
+)
+
+func (m *Mesh) flush(links []*link) {
+	budget := inlineBudget
+	for _, l := range links {
+		budget -= l.flush(max(budget, alwaysInline))
+	}
 }
 
 // One TCP connection has one congestion window, one send buffer (4 MiB on Linux, whatever the round trip),
@@ -155,23 +178,6 @@ func (p *peer) linkFor(f rpc.Frame) *link {
 		}
 	}
 	return best
-}
-
-// A direct write takes the sender's time. Beyond a short burst, one is allowed in
-// every directCost; a busier node does better to let frames gather.
-const (
-	directCost  = 150 * time.Microsecond
-	directBurst = 6 * directCost
-)
-
-func (m *Mesh) mayWriteDirectly() bool {
-	now := time.Now().UnixNano()
-	until := max(m.directUntil.Load(), now) + int64(directCost)
-	if until-now > int64(directBurst) {
-		return false
-	}
-	m.directUntil.Store(until)
-	return true
 }
 
 func (m *Mesh) peer(name string) *peer {
@@ -197,7 +203,17 @@ func (m *Mesh) peer(name string) *peer {
 func (m *Mesh) receive(conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(m.ctx, func() { conn.Close() })()
-	r := bufio.NewReaderSize(conn, 16<<10)
+	var h hello
+	arrived := newHandoff(m.config.Post, func(frames []rpc.Frame) {
+		for _, f := range frames {
+			m.config.Receive(h.From, f)
+		}
+	})
+	// All the frames that one read has brought go to the loop together, just before the next read.
+	r := bufio.NewReaderSize(readerFunc(func(p []byte) (int, error) {
+		arrived.post()
+		return conn.Read(p)
+	}), 16<<10)
 	conn.SetDeadline(time.Now().Add(helloTimeout))
 	h, err := readHello(r)
 	if err == nil && (h.Cluster != m.config.Cluster || h.To != m.config.Name) {
@@ -234,6 +250,7 @@ func (m *Mesh) receive(conn net.Conn) {
 		silences := p.silences.Load()
 		f, err := readFrame(r, maxFrameBytes)
 		if err != nil || m.refusesBuild(p, h) {
+			arrived.post()
 			// A connection from a machine that lost power lingers until a keepalive
 			// fails. That loss was reported as a silence, and is not its next incarnation's.
 			if p.silences.Load() == silences {
@@ -242,9 +259,13 @@ func (m *Mesh) receive(conn net.Conn) {
 			return
 		}
 		p.unanswered.Store(0)
-		m.config.Receive(h.From, f)
+		arrived.add(f)
 	}
 }
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 
 func (m *Mesh) watch() {
 	ticker := time.NewTicker(timeouts.Reconnect / 3)

@@ -141,7 +141,7 @@ func TestSmallFramesSurviveAFullSocket(t *testing.T) {
 	for i := range frames {
 		a.Send("b", frame(i))
 		talk()
-		time.Sleep(directCost)
+		time.Sleep(150 * time.Microsecond)
 	}
 	for i := range frames {
 		if talk(); !equal(next(t, b.frames), frame(i)) {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -24,8 +23,6 @@ const (
 	// maxFrameBytes has room for the largest checkpoint of a deduplication table, which a standby fetches in one frame.
 	maxFrameBytes = 160 << 20
 	maxHelloBytes = 4 << 10
-	// Smaller parts are cheaper to copy than to give an entry in a gathered write.
-	minGathered = 4 << 10
 )
 
 type hello struct {
@@ -41,7 +38,7 @@ type hello struct {
 
 func writeHello(w io.Writer, h hello) error {
 	head, _ := json.Marshal(h)
-	e := encoder{scratch: []byte(magic)}
+	e := encoder{copied: []byte(magic)}
 	e.add(rpc.Frame{Head: head})
 	return e.flush(w)
 }
@@ -72,12 +69,13 @@ func readFrame(r *bufio.Reader, limit int) (rpc.Frame, error) {
 	if count == 0 || count > min(maxParts, limit) {
 		return rpc.Frame{}, errTooLarge
 	}
-	lengths, total := make([]int, count), 0
-	for i := range lengths {
-		if lengths[i], err = readLength(r); err != nil {
+	lengths, total := make([]int, 0, 256), 0 // This much stays on the stack.
+	for range count {
+		n, err := readLength(r)
+		if err != nil {
 			return rpc.Frame{}, err
 		}
-		total += lengths[i]
+		lengths, total = append(lengths, n), total+n
 		if total > limit {
 			return rpc.Frame{}, errTooLarge
 		}
@@ -87,11 +85,12 @@ func readFrame(r *bufio.Reader, limit int) (rpc.Frame, error) {
 	if _, err := io.ReadFull(r, rest); err != nil {
 		return rpc.Frame{}, err
 	}
-	parts := make([][]byte, count)
-	for i, n := range lengths {
-		parts[i], rest = rest[:n:n], rest[n:]
+	f := rpc.Frame{Head: rest[:lengths[0]:lengths[0]], Blobs: make([][]byte, count-1), Refs: b.Refs()}
+	rest = rest[lengths[0]:]
+	for i, n := range lengths[1:] {
+		f.Blobs[i], rest = rest[:n:n], rest[n:]
 	}
-	return rpc.Frame{Head: parts[0], Blobs: parts[1:], Refs: b.Refs()}, nil
+	return f, nil
 }
 
 func readLength(r *bufio.Reader) (int, error) {
@@ -102,42 +101,6 @@ func readLength(r *bufio.Reader) (int, error) {
 	n := binary.LittleEndian.Uint32(b)
 	_, err = r.Discard(4)
 	return int(n), err
-}
-
-// An encoder gathers frames into one write.
-type encoder struct {
-	parts   net.Buffers
-	scratch []byte      // the small parts
-	mark    int         // how much of scratch is in parts
-	held    buffer.Refs // until the parts are written
-}
-
-func (e *encoder) add(f rpc.Frame) {
-	e.scratch = binary.LittleEndian.AppendUint32(e.scratch, uint32(1+len(f.Blobs)))
-	e.scratch = binary.LittleEndian.AppendUint32(e.scratch, uint32(len(f.Head)))
-	for _, blob := range f.Blobs {
-		e.scratch = binary.LittleEndian.AppendUint32(e.scratch, uint32(len(blob)))
-	}
-	e.scratch = append(e.scratch, f.Head...)
-	for _, blob := range f.Blobs {
-		if len(blob) < minGathered {
-			e.scratch = append(e.scratch, blob...)
-		} else {
-			e.parts, e.mark = append(e.parts, e.scratch[e.mark:], blob), len(e.scratch)
-		}
-	}
-}
-
-func (e *encoder) flush(w io.Writer) error {
-	e.parts = append(e.parts, e.scratch[e.mark:])
-	parts := e.parts
-	_, err := parts.WriteTo(w)
-	clear(e.parts)
-	e.held.Release()
-	clear(e.held)
-	e.held = e.held[:0]
-	e.parts, e.scratch, e.mark = e.parts[:0], e.scratch[:0], 0
-	return err
 }
 
 func frameSize(f rpc.Frame) int {

@@ -3,10 +3,10 @@
 package rpc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -14,100 +14,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/loop"
 )
-
-// A Lane is a queue of its own to a peer, so that a heartbeat or a seal never
-// waits behind data, nor an append behind a reader that is catching up.
-type Lane uint8
-
-// The lanes.
-const (
-	Control Lane = iota
-	Stream
-	Bulk
-	// Spread is for a stream that one connection may be too slow for. Its frames overtake each other.
-	Spread
-	Lanes = iota
-)
-
-// A Frame is one request or reply. Its blobs travel beside it and are never
-// copied or modified. Its head is
-//
-//	| kind (1) | call (8) | name length (1) | method's name | CBOR body, or an error's text |
-//
-// In a forwarded request the body follows the length (1) and the name of the node that is to get the reply.
-type Frame struct {
-	Lane  Lane
-	Head  []byte
-	Blobs [][]byte
-	// Refs are the pooled buffers in which the head and the blobs lie.
-	Refs buffer.Refs
-}
-
-// Pooled returns a copy of the frame in one pooled buffer, as a transport delivers it.
-func (f Frame) Pooled() Frame {
-	b := buffer.Get(f.Size())
-	rest := b.B
-	place := func(part []byte) []byte {
-		n := copy(rest, part)
-		part, rest = rest[:n:n], rest[n:]
-		return part
-	}
-	pooled := Frame{Lane: f.Lane, Head: place(f.Head), Blobs: make([][]byte, len(f.Blobs)), Refs: b.Refs()}
-	for i, blob := range f.Blobs {
-		pooled.Blobs[i] = place(blob)
-	}
-	return pooled
-}
-
-// Deliveries is Send for a simulated transport, which may deliver a frame late, twice or never. It retains the frame until the
-// first delivery, and each call of the result returns a copy for one receiver. Early releases then show as they would on a real network.
-func (f Frame) Deliveries() func() Frame {
-	f.Head, f.Blobs, f.Refs = slices.Clone(f.Head), slices.Clone(f.Blobs), slices.Clone(f.Refs).Retain()
-	return func() Frame {
-		if sent := f.Refs; len(sent) > 0 {
-			f = f.Pooled()
-			f.Refs = nil
-			sent.Release()
-		}
-		return f.Pooled()
-	}
-}
-
-const (
-	kindRequest = iota + 1
-	kindReply
-	kindFailure
-	kindForwarded
-
-	fixedHead = 10
-)
-
-// Parse takes the head apart. The kind is zero if it is too short.
-func (f Frame) Parse() (kind byte, call uint64, name, body []byte) {
-	if len(f.Head) < fixedHead || len(f.Head) < fixedHead+int(f.Head[9]) {
-		return 0, 0, nil, nil
-	}
-	rest := f.Head[fixedHead:]
-	return f.Head[0], binary.LittleEndian.Uint64(f.Head[1:]), rest[:f.Head[9]], rest[f.Head[9]:]
-}
-
-// Size is that of the head and the blobs together.
-func (f Frame) Size() int {
-	size := len(f.Head)
-	for _, blob := range f.Blobs {
-		size += len(blob)
-	}
-	return size
-}
-
-// Forwarded reports whether the frame is a request that its sender passes on for another node.
-func (f Frame) Forwarded() bool { return len(f.Head) > 0 && f.Head[0] == kindForwarded }
-
-// A Transport carries frames to other nodes, without blocking.
-type Transport interface {
-	// Send retains the frame's buffers until it has written or dropped the frame.
-	Send(to string, f Frame)
-}
 
 // ErrBroken means that the connection to a node failed while a call was out.
 var ErrBroken = errors.New("connection lost")
@@ -123,8 +29,12 @@ type Endpoint struct {
 	transport Transport
 	handlers  map[string]func(from string, call uint64, body []byte, p Payload)
 	local     map[string]any // of Handler, by method
-	calls     map[uint64]pending
-	heard     map[string]traffic
+	calls     map[uint64]*call
+	// spareCalls have ended, and are used again with their timers.
+	spareCalls []*call
+	heard      map[string]*traffic
+	// head is that of the frame that is being sent.
+	head bytes.Buffer
 	// lastCall starts at random, so that a reply to an earlier incarnation matches nothing.
 	lastCall uint64
 }
@@ -135,21 +45,14 @@ type traffic struct {
 	bytes uint64
 }
 
-const lastChance = 1500 * time.Millisecond
-
-type pending struct {
-	to     string
-	settle func(body []byte, p Payload, err error)
-}
-
 // NewEndpoint returns the endpoint of the named node.
 func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 	return &Endpoint{
 		Loop: l, Name: name, transport: transport,
 		handlers: map[string]func(string, uint64, []byte, Payload){},
 		local:    map[string]any{},
-		calls:    map[uint64]pending{},
-		heard:    map[string]traffic{},
+		calls:    map[uint64]*call{},
+		heard:    map[string]*traffic{},
 		lastCall: l.NewID() >> 1,
 	}
 }
@@ -158,7 +61,12 @@ func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 func (e *Endpoint) Receive(from string, f Frame) {
 	size := uint64(f.Size())
 	e.Received += size
-	e.heard[from] = traffic{e.Now(), e.heard[from].bytes + size}
+	heard := e.heard[from]
+	if heard == nil {
+		heard = new(traffic)
+		e.heard[from] = heard
+	}
+	heard.last, heard.bytes = e.Now(), heard.bytes+size
 	kind, id, name, body := f.Parse()
 	defer f.Refs.Release()
 	p := Payload{Blobs: f.Blobs}
@@ -176,35 +84,26 @@ func (e *Endpoint) Receive(from string, f Frame) {
 		}
 		return
 	}
-	switch call, ok := e.calls[id]; {
-	case !ok || call.to != from:
+	switch c := e.calls[id]; {
+	case c == nil || c.to != from:
 	case kind == kindReply:
-		call.settle(body, p, nil)
+		c.done.decode(c, body, p)
 	case kind == kindFailure:
-		call.settle(nil, Payload{}, errors.New(string(body)))
+		c.done.fail(c, errors.New(string(body)))
 	}
 }
 
 // LastHeard is when the last frame came from a node, on any lane.
-func (e *Endpoint) LastHeard(node string) time.Time { return e.heard[node].last }
+func (e *Endpoint) LastHeard(node string) time.Time { return e.trafficFrom(node).last }
 
 // ReceivedFrom is how many bytes have come from a node.
-func (e *Endpoint) ReceivedFrom(node string) uint64 { return e.heard[node].bytes }
+func (e *Endpoint) ReceivedFrom(node string) uint64 { return e.trafficFrom(node).bytes }
 
-// Broken fails the calls that are out to a node whose connection was lost.
-func (e *Endpoint) Broken(node string) {
-	var broken []uint64
-	for id, call := range e.calls {
-		if call.to == node {
-			broken = append(broken, id)
-		}
+func (e *Endpoint) trafficFrom(node string) traffic {
+	if heard := e.heard[node]; heard != nil {
+		return *heard
 	}
-	slices.Sort(broken)
-	for _, id := range broken {
-		if call, ok := e.calls[id]; ok {
-			call.settle(nil, Payload{}, ErrBroken)
-		}
-	}
+	return traffic{}
 }
 
 func (e *Endpoint) send(to string, f Frame) {
@@ -213,13 +112,22 @@ func (e *Endpoint) send(to string, f Frame) {
 }
 
 func (e *Endpoint) fail(to string, call uint64, err error) {
-	e.send(to, Frame{Head: append(head(kindFailure, call, ""), err.Error()...)})
+	text := err.Error()
+	e.startHead(kindFailure, call, "")
+	e.head.WriteString(text)
+	e.send(to, Frame{Head: e.head.Bytes()})
 }
 
-func head(kind byte, call uint64, name string) []byte {
-	b := append(make([]byte, 0, 128), kind)
-	b = binary.LittleEndian.AppendUint64(b, call)
-	return append(append(b, byte(len(name))), name...)
+// maxKeptHead keeps one large message from holding its memory for ever.
+const maxKeptHead = 256 << 10
+
+// startHead begins the head of the next frame to be sent.
+func (e *Endpoint) startHead(kind byte, call uint64, name string) {
+	if e.head.Reset(); e.head.Cap() > maxKeptHead {
+		e.head = bytes.Buffer{}
+	}
+	b := binary.LittleEndian.AppendUint64(append(e.head.AvailableBuffer(), kind), call)
+	e.head.Write(append(append(b, byte(len(name))), name...))
 }
 
 // Payload gives a message that embeds it blobs, which bypass the encoding.
@@ -271,7 +179,8 @@ func (m Method[Req, Resp]) Handle(e *Endpoint, h Handler[Req, Resp]) {
 			if err != nil {
 				e.fail(from, call, err)
 			} else {
-				e.send(from, m.frame(head(kindReply, call, ""), resp))
+				e.startHead(kindReply, call, "")
+				m.send(e, from, resp)
 			}
 		})
 	}
@@ -287,57 +196,29 @@ func (m Method[Req, Resp]) Serve(e *Endpoint, h func(t *loop.Task, from string, 
 // Go calls the method on a node, which may be this one. It calls done exactly
 // once, and never before it returns.
 func (m Method[Req, Resp]) Go(e *Endpoint, to string, req *Req, timeout time.Duration, done func(*Resp, error)) {
-	id, finish := m.begin(e, to, timeout, done)
+	id := e.begin(m.Name, to, timeout, callback[Resp](done))
 	if to != e.Name {
-		e.send(to, m.frame(head(kindRequest, id, m.Name), req))
+		e.startHead(kindRequest, id, m.Name)
+		m.send(e, to, req)
 		return
 	}
 	retained(req)
 	e.Soon(func() {
 		e.local[m.Name].(Handler[Req, Resp])(to, req, func(resp *Resp, err error) {
 			retained(resp)
-			e.Soon(func() { finish(resp, err) })
+			e.Soon(func() {
+				if c := e.calls[id]; c != nil {
+					callback[Resp](done).finish(c, resp, err)
+				}
+			})
 		})
 	})
 }
 
 // Send gives a request to another node and expects no reply, so the handler must make none.
 func (m Method[Req, Resp]) Send(e *Endpoint, to string, req *Req) {
-	e.send(to, m.frame(head(kindRequest, 0, m.Name), req))
-}
-
-// begin makes a call wait for its reply.
-func (m Method[Req, Resp]) begin(e *Endpoint, to string, timeout time.Duration, done func(*Resp, error)) (id uint64, finish func(*Resp, error)) {
-	e.lastCall++
-	id = e.lastCall
-	var stop func()
-	finish = func(resp *Resp, err error) {
-		if _, ok := e.calls[id]; !ok {
-			return
-		}
-		delete(e.calls, id)
-		stop()
-		if err != nil {
-			resp, err = nil, fmt.Errorf("%s on %s: %w", m.Name, to, err)
-		}
-		done(resp, err)
-	}
-	// Suppose that this process is paused for longer than the timeout. When it wakes, the reply is just behind
-	// the timer. So the last part of a long timeout has a timer of its own, which starts only then.
-	expire := func() { finish(nil, loop.ErrTimeout) }
-	if timeout <= 2*lastChance {
-		stop = e.After(timeout, expire)
-	} else {
-		stop = e.After(timeout-lastChance, func() { stop = e.After(lastChance, expire) })
-	}
-	e.calls[id] = pending{to, func(body []byte, p Payload, err error) {
-		if err != nil {
-			finish(nil, err)
-		} else {
-			finish(decode[Resp](body, p))
-		}
-	}}
-	return id, finish
+	e.startHead(kindRequest, 0, m.Name)
+	m.send(e, to, req)
 }
 
 // A Ticket lets another node deliver the request of a call.
@@ -349,15 +230,16 @@ type Ticket struct {
 // Expect is [Method.Go] to another node, without the request. Whoever is given the ticket
 // sends that with [Method.Forward], and the reply comes straight here.
 func (m Method[Req, Resp]) Expect(e *Endpoint, to string, timeout time.Duration, done func(*Resp, error)) Ticket {
-	id, _ := m.begin(e, to, timeout, done)
-	return Ticket{e.Name, id}
+	return Ticket{e.Name, e.begin(m.Name, to, timeout, callback[Resp](done))}
 }
 
 // Forward sends the request of another node's call. The handler takes it to be from that node.
 // If the request is lost, nobody is told until the call times out.
 func (m Method[Req, Resp]) Forward(e *Endpoint, to string, ticket Ticket, req *Req) {
-	prefix := append(head(kindForwarded, ticket.Call, m.Name), byte(len(ticket.Caller)))
-	e.send(to, m.frame(append(prefix, ticket.Caller...), req))
+	e.startHead(kindForwarded, ticket.Call, m.Name)
+	e.head.WriteByte(byte(len(ticket.Caller)))
+	e.head.WriteString(ticket.Caller)
+	m.send(e, to, req)
 }
 
 // Call is [Method.Go] for a task, which waits for the reply.
@@ -366,18 +248,18 @@ func (m Method[Req, Resp]) Call(t *loop.Task, e *Endpoint, to string, req *Req, 
 }
 
 // encoding sorts maps, so that a message always has the same bytes. By default it would cut times to whole seconds.
-var encoding, _ = cbor.EncOptions{Sort: cbor.SortLengthFirst, Time: cbor.TimeRFC3339Nano}.EncMode()
+var encoding, _ = cbor.EncOptions{Sort: cbor.SortLengthFirst, Time: cbor.TimeRFC3339Nano}.UserBufferEncMode()
 
-func (m Method[Req, Resp]) frame(head []byte, message any) Frame {
-	body, err := encoding.Marshal(message)
-	if err != nil {
+// send sends a message behind the head that has been started.
+func (m Method[Req, Resp]) send(e *Endpoint, to string, message any) {
+	if err := encoding.MarshalToBuffer(message, &e.head); err != nil {
 		panic(fmt.Sprintf("rpc: %T cannot be encoded: %v", message, err))
 	}
-	f := Frame{Head: append(head, body...)}
+	f := Frame{Head: e.head.Bytes()}
 	if c, ok := message.(carrier); ok && len(c.payload().Blobs) > 0 {
 		f.Lane, f.Blobs, f.Refs = m.Lane, c.payload().Blobs, c.payload().Refs
 	}
-	return f
+	e.send(to, f)
 }
 
 func decode[T any](body []byte, p Payload) (*T, error) {

@@ -4,6 +4,7 @@ import (
 	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -56,4 +57,14 @@ func Unacknowledged(conn *net.TCPConn) (bytes int, connected bool) {
 		})
 	}
 	return bytes, connected
+}
+
+// WriteNow writes as much as a socket takes without blocking, and returns how much that was.
+// It does not tell Go's scheduler of the call, which would wake the runtime's monitor thread.
+func WriteNow(fd uintptr, p []byte) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
 }

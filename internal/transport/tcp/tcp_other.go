@@ -18,3 +18,9 @@ func Traffic(syscall.RawConn) (read, written int64, known bool) { return 0, 0, f
 
 // Unacknowledged takes all for acknowledged, but on Linux.
 func Unacknowledged(*net.TCPConn) (bytes int, connected bool) { return 0, true }
+
+// WriteNow writes as much as a socket takes without blocking, and returns how much that was.
+func WriteNow(fd uintptr, p []byte) int {
+	n, _ := syscall.Write(int(fd), p)
+	return max(n, 0)
+}
