@@ -56,8 +56,8 @@ func (l Log) Append(records []batch.Record, done func([]dedup.Answer, error)) {
 	l.engine.Gateway.Append(l.log, records, done)
 }
 
-// Intake is [gateway.Gateway.Intake] for this log.
-func (l Log) Intake() int { return l.engine.Gateway.Intake(l.log) }
+// Submit is [gateway.Gateway.Submit] for this log.
+func (l Log) Submit(r *gateway.Request) { l.engine.Gateway.Submit(l.log, r) }
 
 // CheckTail is [gateway.Gateway.CheckTail] for this log.
 func (l Log) CheckTail(done func(*sequencer.Tail, error)) { l.engine.Gateway.CheckTail(l.log, done) }

@@ -10,7 +10,9 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -188,11 +190,20 @@ func (c *client) deliver(t *loop.Task, m *machine, timeout time.Duration, record
 	_, err := askLog(t, c, m, timeout, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
 		var news loop.Signal
 		out := 0
+		account := n.engine.Gateway.Credit.Stream(c.name, nil)
+		defer account.Close()
+		var refusal error
 		size := 1 + c.IntN(max(2, len(records)/4))
 		for part := range slices.Chunk(records, min(size, cmp.Or(c.perRequest, size))) {
+			cost := gateway.Cost(part)
+			if refusal = account.Await(t, cost); refusal != nil {
+				refused = true
+				break
+			}
 			out++
 			n.owed++
-			n.engine.Gateway.Append(log, slices.Clone(part), func(answers []dedup.Answer, err error) {
+			n.engine.Gateway.Submit(log, pooledRequest(part, func(answers []dedup.Answer, err error) {
+				account.Give(cost)
 				out--
 				n.owed--
 				refused = refused || errors.Is(err, api.Errorf(api.Error_REFUSED, ""))
@@ -207,7 +218,7 @@ func (c *client) deliver(t *loop.Task, m *machine, timeout time.Duration, record
 					}
 				}
 				news.Broadcast()
-			})
+			}))
 			if len(part) < len(records) && c.chance(0.7) {
 				t.Sleep(c.around(c.plan.Latency))
 			}
@@ -215,7 +226,7 @@ func (c *client) deliver(t *loop.Task, m *machine, timeout time.Duration, record
 		for out > 0 {
 			news.Wait(t)
 		}
-		return nil, nil
+		return nil, refusal
 	})
 	for ; heard < len(records); heard++ {
 		answered(heard, dedup.Answer{}, err)
@@ -224,6 +235,20 @@ func (c *client) deliver(t *loop.Task, m *machine, timeout time.Duration, record
 		c.reach(NoRoom)
 		t.Sleep(5 * time.Millisecond)
 	}
+}
+
+// pooledRequest copies records into a buffer that is released, and so poisoned, as soon as they are answered, as a node's server does.
+func pooledRequest(records []batch.Record, done func([]dedup.Answer, error)) *gateway.Request {
+	r := &gateway.Request{Records: slices.Clone(records), Buffer: buffer.Get(gateway.Cost(records))}
+	for i, rest := 0, r.Buffer.B; i < len(records); i++ {
+		n := copy(rest, records[i].Entries)
+		r.Records[i].Entries, rest = rest[:n:n], rest[n:]
+	}
+	r.Caller = gateway.CallerFunc(func(answers []dedup.Answer, err error) {
+		r.Buffer.Release()
+		done(answers, err)
+	})
+	return r
 }
 
 // overBadLink is submit for a client whose link has failed. The client gives up, and the

@@ -54,8 +54,10 @@ type Window struct {
 	MaxBytes int
 	// MinSpacing, if larger than Spacing, applies instead while answers are prompt. It does not slow a stream that is queueing.
 	MinSpacing time.Duration
-	// FastBytes, if larger, is the most that it opens to for a stream that answers so much within drainTime.
+	// FastBytes, if larger, is the most that it opens to for a stream that answers so much within DrainTime.
 	FastBytes int
+	// DrainTime, if set, replaces the usual one.
+	DrainTime time.Duration
 	// FirstBytes, if set, is its size before any answer.
 	FirstBytes int
 	// MaxLatency, if set, returns how long a full window may take to be answered.
@@ -128,7 +130,7 @@ func (w *Window) Answered(now time.Time) time.Duration {
 	} else if latency < slowAnswer {
 		w.opened += f.bytes
 	}
-	w.recent = w.recent*math.Exp(-float64(max(now.Sub(w.lastAnswer), 0))/float64(drainTime)) + float64(f.bytes)
+	w.recent = w.recent*math.Exp(-float64(max(now.Sub(w.lastAnswer), 0))/float64(cmp.Or(w.DrainTime, drainTime))) + float64(f.bytes)
 	w.lastAnswer = now
 	return latency
 }

@@ -34,6 +34,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/flow/credit"
 	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -48,6 +49,8 @@ import (
 type Gateway struct {
 	// StripeBytes is about the size of a stripe. A simulation lowers it, so that little data makes a read heavy.
 	StripeBytes int
+	// Credit bounds the appends that the node holds.
+	Credit *credit.Ledger
 
 	endpoint  *rpc.Endpoint
 	peers     *health.Table
@@ -55,7 +58,8 @@ type Gateway struct {
 	headroom  *headroom.Limiter
 	logStates map[*virtuallog.Log]*logState
 	traffic   Traffic
-	readers   list.List // of *Reader
+	records   []batch.Record // is where the outboxes gather a submission
+	readers   list.List      // of *Reader
 	// full names the nodes whose disks are, and roomy counts the others that could take a segment.
 	full  []string
 	roomy int
@@ -77,6 +81,7 @@ type logState struct {
 // New returns a node's gateway.
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, headroom *headroom.Limiter) *Gateway {
 	g := &Gateway{StripeBytes: DefaultStripeBytes, endpoint: e, peers: peers, logs: logs, headroom: headroom, logStates: map[*virtuallog.Log]*logState{}}
+	g.Credit = credit.NewLedger(e.Loop, g.limit)
 	logs.OnChange(func(log *virtuallog.Log) {
 		if d := g.logStates[log]; d != nil {
 			d.outbox.chainChanged()
@@ -116,26 +121,36 @@ func (g *Gateway) logState(log *virtuallog.Log) *logState {
 	return g.logStates[log]
 }
 
-// Append calls done once, with an answer for each record or with an error that
-// leaves them all unknown. Appends to a log are decided, and done is called, in
-// the order of these calls. The caller bounds how much is outstanding.
-func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func([]dedup.Answer, error)) {
+// Submit has a request's appends decided, and may tell its caller before it returns. Requests for a log are
+// decided, and answered, in the order of these calls. The caller holds credit for the request until the answer.
+func (g *Gateway) Submit(log *virtuallog.Log, r *Request) {
 	if log.Deleted {
-		done(nil, log.Gone())
+		r.Caller.Answered(nil, log.Gone())
 		return
 	}
 	if err := g.NoRoom(log); err != nil {
-		g.refuse(log, len(records), err)
-		done(nil, err)
+		g.refuse(log, len(r.Records), err)
+		r.Caller.Answered(nil, err)
 		return
 	}
-	if outbox := &g.logState(log).outbox; outbox.predatesLoss(records) {
+	if outbox := &g.logState(log).outbox; outbox.predatesLoss(r.Records) {
 		expired := dedup.Answer{Code: api.Error_EXPIRED, Value: 1}
-		g.endpoint.Soon(func() { done(slices.Repeat([]dedup.Answer{expired}, len(records)), nil) })
+		g.endpoint.Soon(func() { r.Caller.Answered(slices.Repeat([]dedup.Answer{expired}, len(r.Records)), nil) })
 	} else {
-		outbox.add(&request{records: records, done: done})
+		outbox.add(r)
 	}
 }
+
+// Append is [Gateway.Submit] for records that are not in pooled memory.
+func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func([]dedup.Answer, error)) {
+	g.Submit(log, &Request{Records: records, Caller: CallerFunc(done)})
+}
+
+// A CallerFunc is a function as a [Caller].
+type CallerFunc func([]dedup.Answer, error)
+
+// Answered implements [Caller].
+func (f CallerFunc) Answered(answers []dedup.Answer, err error) { f(answers, err) }
 
 // CheckTail calls done once, with a tail that covers every append acknowledged before now.
 func (g *Gateway) CheckTail(log *virtuallog.Log, done func(*sequencer.Tail, error)) {

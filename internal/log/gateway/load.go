@@ -66,7 +66,7 @@ type look struct {
 func (g *Gateway) look(log *virtuallog.Log, d *logState) look {
 	o, now := &d.outbox, g.endpoint.Now()
 	l := look{at: now, traffic: d.traffic}
-	l.long = len(o.queue) > 0 && (now.Sub(o.queue[0].arrived) > standingAge || o.unsentBytes+o.window.Bytes() > standingBytes)
+	l.long = o.queue.Len() > 0 && (now.Sub(o.queue.Items()[0].arrived) > standingAge || o.unsentBytes+o.window.Bytes() > standingBytes)
 	if l.long && o.target != nil {
 		sequencer := g.peers.Get(log.Chain.Open().Sequencer)
 		l.long = !sequencer.Down || now.Sub(sequencer.Since) < standingAge
@@ -93,9 +93,9 @@ func (g *Gateway) LoadOf(log *virtuallog.Log) (load Load) {
 			load.Add(Load{Waits: map[int]uint64{i: n - first.traffic.Waits[i]}})
 		}
 	}
-	for _, r := range d.outbox.queue {
-		for i := range r.records {
-			load.Backlog += uint64(r.records[i].Count)
+	for _, r := range d.outbox.queue.Items() {
+		for i := range r.Records {
+			load.Backlog += uint64(r.Records[i].Count)
 		}
 	}
 	load.Saturated = now.long && !slices.ContainsFunc(d.looks, func(l look) bool { return !l.long })

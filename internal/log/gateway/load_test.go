@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/flow/fifo"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc/rpctest"
 	"github.com/switchyard-log/switchyard/loop"
@@ -33,7 +34,8 @@ func TestALogIsSaturatedWhileItsQueueIsLongAtEveryLook(t *testing.T) {
 			outbox := &g.logState(log).outbox
 			for _, q := range test.looks {
 				task.Sleep(time.Second)
-				outbox.queue, outbox.unsentBytes = []*request{{arrived: task.Now().Add(-q.age)}}, q.bytes
+				outbox.queue, outbox.unsentBytes = fifo.Queue[*Request]{}, q.bytes
+				outbox.queue.Push(&Request{progress: progress{arrived: task.Now().Add(-q.age)}})
 				g.sampleLoad(log, g.logState(log))
 			}
 			require.Equal(t, test.saturated, g.LoadOf(log).Saturated, name)

@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/credit"
+	"github.com/switchyard-log/switchyard/internal/flow/fifo"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/flow/window"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -18,8 +21,12 @@ import (
 const (
 	// These are the settings of the stream's flow window.
 	submissionSpacing = 300 * time.Microsecond
-	windowBytes       = 16 << 20
-	fastWindowBytes   = 36 << 20
+	// Suppose that a pause has left 60,000 writers with a backlog each. If nine gateways each sent the sequencer all that they have memory
+	// for, every later append would wait two seconds behind that, however small it is. So beyond windowBytes a
+	// window holds only what is answered in drainTime, and the rest waits for credit, where it can be overtaken.
+	windowBytes     = 6 << 20
+	fastWindowBytes = 36 << 20
+	drainTime       = 200 * time.Millisecond
 
 	watchEvery = 250 * time.Millisecond
 )
@@ -34,17 +41,22 @@ type outbox struct {
 	*Gateway
 	log *virtuallog.Log
 
-	// queue[:sent] has been sent on the current stream. The rest is unsentBytes long.
-	queue       []*request
+	// The queue's first sent requests have been sent on the current stream. The rest is unsentBytes long.
+	queue       fifo.Queue[*Request]
 	sent        int
 	unsentBytes int
 	window      window.Window
 	// latency is that of the last submission, or how long the last stream went unanswered.
 	latency time.Duration
+	// slow is set if the last answer was, until the outbox has been idle.
+	slow bool
+	// added counts the requests and the records that have ever been queued.
+	added mark
 
 	target   *chain.Segment           // where the stream goes
 	sequence sequencer.StreamSequence // the next
 	nextSend loop.Alarm
+	sendDue  func() // is sendAll, bound once
 	endPause func() // set while waiting to retry
 
 	// progress is when the last answer came, or work arrived while idle.
@@ -53,12 +65,39 @@ type outbox struct {
 	watchdog              *loop.Task
 }
 
-type request struct {
-	records []batch.Record
+// A Request is some appends that are answered together. Its caller may use it again once it has been answered.
+type Request struct {
+	Records []batch.Record
+	// Buffer holds the records' entries, if those are in pooled memory. The caller keeps its reference until the answer.
+	Buffer *buffer.Buffer
+	Caller Caller
+
+	progress
+}
+
+// Cost is the credit that some appends take.
+func Cost(records []batch.Record) (bytes int) {
+	for i := range records {
+		bytes += len(records[i].Entries) + credit.Overhead
+	}
+	return bytes
+}
+
+// A Caller is told once what became of a request: an answer for each record, or an error that leaves them all unknown.
+type Caller interface {
+	Answered(answers []dedup.Answer, err error)
+}
+
+// A mark is a place in the series of all that an outbox has queued. A submission knows its requests
+// by their marks, since a request that was answered on another stream may by then be serving another append.
+type mark struct{ requests, records int }
+
+// progress is how far a request has got.
+type progress struct {
+	start   mark
 	bytes   int
 	sends   int
 	arrived time.Time
-	done    func([]dedup.Answer, error)
 	// answers wait here until the requests before this one have theirs.
 	answers []dedup.Answer
 	// latestAttempt is the highest Attempt of the segments that it has been sent to.
@@ -78,18 +117,19 @@ func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
 	return outbox{
 		Gateway: g, log: log, sequence: sequencer.StreamSequence{Sender: g.endpoint.NewID()},
 		window: window.Window{
-			Spacing: submissionSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes,
+			Spacing: submissionSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes, DrainTime: drainTime,
 			MaxLatency: func() time.Duration { return timeouts.Backlog + g.peers.CommitTime() },
 		},
 	}
 }
 
-// Intake is how many bytes of a log's appends are worth holding, if they are answered slowly, and otherwise zero. More would only wait here.
-func (g *Gateway) Intake(log *virtuallog.Log) int {
-	if d := g.logStates[log]; d != nil && (d.outbox.window.Closed() || d.outbox.latency > timeouts.Queueing/2) {
-		return 3 * d.outbox.window.Size() / 2
+// limit is a log's credit at this node: its window, and half as much again so that a submission is ready when there is room for one.
+func (g *Gateway) limit(name string) credit.Limit {
+	d := g.logStates[g.logs.Get(name)]
+	if d == nil {
+		return credit.Limit{Bytes: windowBytes / 2}
 	}
-	return 0
+	return credit.Limit{Bytes: 3 * d.outbox.window.Size() / 2, Slow: d.outbox.slow}
 }
 
 // predatesLoss reports whether the records can be expired without asking the sequencer: their writer began before an accepted
@@ -99,22 +139,24 @@ func (o *outbox) predatesLoss(records []batch.Record) bool {
 	resumed := uint64(o.log.Chain.Resumed())
 	return resumed > 0 && len(records) > 0 && !slices.ContainsFunc(records, func(r batch.Record) bool {
 		return r.Named || !r.HasEpoch || r.Epoch >= resumed || r.Writer != records[0].Writer
-	}) && !slices.ContainsFunc(o.queue, func(earlier *request) bool {
-		return len(earlier.records) > 0 && earlier.records[0].Writer == records[0].Writer
+	}) && !slices.ContainsFunc(o.queue.Items(), func(earlier *Request) bool {
+		return len(earlier.Records) > 0 && earlier.Records[0].Writer == records[0].Writer
 	})
 }
 
-func (o *outbox) add(r *request) {
-	if len(o.queue) == 0 {
-		o.progress, o.lastErr = o.endpoint.Now(), loop.ErrTimeout
+func (o *outbox) add(r *Request) {
+	now := o.endpoint.Now()
+	if o.queue.Len() == 0 {
+		o.progress, o.lastErr, o.slow = now, loop.ErrTimeout, false
 	}
-	r.arrived = o.endpoint.Now()
-	for i := range r.records {
-		r.bytes += r.records[i].MaxSize()
+	r.progress = progress{start: o.added, arrived: now}
+	for i := range r.Records {
+		r.bytes += r.Records[i].MaxSize()
 	}
-	o.queue, o.unsentBytes = append(o.queue, r), o.unsentBytes+r.bytes
+	o.queue.Push(r)
+	o.added, o.unsentBytes = mark{o.added.requests + 1, o.added.records + len(r.Records)}, o.unsentBytes+r.bytes
 	if !o.watchdog.Running() {
-		o.watchdog = o.endpoint.Go(o.runWatchdog)
+		o.watchdog, o.sendDue = o.endpoint.Go(o.runWatchdog), o.sendAll
 	}
 	o.chainChanged()
 	o.sendSoon()
@@ -152,14 +194,14 @@ func (o *outbox) rewind() {
 		o.endPause = nil
 	}
 	o.sequence.Stream, o.sequence.Index, o.streamBegan = o.sequence.Stream+1, 0, o.endpoint.Now()
-	for _, r := range o.queue[:o.sent] {
+	for _, r := range o.queue.Items()[:o.sent] {
 		r.answers, o.unsentBytes = nil, o.unsentBytes+r.bytes
 	}
 	o.sent = 0
 }
 
 func (o *outbox) sendDelay() time.Duration {
-	if o.sent == len(o.queue) || o.endPause != nil {
+	if o.sent == o.queue.Len() || o.endPause != nil {
 		return window.UntilAnswered
 	}
 	delay := o.window.Delay(o.endpoint.Now(), o.unsentBytes)
@@ -171,7 +213,7 @@ func (o *outbox) sendDelay() time.Duration {
 
 func (o *outbox) sendSoon() {
 	if delay := o.sendDelay(); delay != window.UntilAnswered {
-		o.nextSend.Set(o.endpoint.Loop, delay, o.sendAll)
+		o.nextSend.Set(o.endpoint.Loop, delay, o.sendDue)
 	}
 }
 
@@ -187,25 +229,30 @@ func (o *outbox) send() {
 	if o.sequence.Index == 0 && o.sent != 0 {
 		panic("gateway: a new stream does not start at the oldest unanswered append")
 	}
-	var records []batch.Record
+	queue, records := o.queue.Items(), o.records[:0]
 	from, bytes := o.sent, 0
-	for ; o.sent < len(o.queue) && (bytes == 0 || bytes+o.queue[o.sent].bytes <= api.CoalesceBytes); o.sent++ {
-		r := o.queue[o.sent]
+	for ; o.sent < len(queue) && (bytes == 0 || bytes+queue[o.sent].bytes <= api.CoalesceBytes); o.sent++ {
+		r := queue[o.sent]
 		r.sends, r.latestAttempt = r.sends+1, max(r.latestAttempt, o.target.Attempt)
-		records, bytes = append(records, r.records...), bytes+r.bytes
+		records, bytes = append(records, r.Records...), bytes+r.bytes
+	}
+	buffers := make(buffer.Refs, o.sent-from)
+	for i, r := range queue[from:o.sent] {
+		buffers[i] = r.Buffer
 	}
 	o.window.Sent(o.endpoint.Now(), bytes)
 	o.unsentBytes -= bytes
 
-	stream, to, requests := o.sequence.Stream, o.target, slices.Clone(o.queue[from:o.sent])
+	stream, to, start, count := o.sequence.Stream, o.target, queue[from].start, o.sent-from
 	o.peers.Quicken()
-	sequencer.Submit(o.endpoint, o.log, to, o.sequence, max(o.latency, o.window.Age(o.endpoint.Now())), records, func(answers []dedup.Answer, err error) {
+	sequencer.Submit(o.endpoint, o.log, to, o.sequence, max(o.latency, o.window.Age(o.endpoint.Now())), records, buffers, func(answers []dedup.Answer, err error) {
 		switch current := stream == o.sequence.Stream; {
 		case err == nil && current:
 			o.latency = o.window.Answered(o.endpoint.Now())
-			o.deliver(to, requests, answers)
+			o.slow = o.window.Closed() || o.latency > timeouts.Queueing/2
+			o.deliver(to, start, count, answers)
 		case err == nil && !slices.ContainsFunc(answers, dedup.Answer.Failed):
-			o.deliver(to, requests, answers) // A refusal would say nothing of the attempt on the current stream.
+			o.deliver(to, start, count, answers) // A refusal would say nothing of the attempt on the current stream.
 		case !current: // The current stream carries these appends again.
 		case to.ID != o.target.ID: // The stream was not passed on after all.
 			o.restart()
@@ -215,6 +262,8 @@ func (o *outbox) send() {
 		}
 	})
 	o.sequence.Index++
+	clear(records)
+	o.records = records
 }
 
 func (o *outbox) retry(err error) {
@@ -228,21 +277,20 @@ func (o *outbox) retry(err error) {
 	})
 }
 
-// deliver takes the answers to a submission, and hands out those that have no unanswered append before them.
-func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []dedup.Answer) {
-	for _, r := range requests {
+// deliver takes the answers to a submission of count requests, and hands out those that have no unanswered append before them.
+func (o *outbox) deliver(from *chain.Segment, start mark, count int, answers []dedup.Answer) {
+	gone := o.added.requests - o.queue.Len() - start.requests // They were answered on another stream, or given up.
+	for _, r := range o.queue.Items()[max(-gone, 0):max(count-gone, 0)] {
 		if r.sends == 0 || from.Attempt > r.latestAttempt {
 			panic("gateway: an append was answered by a segment that it was not sent to")
 		}
 		if r.answers == nil {
-			r.answers = answers[:len(r.records)]
+			r.answers = answers[r.start.records-start.records:][:len(r.Records)]
 			r.unresolved = from.Attempt < r.latestAttempt && slices.ContainsFunc(r.answers, dedup.Answer.Temporary)
 		}
-		answers = answers[len(r.records):]
 	}
-	for now := o.endpoint.Now(); len(o.queue) > 0 && o.queue[0].answers != nil; {
-		r := o.queue[0]
-		o.queue[0], o.queue = nil, o.queue[1:]
+	for now := o.endpoint.Now(); o.queue.Len() > 0 && o.queue.Items()[0].answers != nil; {
+		r := o.queue.Pop()
 		if o.sent > 0 {
 			o.sent--
 		} else {
@@ -257,10 +305,10 @@ func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []ded
 		o.log.Progress()
 		if r.unresolved {
 			o.countAppends(r, nil, now)
-			r.done(nil, errQueuedAtSuccessor)
+			r.Caller.Answered(nil, errQueuedAtSuccessor)
 		} else {
 			o.countAppends(r, r.answers, now)
-			r.done(r.answers, nil)
+			r.Caller.Answered(r.answers, nil)
 		}
 	}
 	o.sendSoon()
@@ -276,7 +324,7 @@ func (o *outbox) runWatchdog(t *loop.Task) {
 			o.progress = o.progress.Add(min(t.Since(began), t.Since(o.progress)) - watchEvery)
 		}
 		switch waited, resend := t.Since(o.progress), o.peers.Stretch(timeouts.Resend+o.window.Allowance()); {
-		case len(o.queue) == 0:
+		case o.queue.Len() == 0:
 			return
 		case waited > o.peers.Stretch(timeouts.GiveUp):
 			o.failAll(gaveUp(o.log, o.lastErr))
@@ -292,10 +340,10 @@ func (o *outbox) runWatchdog(t *loop.Task) {
 
 func (o *outbox) failAll(err error) {
 	o.restart()
-	failed := o.queue
-	o.queue, o.unsentBytes = nil, 0
+	failed := o.queue.Items()
+	o.queue, o.unsentBytes, o.slow = fifo.Queue[*Request]{}, 0, false
 	for _, r := range failed {
 		o.countAppends(r, nil, o.endpoint.Now())
-		r.done(nil, err)
+		r.Caller.Answered(nil, err)
 	}
 }

@@ -47,7 +47,7 @@ func (g *Gateway) reviewDisks() {
 
 // refuse fails a log's appends for lack of room. Those that the gateway already holds may yet land.
 func (g *Gateway) refuse(log *virtuallog.Log, appends int, why error) {
-	if outbox := &g.logState(log).outbox; len(outbox.queue) > 0 {
+	if outbox := &g.logState(log).outbox; outbox.queue.Len() > 0 {
 		outbox.failAll(api.Errorf(api.Error_UNKNOWN, "%v", why))
 	}
 	g.count(log, func(t *Traffic) { t.Rejected += uint64(appends) })

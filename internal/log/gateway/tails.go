@@ -89,7 +89,7 @@ func (c *tails) ask(t *loop.Task) {
 		c.peers.Quicken()
 		tail, err := sequencer.CheckTail(t, c.endpoint, c.log)
 		if err == nil {
-			if len(c.logState(c.log).outbox.queue) == 0 { // A sequencer can answer tail checks and still commit nothing.
+			if c.logState(c.log).outbox.queue.Len() == 0 { // A sequencer can answer tail checks and still commit nothing.
 				c.log.Progress()
 			}
 			c.answer(sharing, tail, nil)

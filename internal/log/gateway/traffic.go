@@ -64,16 +64,16 @@ func (g *Gateway) CountUnsent(log *virtuallog.Log, err error) {
 }
 
 // countAppends takes no answers to mean that the outcome is unknown.
-func (o *outbox) countAppends(r *request, answers []dedup.Answer, now time.Time) {
-	if len(r.records) == 1 && r.records[0].Sequence == math.MaxUint64 {
+func (o *outbox) countAppends(r *Request, answers []dedup.Answer, now time.Time) {
+	if len(r.Records) == 1 && r.Records[0].Sequence == math.MaxUint64 {
 		return // A writer has only asked for its next number.
 	}
 	var acknowledged, entries, bytes uint64
 	for i := range answers {
 		if answers[i].Code == api.Error_CODE_UNSPECIFIED {
 			acknowledged++
-			entries += uint64(r.records[i].Count)
-			bytes += uint64(len(r.records[i].Entries))
+			entries += uint64(r.Records[i].Count)
+			bytes += uint64(len(r.Records[i].Entries))
 		}
 	}
 	wait := now.Sub(r.arrived)
@@ -81,10 +81,10 @@ func (o *outbox) countAppends(r *request, answers []dedup.Answer, now time.Time)
 	o.count(o.log, func(t *Traffic) {
 		t.Acknowledged += acknowledged
 		t.Rejected += uint64(len(answers)) - acknowledged
-		t.Unknown += uint64(len(r.records) - len(answers))
+		t.Unknown += uint64(len(r.Records) - len(answers))
 		t.Entries += entries
 		t.Bytes += bytes
-		t.Waits[bucket] += uint64(len(r.records))
-		t.WaitSeconds += wait.Seconds() * float64(len(r.records))
+		t.Waits[bucket] += uint64(len(r.Records))
+		t.WaitSeconds += wait.Seconds() * float64(len(r.Records))
 	})
 }

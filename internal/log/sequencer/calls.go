@@ -12,6 +12,8 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
+	"github.com/switchyard-log/switchyard/internal/process/stamps"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -85,12 +87,14 @@ type commitPointReply struct {
 }
 
 // Submit has records decided and committed, by the sequencer of the log's open segment or its successor. After an error they are unknown.
+// The records' entries lie in the listed buffers. Submit keeps the list, but not the slice of records.
 func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, sequence StreamSequence, waited time.Duration,
-	records []batch.Record, done func([]dedup.Answer, error),
+	records []batch.Record, buffers buffer.Refs, done func([]dedup.Answer, error),
 ) {
 	request := &submitRequest{To: address{log.Name(), to.ID}, StreamSequence: sequence, Waited: waited, Heads: make([]byte, 0, 40*len(records))}
-	request.Blobs = make([][]byte, len(records))
+	request.Blobs, request.Refs = make([][]byte, len(records)), buffers
 	for i := range records {
+		stamps.In(stamps.Forwarded, records[i].Entries)
 		request.Heads, request.Blobs[i] = records[i].AppendHead(request.Heads), records[i].Entries
 	}
 	count := len(records)
@@ -151,18 +155,24 @@ func Probe(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) error {
 }
 
 func (h *Host) serve() {
+	var spare scratches
 	submitMethod.Handle(h.Endpoint, func(_ string, req *submitRequest, reply func(*submitReply, error)) {
 		s, err := h.findInbox(&req.To)
-		var records []batch.Record
+		room := spare.take(len(req.Blobs))
+		finish := func(answers []dedup.Answer, err error) {
+			reply(packAnswers(answers), err)
+			req.Refs.Release()
+			spare.put(room)
+		}
 		if err == nil {
-			records, err = req.records()
+			err = req.parse(room.records)
 		}
 		if err != nil {
-			reply(nil, err)
+			finish(nil, err)
 			return
 		}
 		s.noteWait(req.Waited)
-		s.submit(req.StreamSequence, records, func(answers []dedup.Answer, err error) { reply(packAnswers(answers), err) })
+		s.submit(req.StreamSequence, &submission{records: room.records, answers: room.answers, reply: finish})
 	})
 	tailMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Tail, error)) {
 		withSequencer(h, req, reply, func(s *Sequencer) { s.checkTail(reply) })
@@ -194,21 +204,23 @@ func withSequencer[Resp any](h *Host, a *address, reply func(*Resp, error), f fu
 	}
 }
 
-func (req *submitRequest) records() ([]batch.Record, error) {
-	records, heads := make([]batch.Record, len(req.Blobs)), req.Heads
+// parse fills in a record for each of the request's blobs.
+func (req *submitRequest) parse(records []batch.Record) error {
+	heads := req.Heads
 	for i, entries := range req.Blobs {
 		size, rest, err := records[i].ParseHead(heads)
 		if err != nil || size != len(entries) {
-			return nil, batch.ErrMalformed
+			return batch.ErrMalformed
 		}
+		stamps.In(stamps.Submitted, entries)
 		records[i].Entries, heads = entries, rest
 	}
 	// Entries that no reader could take apart must not be committed, since they would stay
 	// for good. This is a loop of its own so that its cache misses, one for each record, overlap.
 	for i, entries := range req.Blobs {
 		if leading, count, _ := batch.LeadingEntries(entries); len(leading) != len(entries) || count != records[i].Count {
-			return nil, batch.ErrMalformed
+			return batch.ErrMalformed
 		}
 	}
-	return records, nil
+	return nil
 }

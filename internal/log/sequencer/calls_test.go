@@ -17,7 +17,7 @@ func TestASubmissionMustHoldExactlyTheEntriesThatItCounts(t *testing.T) {
 		record := batch.Record{Count: 2, Entries: batch.Entries(entries)}
 		request := submitRequest{Heads: record.AppendHead(nil)}
 		request.Blobs = [][]byte{record.Entries}
-		if _, err := request.records(); (err == nil) != sound {
+		if err := request.parse(make([]batch.Record, 1)); (err == nil) != sound {
 			t.Errorf("%q gave %v", entries, err)
 		}
 	}

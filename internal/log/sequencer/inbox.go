@@ -30,8 +30,39 @@ type submission struct {
 	reply   func([]dedup.Answer, error)
 }
 
+// A scratch is the room for one submission's records and answers.
+type scratch struct {
+	records []batch.Record
+	answers []dedup.Answer
+}
+
+// scratches keeps the room of submissions that have been answered, up to about 3 MB of it.
+type scratches struct {
+	idle    []scratch
+	records int // that they have room for
+}
+
+const maxIdleRecords = 16 << 10
+
+func (s *scratches) take(records int) (room scratch) {
+	if last := len(s.idle) - 1; last >= 0 {
+		room, s.idle = s.idle[last], slices.Delete(s.idle, last, last+1)
+		s.records -= cap(room.records)
+	}
+	return scratch{slices.Grow(room.records[:0], records)[:records], slices.Grow(room.answers[:0], records)}
+}
+
+func (s *scratches) put(room scratch) {
+	if s.records+cap(room.records) <= maxIdleRecords {
+		clear(room.records)
+		s.idle, s.records = append(s.idle, room), s.records+cap(room.records)
+	}
+}
+
 // submit queues a gateway's records for the next batch, if they are the next of its stream. The reply waits for their commit.
-func (s *Sequencer) submit(sequence StreamSequence, records []batch.Record, reply func([]dedup.Answer, error)) {
+func (s *Sequencer) submit(sequence StreamSequence, sub *submission) {
+	sub.sender = sequence.Sender
+	reply := sub.reply
 	switch s.state {
 	case Prepared:
 		reply(nil, errNoTakeover)
@@ -51,7 +82,7 @@ func (s *Sequencer) submit(sequence StreamSequence, records []batch.Record, repl
 	}
 	sequence.Index++
 	s.streams[sequence.Sender] = sequence
-	s.enqueue(&submission{sender: sequence.Sender, records: records, answers: make([]dedup.Answer, 0, len(records)), reply: reply})
+	s.enqueue(sub)
 	s.cutSoon()
 }
 

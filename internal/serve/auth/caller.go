@@ -81,12 +81,12 @@ func (c *Caller) OnLapse(f func()) (stop func() bool) {
 // Explain gives the reason if a request failed because its token lapsed while it ran.
 // That is unknown rather than unauthenticated, since appends that were passed on
 // may yet land. The client tries again, and is then refused on arrival.
-func Explain(ctx context.Context, err error) error {
-	if err == nil {
-		return nil
-	}
-	if caller := From(ctx); caller != nil && caller.valid.Err() != nil {
-		return api.Errorf(api.Error_UNKNOWN, "cut off, which leaves whatever is unanswered unresolved: %v", context.Cause(caller.valid))
+func Explain(ctx context.Context, err error) error { return From(ctx).Explain(err) }
+
+// Explain is [Explain] for a request that has outlived its context.
+func (c *Caller) Explain(err error) error {
+	if err != nil && c != nil && c.valid.Err() != nil {
+		return api.Errorf(api.Error_UNKNOWN, "cut off, which leaves whatever is unanswered unresolved: %v", context.Cause(c.valid))
 	}
 	return err
 }

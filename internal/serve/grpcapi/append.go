@@ -18,7 +18,7 @@ import (
 // Append implements [api.LogServer].
 func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.AppendResponse, error) {
 	// The request takes memory from here on, whatever it goes on to wait for.
-	share, err := s.budget.share(ctx, req.Log, proto.Size(req)+requestOverhead)
+	share, err := s.awaitCredit(ctx, req.Log, proto.Size(req))
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 
 // ResetFence implements [api.LogServer].
 func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*api.ResetFenceResponse, error) {
-	share, err := s.budget.share(ctx, req.Log, requestOverhead)
+	share, err := s.awaitCredit(ctx, req.Log, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -75,11 +75,10 @@ func (s *Server) appendRecord(ctx context.Context, log engine.Log, req *api.Appe
 	}
 	var w *writer
 	if req.Writer != nil {
-		w, err = callersWriter(ctx, req.Writer)
+		w, err = callersWriter(auth.From(ctx), req.Writer)
 	} else if w = s.writers.take(log); w == nil {
-		w, err = s.newOwnWriter(ctx, log)
-		for worthWaiting(ctx, err) {
-			w, err = s.newOwnWriter(ctx, log)
+		for again := true; again; again = worthWaiting(ctx, err) {
+			w, err = call(ctx, s, func(t *loop.Task) (*writer, error) { return newOwnWriter(t, auth.From(ctx), log) })
 		}
 	}
 	if err != nil {
@@ -114,9 +113,6 @@ func (s *Server) appendOne(ctx context.Context, log engine.Log, record batch.Rec
 		done := make(chan result, 1)
 		s.Loop.Post(func() {
 			log.Append([]batch.Record{record}, func(answers []dedup.Answer, err error) {
-				if err == nil {
-					s.budget.setIntake(share.log, log.Intake())
-				}
 				share.drop()
 				done <- result{answers, err}
 			})
@@ -146,16 +142,21 @@ func (s *Server) appendOne(ctx context.Context, log engine.Log, record batch.Rec
 // unlessReplaced returns an append's error, but does not say that there is no log
 // if another has the name: this node may have been behind when it chose the old one.
 func (s *Server) unlessReplaced(ctx context.Context, log engine.Log, failure error) error {
-	if !errors.Is(failure, api.Errorf(api.Error_NO_SUCH_LOG, "")) {
+	if !isNoSuchLog(failure) {
 		return public(failure)
 	}
-	_, err := call(ctx, s, func(t *loop.Task) (any, error) {
-		if _, err := s.Engine.LatestLog(t, log.Name()); err != nil {
-			return nil, err
-		}
-		return nil, api.Errorf(api.Error_UNKNOWN, "log %q has been deleted, and another has its name", log.Name())
-	})
+	_, err := call(ctx, s, func(t *loop.Task) (any, error) { return nil, s.whyMissing(t, log) })
 	return err
+}
+
+func isNoSuchLog(err error) bool { return errors.Is(err, api.Errorf(api.Error_NO_SUCH_LOG, "")) }
+
+// whyMissing asks the store what has become of the name of a log that has been deleted.
+func (s *Server) whyMissing(t *loop.Task, log engine.Log) error {
+	if _, err := s.Engine.LatestLog(t, log.Name()); err != nil {
+		return err
+	}
+	return api.Errorf(api.Error_UNKNOWN, "log %q has been deleted, and another has its name", log.Name())
 }
 
 // worthWaiting reports whether the gateway gave up before the caller's deadline did.

@@ -1,9 +1,7 @@
 package grpcapi
 
 import (
-	"bytes"
 	"fmt"
-	"time"
 
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
@@ -13,6 +11,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
@@ -27,6 +26,9 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	if response, ok := v.(*readResponse); ok {
 		return response.encode(), nil
 	}
+	if response, ok := v.(encodedResponse); ok {
+		return mem.BufferSlice{mem.SliceBuffer(response)}, nil
+	}
 	return encoding.GetCodecV2(grpcproto.Name).Marshal(v)
 }
 
@@ -35,7 +37,9 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 		return req.decode(data)
 	}
 	if req, ok := v.(*appendRequest); ok {
-		return req.decode(keep(data))
+		message := buffer.Get(data.Len())
+		data.CopyTo(message.B)
+		return req.decode(message)
 	}
 	message, ok := v.(proto.Message)
 	if !ok {
@@ -46,21 +50,14 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	return unmarshal(whole.ReadOnlyData(), message)
 }
 
-// keep returns a message in memory that no pool will take back.
-func keep(data mem.BufferSlice) []byte {
-	pieces := make([][]byte, len(data))
-	for i, piece := range data {
-		if unpooled, ok := piece.(mem.SliceBuffer); ok && len(data) == 1 {
-			return unpooled
-		}
-		pieces[i] = piece.ReadOnlyData()
-	}
-	return bytes.Join(pieces, nil)
-}
+// An encodedResponse is sent as it is.
+type encodedResponse []byte
+
+// EncodedSize is for package overload.
+func (r encodedResponse) EncodedSize() int { return len(r) }
 
 // Field numbers from log.proto.
 const (
-	requestBatches   = 3
 	responsePosition = 2
 	responseLogID    = 3
 	responseEnd      = 4
@@ -149,85 +146,4 @@ func appendSpan(b []byte, s *batch.Span) []byte {
 
 func appendNumber(b []byte, field protowire.Number, value uint64) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), value)
-}
-
-// An appendRequest is an api.AppendStreamRequest whose batches are records
-// already, with only their writer missing.
-type appendRequest struct {
-	api.AppendStreamRequest
-	records []batch.Record
-	// invalid is why the batch after the last record was refused.
-	invalid error
-	size    int
-	waited  time.Duration // for its turn, before it was read
-}
-
-// EncodedSize is for package overload.
-func (req *appendRequest) EncodedSize() int { return req.size }
-
-func (req *appendRequest) decode(message []byte) error {
-	var others []byte
-	req.size = len(message)
-	for len(message) > 0 {
-		field, kind, n := protowire.ConsumeField(message)
-		if n < 0 {
-			return protowire.ParseError(n)
-		}
-		if field != requestBatches || kind != protowire.BytesType {
-			others = append(others, message[:n]...)
-		} else if req.invalid == nil {
-			_, _, tag := protowire.ConsumeTag(message)
-			encoded, _ := protowire.ConsumeBytes(message[tag:])
-			if err := req.decodeBatch(encoded); err != nil {
-				return err
-			}
-		}
-		message = message[n:]
-	}
-	return unmarshal(others, &req.AppendStreamRequest)
-}
-
-func (req *appendRequest) decodeBatch(encoded []byte) error {
-	if len(req.records) == api.MaxUnanswered {
-		req.invalid = api.Errorf(api.Error_TOO_LARGE, "a request has at most %d batches", api.MaxUnanswered)
-		return nil
-	}
-	// Every encoder puts the entries first, but none has to.
-	leading, count, size := batch.LeadingEntries(encoded)
-	var rest api.Batch
-	if err := unmarshal(encoded[len(leading):], &rest); err == errTooManyFields {
-		req.invalid = err
-		return nil
-	} else if err != nil {
-		return err
-	}
-	record, err := newRecord(leading, count, size, &rest)
-	req.invalid = err
-	if err == nil {
-		req.records = append(req.records, record)
-	}
-	return nil
-}
-
-// newRecord checks a batch that has encoded entries ahead of its own.
-func newRecord(entries batch.Entries, count, size int, b *api.Batch) (batch.Record, error) {
-	for _, entry := range b.GetEntries() {
-		count, size = count+1, size+len(entry)
-	}
-	if size > api.MaxBatchBytes || count > api.MaxBatchEntries {
-		return batch.Record{}, api.Errorf(api.Error_TOO_LARGE,
-			"%d bytes in %d entries are over the limit of one append, %d bytes in %d entries",
-			size, count, api.MaxBatchBytes, api.MaxBatchEntries)
-	}
-	each := int(b.GetEntriesEach())
-	if each > 0 && (each > count || count%each != 0) {
-		return batch.Record{}, api.Errorf(api.Error_INVALID, "%d entries cannot be batches of %d entries each", count, b.GetEntriesEach())
-	}
-	r := batch.Record{
-		Sequence: b.GetSequence(), Fence: b.GetFence(), Count: count, Each: each, Entries: entries.Append(b.GetEntries()...),
-		ExpectTail: batch.Position(b.GetExpectTail()), Conditional: b != nil && b.ExpectTail != nil,
-		Generation: b.GetGeneration(), HasGeneration: b.GetFence() > 0 || b != nil && b.Generation != nil,
-	}
-	r.Sign()
-	return r, nil
 }

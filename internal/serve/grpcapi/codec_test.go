@@ -1,7 +1,6 @@
 package grpcapi
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -10,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -18,8 +18,8 @@ import (
 // the bound on a record's size both rest on that.
 func FuzzAppendRequest(f *testing.F) {
 	usual, _ := proto.Marshal(&api.AppendStreamRequest{
-		Log: "log", Writer: &api.Writer{Name: "w", Epoch: new(uint64(1))}, Settled: 2,
-		Batches: []*api.Batch{{Entries: [][]byte{[]byte("a"), {}, make([]byte, 200)}, Sequence: 3, ExpectTail: new(uint64(0)), Fence: 4}, {}},
+		Log: "log", Writer: &api.Writer{Name: "w", Epoch: new(uint64(1))}, Settled: 2, PipelineStart: 5, Independent: true,
+		Batches: []*api.Batch{{Entries: [][]byte{[]byte("a"), {}, make([]byte, 200)}, Sequence: 3, ExpectTail: new(uint64(0)), Fence: 4, Generation: new(uint64(6)), EntriesEach: 1}, {}},
 	})
 	f.Add(usual)
 	for _, encoded := range []string{
@@ -36,24 +36,25 @@ func FuzzAppendRequest(f *testing.F) {
 			got  appendRequest
 			want api.AppendStreamRequest
 		)
-		err, wantErr := got.decode(bytes.Clone(message)), proto.Unmarshal(message, &want)
-		if got.invalid != nil {
+		err, wantErr := got.decode(buffer.Copy(message)), proto.Unmarshal(message, &want)
+		if got.last != nil {
 			t.Skip("it is over a limit")
 		}
 		require.Equal(t, wantErr == nil, err == nil, "%v, and the generated code says %v", err, wantErr)
 		if err != nil {
 			return
 		}
-		require.Len(t, got.records, len(want.Batches))
+		require.Len(t, got.Records, len(want.Batches))
 		for i, b := range want.Batches {
 			r := batch.Record{
 				Sequence: b.Sequence, Fence: b.Fence, ExpectTail: batch.Position(b.GetExpectTail()), Conditional: b.ExpectTail != nil,
 				Generation: b.GetGeneration(), HasGeneration: b.Fence > 0 || b.Generation != nil,
-				Count: len(b.Entries), Entries: batch.PackEntries(b.Entries),
+				Count: len(b.Entries), Each: int(b.EntriesEach), Entries: batch.PackEntries(b.Entries),
 			}
 			r.Sign()
-			require.Equal(t, slices.Concat(r.AppendHead(nil), r.Entries), slices.Concat(got.records[i].AppendHead(nil), got.records[i].Entries))
+			require.Equal(t, slices.Concat(r.AppendHead(nil), r.Entries), slices.Concat(got.Records[i].AppendHead(nil), got.Records[i].Entries))
 		}
-		require.True(t, got.Log == want.Log && got.Settled == want.Settled && proto.Equal(got.Writer, want.Writer))
+		require.True(t, got.Log == want.Log && got.Settled == want.Settled && got.PipelineStart == want.PipelineStart &&
+			got.Independent == want.Independent && proto.Equal(got.Writer, want.Writer))
 	})
 }

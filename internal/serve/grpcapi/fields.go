@@ -16,10 +16,14 @@ var errTooManyFields = api.Errorf(api.Error_TOO_LARGE, "a request has at most %d
 
 // unmarshal is [proto.Unmarshal], but first counts the fields of a message that could have too many.
 func unmarshal(encoded []byte, m proto.Message) error {
+	return unmarshalWith(proto.UnmarshalOptions{}, encoded, m)
+}
+
+func unmarshalWith(options proto.UnmarshalOptions, encoded []byte, m proto.Message) error {
 	if len(encoded) > 2*maxFields && countFields(encoded, m.ProtoReflect().Descriptor(), 0) > maxFields {
 		return errTooManyFields
 	}
-	return proto.Unmarshal(encoded, m)
+	return options.Unmarshal(encoded, m)
 }
 
 // countFields adds a message's fields, and those of the messages within it, to a count. It

@@ -58,11 +58,10 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	if req.Follow {
 		starting = s.startingFollowers
 	}
-	place, err := starting.shareAs(ctx, req.Log, quota.Client(wanted.Client), 1)
-	if err != nil {
+	if err := starting.acquire(ctx, keyOf(req.Log), quota.Client(wanted.Client)); err != nil {
 		return err
 	}
-	started := sync.OnceFunc(place.drop)
+	started := sync.OnceFunc(func() { starting.release(keyOf(req.Log)) })
 	defer started()
 
 	// A chunk counts against the node's memory for readers until it is taken, and the task

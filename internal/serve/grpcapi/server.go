@@ -52,7 +52,6 @@ type Server struct {
 	api.UnimplementedAccessServer
 	Config
 
-	budget                           *budget
 	startingReads, startingFollowers *budget
 	writers                          writerPool
 	routing                          atomic.Pointer[routing]
@@ -60,20 +59,30 @@ type Server struct {
 	// misses paces the lookups of logs that this node has not heard of.
 	misses   *rate.Limiter
 	watchers watchers
+
+	// readAhead is the cost of the streams' requests that have been read and not let in, and refusals counts the appends that got no credit.
+	readAhead atomic.Int64
+	refusals  atomic.Uint64
+	// These belong to the loop. A response is encoded in place, and then waits for the next flush.
+	keepalives keepalives
+	response   []byte
+	unflushed  direct.Output
+	nextFlush  loop.Alarm
+	flush      func()
 }
 
 // New returns a server for an engine.
 func New(config Config) *Server {
 	s := &Server{
-		Config: config, budget: newBudget("appends", nodeBudget, maxWaiting, maxWait),
+		Config:            config,
 		startingReads:     newBudget("reads", maxStarting, maxWaitingReads, maxReadWait),
 		startingFollowers: newBudget("new followers", maxStarting, maxWaitingReads, maxReadWait),
 	}
-	s.budget.pace = new(pace)
 	limit := admission.Limits[admission.Metadata]
 	s.misses = rate.NewLimiter(rate.Limit(limit.PerSecond), limit.Burst)
 	s.watchers.byNode = map[string]map[*watcher]struct{}{}
 	if s.Engine != nil { // Without one, a server can only list its methods.
+		s.keepalives.loop, s.flush = s.Loop.Loop, s.unflushed.Flush
 		s.Loop.Post(func() { s.Loop.Go(s.publishRoutes) })
 	}
 	if s.Keyring != nil {
@@ -114,7 +123,7 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 // DirectServer returns a server for the calls that the Go client sends by the direct transport.
 func (s *Server) DirectServer(guards direct.Guards) *direct.Server {
 	l := direct.NewServer(codec{}, guards)
-	l.NewRound = func() direct.Round { return &round{loop: s.Loop} }
+	l.NewRound = func() direct.Round { return &pollersRounds{s.Loop, newRound()} }
 	api.RegisterLogServer(l, s)
 	grpc_health_v1.RegisterHealthServer(l, s.healthServer())
 	return l

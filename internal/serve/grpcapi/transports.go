@@ -1,212 +1,236 @@
 package grpcapi
 
 import (
-	"bytes"
-	"cmp"
 	"context"
+	"errors"
+	"io"
 	"sync"
-	"sync/atomic"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/process/stamps"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A blockingStream is an append stream over gRPC. One goroutine receives, and another is started whenever there is something to send.
-type blockingStream struct {
-	appendStream
-	stream  api.Log_AppendStreamServer
-	stop    context.CancelCauseFunc
-	senders sync.WaitGroup
-}
-
-func (s *Server) serveBlocking(stream api.Log_AppendStreamServer, req *appendRequest) error {
-	ctx, stop := context.WithCancelCause(stream.Context())
-	defer stop(nil)
-	b := &blockingStream{stream: stream, stop: stop}
-	b.init(s, b)
-	go func() { // Only the handler's return frees a goroutine that waits for gRPC.
-		var err error
-		for err == nil {
-			if err = b.receive(ctx, req); err == nil {
-				req = new(appendRequest)
-				err = stream.RecvMsg(req)
-			}
-		}
-		b.update(func() { b.closing = err })
-	}()
-	<-ctx.Done()
-	b.end()
-	b.senders.Wait()
-	return b.status(stream.Context(), context.Cause(ctx))
-}
-
-func (b *blockingStream) Wake() { b.senders.Go(b.send) }
-
-// send returns when there is nothing to send, or has ended the stream.
-func (b *blockingStream) send() {
-	for {
-		response, end := b.take()
-		if response != nil {
-			end = cmp.Or(b.stream.Send(response), end)
-		}
-		if end != nil {
-			b.stop(end)
-		}
-		if response == nil || end != nil {
-			return
-		}
+// AppendStream implements [api.LogServer].
+func (s *Server) AppendStream(stream api.Log_AppendStreamServer) error {
+	first := newAppendRequest()
+	if err := stream.RecvMsg(first); errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return public(err)
 	}
+	if conn := direct.Poll(stream.Context()); conn != nil {
+		s.servePolled(stream.Context(), conn, first)
+		return nil
+	}
+	return s.serveBlocking(stream, first)
 }
 
-// A polledStream is an append stream on a polled connection. It has a goroutine only while a request waits to be let in.
+// post gives the loop a round of one request, after which the stream is paused.
+func (a *appendStream) post(req *appendRequest) {
+	r := newRound()
+	req.pauses = true
+	r.add(a, req)
+	a.Loop.Post(r.run)
+}
+
+// A polledStream is an append stream on a polled connection.
 //
 // The call's interceptors have returned by then, so the stream itself heeds the lapse of its caller's token.
 type polledStream struct {
 	appendStream
 	conn         *direct.PolledConn
-	caller       *auth.Caller
 	stopWatching func() bool // for the lapse
-	// ctx ends with the stream.
-	ctx    context.Context
-	cancel context.CancelFunc
-	// refusing is set once a request has failed. It belongs to whoever lets requests in.
-	refusing atomic.Bool
-	turn     *turn // of the request that is being read, likewise
-}
-
-// A round is what a poller has received since it last posted to the loop.
-type round struct {
-	loop *loop.Live
-	work []func()
-	// waits may begin only once the work is posted, or a stream's request could overtake those before it.
-	waits []func()
-}
-
-// End implements [direct.Round].
-func (r *round) End() {
-	if work := r.work; len(work) > 0 {
-		r.loop.Post(func() {
-			for _, f := range work {
-				f()
-			}
-		})
-	}
-	for _, wait := range r.waits {
-		go wait()
-	}
-	r.work, r.waits = nil, nil
+	// finished is set once the last request has been read. It belongs to the poller.
+	finished bool
 }
 
 func (s *Server) servePolled(call context.Context, conn *direct.PolledConn, first *appendRequest) {
-	p := &polledStream{conn: conn, caller: auth.From(call)}
-	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.init(s, p)
+	p := &polledStream{conn: conn, finished: first.last != nil}
+	p.Server, p.carrier, p.caller, p.logName = s, p, auth.From(call), first.Log
+	served := make(chan struct{})
 	p.stopWatching = p.caller.OnLapse(func() {
-		p.update(func() { p.failure = cmp.Or(p.failure, context.Canceled) })
+		<-served
+		p.abort()
 		conn.HangUpSoon()
 	})
 	conn.Serve(p)
-	go p.await(first)
+	close(served)
+	p.post(first)
+}
+
+func (a *appendStream) abort() { a.Loop.Post(func() { a.end(context.Canceled) }) }
+
+// A pollersRounds is the [direct.Round] of one poller.
+type pollersRounds struct {
+	loop    *loop.Live
+	current *round
+}
+
+// End implements [direct.Round].
+func (p *pollersRounds) End() {
+	if r := p.current; len(r.requests) > 0 {
+		p.current = newRound()
+		p.loop.Post(r.run)
+	}
+}
+
+func (p *polledStream) take(req *appendRequest) (readOn bool) {
+	p.finished = req.last != nil
+	return p.conn.Round().(*pollersRounds).current.add(&p.appendStream, req)
 }
 
 // Expect implements [direct.Session].
-func (p *polledStream) Expect(size int) bool {
-	if p.refusing.Load() || size <= max(api.SmallRequestBytes, p.quantum) || !p.budget.hasQueue(p.logKey) {
+func (p *polledStream) Expect(size int) (readOn bool) {
+	if p.finished || size <= api.SmallRequestBytes || !p.behind() {
 		return true
 	}
-	r := p.conn.Round().(*round)
-	r.waits = append(r.waits, func() {
-		defer p.conn.Resume()
-		p.mu.Lock()
-		p.receiving = true
-		p.pace(false)
-		p.mu.Unlock()
-		defer p.setReceiving(nil)
-		var err error
-		if p.turn, err = p.budget.awaitTurn(p.ctx, p.logKey, size); err != nil {
-			p.ReceiveEnd(err)
-		}
-	})
-	return false
+	req := newAppendRequest()
+	req.unread, req.size = true, size
+	return p.take(req)
 }
 
 // Receive implements [direct.Session].
-func (p *polledStream) Receive(message []byte) bool {
-	turn := p.turn // If it is not used, it expires.
-	p.turn = nil
-	if p.refusing.Load() || p.hasEnded() {
+func (p *polledStream) Receive(message []byte) (readOn bool) {
+	if p.finished {
 		return true
 	}
-	req, r := new(appendRequest), p.conn.Round().(*round)
-	if err := req.decode(bytes.Clone(message)); err != nil {
-		p.ReceiveEnd(api.Errorf(api.Error_INVALID, "the message is malformed: %v", err))
-	} else if err := p.caller.Require(auth.Known, ""); err != nil {
-		p.ReceiveEnd(err)
-	} else if work := p.trySubmit(req, turn); work != nil {
-		r.work = append(r.work, work)
+	stamps.In(stamps.Received, message)
+	req := newAppendRequest()
+	err := req.decode(p.conn.Keep(message))
+	if err != nil {
+		err = api.Errorf(api.Error_INVALID, "the message is malformed: %v", err)
 	} else {
-		if turn != nil {
-			req.waited = turn.waited
-		}
-		r.waits = append(r.waits, func() { p.await(req) })
-		return false
+		err = p.caller.Require(auth.Known, "")
 	}
-	return true
-}
-
-func (p *polledStream) hasEnded() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.ended
-}
-
-func (p *polledStream) await(req *appendRequest) {
-	defer p.conn.Resume()
-	ctx, cancel := context.WithCancel(p.ctx)
-	defer cancel()
-	if err := p.receive(p.caller.Bind(ctx), req); err != nil {
-		p.ReceiveEnd(err)
+	if err != nil {
+		req.free()
+		req = lastRequest(err)
 	}
+	return p.take(req)
 }
 
 // ReceiveEnd implements [direct.Session].
 func (p *polledStream) ReceiveEnd(why error) {
-	p.refusing.Store(true)
-	p.update(func() { p.closing = cmp.Or(p.closing, why) })
-}
-
-func (p *polledStream) Wake() { go p.send() }
-
-// send returns when there is nothing to send, or has ended the stream.
-func (p *polledStream) send() {
-	for {
-		response, why := p.take()
-		if response != nil {
-			message, err := proto.Marshal(response)
-			if why = cmp.Or(err, why); err == nil {
-				p.conn.Send(message)
-			}
-		}
-		if why != nil {
-			p.end()
-			defer p.cancel()
-			ctx := p.caller.Bind(p.ctx)
-			p.conn.End(auth.Explain(ctx, p.status(ctx, why)))
-			return
-		}
-		if response == nil {
-			return
-		}
+	if !p.finished {
+		p.take(lastRequest(why))
 	}
 }
 
 // Closed implements [direct.Session].
 func (p *polledStream) Closed() {
-	p.end()
-	p.cancel()
 	p.stopWatching()
+	p.abort()
+}
+
+func (p *polledStream) send(response []byte, _ bool) { p.output().Send(p.conn, response) }
+
+func (p *polledStream) resume() { p.output().Resume(p.conn) }
+
+func (p *polledStream) end(status error) {
+	p.output().End(p.conn, p.caller.Explain(status))
+}
+
+// output gathers what the loop has for the pollers, which get it once whatever else is due has had its turn.
+func (s *Server) output() *direct.Output {
+	s.nextFlush.Set(s.Loop.Loop, 0, s.flush)
+	return &s.unflushed
+}
+
+// A blockingStream is an append stream over gRPC. One goroutine receives, and the call's handler sends.
+type blockingStream struct {
+	appendStream
+	resumed, woken chan struct{}
+
+	mu sync.Mutex
+	// unsent are the responses that the handler has yet to take, and joinable is set if the last is plain.
+	unsent   [][]byte
+	joinable bool
+	over     bool
+	status   error
+	// sending is held while gRPC takes responses, so that a caller which does not read its answers is not read either.
+	sending sync.Mutex
+}
+
+func (s *Server) serveBlocking(stream api.Log_AppendStreamServer, first *appendRequest) error {
+	ctx := stream.Context()
+	b := &blockingStream{resumed: make(chan struct{}, 1), woken: make(chan struct{}, 1)}
+	b.Server, b.carrier, b.caller, b.logName = s, b, auth.From(ctx), first.Log
+	defer b.abort()
+	go b.receive(stream, first) // Only the handler's return frees a goroutine that waits for gRPC.
+	for {
+		select {
+		case <-b.woken:
+		case <-ctx.Done():
+			return public(context.Cause(ctx))
+		}
+		if over, status := b.sendUnsent(stream); over {
+			return status
+		}
+	}
+}
+
+func (b *blockingStream) receive(stream api.Log_AppendStreamServer, req *appendRequest) {
+	for {
+		last := req.last != nil
+		if b.post(req); last {
+			return
+		}
+		select {
+		case <-b.resumed:
+		case <-stream.Context().Done():
+			return
+		}
+		b.sending.Lock()
+		req = newAppendRequest()
+		b.sending.Unlock()
+		if err := stream.RecvMsg(req); err != nil {
+			req.free()
+			req = lastRequest(err)
+		}
+	}
+}
+
+func (b *blockingStream) sendUnsent(stream api.Log_AppendStreamServer) (over bool, status error) {
+	b.mu.Lock()
+	unsent, over, status := b.unsent, b.over, b.status
+	b.unsent, b.joinable = nil, false
+	b.mu.Unlock()
+	b.sending.Lock()
+	defer b.sending.Unlock()
+	for _, response := range unsent {
+		if err := stream.SendMsg(encodedResponse(response)); err != nil {
+			return true, public(err)
+		}
+	}
+	return over, status
+}
+
+func (b *blockingStream) send(response []byte, plain bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !plain || !b.joinable {
+		b.unsent = append(b.unsent, nil)
+	}
+	last := &b.unsent[len(b.unsent)-1]
+	*last, b.joinable = append(*last, response...), plain
+	nudge(b.woken)
+}
+
+func (b *blockingStream) resume() { nudge(b.resumed) }
+
+func (b *blockingStream) end(status error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.over, b.status = true, status
+	nudge(b.woken)
+}
+
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }

@@ -35,7 +35,7 @@ type writer struct {
 	window time.Duration
 }
 
-func callersWriter(ctx context.Context, w *api.Writer) (*writer, error) {
+func callersWriter(caller *auth.Caller, w *api.Writer) (*writer, error) {
 	if w.Name == "" || len(w.Name) > maxWriterName {
 		return nil, api.Errorf(api.Error_INVALID, "a writer's name has 1 to %d bytes", maxWriterName)
 	}
@@ -44,19 +44,17 @@ func callersWriter(ctx context.Context, w *api.Writer) (*writer, error) {
 	if random && w.Epoch == nil {
 		return nil, api.Errorf(api.Error_INVALID, "a writer whose name begins with %q needs an epoch, which a tail check gives", api.RandomWriter)
 	}
-	id := batch.NameWriter(auth.From(ctx).Principal(), w.Name)
+	id := batch.NameWriter(caller.Principal(), w.Name)
 	return &writer{id: id, epoch: w.GetEpoch(), hasEpoch: w.Epoch != nil, named: w.Replays || !random}, nil
 }
 
-func (s *Server) newOwnWriter(ctx context.Context, log engine.Log) (*writer, error) {
-	id, began := batch.NameWriter(auth.From(ctx).Principal(), rand.Text()), time.Now()
-	return call(ctx, s, func(t *loop.Task) (*writer, error) {
-		tail, err := log.TailForAppend(t)
-		if err != nil {
-			return nil, err
-		}
-		return &writer{id: id, epoch: tail.Epoch, hasEpoch: true, own: true, used: began, window: tail.Window}, nil
-	})
+func newOwnWriter(t *loop.Task, caller *auth.Caller, log engine.Log) (*writer, error) {
+	id, began := batch.NameWriter(caller.Principal(), rand.Text()), time.Now()
+	tail, err := log.TailForAppend(t)
+	if err != nil {
+		return nil, err
+	}
+	return &writer{id: id, epoch: tail.Epoch, hasEpoch: true, own: true, used: began, window: tail.Window}, nil
 }
 
 func (w *writer) stale() bool { return w.own && time.Since(w.used) > w.window/2 }

@@ -107,6 +107,15 @@ func TestTheLargestAppendFitsInABatch(t *testing.T) {
 	}
 }
 
+// Stored tables hold digests, so the way that they are made may never change.
+func TestTheDigestIsTheChecksumOfTheConditionsAndTheEntries(t *testing.T) {
+	r := Record{Fence: 0x0102, Each: 3, Conditional: true, ExpectTail: 0xf4, Entries: PackEntries([][]byte{[]byte("entry")})}
+	r.Sign()
+	if want := crc32.Checksum([]byte("\x02\x01\x00\x00\x00\x00\x00\x00\x03\x00\x00\x00\xf4\x00\x00\x00\x00\x00\x00\x00\x0a\x05entry"), castagnoli); r.Digest != want {
+		t.Errorf("the digest is %x, not %x", r.Digest, want)
+	}
+}
+
 func TestTheDigestCoversEntriesTheirBoundsAndConditions(t *testing.T) {
 	pack := func(entries string) Entries { return PackEntries(bytes.Split([]byte(entries), []byte(","))) }
 	seen := map[uint32]bool{}

@@ -108,7 +108,11 @@ func (r *Record) Sign() {
 	if r.Conditional {
 		conditions = le.AppendUint64(conditions, uint64(r.ExpectTail))
 	}
-	r.Digest = crc32.Update(crc32.Checksum(conditions, castagnoli), castagnoli, r.Entries)
+	crc := ^uint32(0)
+	for _, b := range conditions { // Package crc32 would move these few bytes to the heap.
+		crc = castagnoli[byte(crc)^b] ^ crc>>8
+	}
+	r.Digest = crc32.Update(^crc, castagnoli, r.Entries)
 }
 
 // StrongDigest is the digest that the sequencer records for a signed record. A CRC alone is the same for all entries of one

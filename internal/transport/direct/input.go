@@ -107,6 +107,14 @@ func (p *PolledConn) parse(data []byte) (rest []byte) {
 	return data
 }
 
+// Keep may be called from [Session.Receive], and returns a buffer with its message. A large one is not copied.
+func (p *PolledConn) Keep(message []byte) *buffer.Buffer {
+	if p.arriving != nil {
+		return p.arriving.Retain()
+	}
+	return buffer.Copy(message)
+}
+
 func (p *PolledConn) discardAfter(why error) {
 	p.discarding = true
 	p.session.ReceiveEnd(why)

@@ -353,6 +353,7 @@ var bugs = []bug{
 	}},
 	{"one-budget-for-all-logs", "", []edit{
 		{"internal/serve/grpcapi/budget.go", "maphash.String(logKeySeed, log)", "maphash.String(logKeySeed, log[:0])"},
+		{"internal/flow/credit/account.go", "shared := l.logs[log]", "log = log[:0]\n	shared := l.logs[log]"},
 	}},
 
 	// Tokens.
