@@ -40,7 +40,11 @@ type Layout struct {
 	// If true, the log is pinned to the nodes: every later segment prefers them too, and the first
 	// of them that is well is its sequencer. While too few are well the log uses others, and
 	// afterwards it returns. False unpins the log, and without this field a swap keeps the pin.
-	Pin           *bool `protobuf:"varint,6,opt,name=pin,proto3,oneof" json:"pin,omitempty"`
+	Pin *bool `protobuf:"varint,6,opt,name=pin,proto3,oneof" json:"pin,omitempty"`
+	// The commit rule of quorum and striped. With "fast", a batch commits once one more than a majority of its replicas have synced it,
+	// and witnesses are asked only if the last of those is late. With "witnessed", every commit waits for the witnesses, which notices
+	// more when two disks lose their last writes together. By default fast for a new log from cluster version 2 on, and unchanged in a swap.
+	Commit        string `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +119,13 @@ func (x *Layout) GetPin() bool {
 		return *x.Pin
 	}
 	return false
+}
+
+func (x *Layout) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
 }
 
 type CreateLogRequest struct {
@@ -3311,14 +3322,15 @@ var File_switchyard_v1_admin_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x19switchyard/v1/admin.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17switchyard/v1/log.proto\"\xb4\x01\n" +
+	"\x19switchyard/v1/admin.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17switchyard/v1/log.proto\"\xcc\x01\n" +
 	"\x06Layout\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x18\n" +
 	"\astripes\x18\x03 \x01(\rR\astripes\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x12#\n" +
 	"\rsegment_bytes\x18\x05 \x01(\x04R\fsegmentBytes\x12\x15\n" +
-	"\x03pin\x18\x06 \x01(\bH\x00R\x03pin\x88\x01\x01B\x06\n" +
+	"\x03pin\x18\x06 \x01(\bH\x00R\x03pin\x88\x01\x01\x12\x16\n" +
+	"\x06commit\x18\a \x01(\tR\x06commitB\x06\n" +
 	"\x04_pin\"\xc2\x01\n" +
 	"\x10CreateLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +

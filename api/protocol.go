@@ -2,3 +2,11 @@ package api
 
 // ArchiveProtocol names the protocol that keeps sealed segments at a URL.
 const ArchiveProtocol = "archive"
+
+// These name the commit rules, for [Layout.Commit].
+const (
+	// CommitFast commits a batch once one more than a majority of its replicas have synced it, and otherwise as CommitWitnessed does.
+	CommitFast = "fast"
+	// CommitWitnessed commits a batch once a majority of its replicas have synced it, and their witnesses would notice its loss.
+	CommitWitnessed = "witnessed"
+)

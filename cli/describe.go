@@ -152,6 +152,7 @@ func (d *description) print(w io.Writer, chain *api.GetChainResponse) {
 		protocol += "; swapping to " + d.SwappingTo
 	}
 	row(w, "protocol:", protocol)
+	row(w, "commit rule:", cmp.Or(chain.Layout.Commit, api.CommitWitnessed)) // Release 0.1.0 has no other, and names none.
 	row(w, "sequencer:", d.Sequencer)
 	row(w, "nodes:", strings.Join(d.Nodes, ","))
 	if len(d.Pinned) > 0 {

@@ -19,6 +19,9 @@ func addLayoutFlags(cmd *cobra.Command, protocolFlag string) *api.Layout {
 	layout := new(api.Layout)
 	cmd.Flags().StringVar(&layout.Protocol, protocolFlag, "", "the `name` of the replication protocol, such as quorum, striped or etcd")
 	cmd.Flags().Uint32Var(&layout.Replicas, "replicas", 0, "how many copies to keep: 3 or 5")
+	// The witnessed rule notices more when two disks lose their last writes together. It is not the default because an append
+	// then waits for three fsyncs in series. Choose it where disks may be put back in pairs. See journal/commit-rule.md.
+	cmd.Flags().StringVar(&layout.Commit, "commit", "", "the commit `rule`: fast, which takes one fsync, or witnessed, which takes three; at first, fast")
 	// Four stripes carried 3.9 times what one did, where disks were the limit. Striping is off because it gains only there, and a
 	// segment then needs a majority of every stripe. Swap to it when a log outgrows one disk. See journal/striped.md and
 	// journal/runs/separate-machines.md.
@@ -33,6 +36,7 @@ func addLayoutFlags(cmd *cobra.Command, protocolFlag string) *api.Layout {
 		return err
 	})
 	cmd.Flags().Var((*byteSize)(&layout.SegmentBytes), "segment-bytes", "the size at which a segment rolls, such as 64MiB")
+	must(cmd.RegisterFlagCompletionFunc("commit", cobra.FixedCompletions([]string{api.CommitFast, api.CommitWitnessed}, cobra.ShellCompDirectiveNoFileComp)))
 	must(cmd.RegisterFlagCompletionFunc(protocolFlag, completeProtocol))
 	return layout
 }

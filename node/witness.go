@@ -118,8 +118,10 @@ func (r *incarnation) writing() {
 	}
 }
 
-// whenWitnessed needs no guard, since the node takes no message until its witness has started.
+// whenWitnessed and hasWitnesses need no guard, since the node takes no message until its witness has started.
 func (r *incarnation) whenWitnessed(acknowledge func()) { r.witness.WhenWitnessed(acknowledge) }
+
+func (r *incarnation) hasWitnesses() bool { return r.witness.HasWitnesses() }
 
 // timeCount also keeps the last fsync's length, since the engine's measure of a slowdown takes three.
 func (r *incarnation) timeCount(watch *loop.Stopwatch) func(time.Duration, error) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
@@ -21,7 +22,7 @@ func (s *scenario) slowFsyncs() {
 }
 
 // added is how much worse the worst append through a gateway is around an event than before it, in some unit.
-// Where there are witnesses a commit takes several of those, and the unit is the worst append from before.
+// Where every commit waits for witnesses it takes several of those, and the unit is the worst append from before.
 func (s *scenario) added(gateway *machine, unit time.Duration, event func(*loop.Task) error) float64 {
 	var worst, calm time.Duration
 	load := s.task.Go(func(t *loop.Task) {
@@ -44,7 +45,7 @@ func (s *scenario) added(gateway *machine, unit time.Duration, event func(*loop.
 	s.awaitSegment(open + 1)
 	load.Cancel()
 	s.wait(20 * unit)
-	if hasWitnesses(s.machines) {
+	if hasWitnesses(s.machines) && !s.chain().Layout.FastCommit {
 		unit = calm
 	}
 	return float64(worst-calm) / float64(unit)
@@ -60,13 +61,15 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 		name               string
 		event              func(*scenario, *loop.Task) error
 		fsyncs, roundTrips float64
-		// With witnesses the unit is a commit. One of slow fsyncs outlasts a drain, so the batches in flight are written again.
+		// Under the witnessed rule the unit is a commit. One of slow fsyncs outlasts a drain, so the batches in flight are written again.
 		slowCommits, farCommits float64
+		// The fast rule is measured in fsyncs and round trips. After a failover it lacks a replica, and so waits for witnesses.
+		fastFsyncs, fastRoundTrips float64
 	}{
-		{"a roll", swapTo("n1", "n2", "n3"), 0.7, 1.1, 1.2, 0.9},
-		{"a swap", swapTo("n3", "n4", "n2"), 0.7, 1.6, 1.2, 1.1},
+		{"a roll", swapTo("n1", "n2", "n3"), 0.7, 1.1, 1.2, 0.9, 0.7, 1.1},
+		{"a swap", swapTo("n3", "n4", "n2"), 0.7, 1.6, 1.2, 1.1, 0.7, 1.6},
 		// The links have only just become slow, so detection may take up to three units.
-		{"a failover", func(s *scenario, _ *loop.Task) error { s.n1.cutPower(); return nil }, 3.2, 3 + 5, 2.2, 3.5},
+		{"a failover", func(s *scenario, _ *loop.Task) error { s.n1.cutPower(); return nil }, 3.2, 3 + 5, 2.2, 3.5, 3.2 + 4, 3 + 5 + 2},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -81,8 +84,10 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 			}
 			check(withoutWitnesses(6), (*scenario).slowFsyncs, slowFsync, test.fsyncs, "fsyncs")
 			check(withoutWitnesses(6), (*scenario).stretchLinks, longRoundTrip, test.roundTrips, "round trips")
-			check(setting{nodes: 6}, (*scenario).slowFsyncs, slowFsync, test.slowCommits, "commits of slow fsyncs")
-			check(setting{nodes: 6}, (*scenario).stretchLinks, longRoundTrip, test.farCommits, "commits over long links")
+			check(setting{nodes: 6, commit: api.CommitWitnessed}, (*scenario).slowFsyncs, slowFsync, test.slowCommits, "commits of slow fsyncs")
+			check(setting{nodes: 6, commit: api.CommitWitnessed}, (*scenario).stretchLinks, longRoundTrip, test.farCommits, "commits over long links")
+			check(setting{nodes: 6}, (*scenario).slowFsyncs, slowFsync, test.fastFsyncs, "fsyncs under the fast rule")
+			check(setting{nodes: 6}, (*scenario).stretchLinks, longRoundTrip, test.fastRoundTrips, "round trips under the fast rule")
 		})
 	}
 }

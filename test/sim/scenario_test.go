@@ -47,6 +47,8 @@ type setting struct {
 	relaying, busy bool
 	// timed is set for a scenario that counts fsyncs.
 	timed bool
+	// commit is the log's commit rule, if that is not the usual one.
+	commit string
 	// firstSeed is for a scenario that is known to go otherwise with later seeds.
 	firstSeed uint64
 }
@@ -76,7 +78,7 @@ func tell(t *testing.T, in setting, script func(*scenario)) {
 		result := w.play(func() {
 			w.await(w.outside.loop.Go(func(task *loop.Task) {
 				defer task.After(5*time.Minute, func() { w.violate("the scenario is stuck") })()
-				s := begin(w, task, cmp.Or(in.replicas, 3))
+				s := begin(w, task, cmp.Or(in.replicas, 3), in.commit)
 				if script(s); s.over {
 					return
 				}
@@ -93,11 +95,11 @@ func tell(t *testing.T, in setting, script func(*scenario)) {
 	}
 }
 
-func begin(w *world, task *loop.Task, replicas int) *scenario {
+func begin(w *world, task *loop.Task, replicas int, commit string) *scenario {
 	s := &scenario{client: w.newClient("log"), task: task}
 	s.n1, s.n2, s.n3, s.n4, s.n5 = w.machine("n1"), w.machine("n2"), w.machine("n3"), w.machine("n4"), w.machine("n5")
 	s.wait(100 * time.Millisecond)
-	request := chain.SwapRequest{ID: 1, Layout: chain.Layout{Replicas: replicas}}
+	request := chain.SwapRequest{ID: 1, Commit: commit, Layout: chain.Layout{Replicas: replicas}}
 	for _, m := range w.machines[:replicas] {
 		request.Nodes = append(request.Nodes, m.name)
 	}

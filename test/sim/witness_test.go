@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -44,15 +45,20 @@ func TestTwoQuietReplicasThatAreCutOffAcknowledgeNothing(t *testing.T) {
 }
 
 func TestTwoBusyReplicasThatAreCutOffAcknowledgeNothing(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *scenario) {
-		for range 30 {
-			s.write(s.n1)
-		}
-		s.drop(messages("vouch.keep", "", ""))
-		a := s.send(s.n1)
-		s.wait(time.Second)
-		s.expect(!a.answered(), "an append was acknowledged that no witness had heard of")
-	})
+	for _, rule := range []string{api.CommitWitnessed, api.CommitFast} {
+		tell(t, setting{nodes: 5, commit: rule}, func(s *scenario) {
+			for range 30 {
+				s.write(s.n1)
+			}
+			s.drop(messages("vouch.keep", "", ""))
+			if rule == api.CommitFast { // Three replicas need no witness, so the two are cut off from the third and from any spare.
+				s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to != "n1" && m.to != "n2" })
+			}
+			a := s.send(s.n1)
+			s.wait(time.Second)
+			s.expect(!a.answered(), "an append was acknowledged that no witness had heard of")
+		})
+	}
 }
 
 // A segment names n2's new incarnation before that has read the metadata store, and so before it could choose its witnesses.

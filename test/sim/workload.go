@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -84,6 +85,9 @@ func (w *world) drawSwapRequest() chain.SwapRequest {
 	}}
 	for _, i := range w.Perm(len(w.machines))[:w.IntN(3)] {
 		request.Nodes = append(request.Nodes, w.machines[i].name)
+	}
+	if len(w.plan.CommitRules) > 0 && w.plan.InitialVersion != version.V1 {
+		request.Commit = pick(w.dice, w.plan.CommitRules...)
 	}
 	request.Pin = new(len(request.Nodes) > 0 && w.chance(0.3))
 	return request

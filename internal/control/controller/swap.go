@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -142,7 +143,12 @@ func (c *Controller) completeRequest(request *chain.SwapRequest, base chain.Layo
 	l := &request.Layout
 	l.Protocol, l.Replicas = cmp.Or(l.Protocol, base.Protocol), cmp.Or(l.Replicas, base.Replicas)
 	l.Stripes, l.SegmentBytes = cmp.Or(l.Stripes, base.Stripes), cmp.Or(l.SegmentBytes, base.SegmentBytes)
+	l.FastCommit = request.Commit == api.CommitFast || request.Commit == "" && base.FastCommit
 	switch {
+	case request.Commit != "" && request.Commit != api.CommitFast && request.Commit != api.CommitWitnessed:
+		return nil, api.Errorf(api.Error_INVALID, "the commit rule is %s or %s, not %.40q", api.CommitFast, api.CommitWitnessed, request.Commit)
+	case l.FastCommit && !base.FastCommit && c.logs.Store.ClusterVersion() < version.V2:
+		return nil, api.Errorf(api.Error_INVALID, "the commit rule %s needs cluster version %d: upgrade every node, and run 'switchyard upgrade confirm'", api.CommitFast, version.V2)
 	case l.Replicas != 1 && l.Replicas != 3 && l.Replicas != 5:
 		return nil, api.Errorf(api.Error_INVALID, "a log has 3 or 5 replicas, or 1 if it need not survive; not %d", l.Replicas)
 	case l.Replicas == 1 && base.Replicas > 1:

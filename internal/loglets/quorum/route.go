@@ -22,10 +22,10 @@ const DefaultRelayAbove = 16 << 20
 const (
 	// loadMemory is how long a burst counts towards the load.
 	loadMemory = 30 * time.Millisecond
-	// Relays are looked at this often, and given at least minSlack more than a commit usually takes.
+	// Relays are looked at this often, and given at least minSlack more than a majority usually takes.
 	relayTick = time.Millisecond
 	minSlack  = 2 * time.Millisecond
-	// Batches are queueing somewhere if a commit takes this much more than twice the quickest.
+	// Batches are queueing somewhere if a majority takes this much more than twice the quickest.
 	queueing = 20 * time.Millisecond
 	// A member stays at the end of the path for at least demotedFor, and out of it for directFor.
 	demotedFor = 100 * time.Millisecond
@@ -37,7 +37,7 @@ type router struct {
 	// backlog is the bytes that a link of RelayAbove would still have to send, as of loaded.
 	backlog float64
 	loaded  time.Time
-	// The latency of commits: the least, a moving mean, and the mean deviation from that.
+	// How long a majority takes to acknowledge a batch: the least, a moving mean, and the mean deviation from that.
 	quickest, usual, deviation time.Duration
 	watching                   bool
 }
@@ -91,16 +91,16 @@ func (a *appender) heavy(bytes int) bool {
 // It is TCP's rule and not package health's, since a false alarm costs only one more copy of what is in
 // flight. That takes about as long to send as the silence has already cost, so alarms cannot feed each other.
 func (a *appender) relayTimeout() time.Duration {
-	if a.commit == 0 {
+	if a.onMajority == 0 {
 		return timeouts.Silence
 	}
 	return a.usual + max(4*a.deviation, minSlack)
 }
 
-// committed takes note of a batch's latency. If batches are queueing, either this node's link is full or the first
+// reachedMajority takes note of a batch's latency. If batches are queueing, either this node's link is full or the first
 // relay's is. Only trying another relay can tell, and that costs nothing. If both are at their
 // limit they take turns, which shares the relaying and keeps either from falling far behind.
-func (a *appender) committed(b *outgoing) {
+func (a *appender) reachedMajority(b *outgoing) {
 	took := a.endpoint.Since(b.appended)
 	if b.offset == 0 {
 		a.quickest, a.usual = took, took

@@ -22,7 +22,7 @@ func (l *Loglet) Place(r loglet.Request) (loglet.Placement, error) {
 	load := map[string]int{}
 	for range cmp.Or(r.Stripes, defaultStripes) {
 		child, err := l.child.Place(loglet.Request{
-			Replicas: r.Replicas, Location: r.Location, Zones: r.Zones, Candidates: order(pool, r.Zones, load),
+			Replicas: r.Replicas, FastCommit: r.FastCommit, Location: r.Location, Zones: r.Zones, Candidates: order(pool, r.Zones, load),
 		})
 		if err != nil {
 			return loglet.Placement{}, err

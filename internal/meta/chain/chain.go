@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 )
@@ -83,6 +84,16 @@ type Layout struct {
 	Stripes      int    `json:"stripes,omitempty"`
 	SegmentBytes uint64 `json:"segment_bytes"`
 	Pin          Pin    `json:"pin,omitempty"`
+	// FastCommit is set for the commit rule [api.CommitFast], and unset for [api.CommitWitnessed]. It needs cluster version 2.
+	FastCommit bool `json:"fast_commit,omitempty"`
+}
+
+// CommitRule names the layout's commit rule, as the API does.
+func (l Layout) CommitRule() string {
+	if l.FastCommit {
+		return api.CommitFast
+	}
+	return api.CommitWitnessed
 }
 
 // A Pin names the nodes that every segment prefers, best first. They are separated by commas, so that layouts can be compared.
@@ -105,8 +116,10 @@ type SwapRequest struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Pin, in a swap request that is yet to be stored, says whether the log is to be pinned to Nodes or unpinned.
 	// If it is nil, the layout takes the pin that the log has.
-	Pin *bool  `json:"-"`
-	By  string `json:"by,omitempty"`
+	Pin *bool `json:"-"`
+	// Commit, in a swap request that is yet to be stored, names the commit rule. If it is empty, the layout takes the rule that the log has.
+	Commit string `json:"-"`
+	By     string `json:"by,omitempty"`
 	// Reason is set if the request is not an operator's.
 	Reason string `json:"reason,omitempty"`
 }

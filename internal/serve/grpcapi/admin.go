@@ -79,6 +79,7 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 			Pinned: c.Layout.Pin.Nodes(),
 			Policy: describePolicy(c.Policy), Layout: &api.Layout{
 				Protocol: c.Layout.Protocol, Replicas: uint32(c.Layout.Replicas), Stripes: uint32(c.Layout.Stripes), SegmentBytes: c.Layout.SegmentBytes,
+				Commit: c.Layout.CommitRule(),
 			},
 		}
 		openBytes := log.CommitPoint().Bytes
@@ -152,7 +153,7 @@ func logStatus(l *engine.LogStatus) *api.LogStatus {
 }
 
 func swapRequest(ctx context.Context, id uint64, l *api.Layout) chain.SwapRequest {
-	return chain.SwapRequest{ID: id, By: caller(ctx), Nodes: l.GetNodes(), Pin: cmp.Or(l, new(api.Layout)).Pin, Layout: chain.Layout{
+	return chain.SwapRequest{ID: id, By: caller(ctx), Nodes: l.GetNodes(), Commit: l.GetCommit(), Pin: cmp.Or(l, new(api.Layout)).Pin, Layout: chain.Layout{
 		Protocol: l.GetProtocol(), Replicas: int(l.GetReplicas()), Stripes: int(l.GetStripes()), SegmentBytes: l.GetSegmentBytes(),
 	}}
 }

@@ -87,7 +87,7 @@ func TestTheOpenAPIDescriptionFitsARunningNode(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(call(200, "GET /v1/revision", "")), &answer))
 		return "revision=" + answer.Revision.String()
 	}
-	const layout = `{"protocol": "striped", "replicas": 3, "stripes": 2, "nodes": ["n1"], "segment_bytes": 8000000, "pin": false}`
+	const layout = `{"protocol": "striped", "replicas": 3, "stripes": 2, "nodes": ["n1"], "segment_bytes": 8000000, "pin": false, "commit": "witnessed"}`
 	call(200, "PUT /v1/logs/a?confirmed=true&"+revision(), layout)
 	var tail struct {
 		LogID json.Number `json:"log_id"`

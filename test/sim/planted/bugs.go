@@ -31,7 +31,7 @@ var bugs = []bug{
 		{replica, "		reply(nil, errDeleted)\n	default:", "reply(nil, errDeleted)\ndefault:\nc.next = req.From + loglet.Offset(len(req.Blobs))"},
 	}},
 	{"minority-commits", "", []edit{
-		{"internal/loglets/quorum/append.go", "need := majority(a.placement); synced >= need", "need := majority(a.placement); synced >= need || synced > 0 && synced+possible < need"},
+		{"internal/loglets/quorum/append.go", "if a.commit < a.committable() {", "if a.commit < a.committable() || a.commit < a.reached(1, (*stream).firmBelow) && possible < majority(a.placement) && a.commit < a.next {"},
 	}},
 
 	// What a new segment does first, and where it goes.

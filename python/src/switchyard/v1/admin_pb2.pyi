@@ -33,6 +33,7 @@ class Layout(_message.Message):
     NODES_FIELD_NUMBER: _builtins.int
     SEGMENT_BYTES_FIELD_NUMBER: _builtins.int
     PIN_FIELD_NUMBER: _builtins.int
+    COMMIT_FIELD_NUMBER: _builtins.int
     protocol: _builtins.str
     """By default quorum for a new log, and the current one in a swap."""
     replicas: _builtins.int
@@ -48,6 +49,11 @@ class Layout(_message.Message):
     of them that is well is its sequencer. While too few are well the log uses others, and
     afterwards it returns. False unpins the log, and without this field a swap keeps the pin.
     """
+    commit: _builtins.str
+    """The commit rule of quorum and striped. With "fast", a batch commits once one more than a majority of its replicas have synced it,
+    and witnesses are asked only if the last of those is late. With "witnessed", every commit waits for the witnesses, which notices
+    more when two disks lose their last writes together. By default fast for a new log from cluster version 2 on, and unchanged in a swap.
+    """
     @_builtins.property
     def nodes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The nodes to prefer for the next segment; the first is its sequencer."""
@@ -61,10 +67,11 @@ class Layout(_message.Message):
         nodes: _abc.Iterable[_builtins.str] | None = ...,
         segment_bytes: _builtins.int = ...,
         pin: _builtins.bool | None = ...,
+        commit: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_pin", b"_pin", "pin", b"pin"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_pin", b"_pin", "nodes", b"nodes", "pin", b"pin", "protocol", b"protocol", "replicas", b"replicas", "segment_bytes", b"segment_bytes", "stripes", b"stripes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_pin", b"_pin", "commit", b"commit", "nodes", b"nodes", "pin", b"pin", "protocol", b"protocol", "replicas", b"replicas", "segment_bytes", b"segment_bytes", "stripes", b"stripes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__pin: _TypeAlias = _typing.Literal["pin"]  # noqa: Y015
     _WhichOneofArgType__pin: _TypeAlias = _typing.Literal["_pin", b"_pin"]  # noqa: Y015
