@@ -9,14 +9,29 @@ import (
 // A roster makes writers, and finds them by ID. They are made in blocks, since visiting
 // 60,000 that are strewn over the heap is one cache miss after another.
 type roster struct {
-	index
+	// A writer's hash picks its shard. An index stops the loop while it doubles, which took 3 ms with 60,000
+	// writers in one. The shards are a sixteenth of that, and double at different moments.
+	shards [1 << shardBits]index
+	count  int
 	blocks []*[blockWriters]writer
 	spare  *writer // lists those that are not in use
 }
 
-const blockWriters = 32
+const blockWriters, shardBits = 32, 4
 
-func newRoster() roster { return roster{index: newIndex()} }
+func newRoster() (r roster) {
+	for i := range r.shards {
+		r.shards[i] = newIndex()
+	}
+	return r
+}
+
+func (r *roster) shard(hash uint64) *index { return &r.shards[hash>>(64-shardBits)] }
+
+func (r *roster) get(id batch.WriterID) *writer {
+	hash := hashOf(id)
+	return r.shard(hash).get(hash, id)
+}
 
 // add makes a writer that has nothing but its ID.
 func (r *roster) add(id batch.WriterID) *writer {
@@ -29,13 +44,17 @@ func (r *roster) add(id batch.WriterID) *writer {
 	}
 	w := r.spare
 	r.spare, w.next, w.id = w.next, nil, id
-	r.put(w)
+	if hash := hashOf(id); r.shard(hash).put(hash, w) {
+		r.count++
+	}
 	return w
 }
 
 // free takes back a writer that is in no list.
 func (r *roster) free(w *writer) {
-	r.remove(w)
+	hash := hashOf(w.id)
+	r.shard(hash).remove(hash, w)
+	r.count--
 	*w = writer{next: r.spare}
 	r.spare = w
 }
@@ -59,7 +78,7 @@ var indexSeed = maphash.MakeSeed()
 
 func hashOf(id batch.WriterID) uint64 { return maphash.Comparable(indexSeed, id) }
 
-func newIndex() index { return index{slots: make([]slot, 8)} }
+func newIndex() index { return index{slots: make([]slot, 2)} }
 
 func (x *index) wrap(i uint64) uint64 { return i & uint64(len(x.slots)-1) }
 
@@ -72,7 +91,7 @@ func (x *index) place(hash uint64, id batch.WriterID) uint64 {
 	return i
 }
 
-func (x *index) get(id batch.WriterID) *writer { return x.slots[x.place(hashOf(id), id)].writer }
+func (x *index) get(hash uint64, id batch.WriterID) *writer { return x.slots[x.place(hash, id)].writer }
 
 // guess returns the writer that has the hash, without reading any writer to make sure.
 func (x *index) guess(hash uint64) *writer {
@@ -84,7 +103,7 @@ func (x *index) guess(hash uint64) *writer {
 }
 
 // put adds a writer, or replaces the one that has its ID.
-func (x *index) put(w *writer) {
+func (x *index) put(hash uint64, w *writer) (added bool) {
 	if old := x.slots; 2*x.count >= len(old) {
 		x.slots = make([]slot, 2*len(old))
 		for _, s := range old {
@@ -97,17 +116,17 @@ func (x *index) put(w *writer) {
 			}
 		}
 	}
-	hash := hashOf(w.id)
 	s := &x.slots[x.place(hash, w.id)]
-	if s.writer == nil {
+	if added = s.writer == nil; added {
 		x.count++
 	}
 	*s = slot{hash, w}
+	return added
 }
 
 // remove takes a writer that the index has. Each later writer that had to pass its slot moves back, so no search ends early at the hole.
-func (x *index) remove(w *writer) {
-	hole := x.place(hashOf(w.id), w.id)
+func (x *index) remove(hash uint64, w *writer) {
+	hole := x.place(hash, w.id)
 	for i := x.wrap(hole + 1); x.slots[i].writer != nil; i = x.wrap(i + 1) {
 		if x.wrap(i-x.slots[i].hash) >= x.wrap(i-hole) {
 			x.slots[hole], hole = x.slots[i], i

@@ -15,15 +15,15 @@ func TestAnIndexAgreesWithAMap(t *testing.T) {
 		for range 3000 {
 			id := batch.WriterID{byte(rand.N(ids))}
 			if w := twin[id]; w != nil && rand.N(2) == 0 {
-				x.remove(w)
+				x.remove(hashOf(id), w)
 				delete(twin, id)
 			} else {
 				twin[id] = &writer{id: id}
-				x.put(twin[id])
+				x.put(hashOf(id), twin[id])
 			}
 			require.Equal(t, len(twin), x.count)
 			for i := range ids {
-				if id := (batch.WriterID{byte(i)}); x.get(id) != twin[id] || x.guess(hashOf(id)) != twin[id] {
+				if id := (batch.WriterID{byte(i)}); x.get(hashOf(id), id) != twin[id] || x.guess(hashOf(id)) != twin[id] {
 					t.Fatalf("among %d writers, %d is wrong", len(twin), i)
 				}
 			}

@@ -253,7 +253,11 @@ func (m *machine) check(t *rapid.T) {
 		}
 	}
 	size, settled, charged := 0, 0, 0
-	for _, s := range m.table.writers.slots {
+	var slots []slot
+	for _, shard := range m.table.writers.shards {
+		slots = append(slots, shard.slots...)
+	}
+	for _, s := range slots {
 		w := s.writer
 		if w == nil {
 			continue

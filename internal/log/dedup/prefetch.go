@@ -26,10 +26,11 @@ func (t *Table) prefetch(group []batch.Record, changing bool) (sum uint64) {
 		hashes[i] = hashOf(group[i].Writer)
 	}
 	for _, hash := range hashes[:len(group)] {
-		sum += t.writers.slots[t.writers.wrap(hash)].hash
+		shard := t.writers.shard(hash)
+		sum += shard.slots[shard.wrap(hash)].hash
 	}
 	for _, hash := range hashes[:len(group)] {
-		if w := t.writers.guess(hash); w != nil {
+		if w := t.writers.shard(hash).guess(hash); w != nil {
 			found = append(found, w)
 		}
 	}
