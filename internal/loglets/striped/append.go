@@ -3,6 +3,8 @@ package striped
 import (
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -29,14 +31,17 @@ func (l *Loglet) Open(p loglet.Placement) loglet.Appender {
 	return a
 }
 
-func (a *appender) Append(batch []byte, done func(error)) {
+func (a *appender) Append(raw []byte, done func(error)) { a.AppendLent(raw, nil, done) }
+
+// AppendLent implements [batch.Borrower].
+func (a *appender) AppendLent(raw []byte, holder *buffer.Buffer, done func(error)) {
 	i := (int(a.commit) + len(a.waiting)) % len(a.children)
 	a.waiting = append(a.waiting, done)
 	if a.err != nil {
 		a.loop.Soon(a.settle)
 		return
 	}
-	a.children[i].Append(batch, func(err error) {
+	batch.Lend(a.children[i], raw, holder, func(err error) {
 		if err == nil {
 			a.committed[i]++
 		} else if a.err == nil {

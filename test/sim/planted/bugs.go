@@ -694,10 +694,10 @@ var bugs = []bug{
 		{"internal/cluster/health/capacity.go", "t.self.stalled > starvedShare", "false"},
 	}},
 	{"a-nearly-full-disk-refuses-a-begin", "", []edit{
-		{"internal/loglets/quorum/replica.go", "if req.From == 0 {", "if false {"},
+		{"internal/loglets/quorum/replica.go", "case req.From == 0:", "case false:"},
 	}},
 	{"a-nearly-full-disk-refuses-a-repair", "", []edit{
-		{"internal/loglets/quorum/replica.go", "r.Store.WriteUrgently(req.Member.Copy", "r.Store.Write(req.Member.Copy"},
+		{"internal/loglets/quorum/replica.go", "r.Writing()\n		r.Store.WriteUrgently(req.Member.Copy", "r.Writing()\nr.Store.Write(req.Member.Copy"},
 	}},
 	{"full-disks-get-one-segment-after-another", "", []edit{
 		{"internal/control/controller/assess.go", "request == nil && s.noRoom()", "false"},
