@@ -71,6 +71,7 @@ type Ledger struct {
 	// clock advances only with the sweeps, so a pause of this node counts against nobody.
 	clock                time.Duration
 	nextGrant, nextSweep loop.Alarm
+	grantDue             func() // is grant, bound once
 }
 
 // A logCredit is what the accounts of one log have in common. It lasts while any is open or holds credit.
@@ -88,7 +89,9 @@ type logCredit struct {
 
 // NewLedger returns a ledger that asks a function for each log's limit.
 func NewLedger(l *loop.Loop, limit func(log string) Limit) *Ledger {
-	return &Ledger{loop: l, limit: limit, held: quota.Quota{Size: maxHeld}, waiting: quota.Quota{Size: maxWaiting}, logs: map[string]*logCredit{}}
+	ledger := &Ledger{loop: l, limit: limit, held: quota.Quota{Size: maxHeld}, waiting: quota.Quota{Size: maxWaiting}, logs: map[string]*logCredit{}}
+	ledger.grantDue = ledger.grant
+	return ledger
 }
 
 // Held is the credit that all accounts hold together.
@@ -122,7 +125,7 @@ func (l *Ledger) leave(a *Account) {
 // grantSoon deals out credit once the rest of a round's answers have given theirs back.
 func (l *Ledger) grantSoon() {
 	if len(l.queued) > 0 {
-		l.nextGrant.Set(l.loop, 0, l.grant)
+		l.nextGrant.Set(l.loop, 0, l.grantDue)
 	}
 }
 

@@ -7,17 +7,14 @@
 //
 // An append may wait at each of these, and each is bounded, so a slow stage pushes back on the one before it.
 //
-//  1. The client's window (client/queue.go). Sends that come while a request is out share the next.
-//  2. Its stream's turn (grpcapi/turn.go). If the log has a queue at this node, the request stays in its socket.
-//  3. The stream's budget, and then the log's share of the node's (grpcapi/budget.go).
-//  4. The gateway's window (outbox.go). The appends of all this node's clients go to the sequencer as one stream.
-//  5. The sequencer's window (package sequencer). It drops duplicates, checks conditions, gives positions and cuts a batch.
-//  6. A replica's limit of unacknowledged bytes (package quorum).
-//  7. The disk's group commit (package disk). What arrives during one fsync shares the next.
-//  8. On a quiet log, a witness's fsync (package vouch).
+//  1. The client's window (client/queue.go). Sends that come while the window is full share the next request.
+//  2. Credit (package credit). The streams of a log share this gateway's window, and a stream that has no credit is not read.
+//  3. The gateway's window (outbox.go). The appends of all this node's clients go to the sequencer as one stream, and the rate of its answers sizes the window.
+//  4. The sequencer's window (package sequencer). It serves the gateways in turn, drops duplicates, checks conditions, gives positions and cuts a batch.
+//  5. The loglet. For package quorum that is a replica's limit of unacknowledged bytes, and then the disk's group commit.
 //
-// When a majority of the replicas has acknowledged the batch, the sequencer moves its commit
-// point, and the answer goes back by stages 4 and 3. Package window paces stages 1, 4 and 5 alike.
+// When the loglet has committed the batch, the sequencer moves its commit point and answers the submission.
+// The gateway tells each request's [Caller], which gives the credit back and releases the request's buffer.
 //
 // # What the gateway must keep true
 //
@@ -58,8 +55,8 @@ type Gateway struct {
 	headroom  *headroom.Limiter
 	logStates map[*virtuallog.Log]*logState
 	traffic   Traffic
-	records   []batch.Record // is where the outboxes gather a submission
-	readers   list.List      // of *Reader
+	submitter sequencer.Submitter // serves all the outboxes
+	readers   list.List           // of *Reader
 	// full names the nodes whose disks are, and roomy counts the others that could take a segment.
 	full  []string
 	roomy int
@@ -81,7 +78,7 @@ type logState struct {
 // New returns a node's gateway.
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, headroom *headroom.Limiter) *Gateway {
 	g := &Gateway{StripeBytes: DefaultStripeBytes, endpoint: e, peers: peers, logs: logs, headroom: headroom, logStates: map[*virtuallog.Log]*logState{}}
-	g.Credit = credit.NewLedger(e.Loop, g.limit)
+	g.Credit = credit.NewLedger(e.Loop, g.limitOf)
 	logs.OnChange(func(log *virtuallog.Log) {
 		if d := g.logStates[log]; d != nil {
 			d.outbox.chainChanged()

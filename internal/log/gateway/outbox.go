@@ -123,13 +123,17 @@ func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
 	}
 }
 
-// limit is a log's credit at this node: its window, and half as much again so that a submission is ready when there is room for one.
-func (g *Gateway) limit(name string) credit.Limit {
-	d := g.logStates[g.logs.Get(name)]
-	if d == nil {
-		return credit.Limit{Bytes: windowBytes / 2}
+// limitOf is the credit of the log that has a name. A log that has had no append here gets what a new window gives.
+func (g *Gateway) limitOf(name string) credit.Limit {
+	if d := g.logStates[g.logs.Get(name)]; d != nil {
+		return d.outbox.limit()
 	}
-	return credit.Limit{Bytes: 3 * d.outbox.window.Size() / 2, Slow: d.outbox.slow}
+	return credit.Limit{Bytes: windowBytes / 2}
+}
+
+// limit is the window, and half as much again so that a submission is ready when there is room for one.
+func (o *outbox) limit() credit.Limit {
+	return credit.Limit{Bytes: 3 * o.window.Size() / 2, Slow: o.slow}
 }
 
 // predatesLoss reports whether the records can be expired without asking the sequencer: their writer began before an accepted
@@ -229,23 +233,19 @@ func (o *outbox) send() {
 	if o.sequence.Index == 0 && o.sent != 0 {
 		panic("gateway: a new stream does not start at the oldest unanswered append")
 	}
-	queue, records := o.queue.Items(), o.records[:0]
-	from, bytes := o.sent, 0
+	queue, from, bytes := o.queue.Items(), o.sent, 0
 	for ; o.sent < len(queue) && (bytes == 0 || bytes+queue[o.sent].bytes <= api.CoalesceBytes); o.sent++ {
 		r := queue[o.sent]
 		r.sends, r.latestAttempt = r.sends+1, max(r.latestAttempt, o.target.Attempt)
-		records, bytes = append(records, r.Records...), bytes+r.bytes
-	}
-	buffers := make(buffer.Refs, o.sent-from)
-	for i, r := range queue[from:o.sent] {
-		buffers[i] = r.Buffer
+		o.submitter.Add(r.Records, r.Buffer)
+		bytes += r.bytes
 	}
 	o.window.Sent(o.endpoint.Now(), bytes)
 	o.unsentBytes -= bytes
 
 	stream, to, start, count := o.sequence.Stream, o.target, queue[from].start, o.sent-from
 	o.peers.Quicken()
-	sequencer.Submit(o.endpoint, o.log, to, o.sequence, max(o.latency, o.window.Age(o.endpoint.Now())), records, buffers, func(answers []dedup.Answer, err error) {
+	o.submitter.Submit(o.endpoint, o.log, to, o.sequence, max(o.latency, o.window.Age(o.endpoint.Now())), func(answers []dedup.Answer, err error) {
 		switch current := stream == o.sequence.Stream; {
 		case err == nil && current:
 			o.latency = o.window.Answered(o.endpoint.Now())
@@ -262,8 +262,6 @@ func (o *outbox) send() {
 		}
 	})
 	o.sequence.Index++
-	clear(records)
-	o.records = records
 }
 
 func (o *outbox) retry(err error) {

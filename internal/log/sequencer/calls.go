@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -86,25 +87,38 @@ type commitPointReply struct {
 	rpc.Payload
 }
 
-// Submit has records decided and committed, by the sequencer of the log's open segment or its successor. After an error they are unknown.
-// The records' entries lie in the listed buffers. Submit keeps the list, but not the slice of records.
-func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, sequence StreamSequence, waited time.Duration,
-	records []batch.Record, buffers buffer.Refs, done func([]dedup.Answer, error),
-) {
-	request := &submitRequest{To: address{log.Name(), to.ID}, StreamSequence: sequence, Waited: waited, Heads: make([]byte, 0, 40*len(records))}
-	request.Blobs, request.Refs = make([][]byte, len(records)), buffers
+// A Submitter gathers records, and submits them together. The zero value is ready, and keeps its memory for the next submission.
+type Submitter struct{ request submitRequest }
+
+// Add gathers records whose entries lie in a buffer, which is nil if they are not in pooled memory.
+func (s *Submitter) Add(records []batch.Record, b *buffer.Buffer) {
+	r := &s.request
 	for i := range records {
 		stamps.In(stamps.Forwarded, records[i].Entries)
-		request.Heads, request.Blobs[i] = records[i].AppendHead(request.Heads), records[i].Entries
+		r.Heads, r.Blobs = records[i].AppendHead(r.Heads), append(r.Blobs, records[i].Entries)
 	}
-	count := len(records)
-	submitMethod.Go(e, to.Sequencer, request, timeouts.Submit, func(reply *submitReply, err error) {
+	r.Refs = append(r.Refs, b)
+}
+
+// Submit has the gathered records decided and committed, by the sequencer of the log's open segment or its successor. After an error they are unknown.
+func (s *Submitter) Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, sequence StreamSequence, waited time.Duration, done func([]dedup.Answer, error)) {
+	r, count := &s.request, len(s.request.Blobs)
+	r.To, r.StreamSequence, r.Waited = address{log.Name(), to.ID}, sequence, waited
+	sent := r
+	if to.Sequencer == e.Name { // A call within the node passes the request itself.
+		sent = new(*r)
+		sent.Heads, sent.Blobs, sent.Refs = slices.Clone(r.Heads), slices.Clone(r.Blobs), slices.Clone(r.Refs)
+	}
+	submitMethod.Go(e, to.Sequencer, sent, timeouts.Submit, func(reply *submitReply, err error) {
 		if err != nil {
 			done(nil, err)
 		} else {
 			done(reply.unpack(count))
 		}
 	})
+	clear(r.Blobs)
+	clear(r.Refs)
+	r.Heads, r.Blobs, r.Refs = r.Heads[:0], r.Blobs[:0], r.Refs[:0]
 }
 
 // CheckTail returns a tail that covers every append acknowledged before the call.

@@ -35,6 +35,10 @@ type bareConn struct {
 
 func start(t *testing.T) *bareConn {
 	t.Parallel()
+	return startAlone(t)
+}
+
+func startAlone(t *testing.T) *bareConn {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	cluster := switchyardtest.Start(t)

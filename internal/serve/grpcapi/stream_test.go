@@ -1,0 +1,73 @@
+package grpcapi_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+func TestAStreamThatIsOpenedBeforehandIsSilentUntilItsFirstAppend(t *testing.T) {
+	byEither(t, func(t *testing.T, d *bareConn) {
+		spare := d.send("w")
+		// The other stream's keepalives show that the sweeps have run.
+		d.cluster.Kill("n2", "n3")
+		held := d.send("other", batch(0, "held"))
+		for range 2 {
+			_, err := held.Recv()
+			require.NoError(t, err)
+		}
+		d.cluster.Restart("n2", "n3")
+		_, err := d.Append(d.ctx, &api.AppendRequest{Log: "log", Writer: &api.Writer{Name: "other"}, Batch: batch(0, "held")})
+		require.NoError(t, err)
+
+		require.NoError(t, spare.Send(&api.AppendStreamRequest{Batches: []*api.Batch{batch(0, "moved")}}))
+		first, err := spare.Recv()
+		require.NoError(t, err)
+		require.Len(t, first.Outcomes, 1)
+		require.NotEmpty(t, first.SequencerEndpoint)
+		require.Equal(t, []string{"held", "moved"}, d.readAll())
+	})
+}
+
+// Together the backlogs are many times the log's credit and the node's read-ahead, and each mixes requests that need credit with small ones.
+func TestBacklogsBeyondTheCreditLandWholeAndInOrder(t *testing.T) {
+	byEither(t, func(t *testing.T, d *bareConn) {
+		const streams, each = 24, 30
+		entry := func(stream, i int) string {
+			name := fmt.Sprintf("%d/%d/", stream, i)
+			return string(slices.Repeat([]byte(name), []int{1, 50_000, 2000}[(stream+i)%3]))
+		}
+		var (
+			writers sync.WaitGroup
+			answers [streams][]string
+		)
+		for s := range streams {
+			stream := d.send(fmt.Sprint("w", s))
+			writers.Go(func() {
+				for i := range each {
+					assert.NoError(t, stream.Send(&api.AppendStreamRequest{Batches: []*api.Batch{batch(uint64(i), entry(s, i))}}))
+				}
+				var end api.Error_Code
+				answers[s], end = outcomes(stream)
+				assert.Zero(t, end)
+			})
+		}
+		writers.Wait()
+		var found [streams][]string
+		for position, got := range d.readAll() {
+			var s int
+			_, err := fmt.Sscanf(got[:3], "%d", &s)
+			require.NoError(t, err)
+			require.True(t, got == entry(s, len(found[s])), "position %d has the wrong entry", position)
+			found[s] = append(found[s], fmt.Sprint(position))
+		}
+		require.Equal(t, found, answers)
+		require.EqualValues(t, streams*each, d.tail())
+	})
+}
