@@ -48,3 +48,27 @@ func TestWhatCommitsDuringACheckpointIsAppliedBetweenOtherWork(t *testing.T) {
 	require.Less(t, atThaw, 2010)
 	require.Equal(t, 2100, inSecond, "a checkpoint that begins meanwhile must lack nothing")
 }
+
+func TestALongDeltaIsTakenBetweenOtherWork(t *testing.T) {
+	on := loop.Start()
+	defer on.Stop()
+	const batches, each = 100, 100
+	f, r := &delta{Whole: true}, &role{dedupState: newDedupState(dedup.NewTable(dedup.DefaultLimits), virtuallog.ReadPosition{})}
+	for range batches {
+		var heads batch.Heads
+		for i := range each {
+			record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(i)), Sequence: uint64(f.To.Offset)}
+			heads = record.AppendHead(heads)
+		}
+		f.To.Offset++
+		f.Ends, f.Blobs = append(f.Ends, f.To), append(f.Blobs, heads)
+	}
+	var meanwhile uint64
+	require.NoError(t, on.Do(t.Context(), func(task *loop.Task) error {
+		on.Soon(func() { meanwhile = r.dedupState.table.Age })
+		return r.takeInParts(task, f)
+	}))
+	require.True(t, 0 < meanwhile && meanwhile < batches*each/2, "other work ran after %d records", meanwhile)
+	require.EqualValues(t, batches*each, r.dedupState.table.Age)
+	require.Equal(t, f.To, r.dedupState.at)
+}

@@ -20,6 +20,8 @@ const (
 	// standbyPace is how long a standby lets batches gather. That much, and what was
 	// in flight, is what it reads from the loglet when it takes over from a dead sequencer.
 	standbyPace = 2 * time.Millisecond
+	// deltaPartBytes are the heads of about 1,500 records.
+	deltaPartBytes = 64 << 10
 	// warmTimeout bounds the wait for a table, without which a handover is only slower.
 	warmTimeout = time.Second
 )
@@ -88,6 +90,25 @@ func (l *dedupState) take(f *delta, now time.Time) error {
 	return nil
 }
 
+// takeInParts is [dedupState.take] between the loop's other work. The first delta after a table was fetched has
+// all that committed meanwhile, which at peak is milliseconds of work. Each part is checked as a delta of its own.
+func (r *role) takeInParts(t *loop.Task, f *delta) error {
+	rest := *f
+	for n, bytes := 0, 0; n < min(len(rest.Ends), len(rest.Blobs)); n++ {
+		if bytes >= deltaPartBytes {
+			part := rest
+			part.To, part.Ends, part.Blobs = rest.Ends[n-1], rest.Ends[:n], rest.Blobs[:n]
+			if err := r.dedupState.take(&part, t.Now()); err != nil {
+				return err
+			}
+			rest.From, rest.Ends, rest.Blobs, n, bytes = part.To, rest.Ends[n:], rest.Blobs[n:], 0, 0
+			t.Sleep(0)
+		}
+		bytes += len(rest.Blobs[n])
+	}
+	return r.dedupState.take(&rest, t.Now())
+}
+
 // follow keeps a role's deduplication state close behind the sequencer of the open segment, until it is cancelled.
 func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 	for {
@@ -96,7 +117,7 @@ func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 		f, err := deltaMethod.Call(t, h.Endpoint, open.Sequencer, request, longPoll+timeouts.Ask)
 		if err == nil {
 			log.Publish(open.ID, f.CommitPoint)
-			err = r.dedupState.take(f, t.Now())
+			err = r.takeInParts(t, f)
 			f.Refs.Release()
 		}
 		if errors.Is(err, errFarBehind) {
