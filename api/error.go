@@ -49,9 +49,20 @@ func Errorf(code Error_Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: message}
 }
 
-// With sets the number that the error's code describes.
+// With sets the number that the error's code describes. For four codes the number 1 stands for a named field, which With sets too.
+// A client calls it to fill in those fields for a node that sends only the number.
 func (e *Error) With(value uint64) *Error {
 	e.Value = value
+	switch set := value == 1; e.Code {
+	case Error_EXPIRED:
+		e.AttemptDidNotLand = set
+	case Error_REFUSED:
+		e.NoRoomForOldest = set
+	case Error_NO_SUCH_LOG:
+		e.NoneReachedLog = set
+	case Error_STALE:
+		e.MayHaveChanged = set
+	}
 	return e
 }
 

@@ -30,8 +30,7 @@ const (
 	Error_INVALID Error_Code = 1
 	// The batch is over the limit.
 	Error_TOO_LARGE Error_Code = 2
-	// At the end of an AppendStream, value is 1 if none of the stream's unanswered
-	// batches reached the log before it was deleted.
+	// The log was never created, or has been deleted. See none_reached_log.
 	Error_NO_SUCH_LOG      Error_Code = 3
 	Error_LOG_EXISTS       Error_Code = 4
 	Error_NO_SUCH_PROTOCOL Error_Code = 5
@@ -52,11 +51,10 @@ const (
 	// landed then. One that may have failed or been stopped gets EXPIRED instead.
 	Error_ALREADY_LANDED Error_Code = 13
 	// The log has forgotten the writer, or cannot tell it from one that it has, and
-	// takes nothing more from it with that epoch or with none. Value is 1 if this attempt is certain not to have landed.
+	// takes nothing more from it with that epoch or with none. See attempt_did_not_land.
 	Error_EXPIRED Error_Code = 14
 	// The node is overloaded, or the log has no room to remember the answer. This
-	// attempt did not land. Try again. At the end of an AppendStream, value is 1
-	// if it was the oldest unanswered batch that the log had no room for. A read or
+	// attempt did not land. Try again. See no_room_for_oldest. A read or
 	// a tail check gets a value if a restored log waits for a machine or an operator:
 	// the log can then be read up to the position that is one less than the value.
 	Error_REFUSED Error_Code = 15
@@ -77,7 +75,7 @@ const (
 	Error_STOPPED Error_Code = 21
 	// What the request would change has been changed since the revision in its Attempt, perhaps
 	// by an earlier attempt. A new revision would make the change twice, if an earlier attempt
-	// had no answer or the value is 1. Otherwise send it with one.
+	// had no answer or may_have_changed is set. Otherwise send it with one.
 	Error_STALE Error_Code = 22
 	// The log does not have the entry that the reader last got: it was restored without that entry, and gives
 	// its position to another. The reader's entries before value are the log's too. Value is 0 if nothing shows that any are.
@@ -772,7 +770,11 @@ type WatchNodeResponse struct {
 	SpreadMs uint32 `protobuf:"varint,6,opt,name=spread_ms,json=spreadMs,proto3" json:"spread_ms,omitempty"`
 	// Whether this node is ready, and reaches a majority of the nodes. With some links
 	// cut, every node may be in touch and none serving, since each lacks another log.
-	InTouch       bool `protobuf:"varint,7,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
+	InTouch bool `protobuf:"varint,7,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
+	// It changes when this node learns that the loss of any log's entries has been accepted, and a watch that names a node then gets
+	// a response. While such a watch is open and its mark stays the same, a writer that has been idle need not ask whether
+	// the log still knows it. The mark is the same at every node. Zero, from an older node or one that is out of touch, says nothing.
+	LossMark      uint64 `protobuf:"varint,8,opt,name=loss_mark,json=lossMark,proto3" json:"loss_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +856,13 @@ func (x *WatchNodeResponse) GetInTouch() bool {
 		return x.InTouch
 	}
 	return false
+}
+
+func (x *WatchNodeResponse) GetLossMark() uint64 {
+	if x != nil {
+		return x.LossMark
+	}
+	return 0
 }
 
 // An Outcome is the answer to one batch.
@@ -2206,12 +2215,23 @@ func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
 
 // An Error says what went wrong, in a form that a program can act on.
 type Error struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          Error_Code             `protobuf:"varint,1,opt,name=code,proto3,enum=switchyard.v1.Error_Code" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Value         uint64                 `protobuf:"varint,3,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Code    Error_Code             `protobuf:"varint,1,opt,name=code,proto3,enum=switchyard.v1.Error_Code" json:"code,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Value   uint64                 `protobuf:"varint,3,opt,name=value,proto3" json:"value,omitempty"`
+	// With EXPIRED: this attempt is certain not to have landed. If it was the batch's only
+	// one, no batch behind it has landed either, and all may be sent under a new name.
+	AttemptDidNotLand bool `protobuf:"varint,4,opt,name=attempt_did_not_land,json=attemptDidNotLand,proto3" json:"attempt_did_not_land,omitempty"`
+	// With REFUSED, for an append: the log had no room to remember the answer to the oldest unanswered batch.
+	// That attempt did not land, but the outcome of the batches behind it is unknown. Start again with one in flight.
+	NoRoomForOldest bool `protobuf:"varint,5,opt,name=no_room_for_oldest,json=noRoomForOldest,proto3" json:"no_room_for_oldest,omitempty"`
+	// With NO_SUCH_LOG, at the end of an AppendStream: none of the stream's unanswered batches reached the log
+	// before it was deleted. Without this, a reader may have seen them there.
+	NoneReachedLog bool `protobuf:"varint,6,opt,name=none_reached_log,json=noneReachedLog,proto3" json:"none_reached_log,omitempty"`
+	// With STALE: this very attempt may have made the change, so do not send it with a new revision.
+	MayHaveChanged bool `protobuf:"varint,7,opt,name=may_have_changed,json=mayHaveChanged,proto3" json:"may_have_changed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2265,6 +2285,34 @@ func (x *Error) GetValue() uint64 {
 	return 0
 }
 
+func (x *Error) GetAttemptDidNotLand() bool {
+	if x != nil {
+		return x.AttemptDidNotLand
+	}
+	return false
+}
+
+func (x *Error) GetNoRoomForOldest() bool {
+	if x != nil {
+		return x.NoRoomForOldest
+	}
+	return false
+}
+
+func (x *Error) GetNoneReachedLog() bool {
+	if x != nil {
+		return x.NoneReachedLog
+	}
+	return false
+}
+
+func (x *Error) GetMayHaveChanged() bool {
+	if x != nil {
+		return x.MayHaveChanged
+	}
+	return false
+}
+
 var File_switchyard_v1_log_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_log_proto_rawDesc = "" +
@@ -2314,7 +2362,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12\x14\n" +
 	"\x05leave\x18\x02 \x01(\bR\x05leave\"&\n" +
 	"\x10WatchNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\xca\x01\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\xe7\x01\n" +
 	"\x11WatchNodeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x14\n" +
@@ -2322,7 +2370,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tendpoints\x18\x04 \x03(\tR\tendpoints\x12\x1b\n" +
 	"\tsame_zone\x18\x05 \x03(\tR\bsameZone\x12\x1b\n" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x19\n" +
-	"\bin_touch\x18\a \x01(\bR\ainTouch\"Q\n" +
+	"\bin_touch\x18\a \x01(\bR\ainTouch\x12\x1b\n" +
+	"\tloss_mark\x18\b \x01(\x04R\blossMark\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\xe1\x02\n" +
@@ -2433,11 +2482,15 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x16\n" +
-	"\x14DeleteCursorResponse\"\xf7\x03\n" +
+	"\x14DeleteCursorResponse\"\xa9\x05\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.switchyard.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\x04R\x05value\"\x8e\x03\n" +
+	"\x05value\x18\x03 \x01(\x04R\x05value\x12/\n" +
+	"\x14attempt_did_not_land\x18\x04 \x01(\bR\x11attemptDidNotLand\x12+\n" +
+	"\x12no_room_for_oldest\x18\x05 \x01(\bR\x0fnoRoomForOldest\x12(\n" +
+	"\x10none_reached_log\x18\x06 \x01(\bR\x0enoneReachedLog\x12(\n" +
+	"\x10may_have_changed\x18\a \x01(\bR\x0emayHaveChanged\"\x8e\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\r\n" +

@@ -63,7 +63,7 @@ func changeLog[T any](ctx context.Context, l *Log, call func(ctx context.Context
 
 // outcomeOf returns the error of so many attempts with one revision, given that of the last.
 func outcomeOf(attempts int, err error) error {
-	if errors.Is(err, errStale) && (attempts > 1 || api.AsError(err).Value == 1) {
+	if errors.Is(err, errStale) && (attempts > 1 || named(err).MayHaveChanged) {
 		return errOvertaken
 	}
 	return err

@@ -43,6 +43,8 @@ type conn struct {
 	watch    *watch
 	name     string
 	sameZone []string
+	// tellsOfLosses is set if the watch's last response had a loss mark. The router's lock guards it.
+	tellsOfLosses bool
 
 	mu     sync.Mutex
 	shared []*sharedConn
@@ -98,7 +100,7 @@ func (c *conn) attempt(ctx context.Context, connect func(context.Context) error)
 		pause, timeout := c.outage.attempt(least, spread)
 		c.mu.Unlock()
 		c.longOutage.Store(timeout > longOutage)
-		if err := c.nodes.attempt(ctx, pause, timeout, connect); err != errSilent || c.router == nil {
+		if err := c.nodes.attempt(ctx, pause, timeout, func(ctx context.Context, _ func()) error { return connect(ctx) }); err != errSilent || c.router == nil {
 			return err
 		}
 		c.router.awaitSearch(ctx)

@@ -3,6 +3,8 @@ package client
 import (
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/switchyard-log/switchyard/api"
 )
 
@@ -66,6 +68,12 @@ var (
 	// ErrClosed means that the client or the writer is closed.
 	ErrClosed = errors.New("the client or writer is closed")
 )
+
+// named returns the Error in the failure of an append or a change, with the named fields that an older node leaves out.
+func named(err error) *api.Error {
+	e := proto.CloneOf(api.AsError(err))
+	return e.With(e.Value)
+}
 
 // because returns e, made to match its cause as well.
 func because(e *api.Error, cause error) error { return &causedError{e, cause} }

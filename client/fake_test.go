@@ -63,6 +63,7 @@ type fakeCluster struct {
 	up        []string // if set, what the nodes say is up
 	lost      []string // the nodes whose clients are told to leave
 	spread    time.Duration
+	lossMark  uint64 // zero, as at an older node, unless a test sets it
 	// watches are the calls of WatchNode. Each responds if it is given the node that it watches.
 	watches map[*func(lost string)]*fakeNode
 	// bufferBytes is the size of each connection in memory.
@@ -353,6 +354,7 @@ func (n *fakeNode) WatchNode(stream api.Log_WatchNodeServer) error {
 		response.Serving = response.InTouch && !n.lacksALog.Load()
 		f.locked(func() {
 			response.Leave, response.Endpoints, response.SpreadMs = slices.Contains(f.lost, node), f.up, uint32(f.spread.Milliseconds())
+			response.LossMark = f.lossMark
 		})
 		sending <- struct{}{}
 		if !ended {

@@ -65,7 +65,18 @@ const leastLossOutage = 2 * time.Second
 // wasAway reports whether a loss may have been accepted since the log last knew the writer, which should then ask before it sends
 // a new batch. If that had to be sent twice, it would be EXPIRED like one that may have landed before the loss. The lock is held.
 func (w *Writer) wasAway() bool {
-	return !w.named && time.Since(w.lastUse) > leastLossOutage && time.Since(w.checked) > leastLossOutage
+	known := w.lastUse
+	if w.checked.After(known) {
+		known = w.checked
+	}
+	switch q := &w.queue; {
+	case w.named || time.Since(known) <= leastLossOutage:
+		return false
+	case q.unresolved() && time.Since(q.batches[0].firstSent) > leastLossOutage: // This may be the outage that ends in a loss.
+		return true
+	default:
+		return !w.log.client.router.noLossSince(known)
+	}
 }
 
 // mayReplay reports whether an earlier run of the program may have used the writer's next token. An epoch

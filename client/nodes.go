@@ -182,41 +182,35 @@ func (ns *nodes) lastFailure() string {
 	return ns.failure
 }
 
+// A connector makes a connection. It may call makeWay, to let the next attempt begin beside it.
+type connector func(ctx context.Context, makeWay func()) error
+
 // attempt makes one connection attempt, after a pause and once no other is under way.
-func (ns *nodes) attempt(ctx context.Context, pause, timeout time.Duration, connect func(context.Context) error) error {
+func (ns *nodes) attempt(ctx context.Context, pause, timeout time.Duration, connect connector) error {
+	// A timeout is in proportion to the outage, which has gone on meanwhile.
+	return inTurn(ctx, ns.dialing, pause, func(queued time.Duration) time.Duration { return min(timeout+queued, maxConnectTimeout) }, connect)
+}
+
+// choose is [nodes.attempt] for a connection that no call needs. Its timeout does not grow with the queue.
+func (ns *nodes) choose(ctx context.Context, pause, timeout time.Duration, connect connector) error {
+	return inTurn(ctx, ns.choosing, pause, func(time.Duration) time.Duration { return timeout }, connect)
+}
+
+func inTurn(ctx context.Context, turn chan struct{}, pause time.Duration, timeout func(queued time.Duration) time.Duration, connect connector) error {
 	if !sleep(ctx, pause) {
 		return ctx.Err()
 	}
 	due := time.Now()
 	select {
-	case ns.dialing <- struct{}{}:
-		defer func() { <-ns.dialing }()
+	case turn <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	// A timeout is in proportion to the outage, which has gone on meanwhile.
-	ctx, cancel := context.WithTimeoutCause(ctx, min(timeout+time.Since(due), maxConnectTimeout), errSilent)
+	makeWay := sync.OnceFunc(func() { <-turn })
+	defer makeWay()
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout(time.Since(due)), errSilent)
 	defer cancel()
-	if err := connect(ctx); err != nil {
-		return reason(ctx, err)
-	}
-	return nil
-}
-
-// choose is [nodes.attempt] for a connection that no call needs. Its timeout does not grow with the queue.
-func (ns *nodes) choose(ctx context.Context, pause, timeout time.Duration, connect func(context.Context) error) error {
-	if !sleep(ctx, pause) {
-		return ctx.Err()
-	}
-	select {
-	case ns.choosing <- struct{}{}:
-		defer func() { <-ns.choosing }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errSilent)
-	defer cancel()
-	if err := connect(ctx); err != nil {
+	if err := connect(ctx, makeWay); err != nil {
 		return reason(ctx, err)
 	}
 	return nil

@@ -113,7 +113,11 @@ func (r *appendResponse) Decode(message []byte) error {
 		return err
 	}
 	for _, outcome := range r.news.Outcomes {
-		r.outcomes = append(r.outcomes, answer{outcome.Position, outcome.Error})
+		a := answer{position: outcome.Position}
+		if outcome.Error != nil {
+			a.err = named(outcome.Error)
+		}
+		r.outcomes = append(r.outcomes, a)
 	}
 	return nil
 }

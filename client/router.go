@@ -39,10 +39,13 @@ type router struct {
 	searched chan struct{}
 	// active is nil in idle and connecting. The candidate is being connected to.
 	active, spare, candidate *conn
+	// overdue is an earlier candidate whose attempt goes on beside the later ones, in connecting and searching.
+	overdue *conn
 
 	outage     outage
 	sparePause time.Duration // it doubles while no spare is to be had
 	suspicion  suspicion
+	losses     losses
 	// A heavy writer's router prefers the sequencer's endpoint, and keeps its spare at the standby's, which a pending swap's sequencer stands in for.
 	sequencer, standby string
 
@@ -229,6 +232,9 @@ func (r *router) enter(state routerState, timeout time.Duration) {
 		r.timer.Stop()
 	}
 	r.state, r.timer = state, nil
+	if state != connecting && state != searching {
+		r.drop(&r.overdue)
+	}
 	if state == searching && r.searched == nil {
 		r.searched = make(chan struct{})
 	} else if state != searching && r.searched != nil {
@@ -350,79 +356,6 @@ func (r *router) move(why error) {
 	}
 }
 
-// try makes one attempt at a node. While the router is settled nobody waits for it, so it is not part of an outage.
-func (r *router) try(n *node) {
-	pause, timeout, watched := time.Duration(0), min(connectTimeout+r.sparePause, maxConnectTimeout), ""
-	if r.state != settled {
-		pause, timeout = r.outage.attempt(connectTimeout, r.nodes.currentSpread())
-	}
-	if r.active != nil {
-		watched = r.active.name
-	}
-	r.drop(&r.candidate)
-	c := r.nodes.connect(n, r)
-	r.candidate = c
-	c.longOutage.Store(timeout > longOutage)
-	attempt := r.nodes.attempt
-	if r.heavy && r.state != searching {
-		attempt = r.nodes.choose
-	}
-	go func() { // It ends when the connection is closed, or its watch ends.
-		var first *api.WatchNodeResponse
-		var greetErr error
-		err := attempt(c.ctx, pause, timeout, func(ctx context.Context) error {
-			first, greetErr = c.greet(ctx, watched)
-			return greetErr
-		})
-		if err == context.Canceled && greetErr != nil { // A failed greeting closes the connection, which says less than why it failed.
-			err = greetErr
-		}
-		r.locked(func() { r.attempted(c, first, err) })
-		if c.watch == nil {
-			return
-		}
-		if err := c.watch.listen(func(next *api.WatchNodeResponse) { r.locked(func() { r.told(c, next) }) }); err != nil {
-			r.locked(func() { r.watchFailed(c, err) })
-		}
-	}()
-}
-
-func (r *router) locked(f func()) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	f()
-}
-
-// attempted acts on the end of an attempt.
-func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
-	if c != r.candidate {
-		return
-	}
-	// Any node may be the active one, since a call may be what mends the cluster. A spare has to be worth moving to.
-	if err == nil && r.state != connecting && !r.doesBetter(c, first) {
-		err = errCutOff
-	}
-	if err != nil {
-		r.attemptFailed(err)
-		return
-	}
-	if r.state == settled && c.name == r.active.name { // A load balancer has chosen the same node again.
-		r.settle()
-		return
-	}
-	r.candidate = nil
-	if r.state == connecting {
-		r.active, r.sparePause = c, 0
-		r.wake(nil)
-		r.learn(first)
-		r.settle()
-		return
-	}
-	r.drop(&r.spare)
-	r.spare = c
-	r.told(c, first)
-}
-
 // doesBetter reports whether a node that has given this response is worth moving to. If a majority is lost,
 // no node is serving. One that answers is then still better than one that is silent, and may take the call that mends the cluster.
 //
@@ -439,26 +372,11 @@ func (r *router) doesBetter(c *conn, response *api.WatchNodeResponse) bool {
 	return response.InTouch && slices.Contains(r.suspicion.among, c.node.endpoint)
 }
 
-func (r *router) attemptFailed(why error) {
-	r.nodes.blame(r.candidate.node, why)
-	r.drop(&r.candidate)
-	switch r.state {
-	case settled:
-		r.settle()
-	case searching:
-		r.search()
-	case connecting:
-		if err := r.nodes.trust.verdict(r.nodes.all); err != nil || r.waiters == 0 {
-			r.wake(err)
-			r.enter(idle, never)
-		} else {
-			r.connect()
-		}
-	}
-}
-
 // told acts on a response to the spare's watch.
 func (r *router) told(c *conn, response *api.WatchNodeResponse) {
+	if c == r.spare || c == r.active {
+		r.hearOfLosses(c, response)
+	}
 	if c != r.spare {
 		return
 	}

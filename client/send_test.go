@@ -131,7 +131,9 @@ func TestAResponseIsDecodedAsTheGeneratedCodeWould(t *testing.T) {
 		} else if err != nil {
 			return
 		}
-		same := func(a answer, o *api.Outcome) bool { return a.position == o.Position && proto.Equal(a.err, o.Error) }
+		same := func(a answer, o *api.Outcome) bool {
+			return a.position == o.Position && (a.err == nil) == (o.Error == nil) && a.err.GetCode() == o.Error.GetCode() && a.err.GetValue() == o.Error.GetValue()
+		}
 		if !slices.EqualFunc(got.outcomes, want.Outcomes, same) || got.news.GetSequencerEndpoint() != want.SequencerEndpoint {
 			t.Fatalf("got %v, want %v", got, want)
 		}

@@ -32,6 +32,8 @@ const (
 	maxConnectTimeout                = 10 * time.Second
 	// Of an attempt that has more than longOutage, the machine has only dialTimeout to accept the connection, which its kernel does however busy the node is.
 	longOutage, dialTimeout = 5 * time.Second, 2 * time.Second
+	// If the node has still not answered such an attempt after overdueAfter, the next node is tried beside it.
+	overdueAfter = dialTimeout + connectTimeout
 	// maxConnectPause bounds the pause between attempts, but for the spread that the cluster asks for.
 	maxConnectPause = time.Second
 	// maxSparePause bounds the pause between attempts to get a spare.
@@ -71,7 +73,7 @@ func (o *outage) attempt(leastTimeout, spread time.Duration) (pause, timeout tim
 }
 
 // A writer with fewer than busySends in the last second or two is quiet. Such writers come in
-// tens of thousands, so each has one request in flight, and sends less often when the cluster is slow.
+// tens of thousands, so each has few requests in flight: see [quietRequests].
 const busySends = 20
 
 // activity remembers a writer's count of Sends at the last two turns of a second.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
@@ -22,7 +23,7 @@ type watch struct {
 	node   string // the name of the one that is watched
 
 	sending sync.Mutex
-	closed  atomic.Bool // for sending
+	closed  atomic.Pointer[time.Time] // when it was, for sending
 }
 
 // greet connects, and starts to watch a node, or none. The response is nil if
@@ -62,7 +63,7 @@ func (w *watch) listen(hear func(*api.WatchNodeResponse)) error {
 	for {
 		response := new(api.WatchNodeResponse)
 		err := w.stream.RecvMsg(response)
-		if errors.Is(err, io.EOF) || err != nil && w.closed.Load() { // The call that has taken the connection reports its failure.
+		if errors.Is(err, io.EOF) || err != nil && w.closed.Load() != nil { // The call that has taken the connection reports its failure.
 			return nil
 		} else if err != nil {
 			return err
@@ -71,12 +72,18 @@ func (w *watch) listen(hear func(*api.WatchNodeResponse)) error {
 	}
 }
 
+// openWithin reports whether the watch is open, or was no longer ago than d.
+func (w *watch) openWithin(d time.Duration) bool {
+	closed := w.closed.Load()
+	return closed == nil || time.Since(*closed) <= d
+}
+
 // ask has the node respond again. It does not block.
 func (w *watch) ask() {
 	go func() {
 		w.sending.Lock()
 		defer w.sending.Unlock()
-		if !w.closed.Load() {
+		if w.closed.Load() == nil {
 			_ = w.stream.SendMsg(&api.WatchNodeRequest{Node: w.node}) // listen says what went wrong.
 		}
 	}()
@@ -89,9 +96,10 @@ func (w *watch) end() {
 	}
 	w.sending.Lock()
 	defer w.sending.Unlock()
-	if w.closed.Swap(true) {
+	if w.closed.Load() != nil {
 		return
 	}
+	w.closed.Store(new(time.Now()))
 	if own, ok := w.stream.(*direct.Stream); ok {
 		own.Yield()
 	} else {

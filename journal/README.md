@@ -80,6 +80,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The admission gate](admission.md) | Every call takes a token from its principal's share |
 | [Fresh memory](memory.md) | A page that was never touched can cost more than a sync |
 | [The clients](client.md) | Batching for fast writers, and one Python implementation for asyncio and threads |
+| [The client's append path](client-append-path.md) | The caller writes, nothing is allocated, and neither idleness nor a move costs a round trip |
 | [Leaving a bad node](spare-connection.md) | A spare connection tells a client when to move, after timeouts and hedges both multiplied the load |
 
 | The disk | |
@@ -220,7 +221,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A token over bare gRPC landed twice if its writer had once given an epoch](bugs/unnamed-token-lands-twice.md) | Found by a tester, a wrong answer | Fixed |
 | [A retry that waited through a pause of all nodes got `EXPIRED`](bugs/pause-uses-up-window.md) | Found by the recorder, a false error | Fixed |
 | [A client that has been idle since a failure waits 10 s for a frozen node](bugs/idle-client-waits-for-frozen-node.md) | Found by the recorder, a hang | Fixed |
-| [After a long outage of its own, a client waits up to 10 s for each frozen node](bugs/frozen-node-after-long-outage.md) | Found by a tester, a hang | **Open** |
+| [After a long outage of its own, a client waits up to 10 s for each frozen node](bugs/frozen-node-after-long-outage.md) | Found by a tester, a hang | Fixed |
 | [A sequencer waits for a node that restarted as it was asked to take over](bugs/delegate-restarts-unnoticed.md) | Found by the simulator, an outage | Fixed |
 | [A change that a client had retried elsewhere was made again later, and destroyed entries](bugs/late-change.md) | CLT1, a loss | Fixed |
 | [A trim waits for as long as a migration keeps the chain busy](bugs/busy-chain-starves-change.md) | Found later, a hang | Fixed |

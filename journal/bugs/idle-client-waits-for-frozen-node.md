@@ -10,4 +10,4 @@ Found by the recorder, a hang. **Fixed.**
   In three runs of the same case the longest wait was 2.6 s.
 - **Tests.** `TestAFailureThatAnIdleClientNeverActedOnLengthensNoAttemptMuch` and `TestAClientThatWasIdleSinceAFailureGetsPastTwoFrozenNodes`, in `client`, and their twins in `python/tests/test_outage.py`.
 - **Cost.** If the spare fails a call too, the first attempt that follows may be shorter than it was. Attempts grow from there as before,
-  so [a client that has really been without a node for long](frozen-node-after-long-outage.md) still gives each frozen one up to 10 s.
+  so [a client that has really been without a node for long](frozen-node-after-long-outage.md) still gave each frozen one up to 10 s, until that was fixed too.

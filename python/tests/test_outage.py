@@ -64,7 +64,6 @@ def test_a_client_that_was_idle_since_a_failure_gets_past_two_frozen_nodes(idle:
     virtual.run(5, scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/frozen-node-after-long-outage.md")
 def test_a_client_gets_past_two_frozen_nodes_soon_after_a_long_cut() -> None:
     async def scenario(cut: int, cluster: virtual.Cluster) -> None:
         cluster.nodes[3].freeze()

@@ -16,10 +16,12 @@ func (c *Chain) ReadRefusal() error {
 	refusal := api.AsError(c.Refusal())
 	switch h := c.Recovery; {
 	case h.Forked != "" || h.Disabled != "":
-		return refusal.With(1)
+		refusal.Value = 1
+		return refusal
 	case c.Readable() == nil && c.Open().Restored != nil && (h.Undecided != "" && !h.Sealable || h.Missing != nil):
 		end := c.Open().Restored.Position
-		return refusal.With(1 + uint64(min(end, *cmp.Or(h.Missing, &end))))
+		refusal.Value = 1 + uint64(min(end, *cmp.Or(h.Missing, &end)))
+		return refusal
 	}
 	return c.Readable()
 }

@@ -257,6 +257,9 @@ func (s *Server) news(node string) *api.WatchNodeResponse {
 		Node: s.Engine.Name, Serving: s.serving(), InTouch: s.inTouch(),
 		SpreadMs: uint32(s.watchers.count.Load() * int64(spread) / int64(time.Millisecond)),
 	}
+	if response.InTouch {
+		response.LossMark = s.losses.value()
+	}
 	if r := s.routing.Load(); r != nil {
 		response.Leave = response.Serving && slices.Contains(r.lost, node)
 		response.Endpoints, response.SameZone = r.stay.Endpoints, r.sameZone

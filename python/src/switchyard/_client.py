@@ -346,7 +346,7 @@ async def _change(
             try:
                 return await retrying(router, attempt, STALL, changes=True)
             except errors.Stale as stale:
-                if not request.attempt.first or stale.value == 1:
+                if not request.attempt.first or stale.may_have_changed:
                     raise errors.Unknown(
                         "the outcome is unknown: an attempt had no answer, and the same thing may have been changed "
                         "since; see how it stands, and repeat the call if it is still wanted"

@@ -11,6 +11,12 @@ RETRYABLE = (errors.Refused, errors.Unknown)
 FAILED_CONDITION = (errors.WrongTail, errors.Fenced, errors.Forbidden)
 
 _BY_CODE = {kind.code: kind for kind in errors.Error.__subclasses__() if kind.code}
+_NAMED_FIELDS = {
+    log_pb2.Error.EXPIRED: "attempt_did_not_land",
+    log_pb2.Error.REFUSED: "no_room_for_oldest",
+    log_pb2.Error.NO_SUCH_LOG: "none_reached_log",
+    log_pb2.Error.STALE: "may_have_changed",
+}
 
 # These come without details from gRPC itself, or from a proxy.
 _BY_STATUS: dict[grpc.StatusCode, type[errors.Error]] = {
@@ -41,7 +47,10 @@ def timed_out(error: errors.Error) -> bool:
 
 
 def from_message(error: log_pb2.Error) -> errors.Error:
-    return _BY_CODE.get(error.code, errors.Error)(error.message, error.value)
+    made = _BY_CODE.get(error.code, errors.Error)(error.message, error.value)
+    if field := _NAMED_FIELDS.get(error.code):
+        setattr(made, field, getattr(error, field) or error.value == 1)  # An older node sets only the value.
+    return made
 
 
 def from_status(failure: grpc.aio.AioRpcError) -> errors.Error:

@@ -12,7 +12,7 @@ from switchyard import errors
 from switchyard._budget import RetryBudget
 from switchyard._credentials import Credentials
 from switchyard._failures import GaveUp
-from switchyard._timeouts import FORGIVE_AFTER, MAX_CONNECT_TIMEOUT, now
+from switchyard._timeouts import FORGIVE_AFTER, MAX_CONNECT_TIMEOUT, OVERDUE_AFTER, now
 
 T = TypeVar("T")
 
@@ -86,13 +86,28 @@ class Nodes:
     def random_spread(self) -> float:
         return random.uniform(0, self.spread)
 
-    async def attempt(self, pause: float, limit: float, connect: Callable[[], Awaitable[T]]) -> T:
-        """Makes one connection attempt, after a pause and once no other is under way. It may raise TimeoutError."""
+    async def attempt(
+        self, pause: float, limit: float, connect: Callable[[], Awaitable[T]], overdue: Callable[[], bool] | None = None
+    ) -> T:
+        """Makes one connection attempt, after a pause and once no other is under way. It may raise TimeoutError.
+
+        If it has not ended after OVERDUE_AFTER, `overdue` says whether the next attempt may begin beside it.
+        """
         await asyncio.sleep(pause)
         due = now()
-        # A limit is in proportion to the outage, which has gone on during the wait for the other attempt.
-        async with self._dialing, asyncio.timeout(min(limit + now() - due, MAX_CONNECT_TIMEOUT)):
-            return await connect()
+        await self._dialing.acquire()
+        with contextlib.ExitStack() as turn:
+            turn.callback(self._dialing.release)
+            if overdue is not None:
+
+                def make_way() -> None:
+                    if overdue():
+                        turn.close()
+
+                turn.callback(asyncio.get_running_loop().call_later(OVERDUE_AFTER, make_way).cancel)
+            # A limit is in proportion to the outage, which has gone on during the wait for the other attempt.
+            async with asyncio.timeout(min(limit + now() - due, MAX_CONNECT_TIMEOUT)):
+                return await connect()
 
     @contextlib.contextmanager
     def stream(self) -> Iterator[None]:

@@ -55,11 +55,14 @@ class Batch:
     ends_request: bool = False
 
     def finish(self, outcome: int | errors.Error) -> None:
-        for answer, offset in self.sends:
+        behind: errors.Error | None = None
+        if isinstance(outcome, FAILED_CONDITION) and self.conditions.expect_tail is not None:
+            behind = stopped_by(outcome)  # Only the first send has had its condition judged.
+        for i, (answer, offset) in enumerate(self.sends):
             if answer.cancelled():
                 continue
             if isinstance(outcome, errors.Error):
-                answer.set_exception(outcome)
+                answer.set_exception(behind if i > 0 and behind else outcome)
             else:
                 answer.set_result(outcome + offset)
 
@@ -106,8 +109,7 @@ class Queue:
         if (
             last is None
             or last.first_sent is not None
-            or last.conditions != conditions
-            or conditions.expect_tail is not None
+            or not self._same_fate(last, conditions)
             or last.size + size > _FULL_BYTES
             or len(last.entries) + len(entries) > MAX_BATCH_ENTRIES
             # Readers are told the bounds of each send, which one number can give only if they are of one size.
@@ -120,6 +122,13 @@ class Queue:
         last.size += size
         self._bytes += size
         self.pushed += 1
+
+    def _same_fate(self, last: Batch, conditions: Conditions) -> bool:
+        """If a pipeline's batch finds the tail that it expects, so does a send that expects the tail that it leaves."""
+        tail = last.conditions.expect_tail
+        if tail is None:
+            return conditions == last.conditions
+        return not self.independent and conditions == last.conditions._replace(expect_tail=tail + len(last.entries))
 
     @property
     def _room(self) -> int:

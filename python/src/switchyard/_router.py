@@ -19,6 +19,7 @@ is only suspected, because it is silent towards this client or says that it is c
 import asyncio
 import dataclasses
 import enum
+import functools
 import random
 from collections.abc import Sequence
 
@@ -31,6 +32,7 @@ from switchyard._timeouts import (
     FORGIVE_AFTER,
     GRACE,
     LINGER,
+    LONG_OUTAGE,
     MAX_CONNECT_TIMEOUT,
     MAX_SEARCH_SPREAD,
     MAX_SPARE_PAUSE,
@@ -75,6 +77,8 @@ class Router:
         self.active: Connection | None = None  # None in IDLE and CONNECTING
         self._spare: Connection | None = None
         self._candidate: Connection | None = None  # It is being connected to.
+        # An earlier candidate whose attempt goes on beside the later ones, in CONNECTING and SEARCHING.
+        self._overdue: Connection | None = None
         self._lingering: dict[Connection, asyncio.TimerHandle] = {}  # left, and not yet closed
         self._outage = Outage()
         self._spare_pause = 0.0  # It doubles while no spare is to be had.
@@ -148,6 +152,8 @@ class Router:
         if self._timer is not None:
             self._timer.cancel()
         self._state = state
+        if state not in (State.CONNECTING, State.SEARCHING):
+            self._drop_overdue()
         if state == State.SEARCHING:
             self.not_searching.clear()
         else:
@@ -246,8 +252,10 @@ class Router:
 
     async def _watch(self, connection: Connection, pause: float, limit: float) -> None:
         """Reports each event of a connection's watch. Closing the connection cancels it."""
+        may_pass = self._state is not State.SETTLED and limit > LONG_OUTAGE and len(self.nodes.endpoints) > 1
         try:
-            response = await self.nodes.attempt(pause, limit, connection.greet)
+            overdue = functools.partial(self._pass_over, connection) if may_pass else None
+            response = await self.nodes.attempt(pause, limit, connection.greet, overdue)
             self._attempted(connection, response)
             while response is not None and not connection.left.done():
                 response = await connection.listen()
@@ -258,7 +266,29 @@ class Router:
         except errors.Error as error:
             self._watch_failed(connection, error)
 
+    def _pass_over(self, connection: Connection) -> bool:
+        """Goes on to the next node, and returns whether the silent candidate's attempt goes on too.
+
+        After a long outage an attempt has up to ten seconds, because a node may be that busy when thousands of clients
+        come back. But a frozen node looks the same. So one attempt keeps its time, and shorter ones are made beside it.
+        """
+        if connection is not self._candidate:
+            return False
+        if self._overdue is not None:
+            self._attempt_failed(SILENT)
+            return False
+        self._overdue, self._candidate = connection, None
+        self.nodes.blame(connection.endpoint, SILENT)
+        if self._state is State.SEARCHING:
+            self._search()
+        else:
+            self._connect()
+        return True
+
     def _attempted(self, connection: Connection, first: log_pb2.WatchNodeResponse | None) -> None:
+        if connection is self._overdue:
+            self._drop_candidate()
+            self._candidate, self._overdue = connection, None
         if connection is not self._candidate:
             return
         if self._state is State.CONNECTING:  # Any node will do, since a call may be what mends the cluster.
@@ -322,7 +352,9 @@ class Router:
         self.nodes.spread = response.spread_ms / 1000
 
     def _watch_failed(self, connection: Connection, why: errors.Error) -> None:
-        if connection is self._candidate:
+        if connection is self._overdue:
+            self._drop_overdue()
+        elif connection is self._candidate:
             self._attempt_failed(why)
         elif connection is self._spare:
             self._lose_spare(why)
@@ -348,6 +380,11 @@ class Router:
         if self._candidate is not None:
             self._candidate.close()
         self._candidate = None
+
+    def _drop_overdue(self) -> None:
+        if self._overdue is not None:
+            self._overdue.close()
+        self._overdue = None
 
     def _drop_spare(self) -> None:
         if self._spare is not None:

@@ -88,7 +88,7 @@ class Stream:
                     self._match(response.outcomes)
                     retry.succeeded()
         except errors.Refused as error:
-            if error.value == 1:
+            if error.no_room_for_oldest:
                 queue.refused()
             raise
         except errors.Unknown as error:
@@ -97,7 +97,7 @@ class Stream:
             raise
         except errors.Error as error:
             # A log may be deleted just after it took a batch. Any other error that comes first is a refusal.
-            if error.value == 1 if isinstance(error, errors.NoSuchLog) else not self._heard:
+            if error.none_reached_log if isinstance(error, errors.NoSuchLog) else not self._heard:
                 queue.turned_away()
             raise
         finally:
@@ -150,13 +150,14 @@ class Stream:
                 return
             if (
                 isinstance(error, errors.Expired)
-                and (error.value, queue.oldest.attempts) == (1, 1)
+                and error.attempt_did_not_land
+                and queue.oldest.attempts == 1
                 and not identity.named
             ):
                 raise Spent  # This batch never landed, so none behind it did: all can take new tokens.
             batch = queue.pop()
             if isinstance(error, errors.Expired) and batch.attempts > 1:
-                error.value = 0  # It speaks only for the last attempt.
+                error.value, error.attempt_did_not_land = 0, False  # It speaks only for the last attempt.
             if isinstance(error, errors.OutOfSequence) and batch.attempts > 1:
                 error = unknown_outcome(error)  # An earlier attempt lands if the numbers before it are used first.
             identity.used(batch.first_sent or 0)

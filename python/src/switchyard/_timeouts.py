@@ -20,6 +20,8 @@ MAX_CONNECT_TIMEOUT = 10.0
 # Of an attempt that has more than LONG_OUTAGE, the machine has only DIAL_TIMEOUT to accept the connection, which its
 # kernel does however busy the node is.
 LONG_OUTAGE, DIAL_TIMEOUT = 5.0, 2.0
+# If the node has still not answered such an attempt after this long, the next node is tried beside it.
+OVERDUE_AFTER = DIAL_TIMEOUT + CONNECT_TIMEOUT
 MAX_CONNECT_PAUSE = 1.0  # between attempts, but for the spread that the cluster asks for
 MAX_SPARE_PAUSE = 60.0  # between attempts to get a spare
 

@@ -39,6 +39,8 @@ class NoSuchLog(Error):
     """The log was never created, or has been deleted."""
 
     code = log_pb2.Error.NO_SUCH_LOG
+    none_reached_log = False
+    """None of the writer's unanswered batches reached the log before it was deleted."""
 
 
 class LogExists(Error):
@@ -111,12 +113,16 @@ class Expired(Error):
     """The log forgot the writer while the append was unresolved."""
 
     code = log_pb2.Error.EXPIRED
+    attempt_did_not_land = False
+    """The batch is certain not to be in the log."""
 
 
 class Refused(Error):
     """There was no room for the batch in time. It is safe to send it again."""
 
     code = log_pb2.Error.REFUSED
+    no_room_for_oldest = False
+    """For an append: the log had no room to remember the answer to the oldest unanswered batch."""
 
 
 class Unknown(Error):
@@ -165,3 +171,5 @@ class Stale(Error):
     """Another change came between a change's revision and the change. The client never raises this."""
 
     code = log_pb2.Error.STALE
+    may_have_changed = False
+    """The attempt itself may have made the change."""

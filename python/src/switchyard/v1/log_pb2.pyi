@@ -354,6 +354,7 @@ class WatchNodeResponse(_message.Message):
     SAME_ZONE_FIELD_NUMBER: _builtins.int
     SPREAD_MS_FIELD_NUMBER: _builtins.int
     IN_TOUCH_FIELD_NUMBER: _builtins.int
+    LOSS_MARK_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     """The name of this node."""
     serving: _builtins.bool
@@ -367,6 +368,11 @@ class WatchNodeResponse(_message.Message):
     in_touch: _builtins.bool
     """Whether this node is ready, and reaches a majority of the nodes. With some links
     cut, every node may be in touch and none serving, since each lacks another log.
+    """
+    loss_mark: _builtins.int
+    """It changes when this node learns that the loss of any log's entries has been accepted, and a watch that names a node then gets
+    a response. While such a watch is open and its mark stays the same, a writer that has been idle need not ask whether
+    the log still knows it. The mark is the same at every node. Zero, from an older node or one that is out of touch, says nothing.
     """
     @_builtins.property
     def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -384,10 +390,11 @@ class WatchNodeResponse(_message.Message):
         same_zone: _abc.Iterable[_builtins.str] | None = ...,
         spread_ms: _builtins.int = ...,
         in_touch: _builtins.bool = ...,
+        loss_mark: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoints", b"endpoints", "in_touch", b"in_touch", "leave", b"leave", "node", b"node", "same_zone", b"same_zone", "serving", b"serving", "spread_ms", b"spread_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoints", b"endpoints", "in_touch", b"in_touch", "leave", b"leave", "loss_mark", b"loss_mark", "node", b"node", "same_zone", b"same_zone", "serving", b"serving", "spread_ms", b"spread_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1071,9 +1078,7 @@ class Error(_message.Message):
         TOO_LARGE: Error._Code.ValueType  # 2
         """The batch is over the limit."""
         NO_SUCH_LOG: Error._Code.ValueType  # 3
-        """At the end of an AppendStream, value is 1 if none of the stream's unanswered
-        batches reached the log before it was deleted.
-        """
+        """The log was never created, or has been deleted. See none_reached_log."""
         LOG_EXISTS: Error._Code.ValueType  # 4
         NO_SUCH_PROTOCOL: Error._Code.ValueType  # 5
         NO_SUCH_NODE: Error._Code.ValueType  # 6
@@ -1095,12 +1100,11 @@ class Error(_message.Message):
         """
         EXPIRED: Error._Code.ValueType  # 14
         """The log has forgotten the writer, or cannot tell it from one that it has, and
-        takes nothing more from it with that epoch or with none. Value is 1 if this attempt is certain not to have landed.
+        takes nothing more from it with that epoch or with none. See attempt_did_not_land.
         """
         REFUSED: Error._Code.ValueType  # 15
         """The node is overloaded, or the log has no room to remember the answer. This
-        attempt did not land. Try again. At the end of an AppendStream, value is 1
-        if it was the oldest unanswered batch that the log had no room for. A read or
+        attempt did not land. Try again. See no_room_for_oldest. A read or
         a tail check gets a value if a restored log waits for a machine or an operator:
         the log can then be read up to the position that is one less than the value.
         """
@@ -1123,7 +1127,7 @@ class Error(_message.Message):
         STALE: Error._Code.ValueType  # 22
         """What the request would change has been changed since the revision in its Attempt, perhaps
         by an earlier attempt. A new revision would make the change twice, if an earlier attempt
-        had no answer or the value is 1. Otherwise send it with one.
+        had no answer or may_have_changed is set. Otherwise send it with one.
         """
         FORKED: Error._Code.ValueType  # 40
         """The log does not have the entry that the reader last got: it was restored without that entry, and gives
@@ -1137,9 +1141,7 @@ class Error(_message.Message):
     TOO_LARGE: Error.Code.ValueType  # 2
     """The batch is over the limit."""
     NO_SUCH_LOG: Error.Code.ValueType  # 3
-    """At the end of an AppendStream, value is 1 if none of the stream's unanswered
-    batches reached the log before it was deleted.
-    """
+    """The log was never created, or has been deleted. See none_reached_log."""
     LOG_EXISTS: Error.Code.ValueType  # 4
     NO_SUCH_PROTOCOL: Error.Code.ValueType  # 5
     NO_SUCH_NODE: Error.Code.ValueType  # 6
@@ -1161,12 +1163,11 @@ class Error(_message.Message):
     """
     EXPIRED: Error.Code.ValueType  # 14
     """The log has forgotten the writer, or cannot tell it from one that it has, and
-    takes nothing more from it with that epoch or with none. Value is 1 if this attempt is certain not to have landed.
+    takes nothing more from it with that epoch or with none. See attempt_did_not_land.
     """
     REFUSED: Error.Code.ValueType  # 15
     """The node is overloaded, or the log has no room to remember the answer. This
-    attempt did not land. Try again. At the end of an AppendStream, value is 1
-    if it was the oldest unanswered batch that the log had no room for. A read or
+    attempt did not land. Try again. See no_room_for_oldest. A read or
     a tail check gets a value if a restored log waits for a machine or an operator:
     the log can then be read up to the position that is one less than the value.
     """
@@ -1189,7 +1190,7 @@ class Error(_message.Message):
     STALE: Error.Code.ValueType  # 22
     """What the request would change has been changed since the revision in its Attempt, perhaps
     by an earlier attempt. A new revision would make the change twice, if an earlier attempt
-    had no answer or the value is 1. Otherwise send it with one.
+    had no answer or may_have_changed is set. Otherwise send it with one.
     """
     FORKED: Error.Code.ValueType  # 40
     """The log does not have the entry that the reader last got: it was restored without that entry, and gives
@@ -1199,19 +1200,43 @@ class Error(_message.Message):
     CODE_FIELD_NUMBER: _builtins.int
     MESSAGE_FIELD_NUMBER: _builtins.int
     VALUE_FIELD_NUMBER: _builtins.int
+    ATTEMPT_DID_NOT_LAND_FIELD_NUMBER: _builtins.int
+    NO_ROOM_FOR_OLDEST_FIELD_NUMBER: _builtins.int
+    NONE_REACHED_LOG_FIELD_NUMBER: _builtins.int
+    MAY_HAVE_CHANGED_FIELD_NUMBER: _builtins.int
     code: Global___Error.Code.ValueType
     message: _builtins.str
     value: _builtins.int
+    attempt_did_not_land: _builtins.bool
+    """Each of these goes with one code. Value is 1 whenever one is set, and an older node sets only that.
+
+    With EXPIRED: this attempt is certain not to have landed. If it was the batch's only
+    one, no batch behind it has landed either, and all may be sent under a new name.
+    """
+    no_room_for_oldest: _builtins.bool
+    """With REFUSED, for an append: the log had no room to remember the answer to the oldest unanswered batch.
+    That attempt did not land, but the outcome of the batches behind it is unknown. Start again with one in flight.
+    """
+    none_reached_log: _builtins.bool
+    """With NO_SUCH_LOG, at the end of an AppendStream: none of the stream's unanswered batches reached the log
+    before it was deleted. Without this, a reader may have seen them there.
+    """
+    may_have_changed: _builtins.bool
+    """With STALE: this very attempt may have made the change, so do not send it with a new revision."""
     def __init__(
         self,
         *,
         code: Global___Error.Code.ValueType = ...,
         message: _builtins.str = ...,
         value: _builtins.int = ...,
+        attempt_did_not_land: _builtins.bool = ...,
+        no_room_for_oldest: _builtins.bool = ...,
+        none_reached_log: _builtins.bool = ...,
+        may_have_changed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["code", b"code", "message", b"message", "value", b"value"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt_did_not_land", b"attempt_did_not_land", "code", b"code", "may_have_changed", b"may_have_changed", "message", b"message", "no_room_for_oldest", b"no_room_for_oldest", "none_reached_log", b"none_reached_log", "value", b"value"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

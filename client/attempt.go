@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// This file has a router's attempts to connect. Its lock is held, but in the goroutines that try starts.
+
+// try makes one attempt at a node. While the router is settled nobody waits for it, so it is not part of an outage.
+func (r *router) try(n *node) {
+	pause, timeout, watched := time.Duration(0), min(connectTimeout+r.sparePause, maxConnectTimeout), ""
+	if r.state != settled {
+		pause, timeout = r.outage.attempt(connectTimeout, r.nodes.currentSpread())
+	}
+	if r.active != nil {
+		watched = r.active.name
+	}
+	r.drop(&r.candidate)
+	c := r.nodes.connect(n, r)
+	r.candidate = c
+	c.longOutage.Store(timeout > longOutage)
+	attempt, urgent := r.nodes.attempt, r.state != settled
+	if r.heavy && r.state != searching {
+		attempt = r.nodes.choose
+	}
+	go func() {
+		var first *api.WatchNodeResponse
+		var greetErr error
+		err := attempt(c.ctx, pause, timeout, func(ctx context.Context, makeWay func()) error {
+			if urgent && timeout > longOutage {
+				defer time.AfterFunc(overdueAfter, func() { r.locked(func() { r.passOver(c, makeWay) }) }).Stop()
+			}
+			first, greetErr = c.greet(ctx, watched)
+			return greetErr
+		})
+		if err == context.Canceled && greetErr != nil { // A failed greeting closes the connection, which says less than why it failed.
+			err = greetErr
+		}
+		r.locked(func() { r.attempted(c, first, err) })
+		if c.watch != nil {
+			go r.listen(c) // This goroutine's stack has grown, and a spare's watch may wait for days.
+		}
+	}()
+}
+
+// listen ends when the connection is closed, or its watch ends.
+func (r *router) listen(c *conn) {
+	if err := c.watch.listen(func(next *api.WatchNodeResponse) { r.locked(func() { r.told(c, next) }) }); err != nil {
+		r.locked(func() { r.watchFailed(c, err) })
+	}
+}
+
+func (r *router) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+// passOver goes on to the next node, if a candidate that has accepted its connection is still silent.
+//
+// After a long outage an attempt has up to ten seconds, because a node may be that busy when thousands of clients come back.
+// But a frozen node looks the same, and the others may be idle. So one attempt keeps all its time, and shorter ones are made beside it.
+func (r *router) passOver(c *conn, makeWay func()) {
+	if c != r.candidate || len(r.nodes.all) == 1 {
+		return
+	}
+	if r.overdue != nil {
+		r.attemptFailed(errSilent)
+		return
+	}
+	r.overdue, r.candidate = c, nil
+	makeWay()
+	if r.nodes.blame(c.node, errSilent); r.state == searching {
+		r.search()
+	} else {
+		r.connect()
+	}
+}
+
+// attempted acts on the end of an attempt.
+func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
+	// Any node may be the active one, since a call may be what mends the cluster. A spare has to be worth moving to.
+	if err == nil && r.state != connecting && !r.doesBetter(c, first) {
+		err = errCutOff
+	}
+	switch {
+	case c == r.overdue && err != nil:
+		r.drop(&r.overdue)
+	case c == r.overdue:
+		r.drop(&r.candidate)
+		r.candidate, r.overdue = c, nil
+	}
+	if c != r.candidate {
+		return
+	}
+	if err != nil {
+		r.attemptFailed(err)
+		return
+	}
+	if r.state == settled && c.name == r.active.name { // A load balancer has chosen the same node again.
+		r.settle()
+		return
+	}
+	r.candidate = nil
+	if r.state == connecting {
+		r.active, r.sparePause = c, 0
+		r.wake(nil)
+		r.learn(first)
+		r.hearOfLosses(c, first)
+		r.settle()
+		return
+	}
+	r.drop(&r.spare)
+	r.spare = c
+	r.told(c, first)
+}
+
+func (r *router) attemptFailed(why error) {
+	r.nodes.blame(r.candidate.node, why)
+	r.drop(&r.candidate)
+	switch r.state {
+	case settled:
+		r.settle()
+	case searching:
+		r.search()
+	case connecting:
+		if err := r.nodes.trust.verdict(r.nodes.all); err != nil || r.waiters == 0 {
+			r.wake(err)
+			r.enter(idle, never)
+		} else {
+			r.connect()
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// withLossMarks is [virtually] with nodes that tell of losses.
+func withLossMarks(t *testing.T, test func(*testing.T, *fakeCluster, *Log)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startInMemory(t, 3, 0)
+		f.locked(func() { f.lossMark = 1 })
+		log := f.dial(t).Log("log")
+		appendOne(t, log)
+		time.Sleep(time.Minute)
+		test(t, f, log)
+	})
+}
+
+// acceptLoss has the log forget its writers, and the spares of the first node say so.
+func (f *fakeCluster) acceptLoss() {
+	f.forgetWriters()
+	f.locked(func() {
+		f.lossMark++
+		for tell := range f.watches {
+			go (*tell)(f.nodes[0].endpoint)
+		}
+	})
+	synctest.Wait()
+}
+
+// questionsOfWriters counts how often a writer has asked whether the log knows it.
+func (f *fakeCluster) questionsOfWriters() (n int) {
+	for _, request := range f.received() {
+		if request.Batches[0].Sequence == math.MaxUint64 {
+			n++
+		}
+	}
+	return n
+}
+
+func TestAnIdleWriterAsksNothingWhileItsSpareWouldTellOfALoss(t *testing.T) {
+	for name, before := range map[string]func(*fakeCluster){
+		"where it is":  func(*fakeCluster) {},
+		"after a move": func(f *fakeCluster) { f.nodes[0].frozen.shut(); f.declareLost(f.nodes[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {
+				before(f)
+				if appendOne(t, log); f.questionsOfWriters() != 0 {
+					t.Error("it has asked")
+				}
+			})
+		})
+	}
+}
+
+func TestAnAppendAfterALossDoesNotExpireThoughTheNodesTellOfLosses(t *testing.T) {
+	for name, lose := range map[string]func(*fakeCluster){
+		"the spare tells": (*fakeCluster).acceptLoss,
+		"the spare has died, and the next has another mark": func(f *fakeCluster) {
+			f.nodes[1].stop()
+			f.acceptLoss()
+			time.Sleep(time.Minute)
+		},
+		"the spare has just died": func(f *fakeCluster) {
+			f.nodes[1].stop()
+			f.nodes[2].frozen.shut()
+			f.acceptLoss()
+			time.AfterFunc(ms, f.nodes[2].frozen.open)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {
+				lose(f)
+				f.nodes[0].holding.shut() // The first attempt goes unanswered, as in a failover.
+				time.AfterFunc(time.Second, func() { f.nodes[0].frozen.shut(); f.declareLost(f.nodes[0]) })
+				appendOne(t, log)
+			})
+		})
+	}
+}
+
+func TestAnAppendWaitsBehindOneThatMayBeCaughtInALoss(t *testing.T) {
+	withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {
+		l := newNumberedWriter(t, log.client, Independent())
+		l.send(2 * busySends) // A quiet writer would hold its next batch back anyway.
+		l.flush()
+		f.nodes[0].holding.shut()
+		l.send(1)
+		time.Sleep(10 * time.Second)
+		l.send(1)
+		time.Sleep(time.Second)
+		f.acceptLoss()
+		f.nodes[0].frozen.shut()
+		f.declareLost(f.nodes[0])
+		l.flush()
+		wantError(t, l.errs[2*busySends], ErrExpired)
+		must(t, l.errs[2*busySends+1])
+	})
+}

@@ -1,0 +1,3 @@
+# The client's append path
+
+## The idle writer's question
