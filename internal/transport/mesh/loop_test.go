@@ -16,6 +16,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -43,7 +44,7 @@ func startPair(t testing.TB, secure bool, adjustB ...func(*Config)) (a, b *loope
 		require.NoError(t, err)
 		n := &looped{live: loop.Start()}
 		config := Config{
-			Name: name, Address: listener.Addr().String(), Listener: identity.ForNodes(listener), Dial: identity.DialNode, Logger: logger,
+			Name: name, Address: listener.Addr().String(), Listener: identity.ForNodes(tcp.ReadAhead(listener)), Dial: identity.DialNode, Logger: logger,
 			Post:    n.live.Post,
 			Receive: func(from string, f rpc.Frame) { n.endpoint.Receive(from, f) },
 			Broken:  func(node string) { n.live.Post(func() { n.endpoint.Broken(node) }) },
@@ -152,8 +153,8 @@ func BenchmarkCall(b *testing.B) {
 				})
 			})
 			sent, left, ended := &parcel{}, b.N, make(chan error)
-			for range size >> 10 {
-				sent.Blobs = append(sent.Blobs, make([]byte, 1<<10))
+			if size > 0 {
+				sent.Blobs = [][]byte{make([]byte, size)}
 			}
 			var again func(*parcel, error)
 			again = func(_ *parcel, err error) {
