@@ -68,12 +68,3 @@ func WriteNow(fd uintptr, p []byte) int {
 	}
 	return int(n)
 }
-
-// readNow is to reading what [WriteNow] is to writing.
-func readNow(fd uintptr, p []byte) (int, error) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_DONTWAIT, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
-}

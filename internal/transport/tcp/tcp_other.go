@@ -24,8 +24,3 @@ func WriteNow(fd uintptr, p []byte) int {
 	n, _ := syscall.Write(int(fd), p)
 	return max(n, 0)
 }
-
-func readNow(fd uintptr, p []byte) (int, error) {
-	n, err := syscall.Read(int(fd), p)
-	return max(n, 0), err
-}
