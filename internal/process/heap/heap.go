@@ -17,8 +17,9 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
-// WarmEvery is how often a quiet process warms its heap, which the runtime would give back after two minutes.
-const WarmEvery = 45 * time.Second
+// WarmEvery is how long after a collection the heap is warmed. After two minutes the runtime would collect anyway, and
+// give back what had gone unused. A busy node makes little garbage, so to warm it any sooner would add collections under load.
+const WarmEvery = 110 * time.Second
 
 const (
 	// Stacks are the dearest thing to scan, so each byte of them raises the bounds by this many.
@@ -93,15 +94,17 @@ var escape atomic.Pointer[byte]
 
 // KeepWarm warms the heap now, and again whenever it has gone unused, until ctx ends.
 func KeepWarm(ctx context.Context) {
-	for Warm(ctx); ; {
-		before := collections()
-		if !sleep.For(ctx, WarmEvery) {
-			return
-		}
-		if collections() == before {
+	for Warm(ctx); sleep.For(ctx, untilCold()); {
+		if untilCold() <= 0 {
 			Warm(ctx)
 		}
 	}
+}
+
+func untilCold() time.Duration {
+	var stats debug.GCStats
+	debug.ReadGCStats(&stats)
+	return WarmEvery - max(time.Since(stats.LastGC), 0)
 }
 
 func collections() uint64 { return read("/gc/cycles/total:gc-cycles") }
