@@ -63,6 +63,7 @@ type Table struct {
 	peers     []*Peer // by name
 	onChange  []func()
 	announced urgent
+	outgoing  heartbeat
 
 	roused loop.Signal
 	// Heartbeats are sent until usedUntil for this node's own logs, and until beatUntil for those or another's.

@@ -186,6 +186,19 @@ func (m Method[Req, Resp]) Handle(e *Endpoint, h Handler[Req, Resp]) {
 	}
 }
 
+// Listen is [Method.Handle] for a method that other nodes call only with [Method.Send]. It
+// makes no garbage of its own: h may keep the fields of the request, but not the request itself.
+func (m Method[Req, Resp]) Listen(e *Endpoint, h func(from string, req *Req)) {
+	req := new(Req)
+	e.handlers[m.Name] = func(from string, _ uint64, body []byte, p Payload) {
+		if decodeInto(req, body, p) == nil {
+			h(from, req)
+		}
+		var zero Req
+		*req = zero
+	}
+}
+
 // Serve is [Method.Handle] for a handler that needs a task.
 func (m Method[Req, Resp]) Serve(e *Endpoint, h func(t *loop.Task, from string, req *Req) (*Resp, error)) {
 	m.Handle(e, func(from string, req *Req, reply func(*Resp, error)) {
@@ -264,8 +277,12 @@ func (m Method[Req, Resp]) send(e *Endpoint, to string, message any) {
 
 func decode[T any](body []byte, p Payload) (*T, error) {
 	message := new(T)
-	if c, ok := any(message).(carrier); ok {
+	return message, decodeInto(message, body, p)
+}
+
+func decodeInto(message any, body []byte, p Payload) error {
+	if c, ok := message.(carrier); ok {
 		*c.payload() = Payload{p.Blobs, p.Refs.Retain()}
 	}
-	return message, cbor.Unmarshal(body, message)
+	return cbor.Unmarshal(body, message)
 }
