@@ -16,6 +16,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -43,7 +44,7 @@ func startPair(t testing.TB, secure bool, adjustB ...func(*Config)) (a, b *loope
 		require.NoError(t, err)
 		n := &looped{live: loop.Start()}
 		config := Config{
-			Name: name, Address: listener.Addr().String(), Listener: identity.ForNodes(listener), Dial: identity.DialNode, Logger: logger,
+			Name: name, Address: listener.Addr().String(), Listener: identity.ForNodes(tcp.RawListener(listener)), Dial: identity.DialNode, Logger: logger,
 			Post:    n.live.Post,
 			Receive: func(from string, f rpc.Frame) { n.endpoint.Receive(from, f) },
 			Broken:  func(node string) { n.live.Post(func() { n.endpoint.Broken(node) }) },

@@ -16,6 +16,7 @@ const (
 	// maxUnsent is the most that is encrypted before it is written. It fits the processor's
 	// cache, and is far above inlineBudget, so a write from the loop never waits for room.
 	maxUnsent = 256 << 10
+	minRoom   = maxUnsent / 64
 	// maxRecord is the most that a TLS record holds.
 	maxRecord = 16 << 10
 )
@@ -33,8 +34,8 @@ type socket struct {
 	// mu is needed because TLS also writes, to send an alert, from the goroutine that reads.
 	mu     sync.Mutex
 	unsent *buffer.Buffer
-	// expected is about how much is about to be gathered.
-	expected int
+	// room is the size of buffer that the frames being gathered need.
+	room int
 }
 
 func newSocket(conn net.Conn) *socket {
@@ -44,6 +45,7 @@ func newSocket(conn net.Conn) *socket {
 	if s.conn, secure = certs.Divert(conn, s); secure {
 		s.secured = conn
 	}
+	s.conn = tcp.Raw(s.conn)
 	if plain, ok := s.conn.(syscall.Conn); ok {
 		s.raw, _ = plain.SyscallConn()
 	}
@@ -83,8 +85,8 @@ func (s *socket) writeNow(e *encoder) bool {
 }
 
 func (s *socket) tryWrite(fd uintptr) bool {
-	b := s.unsent
-	b.B = b.B[tcp.WriteNow(fd, b.B):]
+	n, _ := tcp.WriteNow(fd, s.unsent.B)
+	s.unsent.B = s.unsent.B[n:]
 	return true
 }
 
@@ -94,7 +96,10 @@ var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 
 // gather adds the frames to what is unsent, encrypted if there is TLS.
 func (s *socket) gather(e *encoder) error {
 	s.mu.Lock()
-	s.expected = min(e.size+e.size/16, maxUnsent) + 64
+	// Only three sizes are borrowed, so that the same few buffers go round and stay in the cache.
+	for s.room = maxUnsent; s.room > minRoom && s.room/8 > e.size+e.size/16; {
+		s.room /= 8
+	}
 	s.mu.Unlock()
 	switch {
 	case s.secured == nil:
@@ -122,7 +127,7 @@ func (s *socket) Write(p []byte) (int, error) {
 		}
 	}
 	if s.unsent == nil {
-		s.unsent = buffer.Get(s.expected)
+		s.unsent = buffer.Get(s.room)
 		s.unsent.B = s.unsent.B[:0]
 	}
 	s.unsent.B = append(s.unsent.B, p...)

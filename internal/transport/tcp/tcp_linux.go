@@ -59,12 +59,15 @@ func Unacknowledged(conn *net.TCPConn) (bytes int, connected bool) {
 	return bytes, connected
 }
 
-// WriteNow writes as much as a socket takes without blocking, and returns how much that was.
-// It does not tell Go's scheduler of the call, which would wake the runtime's monitor thread.
-func WriteNow(fd uintptr, p []byte) int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+// WriteNow writes as much as a socket takes without blocking, in a raw system call. See [Raw].
+func WriteNow(fd uintptr, p []byte) (int, error) { return transferNow(unix.SYS_SENDTO, fd, p) }
+
+func readNow(fd uintptr, p []byte) (int, error) { return transferNow(unix.SYS_RECVFROM, fd, p) }
+
+func transferNow(call, fd uintptr, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
-		return 0
+		return 0, errno
 	}
-	return int(n)
+	return int(n), nil
 }

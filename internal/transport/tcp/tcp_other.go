@@ -19,8 +19,13 @@ func Traffic(syscall.RawConn) (read, written int64, known bool) { return 0, 0, f
 // Unacknowledged takes all for acknowledged, but on Linux.
 func Unacknowledged(*net.TCPConn) (bytes int, connected bool) { return 0, true }
 
-// WriteNow writes as much as a socket takes without blocking, and returns how much that was.
-func WriteNow(fd uintptr, p []byte) int {
-	n, _ := syscall.Write(int(fd), p)
-	return max(n, 0)
+// WriteNow writes as much as a socket takes without blocking.
+func WriteNow(fd uintptr, p []byte) (int, error) {
+	n, err := syscall.Write(int(fd), p)
+	return max(n, 0), err
+}
+
+func readNow(fd uintptr, p []byte) (int, error) {
+	n, err := syscall.Read(int(fd), p)
+	return max(n, 0), err
 }
