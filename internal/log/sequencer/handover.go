@@ -120,7 +120,9 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 	s.commitPoint, s.next = s.Segment.Beginning(), s.Segment.Beginning()
 	undecided := handover.End != log.CommitPoint() || handover.Next.Start != handover.End.Position
 	r.dedupState.undecided, r.beginning = undecided, true
-	s.mayStandIn = !undecided && log.Chain.Open().Restored == nil
+	if !undecided && log.Chain.Open().Restored == nil {
+		s.boundary = published
+	}
 	if vote != nil {
 		s.vote = awaitingVotes
 	}

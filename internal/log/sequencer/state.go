@@ -3,8 +3,10 @@ package sequencer
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/flow/fifo"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
 // A State is where a sequencer is in its life. Suppose that node B takes a log over from node A:
@@ -43,6 +45,41 @@ const (
 
 func (s State) String() string {
 	return [...]string{"Prepared", "Invited", "Replaying", "Beginning", "Open", "Draining", "Failed", "Closed"}[s]
+}
+
+// A takeover is what a successor knows of its own beginning. That of a log's first segment stays zero.
+type takeover struct {
+	// handover is the one that the segment's begin makes, and since is when appends began to wait for it.
+	handover *chain.Handover
+	since    time.Time
+	// invited is when its node last began to take over.
+	invited  time.Time
+	boundary boundaryState
+	vote     voteState
+	// heldAnswer is the loglet's answer to the begin, while the vote is at holdingBegin.
+	heldAnswer error
+}
+
+// A boundaryState says how firm the end of the old segment is before the begin has committed. It decides what a failed begin leads to.
+type boundaryState uint8
+
+const (
+	// tentative is a boundary that the next successor might not find again. A failed begin leads to [Closed].
+	tentative boundaryState = iota
+	// published is the old sequencer's commit point. A failed begin leads to [Failed], which stands in for that sequencer.
+	published
+)
+
+// A passing is how a sequencer gives its inbox to a successor on the same node, so that the gateways need not send anything again.
+//
+//	old:  Draining, with drainingFor set ──its last batch commits──> Closed, with passedTo set
+//	new:  Invited ─────────────────────────────────────────────────> Invited, with the inbox, and passedFrom set
+//
+// Submissions that are still addressed to the old segment then reach the new inbox. See [Host.findInbox].
+type passing struct {
+	// drainingFor and passedFrom are IDs of segments.
+	drainingFor, passedFrom uint64
+	passedTo                *Sequencer
 }
 
 // A voteState is how far a successor's guards have got with their vote, which runs while it is [Replaying] and [Beginning].
@@ -154,7 +191,7 @@ func (s *Sequencer) fail(err error) {
 //
 // The old sequencer must have published that boundary. The next successor might otherwise find a lower one.
 func (s *Sequencer) failBegin(err error) {
-	if s.mayStandIn && !s.Voting() {
+	if s.boundary == published && !s.Voting() {
 		s.fail(err)
 	} else {
 		s.close(err)

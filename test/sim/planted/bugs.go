@@ -199,7 +199,7 @@ var bugs = []bug{
 		{"internal/control/handover/guard.go", "req.Vote.Attempt > d.votes", "req.Vote.Attempt >= d.votes"},
 	}},
 	{"stand-in-at-any-boundary", "", []edit{
-		{"internal/log/sequencer/handover.go", " = !undecided && ", " = "},
+		{"internal/log/sequencer/handover.go", "if !undecided && ", "if "},
 	}},
 	{"begin-is-dropped", "BUG=TESTS_FINAL_BEGIN", []edit{
 		{successor, "} else if end.Offset == 0 {", "} else if end.Offset >= 0 {"},
