@@ -97,7 +97,9 @@ func (m *AccessTokens) apply(pairs []Pair, revision Revision, whole bool) error 
 	if whole || m.byDigest == nil {
 		m.byDigest, m.withdrawn, m.order, m.bytes = map[string]*AccessToken{}, map[string]bool{}, nil, 0
 	}
-	for _, token := range news.Changed {
+	for i := range news.Changed {
+		m.share(&news.Changed[i])
+		token := news.Changed[i]
 		m.remove(token.Digest)
 		m.byDigest[token.Digest], m.order, m.bytes = &token, append(m.order, &token), m.bytes+token.size
 	}
@@ -114,6 +116,18 @@ func (m *AccessTokens) apply(pairs []Pair, revision Revision, whole bool) error 
 		m.observe(news)
 	}
 	return nil
+}
+
+// share has a token use the same memory as a recent one for what they have in common. A fleet's 60,000 tokens
+// differ only in their digests and principals, and every garbage collection visits each string of each.
+func (m *AccessTokens) share(token *AccessToken) {
+	const recent = 8
+	for _, other := range m.order[max(len(m.order)-recent, 0):] {
+		if other.CreatedBy == token.CreatedBy && slices.Equal(other.Grants, token.Grants) {
+			token.CreatedBy, token.Grants = other.CreatedBy, other.Grants
+			return
+		}
+	}
 }
 
 func (m *AccessTokens) remove(digest string) {

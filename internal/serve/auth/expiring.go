@@ -22,11 +22,11 @@ func (o *Outlook) Refresh(k *Keyring, now time.Time, within time.Duration) {
 }
 
 func (k *Keyring) expiring(now time.Time, within time.Duration) (principals int, first string, at time.Time) {
-	limit, last := now.Add(within), map[string]time.Time{}
+	present, limit, last := k.Now(), now.Add(within), map[string]time.Time{}
 	k.mu.RLock()
 	// Few of 60,000 principals have a token that is about to expire, so the others stay out of the map.
 	for _, key := range k.keys {
-		if !key.expires.IsZero() && key.expires.Before(limit) && key.valid.Err() == nil {
+		if !key.expires.IsZero() && key.expires.Before(limit) && key.validAt(present) {
 			last[key.principal] = key.expires
 		}
 	}
@@ -38,7 +38,7 @@ func (k *Keyring) expiring(now time.Time, within time.Duration) (principals int,
 		if expires.IsZero() {
 			expires = limit
 		}
-		if latest, ok := last[key.principal]; ok && expires.After(latest) && key.valid.Err() == nil {
+		if latest, ok := last[key.principal]; ok && expires.After(latest) && key.validAt(present) {
 			last[key.principal] = expires
 		}
 	}

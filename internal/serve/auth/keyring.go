@@ -58,16 +58,26 @@ type Keyring struct {
 	// kept is how many keys there were when the lapsed ones were last dropped.
 	kept      int
 	suspended bool
+	// shown has the callers of the tokens that expire, and expiry is set for the first of them. See shown.go.
+	shown  shownKeys
+	expiry *time.Timer
 }
 
 type key struct {
-	*Caller
-	expires time.Time
-	lapse   context.CancelCauseFunc
-	expiry  *time.Timer
+	principal string
+	grants    Grants
+	expires   time.Time
+	// shown is nil until somebody shows the token to this process, and once the token has been ended.
+	shown *shownKey
+	// ended says why the token is refused, if it is for another reason than its date.
+	ended   error
 	revoked bool
 	// disabled is set if it has lapsed only until an operator confirms it.
 	disabled bool
+}
+
+func (k key) validAt(now time.Time) bool {
+	return k.ended == nil && (k.expires.IsZero() || !now.After(k.expires))
 }
 
 // Update takes in what became of the cluster's tokens up to a revision of its metadata store.
@@ -88,7 +98,7 @@ func (k *Keyring) Withdraw(digests []string) {
 	for _, digest := range digests {
 		if found, ok := k.keys[digest]; ok {
 			found.revoked, found.disabled = true, false
-			found.end(api.Errorf(api.Error_UNAUTHENTICATED, "access token %.*s has been revoked", IDLength, digest))
+			k.end(&found, api.Errorf(api.Error_UNAUTHENTICATED, "access token %.*s has been revoked", IDLength, digest))
 			k.keys[digest] = found
 		}
 	}
@@ -102,9 +112,10 @@ func (k *Keyring) Suspend(suspended bool) {
 		return
 	}
 	for digest, old := range k.keys {
-		if old.valid.Err() == nil {
-			old.end(errSuspended)
-			k.keys[digest] = k.newKey(old.principal, old.grants, old.expires)
+		if old.shown != nil {
+			k.cutOff(old.shown, errSuspended)
+			old.shown = nil
+			k.keys[digest] = old
 		}
 	}
 }
@@ -133,19 +144,19 @@ func (k *Keyring) update(cluster string, revision int64, tokens []*api.AccessTok
 	}
 	for _, token := range tokens {
 		found, known := k.keys[token.Digest]
-		known = known && !found.disabled
-		if !known && token.Expires != nil {
-			found = k.newKey(token.Principal, token.Grants, token.Expires.AsTime())
-		} else if !known {
-			found = k.newKey(token.Principal, token.Grants, time.Time{})
+		if !known || found.disabled {
+			found = key{principal: token.Principal, grants: token.Grants}
+			if token.Expires != nil {
+				found.expires = token.Expires.AsTime()
+			}
 		}
 		if token.Revoked {
 			found.revoked = true
-			found.end(api.Errorf(api.Error_UNAUTHENTICATED, "access token %s has been revoked", token.Id))
+			k.end(&found, api.Errorf(api.Error_UNAUTHENTICATED, "access token %s has been revoked", token.Id))
 		} else if token.Disabled && !found.revoked {
 			found.disabled = true
 			// The refusal is worth a retry, so that services which are running outlast the restore.
-			found.end(api.Errorf(api.Error_REFUSED, "access token %s comes from a backup, and is disabled until an operator runs 'switchyard access confirm'", token.Id))
+			k.end(&found, api.Errorf(api.Error_REFUSED, "access token %s comes from a backup, and is disabled until an operator runs 'switchyard access confirm'", token.Id))
 		}
 		k.keys[token.Digest] = found
 	}
@@ -158,7 +169,7 @@ func (k *Keyring) update(cluster string, revision int64, tokens []*api.AccessTok
 
 func (k *Keyring) drop(digest string) {
 	if found, ok := k.keys[digest]; ok {
-		found.end(errWrong)
+		k.end(&found, errWrong)
 		delete(k.keys, digest)
 	}
 }
@@ -169,24 +180,21 @@ func (k *Keyring) dropLapsed() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(k.keys) > 2*k.kept+1000 {
-		maps.DeleteFunc(k.keys, func(_ string, found key) bool { return found.valid.Err() != nil })
+		now := k.Now()
+		k.expire(now)
+		maps.DeleteFunc(k.keys, func(_ string, found key) bool { return !found.validAt(now) })
 		k.kept = len(k.keys)
 	}
 }
 
-func (k *Keyring) newKey(principal string, grants Grants, expires time.Time) key {
-	valid, lapse := context.WithCancelCause(context.Background())
-	made := key{Caller: &Caller{principal, grants, valid}, lapse: lapse, expires: expires}
-	if !expires.IsZero() {
-		made.expiry = time.AfterFunc(expires.Sub(k.Now()), func() { lapse(expired(expires)) })
+// end refuses a token from now on. The first reason stands.
+func (k *Keyring) end(found *key, reason error) {
+	if found.ended == nil {
+		found.ended = reason
 	}
-	return made
-}
-
-func (k key) end(reason error) {
-	k.lapse(reason)
-	if k.expiry != nil {
-		k.expiry.Stop()
+	if found.shown != nil {
+		k.cutOff(found.shown, reason)
+		found.shown = nil
 	}
 }
 
@@ -203,16 +211,7 @@ func (k *Keyring) SetTime(now time.Time) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.clockError.Store(int64(time.Since(now)))
-	for digest, old := range k.keys {
-		if old.expiry == nil || old.revoked || old.disabled {
-			continue
-		}
-		if old.expiry.Stop() {
-			old.expiry.Reset(old.expires.Sub(now))
-		} else {
-			k.keys[digest] = k.newKey(old.principal, old.grants, old.expires)
-		}
-	}
+	k.expire(now)
 }
 
 func expired(at time.Time) error {
@@ -267,21 +266,38 @@ func (k *Keyring) Authenticate(text string) (*Caller, error) {
 	digest := digestOf(parts[3])
 
 	k.mu.RLock()
-	defer k.mu.RUnlock()
+	found, err := k.find(digest, parts[1], revision)
+	k.mu.RUnlock()
+	if err == nil && !found.shown.stands() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if found, err = k.find(digest, parts[1], revision); err == nil && !found.shown.stands() {
+			found.shown = k.show(found)
+			k.keys[digest] = found
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &found.shown.Caller, nil
+}
+
+// find returns a token that is valid now, given the cluster and revision that its text names. The lock is held.
+func (k *Keyring) find(digest, cluster string, revision int64) (key, error) {
 	found, ok := k.keys[digest]
 	switch {
-	case !ok && k.cluster != "" && parts[1] != k.cluster:
-		return nil, errOtherCluster
+	case !ok && k.cluster != "" && cluster != k.cluster:
+		return key{}, errOtherCluster
 	case !ok && revision > k.revision:
-		return nil, errBehind
+		return key{}, errBehind
 	case !ok:
-		return nil, errWrong
-	case found.valid.Err() != nil:
-		return nil, context.Cause(found.valid)
-	case !found.expires.IsZero() && k.Now().After(found.expires): // A timer does not follow the wall clock.
-		return nil, expired(found.expires)
+		return key{}, errWrong
+	case found.ended != nil:
+		return key{}, found.ended
+	case !found.validAt(k.Now()):
+		return key{}, expired(found.expires)
 	case k.suspended:
-		return nil, errSuspended
+		return key{}, errSuspended
 	}
-	return found.Caller, nil
+	return found, nil
 }
