@@ -46,6 +46,7 @@ func (id *Identity) ForHTTP(l net.Listener) net.Listener {
 }
 
 // ForGRPC returns a server's credentials. A caller may show a certificate: see [NodeOf].
+// Clients come in tens of thousands, so their handshakes take turns and may be resumed.
 func (id *Identity) ForGRPC() credentials.TransportCredentials {
 	return grpcServer{credentials.NewTLS(nil), id}
 }
@@ -58,7 +59,10 @@ type grpcServer struct {
 func (s grpcServer) Clone() credentials.TransportCredentials { return s }
 
 func (s grpcServer) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	c, err := s.id.accept(raw, true, nil, func(c *tls.Config) { c.ClientAuth, c.NextProtos = tls.VerifyClientCertIfGiven, []string{"h2"} })
+	c, err := s.id.accept(raw, nil, func() (*tls.Config, error) {
+		err := s.id.handshakes.await(raw.RemoteAddr())
+		return s.id.current().forClients, err
+	})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -89,12 +93,18 @@ func (l listener) Accept() (net.Conn, error) {
 	if l.forNodes { // The clients' ports count their own.
 		caller = l.id.strangers.add(raw)
 	}
-	return &conn{Conn: raw, id: l.id, secured: sync.OnceValues(func() (*tls.Conn, error) { return l.id.accept(raw, false, caller, l.adjust) })}, nil
+	return &conn{Conn: raw, id: l.id, secured: sync.OnceValues(func() (*tls.Conn, error) { return l.id.accept(raw, caller, l.config) })}, nil
+}
+
+func (l listener) config() (*tls.Config, error) {
+	config := l.id.Config()
+	l.adjust(config)
+	return config, nil
 }
 
 // accept makes the server's half of a handshake, and logs why if it fails.
-// Clients come in tens of thousands, so theirs take turns and may be resumed.
-func (id *Identity) accept(raw net.Conn, ofClient bool, caller *stranger, adjust func(*tls.Config)) (_ *tls.Conn, err error) {
+// It calls begin once the caller has begun its own half.
+func (id *Identity) accept(raw net.Conn, caller *stranger, begin func() (*tls.Config, error)) (_ *tls.Conn, err error) {
 	defer caller.leave()
 	timer := time.AfterFunc(handshakeTimeout, func() { raw.Close() })
 	first, whole, err := tcp.Peek(raw)
@@ -119,20 +129,14 @@ func (id *Identity) accept(raw net.Conn, ofClient bool, caller *stranger, adjust
 		demandTLS(whole)
 		return nil, errClear
 	}
-	files := id.current()
-	config := files.config()
-	if ofClient {
-		if err := id.handshakes.await(raw.RemoteAddr()); err != nil {
-			return nil, err
-		}
-		config.SessionTicketsDisabled = false
-		config.SetSessionTicketKeys([][32]byte{files.ticketKey})
+	config, err := begin()
+	if err != nil {
+		return nil, err
 	}
-	adjust(config)
 	input := &rationed{Conn: whole, left: maxHandshakeBytes}
 	c := tls.Server(input, config)
 	err = c.Handshake()
-	input.free = true
+	input.Conn, input.free = raw, true // The first byte has been read again.
 	return c, err
 }
 

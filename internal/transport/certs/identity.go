@@ -12,6 +12,7 @@
 package certs
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"crypto/tls"
@@ -60,8 +61,8 @@ type Identity struct {
 type files struct {
 	pair    tls.Certificate
 	trusted *x509.CertPool
-	// ticketKey lets clients resume their TLS sessions, for as long as the files stay the same.
-	ticketKey [32]byte
+	// forClients is shared by all the clients' connections. Its key lets them resume their sessions, for as long as the files stay the same.
+	forClients *tls.Config
 }
 
 // Load reads the identity in dir. If dir is empty, so is the identity.
@@ -120,11 +121,15 @@ func (f *files) intermediates() *x509.CertPool {
 
 func readFiles(dir string) (_ *files, err error) {
 	f := new(files)
-	rand.Read(f.ticketKey[:])
 	if f.pair, err = tls.LoadX509KeyPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile)); err != nil {
 		return nil, fmt.Errorf("the certificate in %s: %w", dir, err)
 	}
 	f.trusted, err = ReadAuthorities(filepath.Join(dir, AuthorityFile))
+	f.forClients = f.config()
+	f.forClients.ClientAuth, f.forClients.NextProtos, f.forClients.SessionTicketsDisabled = tls.VerifyClientCertIfGiven, []string{"h2"}, false
+	var ticketKey [32]byte
+	rand.Read(ticketKey[:])
+	f.forClients.SetSessionTicketKeys([][32]byte{ticketKey})
 	return f, err
 }
 
@@ -158,11 +163,10 @@ func (id *Identity) current() *files {
 	if !f.pair.Leaf.Equal(id.files.pair.Leaf) {
 		id.complaints.logger.Info("loaded a new certificate", "expires", f.pair.Leaf.NotAfter)
 	}
-	if f.pair.Leaf.Equal(id.files.pair.Leaf) && f.trusted.Equal(id.files.trusted) {
-		f.ticketKey = id.files.ticketKey
+	if !slices.EqualFunc(f.pair.Certificate, id.files.pair.Certificate, bytes.Equal) || !f.trusted.Equal(id.files.trusted) {
+		id.files = f // Each connection keeps the files that it began with, so they are replaced only by different ones.
 	}
-	id.files = f
-	return f
+	return id.files
 }
 
 // Expires is when the certificate does.
