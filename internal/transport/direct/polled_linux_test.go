@@ -358,7 +358,7 @@ func TestAConnBetweenCallsHasNoGoroutineAndIsHungUpInTheEnd(t *testing.T) {
 				c.expect(t, kindMessage)
 				require.Empty(t, c.expect(t, kindStatus))
 			}
-			require.Eventually(t, func() bool { return runtime.NumGoroutine() < before+10 }, time.Minute, time.Millisecond)
+			require.Eventually(t, func() bool { return runtime.NumGoroutine() < before+runtime.GOMAXPROCS(0)/2+10 }, time.Minute, time.Millisecond)
 		}
 		for _, c := range callers {
 			_, _, err := c.read(api.MaxMessageBytes, nil)

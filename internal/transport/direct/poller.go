@@ -49,8 +49,8 @@ type poller struct {
 	server  *Server
 	sockets *socketSet
 	round   Round
-	// quiet is set for the poller of the connections that seldom carry anything: spares, and those between calls.
-	// When a node is lost, thousands of those are busy at once, and no append waits behind them.
+	// quiet is set for a poller of the connections that seldom carry anything: spares, and those between calls.
+	// When a node is lost, thousands of those are busy at once. So they are spread over the cores, and no append waits behind them.
 	quiet bool
 	count atomic.Int64 // of conns
 
@@ -70,23 +70,23 @@ type poller struct {
 func (s *Server) choosePoller(quiet bool) *poller {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case s.ctx.Err() != nil:
+	if s.ctx.Err() != nil {
 		return nil
-	case quiet:
-		if s.quiet == nil {
-			s.quiet = s.startPoller(true)
-		}
-		return s.quiet
-	case len(s.pollers) < max(runtime.GOMAXPROCS(0)/2, 1):
-		p := s.startPoller(false)
-		if p != nil {
-			s.pollers = append(s.pollers, p)
-		}
-		return p
 	}
-	emptiest := slices.MinFunc(s.pollers, func(a, b *poller) int { return int(a.count.Load() - b.count.Load()) })
-	if i := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.count.Load() < manyConns }); i >= 0 && emptiest.count.Load() >= fewConns {
+	pollers := &s.pollers
+	if quiet {
+		pollers = &s.quiet
+	}
+	if len(*pollers) < max(runtime.GOMAXPROCS(0)/2, 1) {
+		if p := s.startPoller(quiet); p != nil {
+			*pollers = append(*pollers, p)
+			return p
+		} else if len(*pollers) == 0 {
+			return nil
+		}
+	}
+	emptiest := slices.MinFunc(*pollers, func(a, b *poller) int { return int(a.count.Load() - b.count.Load()) })
+	if i := slices.IndexFunc(*pollers, func(p *poller) bool { return p.count.Load() < manyConns }); i >= 0 && !quiet && emptiest.count.Load() >= fewConns {
 		return s.pollers[i]
 	}
 	return emptiest
@@ -102,9 +102,6 @@ func (s *Server) startPoller(quiet bool) *poller {
 		p.round = s.NewRound()
 	}
 	s.serving.Go(p.run)
-	if quiet {
-		s.serving.Go(p.askForSweeps)
-	}
 	return p
 }
 
@@ -146,19 +143,9 @@ func (p *poller) deliver(change func()) bool {
 	return true
 }
 
-func (p *poller) askForSweeps() {
-	for tick := time.Tick(p.server.idleLimit / sweepsWhileIdle); ; {
-		select {
-		case <-tick:
-			p.deliver(func() { p.sweepDue = true })
-		case <-p.server.ctx.Done():
-			return
-		}
-	}
-}
-
 func (p *poller) run() {
 	defer context.AfterFunc(p.server.ctx, func() { p.deliver(func() { p.stopped = true }) })()
+	p.scheduleSweep()
 	var (
 		due   orders
 		began time.Time
@@ -223,8 +210,15 @@ func (p *poller) obey(due *orders) (stopped bool) {
 	return stopped
 }
 
+func (p *poller) scheduleSweep() {
+	if p.quiet {
+		time.AfterFunc(p.server.idleLimit/sweepsWhileIdle, func() { p.deliver(func() { p.sweepDue = true }) })
+	}
+}
+
 // sweep hangs up the connections that have had no call for [idleLimit].
 func (p *poller) sweep() {
+	p.scheduleSweep()
 	for _, conn := range p.conns {
 		if !conn.idle {
 			continue

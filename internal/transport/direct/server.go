@@ -68,8 +68,7 @@ type Server struct {
 	mu      sync.Mutex // orders the start of a connection with Stop
 	serving sync.WaitGroup
 	// pollers have the append streams, and quiet all other polled connections.
-	pollers []*poller
-	quiet   *poller
+	pollers, quiet []*poller
 }
 
 // A serverConn is the server's end of a connection, for as long as one goroutine serves it.
