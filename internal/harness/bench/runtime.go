@@ -23,10 +23,13 @@ func TuneRuntime(ctx context.Context, config Config) {
 	}
 	// Many clients take several such processes on one machine, and each idle thread spins before it sleeps.
 	// A reader of the whole log works for milliseconds on end, so each has a thread besides those of the writers.
-	if procs := max(2, int(config.Rate/10_000)) + config.Readers; config.Rate > 0 && many && os.Getenv("GOMAXPROCS") == "" {
+	if procs := writerThreads(config) + config.Readers; config.Rate > 0 && many && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(procs, runtime.GOMAXPROCS(0)))
 	}
 }
+
+// writerThreads is how many threads the writers of a load with many clients have.
+func writerThreads(config Config) int { return max(2, int(config.Rate/10_000)) }
 
 // allocated is how many bytes this process has ever taken from the heap.
 func allocated() uint64 {
