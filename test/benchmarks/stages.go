@@ -41,14 +41,14 @@ func (r *rig) explain(from, to time.Time, all bool) {
 }
 
 // stageTimes gives the mean milliseconds that it took to reach each stage from the one before.
-// If a stage noted nothing, its time counts towards the next.
+// If a stage noted nothing, or only an attempt before the last, its time counts towards the next.
 func stageTimes(trips []stamps.Trip) (text string) {
 	var means [stamps.Stages]float64
 	var total float64
 	for _, trip := range trips {
 		previous := trip[stamps.Due]
 		for stage, at := range trip {
-			if at != 0 {
+			if at >= previous {
 				ms := float64(at-previous) / 1e6 / float64(len(trips))
 				means[stage], total, previous = means[stage]+ms, total+ms, at
 			}
