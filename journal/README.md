@@ -72,6 +72,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 
 | Many connections, and the clients | |
 |---|---|
+| [Measuring stages](measuring-stages.md) | Marks in sampled entries, run queues and a lean load say where an append waits |
 | [Many connections](many-connections.md) | What is harmless for twelve clients and ruins 60,000 |
 | [The direct transport](direct-transport.md) | The busiest calls skip HTTP/2, and a few epoll loops serve thousands of writers |
 | [Dialling](dialling.md) | A lookup outlives the attempt that starts it, a name's addresses are raced, and nothing goes to a proxy |
