@@ -9,12 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/bench"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 func TestAgainstACluster(t *testing.T) {
@@ -128,7 +130,7 @@ func TestAgainstACluster(t *testing.T) {
 		var lied atomic.Bool
 		lie := func(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
 			stream, err := open(ctx, desc, cc, method, opts...)
-			return &lyingStream{stream, &lied}, err
+			return &lyingStream{stream, method == api.Log_AppendStream_FullMethodName, &lied}, err
 		}
 		load, err := bench.Start(t.Context(), bench.Config{
 			Endpoints: endpoints, Log: "lies", Size: 64,
@@ -147,17 +149,26 @@ func TestAgainstACluster(t *testing.T) {
 // A lyingStream gives one batch the wrong position.
 type lyingStream struct {
 	grpc.ClientStream
-	lied *atomic.Bool
+	appends bool
+	lied    *atomic.Bool
 }
 
 func (s *lyingStream) RecvMsg(m any) error {
-	err := s.ClientStream.RecvMsg(m)
-	if response, ok := m.(*api.AppendStreamResponse); ok {
-		for _, outcome := range response.Outcomes {
-			if outcome.Position > 0 && !s.lied.Swap(true) {
-				outcome.Position++
-			}
+	if !s.appends {
+		return s.ClientStream.RecvMsg(m)
+	}
+	var response api.AppendStreamResponse
+	if err := s.ClientStream.RecvMsg(&response); err != nil {
+		return err
+	}
+	for _, outcome := range response.Outcomes {
+		if outcome.Position > 0 && !s.lied.Swap(true) {
+			outcome.Position++
 		}
 	}
-	return err
+	encoded, err := proto.Marshal(&response)
+	if err != nil {
+		return err
+	}
+	return m.(direct.Decoder).Decode(encoded)
 }
