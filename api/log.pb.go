@@ -164,7 +164,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{29, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // A Writer is a source of appends whose retries land at most once. A token is a
@@ -939,8 +939,10 @@ type ReadRequest struct {
 	Last *uint64 `protobuf:"varint,7,opt,name=last,proto3,oneof" json:"last,omitempty"`
 	// End after this many entries, even when following.
 	Limit *uint64 `protobuf:"varint,8,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
-	// The read is one stripe of a larger one: see Stripes. It must follow, and have from, to and log_id.
+	// The read is a part of a larger one: see Stripes. It must follow, and have from, to and log_id.
 	Stripe bool `protobuf:"varint,9,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	// With stripe, the only batches of the range that are wanted.
+	Share *Share `protobuf:"bytes,10,opt,name=share,proto3" json:"share,omitempty"`
 	// To resume a read, the segment_id that came with the entry before `from`. The read fails with FORKED
 	// unless this log has that very entry. Zero checks nothing, and only asks for segment_id in the responses.
 	AfterSegmentId *uint64 `protobuf:"varint,20,opt,name=after_segment_id,json=afterSegmentId,proto3,oneof" json:"after_segment_id,omitempty"`
@@ -1041,6 +1043,13 @@ func (x *ReadRequest) GetStripe() bool {
 	return false
 }
 
+func (x *ReadRequest) GetShare() *Share {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
 func (x *ReadRequest) GetAfterSegmentId() uint64 {
 	if x != nil && x.AfterSegmentId != nil {
 		return *x.AfterSegmentId
@@ -1059,11 +1068,14 @@ type ReadResponse struct {
 	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// In the first response of a read that does not follow, the position before
 	// which it ends. Give it as `to` when resuming, or the tail is taken anew.
+	// In the last response of a share, the position before which all its entries have been sent.
 	End *uint64 `protobuf:"varint,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
 	// They describe all the entries here, in order.
 	Spans []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	// Sent now and then to a read that is fast or far behind, and in the first response of a stripe.
 	Stripes *Stripes `protobuf:"bytes,6,opt,name=stripes,proto3" json:"stripes,omitempty"`
+	// In a share, the slot of the batch after these entries.
+	NextSlot uint32 `protobuf:"varint,7,opt,name=next_slot,json=nextSlot,proto3" json:"next_slot,omitempty"`
 	// The ID of the segment that has these entries, if the request had after_segment_id. An empty
 	// response may have that of the entry before its position. A position and this ID name one entry for
 	// ever, even if a restore gives the position out again.
@@ -1146,6 +1158,13 @@ func (x *ReadResponse) GetStripes() *Stripes {
 	return nil
 }
 
+func (x *ReadResponse) GetNextSlot() uint32 {
+	if x != nil {
+		return x.NextSlot
+	}
+	return 0
+}
+
 func (x *ReadResponse) GetSegmentId() uint64 {
 	if x != nil {
 		return x.SegmentId
@@ -1161,10 +1180,12 @@ func (x *ReadResponse) GetRouting() *Routing {
 }
 
 // Stripes is advice to a reader that one connection or one node may be too slow for. It may ignore that.
-// Otherwise it cuts the log at the multiples of `entries`, has several stripes out at once, each as a read
-// with `stripe`, and orders the entries by position. Readers that ask the same node for a stripe share its work,
-// so the stripe that holds position p should be asked of stripe server p / entries, modulo their number, unless that
-// one is empty or slow. A stripe's status says nothing of the stripes before it.
+// Otherwise it makes several reads with `stripe` at once, and orders their entries by position. Readers that ask the same node
+// for the same entries share its work. The status of one such read says nothing of the entries before it.
+//
+// The best way is to read one Share at each stripe server, dealing the slots in turn among those that are named.
+// Another is to cut the log at the multiples of `entries`, and to ask stripe server p / entries, modulo
+// their number, for the range that holds position p, unless that server is empty or slow.
 type Stripes struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries uint64                 `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
@@ -1172,6 +1193,11 @@ type Stripes struct {
 	Committed uint64 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
 	// One for each node: its endpoint, or nothing if it is down or the log's appends need its link.
 	StripeServers []string `protobuf:"bytes,3,rep,name=stripe_servers,json=stripeServers,proto3" json:"stripe_servers,omitempty"`
+	// For a Share. If it is zero, the reader must not ask for one.
+	Batches uint64 `protobuf:"varint,4,opt,name=batches,proto3" json:"batches,omitempty"`
+	// The zone of each of those nodes, and of the node that gives the advice.
+	Zones         []string `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	Zone          string   `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1253,84 @@ func (x *Stripes) GetStripeServers() []string {
 	return nil
 }
 
+func (x *Stripes) GetBatches() uint64 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
+}
+
+func (x *Stripes) GetZones() []string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *Stripes) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+// A Share is a standing read of some of the batches in which a segment is stored. They are cut into stripes, and the
+// stripes take turns in 60 slots. Shares with the same `batches` and `from` that have every slot between them bring
+// every entry once. A share ends at `to` or with the segment that holds `from`, and its last response has `end` and new advice.
+type Share struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The length of a stripe, as advised.
+	Batches uint64 `protobuf:"varint,1,opt,name=batches,proto3" json:"batches,omitempty"`
+	// A bit for each slot that is wanted, from the lowest.
+	Slots         uint64 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Share) Reset() {
+	*x = Share{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Share) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Share) ProtoMessage() {}
+
+func (x *Share) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Share.ProtoReflect.Descriptor instead.
+func (*Share) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Share) GetBatches() uint64 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
+}
+
+func (x *Share) GetSlots() uint64 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
 // A Span describes consecutive entries that have the same time and fence, and
 // whose atomic batches are of one size. The entry at position p is in the batch that
 // starts at p - (p - batch_start) % batch_size.
@@ -1250,7 +1354,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1366,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1379,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Span) GetCount() uint32 {
@@ -1329,7 +1433,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1445,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1458,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TailRequest) GetLog() string {
@@ -1393,7 +1497,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1509,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1522,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TailResponse) GetTail() uint64 {
@@ -1513,7 +1617,7 @@ type ResetFenceRequest struct {
 
 func (x *ResetFenceRequest) Reset() {
 	*x = ResetFenceRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1629,7 @@ func (x *ResetFenceRequest) String() string {
 func (*ResetFenceRequest) ProtoMessage() {}
 
 func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1642,7 @@ func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceRequest.ProtoReflect.Descriptor instead.
 func (*ResetFenceRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResetFenceRequest) GetLog() string {
@@ -1579,7 +1683,7 @@ type ResetFenceResponse struct {
 
 func (x *ResetFenceResponse) Reset() {
 	*x = ResetFenceResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1695,7 @@ func (x *ResetFenceResponse) String() string {
 func (*ResetFenceResponse) ProtoMessage() {}
 
 func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1708,7 @@ func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceResponse.ProtoReflect.Descriptor instead.
 func (*ResetFenceResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResetFenceResponse) GetGeneration() uint64 {
@@ -1623,7 +1727,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1739,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1752,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IdentifyRequest) GetLog() string {
@@ -1673,7 +1777,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1789,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1802,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IdentifyResponse) GetLogId() uint64 {
@@ -1730,7 +1834,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1846,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1859,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 type GetRevisionResponse struct {
@@ -1768,7 +1872,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1884,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1897,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRevisionResponse) GetRevision() uint64 {
@@ -1819,7 +1923,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1935,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1948,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Attempt) GetRevision() uint64 {
@@ -1876,7 +1980,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1992,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2005,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TrimRequest) GetLog() string {
@@ -1950,7 +2054,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2066,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2079,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TrimResponse) GetTrimPoint() uint64 {
@@ -2002,7 +2106,7 @@ type SetCursorRequest struct {
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	mi := &file_switchyard_v1_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2118,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	mi := &file_switchyard_v1_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2131,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -2080,7 +2184,7 @@ type SetCursorResponse struct {
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[26]
+	mi := &file_switchyard_v1_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2196,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[26]
+	mi := &file_switchyard_v1_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2209,7 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{26}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{27}
 }
 
 type DeleteCursorRequest struct {
@@ -2121,7 +2225,7 @@ type DeleteCursorRequest struct {
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[27]
+	mi := &file_switchyard_v1_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2237,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[27]
+	mi := &file_switchyard_v1_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2250,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{27}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -2185,7 +2289,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[28]
+	mi := &file_switchyard_v1_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2301,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[28]
+	mi := &file_switchyard_v1_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2314,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{29}
 }
 
 // An Error says what went wrong, in a form that a program can act on.
@@ -2236,7 +2340,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[29]
+	mi := &file_switchyard_v1_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2352,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[29]
+	mi := &file_switchyard_v1_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2365,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{29}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -2374,7 +2478,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tloss_mark\x18\b \x01(\x04R\blossMark\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
-	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\xe1\x02\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x8d\x03\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -2384,28 +2488,37 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x17\n" +
 	"\x04last\x18\a \x01(\x04H\x02R\x04last\x88\x01\x01\x12\x19\n" +
 	"\x05limit\x18\b \x01(\x04H\x03R\x05limit\x88\x01\x01\x12\x16\n" +
-	"\x06stripe\x18\t \x01(\bR\x06stripe\x12-\n" +
+	"\x06stripe\x18\t \x01(\bR\x06stripe\x12*\n" +
+	"\x05share\x18\n" +
+	" \x01(\v2\x14.switchyard.v1.ShareR\x05share\x12-\n" +
 	"\x10after_segment_id\x18\x14 \x01(\x04H\x04R\x0eafterSegmentId\x88\x01\x01B\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\a\n" +
 	"\x05_lastB\b\n" +
 	"\x06_limitB\x13\n" +
-	"\x11_after_segment_id\"\xa8\x02\n" +
+	"\x11_after_segment_id\"\xc5\x02\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x15\n" +
 	"\x03end\x18\x04 \x01(\x04H\x00R\x03end\x88\x01\x01\x12)\n" +
 	"\x05spans\x18\x05 \x03(\v2\x13.switchyard.v1.SpanR\x05spans\x120\n" +
-	"\astripes\x18\x06 \x01(\v2\x16.switchyard.v1.StripesR\astripes\x12\x1d\n" +
+	"\astripes\x18\x06 \x01(\v2\x16.switchyard.v1.StripesR\astripes\x12\x1b\n" +
+	"\tnext_slot\x18\a \x01(\rR\bnextSlot\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x14 \x01(\x04R\tsegmentId\x120\n" +
 	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\aroutingB\x06\n" +
-	"\x04_end\"h\n" +
+	"\x04_end\"\xac\x01\n" +
 	"\aStripes\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x04R\aentries\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12%\n" +
-	"\x0estripe_servers\x18\x03 \x03(\tR\rstripeServers\"\xc2\x01\n" +
+	"\x0estripe_servers\x18\x03 \x03(\tR\rstripeServers\x12\x18\n" +
+	"\abatches\x18\x04 \x01(\x04R\abatches\x12\x14\n" +
+	"\x05zones\x18\x05 \x03(\tR\x05zones\x12\x12\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\"7\n" +
+	"\x05Share\x12\x18\n" +
+	"\abatches\x18\x01 \x01(\x04R\abatches\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\x04R\x05slots\"\xc2\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
@@ -2551,7 +2664,7 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_switchyard_v1_log_proto_goTypes = []any{
 	(Error_Code)(0),               // 0: switchyard.v1.Error.Code
 	(*Writer)(nil),                // 1: switchyard.v1.Writer
@@ -2567,24 +2680,25 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*ReadRequest)(nil),           // 11: switchyard.v1.ReadRequest
 	(*ReadResponse)(nil),          // 12: switchyard.v1.ReadResponse
 	(*Stripes)(nil),               // 13: switchyard.v1.Stripes
-	(*Span)(nil),                  // 14: switchyard.v1.Span
-	(*TailRequest)(nil),           // 15: switchyard.v1.TailRequest
-	(*TailResponse)(nil),          // 16: switchyard.v1.TailResponse
-	(*ResetFenceRequest)(nil),     // 17: switchyard.v1.ResetFenceRequest
-	(*ResetFenceResponse)(nil),    // 18: switchyard.v1.ResetFenceResponse
-	(*IdentifyRequest)(nil),       // 19: switchyard.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),      // 20: switchyard.v1.IdentifyResponse
-	(*GetRevisionRequest)(nil),    // 21: switchyard.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),   // 22: switchyard.v1.GetRevisionResponse
-	(*Attempt)(nil),               // 23: switchyard.v1.Attempt
-	(*TrimRequest)(nil),           // 24: switchyard.v1.TrimRequest
-	(*TrimResponse)(nil),          // 25: switchyard.v1.TrimResponse
-	(*SetCursorRequest)(nil),      // 26: switchyard.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),     // 27: switchyard.v1.SetCursorResponse
-	(*DeleteCursorRequest)(nil),   // 28: switchyard.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil),  // 29: switchyard.v1.DeleteCursorResponse
-	(*Error)(nil),                 // 30: switchyard.v1.Error
-	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(*Share)(nil),                 // 14: switchyard.v1.Share
+	(*Span)(nil),                  // 15: switchyard.v1.Span
+	(*TailRequest)(nil),           // 16: switchyard.v1.TailRequest
+	(*TailResponse)(nil),          // 17: switchyard.v1.TailResponse
+	(*ResetFenceRequest)(nil),     // 18: switchyard.v1.ResetFenceRequest
+	(*ResetFenceResponse)(nil),    // 19: switchyard.v1.ResetFenceResponse
+	(*IdentifyRequest)(nil),       // 20: switchyard.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),      // 21: switchyard.v1.IdentifyResponse
+	(*GetRevisionRequest)(nil),    // 22: switchyard.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),   // 23: switchyard.v1.GetRevisionResponse
+	(*Attempt)(nil),               // 24: switchyard.v1.Attempt
+	(*TrimRequest)(nil),           // 25: switchyard.v1.TrimRequest
+	(*TrimResponse)(nil),          // 26: switchyard.v1.TrimResponse
+	(*SetCursorRequest)(nil),      // 27: switchyard.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),     // 28: switchyard.v1.SetCursorResponse
+	(*DeleteCursorRequest)(nil),   // 29: switchyard.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil),  // 30: switchyard.v1.DeleteCursorResponse
+	(*Error)(nil),                 // 31: switchyard.v1.Error
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
@@ -2593,43 +2707,44 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	2,  // 3: switchyard.v1.AppendStreamRequest.batches:type_name -> switchyard.v1.Batch
 	10, // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
 	7,  // 5: switchyard.v1.AppendStreamResponse.routing:type_name -> switchyard.v1.Routing
-	30, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
-	31, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
-	14, // 8: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
-	13, // 9: switchyard.v1.ReadResponse.stripes:type_name -> switchyard.v1.Stripes
-	7,  // 10: switchyard.v1.ReadResponse.routing:type_name -> switchyard.v1.Routing
-	31, // 11: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
-	23, // 12: switchyard.v1.TrimRequest.attempt:type_name -> switchyard.v1.Attempt
-	23, // 13: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
-	23, // 14: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
-	0,  // 15: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
-	3,  // 16: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
-	5,  // 17: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	8,  // 18: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
-	11, // 19: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
-	15, // 20: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	19, // 21: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	21, // 22: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
-	17, // 23: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
-	24, // 24: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	26, // 25: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	28, // 26: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	4,  // 27: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 28: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 29: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
-	12, // 30: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	16, // 31: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	20, // 32: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	22, // 33: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
-	18, // 34: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
-	25, // 35: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	27, // 36: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	29, // 37: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	27, // [27:38] is the sub-list for method output_type
-	16, // [16:27] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	31, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
+	32, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	14, // 8: switchyard.v1.ReadRequest.share:type_name -> switchyard.v1.Share
+	15, // 9: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
+	13, // 10: switchyard.v1.ReadResponse.stripes:type_name -> switchyard.v1.Stripes
+	7,  // 11: switchyard.v1.ReadResponse.routing:type_name -> switchyard.v1.Routing
+	32, // 12: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
+	24, // 13: switchyard.v1.TrimRequest.attempt:type_name -> switchyard.v1.Attempt
+	24, // 14: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	24, // 15: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	0,  // 16: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
+	3,  // 17: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
+	5,  // 18: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
+	8,  // 19: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
+	11, // 20: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
+	16, // 21: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
+	20, // 22: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	22, // 23: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
+	18, // 24: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	25, // 25: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	27, // 26: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	29, // 27: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	4,  // 28: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 29: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	9,  // 30: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
+	12, // 31: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	17, // 32: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	21, // 33: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	23, // 34: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
+	19, // 35: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	26, // 36: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	28, // 37: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	30, // 38: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	28, // [28:39] is the sub-list for method output_type
+	17, // [17:28] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_log_proto_init() }
@@ -2648,7 +2763,7 @@ func file_switchyard_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

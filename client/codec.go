@@ -47,7 +47,7 @@ const (
 	batchEntries, batchSequence, batchExpectTail, batchFence, batchGeneration = 1, 2, 3, 4, 5
 	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4
 	batchEntriesEach, responseSpans                                           = 6, 5
-	responseStripes                                                           = 6
+	responseStripes, responseNextSlot                                         = 6, 7
 	responseRouting                                                           = 16
 	responseSegment                                                           = 20
 )
@@ -76,7 +76,14 @@ type readResponse struct {
 	stripes    *stripe.Advice // of the last message
 	borrow     bool           // each message overwrites the last
 	lent       mem.Buffer
-	after      uint64 // in a stripe, the segment of the entry before these
+	nextSlot   uint64
+	bytes      int // of the last message
+}
+
+// size is about how much memory the response holds.
+func (r *readResponse) size() int {
+	const entryBytes, spanBytes, ownBytes = 24, 56, 256
+	return r.bytes + entryBytes*cap(r.Entries) + spanBytes*cap(r.spans) + ownBytes
 }
 
 // free gives back the memory of borrowed entries.
@@ -89,7 +96,7 @@ func (r *readResponse) free() {
 
 func (r *readResponse) decode(data mem.BufferSlice) error {
 	var message []byte
-	r.routing, r.stripes = nil, nil
+	r.routing, r.stripes, r.nextSlot, r.bytes = nil, nil, 0, data.Len()
 	if r.borrow {
 		r.free()
 		r.lent = data.MaterializeToBuffer(direct.Buffers)
@@ -129,6 +136,8 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			r.logID, n = protowire.ConsumeVarint(rest)
 		case field == responseSegment && kind == protowire.VarintType:
 			r.SegmentID, n = protowire.ConsumeVarint(rest)
+		case field == responseNextSlot && kind == protowire.VarintType:
+			r.nextSlot, n = protowire.ConsumeVarint(rest)
 		case field == responseEnd && kind == protowire.VarintType:
 			r.end, n = protowire.ConsumeVarint(rest)
 		case field == responseStripes && kind == protowire.BytesType:
@@ -140,7 +149,9 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			if err := (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, &advice); err != nil {
 				return err
 			}
-			r.stripes = &stripe.Advice{Entries: advice.Entries, Committed: advice.Committed, Servers: advice.StripeServers}
+			r.stripes = &stripe.Advice{
+				Batches: advice.Batches, Entries: advice.Entries, Committed: advice.Committed, Servers: advice.StripeServers, Zones: advice.Zones, Zone: advice.Zone,
+			}
 		case field == responseRouting && kind == protowire.BytesType:
 			var encoded []byte
 			encoded, n = protowire.ConsumeBytes(rest)

@@ -463,6 +463,9 @@ func (n *fakeNode) Read(request *api.ReadRequest, stream api.Log_ReadServer) err
 			return err
 		}
 	}
+	if request.Share != nil {
+		return n.readShare(request, stream)
+	}
 	f := n.cluster
 	var next, trimPoint, end uint64
 	f.locked(func() { next, trimPoint, end = f.trimPoint, f.trimPoint, uint64(len(f.entries)) })

@@ -76,7 +76,8 @@ func Borrow() ReadOption {
 // loop ends the read. The loop may take as long as it likes over an entry.
 //
 // A read that takes more than about 16 MB a second, or is far behind, is spread over several
-// nodes, so give the client every endpoint. Any other has one connection, as does every read by gRPC.
+// nodes, so give the client every endpoint. With [InOrder], those in the zone of the client's own node are
+// preferred. Any other read has one connection, as does every read by gRPC.
 //
 // The caller owns the data, unless it asked to [Borrow]. Neighbouring entries
 // share memory, so copy one that is to be kept for long.
@@ -228,7 +229,7 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 				_ = stream.RecvMsg(&r.response) // The status is next, and a connection left before it is hung up.
 				return nil
 			}
-			if r.response.stripes != nil && !from.nodes.onlyGRPC {
+			if advice := r.response.stripes; advice != nil && advice.Batches > 0 && !from.nodes.onlyGRPC {
 				return errSwitch
 			}
 		} else if idleSince.IsZero() {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,35 +14,44 @@ import (
 // errSwitch means that a read goes on at once in the other way: by stripes, or by one stream.
 var errSwitch = errors.New("the read changes between one stream and stripes")
 
-// A stripedRead carries out a [stripe.Schedule].
+// A stripedRead carries out a [stripe.Schedule], with a goroutine for each request.
 //
 // It is only a faster way to the same entries, and leaves all else to the single stream, which it returns to when the log goes quiet,
-// the cluster is in trouble, or any stripe meets a status such as LOST. So no status can overtake the entries before it.
+// the cluster is in trouble, or any share meets a status such as LOST. So no status can overtake the entries before it.
 type stripedRead struct {
 	*reader
+	// conns keeps each server's connections open from one segment to the next.
+	conns   map[string]*conn
+	workers sync.WaitGroup
+	used    sync.Pool // of *readResponse
+	// news wakes the reader. A chunk that comes before it is due wakes nobody.
+	news chan struct{}
+
+	mu       sync.Mutex
 	schedule *stripe.Schedule[*readResponse]
-	// conns keeps each server's connection open between its stripes.
-	conns    map[string]*conn
-	arrivals chan arrival
-	workers  sync.WaitGroup
-	used     sync.Pool // of *readResponse
+	// room wakes the requests that were full.
+	room sync.Cond
+	// stopped is set once the read must go on by one stream.
+	stopped bool
 }
 
-// An arrival is a response to a request, or the error that ended it.
-type arrival struct {
-	request  *stripe.Request
-	response *readResponse
-	err      error
-}
+type shareRequest = stripe.Request[*readResponse]
 
 // readStripes returns nil if the read is over, and otherwise errSwitch.
 func (r *reader) readStripes(ctx context.Context, home *node, advice stripe.Advice) error {
-	s := &stripedRead{reader: r, conns: map[string]*conn{}, arrivals: make(chan arrival, 32)}
-	known := func(endpoint string) bool { return r.log.client.nodes.find(endpoint) != nil }
-	s.schedule = stripe.New[*readResponse](r.next, r.to, advice, home.endpoint, known)
+	nodes := r.log.client.nodes
+	s := &stripedRead{reader: r, conns: map[string]*conn{}, news: make(chan struct{}, 1)}
+	s.room.L = &s.mu
+	zone := ""
+	if nodes.inOrder {
+		zone = advice.Zone
+	}
+	s.schedule = stripe.New[*readResponse](r.next, advice, home.endpoint, zone, func(endpoint string) bool { return nodes.find(endpoint) != nil })
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		cancel()
+		s.update(func() { s.stopped = true })
+		s.room.Broadcast()
 		s.workers.Wait()
 		for _, c := range s.conns {
 			c.close()
@@ -52,75 +60,84 @@ func (r *reader) readStripes(ctx context.Context, home *node, advice stripe.Advi
 	tick := time.NewTicker(stripe.Tick)
 	defer tick.Stop()
 
-	for ctx.Err() == nil && !s.schedule.Over() {
-		for _, request := range s.schedule.Deal() {
-			s.start(ctx, request)
+	for waited := time.Duration(0); ctx.Err() == nil; {
+		response, over := s.advance(ctx, waited)
+		if over {
+			break
+		} else if response == nil {
+			began := time.Now()
+			select {
+			case <-s.news:
+			case <-tick.C:
+			}
+			waited = time.Since(began)
+			continue
 		}
-		if response, ok := s.schedule.Next(); ok {
-			if response.after != r.after && response.after != 0 && r.after != 0 {
-				return errSwitch // The stripe may be of another history, which the single stream finds out.
-			}
-			r.next, r.after = r.next+uint64(len(response.Entries)), response.SegmentID
-			if more := r.yield(response.Chunk, nil); !more || r.next >= r.to {
-				return nil
-			}
-			s.recycle(response)
-			if len(s.arrivals) == 0 {
-				continue
-			}
+		r.next, r.after, waited = r.next+uint64(len(response.Entries)), response.SegmentID, 0
+		if more := r.yield(response.Chunk, nil); !more || r.next >= r.to {
+			return nil
 		}
-		began, idle := time.Now(), len(s.arrivals) == 0
-		select {
-		case a := <-s.arrivals:
-			if a.err != nil && final(a.err) != nil {
-				return errSwitch
-			}
-			s.take(a)
-		case <-tick.C:
-		}
-		if idle {
-			s.schedule.Waited(time.Since(began))
+		if response.borrow {
+			response.free()
+			s.used.Put(response)
 		}
 	}
 	return errSwitch
 }
 
-func (s *stripedRead) take(a arrival) {
-	if a.err != nil {
-		s.schedule.Failed(a.request)
-		return
+// advance starts the requests that the schedule wants, and returns the response that is due if it has come.
+func (s *stripedRead) advance(ctx context.Context, waited time.Duration) (_ *readResponse, over bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.room.Broadcast()
+	if waited > 0 {
+		s.schedule.Waited(waited)
 	}
-	if advice := a.response.stripes; advice != nil {
-		s.schedule.Advise(*advice)
+	for _, request := range s.schedule.Deal() {
+		s.start(ctx, request)
 	}
-	entries := a.response.Entries
-	kept := len(entries) > 0 && s.schedule.Got(a.request, a.response, len(entries), encodedSize(entries))
-	if !kept {
-		s.recycle(a.response)
+	if chunk, ok := s.schedule.Next(); ok {
+		return chunk.Entries, false
+	}
+	return nil, s.stopped || s.schedule.Over()
+}
+
+// update changes the schedule, and wakes the reader.
+func (s *stripedRead) update(change func()) {
+	s.mu.Lock()
+	change()
+	s.mu.Unlock()
+	s.wake()
+}
+
+func (s *stripedRead) wake() {
+	select {
+	case s.news <- struct{}{}:
+	default:
 	}
 }
 
-func (s *stripedRead) recycle(response *readResponse) {
-	if response.borrow {
-		response.free()
-		s.used.Put(response)
-	}
-}
-
-func (s *stripedRead) start(ctx context.Context, request *stripe.Request) {
+func (s *stripedRead) start(ctx context.Context, request *shareRequest) {
 	attempt, cancel := context.WithCancel(ctx)
-	request.Cancel = cancel
-	from := s.connect(request.Node)
-	deliver := func(a arrival) {
-		select {
-		case s.arrivals <- a:
-		case <-ctx.Done():
+	request.Cancel = func(ending bool) {
+		if ending {
+			time.AfterFunc(linger, cancel) // A connection serves another share only once the status has been read.
+		} else {
+			cancel()
 		}
+	}
+	from, wanted := s.connect(request.Node), &api.ReadRequest{
+		Log: s.log.name, LogId: s.response.logID, From: &request.From, To: new(s.to), Follow: true, AfterSegmentId: new(s.after),
+		Stripe: true, Share: &api.Share{Batches: request.Share.Batches, Slots: request.Share.Slots},
 	}
 	s.workers.Go(func() {
 		defer cancel()
-		if err := s.fetch(attempt, from, request, deliver); err != nil {
-			deliver(arrival{request: request, err: err})
+		err := s.fetch(attempt, from, wanted, request)
+		if attempt.Err() == nil && err != nil {
+			s.update(func() {
+				s.stopped = s.stopped || final(err) != nil
+				s.schedule.Failed(request)
+			})
 		}
 	})
 }
@@ -130,39 +147,60 @@ func (s *stripedRead) connect(endpoint string) *conn {
 		ns := s.log.client.nodes
 		c := ns.connect(ns.find(endpoint), nil)
 		// The client's other connections are made one at a time, and one to a frozen server would hold up its writers
-		// and the hedges. The schedule bounds these instead, and leaves a node alone for a while once it has failed.
+		// and the other servers. The schedule bounds these instead, and leaves a node alone for a while once it has failed.
 		c.direct.Attempt = nil
 		s.conns[endpoint] = c
 	}
 	return s.conns[endpoint]
 }
 
-// fetch reads one stripe. It has no watchdog, since the schedule notices a silent node by the others' progress.
-func (s *stripedRead) fetch(ctx context.Context, from *conn, request *stripe.Request, deliver func(arrival)) error {
-	stream, err := api.NewLogClient(from).Read(ctx, &api.ReadRequest{
-		Log: s.log.name, LogId: s.response.logID, From: &request.From, To: &request.To, Follow: true, Stripe: true, AfterSegmentId: new(uint64),
-	})
+// fetch reads one share. It has no watchdog, since the schedule notices a silent node by the others' progress.
+func (s *stripedRead) fetch(ctx context.Context, from *conn, wanted *api.ReadRequest, request *shareRequest) error {
+	stream, err := api.NewLogClient(from).Read(ctx, wanted)
 	if err != nil {
 		return err
 	}
-	var after uint64
-	for next := request.From; next < request.To; {
+	for {
 		response, _ := s.used.Get().(*readResponse)
 		if response == nil {
 			response = &readResponse{borrow: s.response.borrow}
 		}
+		response.end = 0
 		if err := stream.RecvMsg(response); err != nil {
 			return err
 		}
-		// A stripe that began beyond the tail was not told what precedes it. That is its own segment, except at a handover.
-		response.after, after = cmp.Or(after, response.SegmentID), cmp.Or(response.SegmentID, after)
-		count := uint64(len(response.Entries))
-		if response.Position != next || count > request.To-next || !response.described() {
-			return fmt.Errorf("the node sent a malformed chunk at position %d of a stripe", next)
+		if !response.described() || response.Position > wanted.GetTo() || uint64(len(response.Entries)) > wanted.GetTo()-response.Position {
+			return fmt.Errorf("the node sent a malformed chunk at position %d of a share", response.Position)
 		}
-		next += count
-		deliver(arrival{request: request, response: response})
+		if ended := s.take(request, response); ended {
+			_ = stream.RecvMsg(new(readResponse))
+			return nil
+		}
 	}
-	_ = stream.RecvMsg(new(readResponse)) // The connection serves another stripe only once the status has been read.
-	return nil
+}
+
+// take gives a response to the schedule, and waits until there is room for another. It reports whether the share has ended.
+func (s *stripedRead) take(request *shareRequest, response *readResponse) (ended bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if response.stripes != nil {
+		s.schedule.Advise(request, *response.stripes)
+	}
+	if len(response.Entries) == 0 {
+		if response.end != 0 {
+			s.schedule.Ended(request, response.end)
+			s.wake()
+		}
+		return response.end != 0
+	}
+	if due := s.schedule.Got(request, stripe.Chunk[*readResponse]{
+		Entries: response, Position: response.Position, Count: uint64(len(response.Entries)), Bytes: response.size(),
+		Segment: response.SegmentID, NextSlot: int(response.nextSlot % stripe.Slots),
+	}); due {
+		s.wake()
+	}
+	for request.Full() && !s.stopped {
+		s.room.Wait()
+	}
+	return false
 }

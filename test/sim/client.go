@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -140,10 +139,7 @@ func (c *client) readChunks(t *loop.Task, m *machine, r gateway.Range, timeout t
 			if err != nil || !listening {
 				return nil, err
 			}
-			var entries [][]byte
-			for _, piece := range chunk.Pieces {
-				entries = slices.AppendSeq(entries, piece.All())
-			}
+			entries := entriesOf(chunk)
 			if m.link != nil {
 				t.Sleep(m.link.carry(c.now, chunk.Bytes))
 			}

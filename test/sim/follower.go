@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -23,7 +24,8 @@ type follower struct {
 
 	// These are for one that reads by stripes. It takes pause over each chunk.
 	pause time.Duration
-	// switches counts the times that it has begun to, and requests the stripes that it has asked for.
+	zone  string
+	// switches counts the times that it has begun to, and requests the shares that it has asked for.
 	switches, requests int
 }
 
@@ -46,44 +48,49 @@ func (c *client) followByStripes(m *machine, mayUse func(*machine) bool) *follow
 			var advice *stripe.Advice
 			_ = c.readChunks(t, m, gateway.Range{From: new(f.next), Follow: true}, forever, &f.next, func(chunk gateway.Chunk) bool {
 				advice = chunk.Stripes
-				return advice == nil
+				return advice == nil || advice.Batches == 0
 			})
-			if advice == nil {
+			if advice == nil || advice.Batches == 0 {
 				t.Sleep(10 * time.Millisecond)
 				continue
 			}
 			f.switches++
-			c.readStripes(t, f, stripe.New[gateway.Chunk](uint64(f.next), ^uint64(0), *advice, m.name, func(node string) bool { return mayUse(c.machine(node)) }))
+			c.readStripes(t, f, stripe.New[struct{}](uint64(f.next), *advice, m.name, f.zone, func(node string) bool { return mayUse(c.machine(node)) }))
 		}
 	})
 	return f
 }
 
-// readStripes carries out a schedule. Each stripe is recorded as a read, and the order among them is checked here.
-func (c *client) readStripes(t *loop.Task, f *follower, schedule *stripe.Schedule[gateway.Chunk]) {
+// readStripes carries out a schedule. Each chunk is recorded as a read, and the order among them is checked here.
+func (c *client) readStripes(t *loop.Task, f *follower, schedule *stripe.Schedule[struct{}]) {
 	var (
 		arrived loop.Signal
 		reads   []*loop.Task
 		ended   bool
 	)
 	defer func() {
+		ended = true
 		for _, read := range reads {
 			read.Cancel()
 		}
 	}()
-	fetch := func(t *loop.Task, r *stripe.Request) {
+	fetch := func(t *loop.Task, r *stripe.Request[struct{}]) {
 		defer arrived.Broadcast()
-		next := batch.Position(r.From)
-		wanted := gateway.Range{From: new(next), To: new(batch.Position(r.To)), Follow: true, Stripe: true}
-		err := c.readChunks(t, c.machine(r.Node), wanted, forever, &next, func(chunk gateway.Chunk) bool {
+		wanted := gateway.Range{From: new(batch.Position(r.From)), To: new(^batch.Position(0)), Follow: true, Stripe: true, Share: r.Share, After: new(uint64)}
+		err := c.readShare(t, c.machine(r.Node), wanted, func(t *loop.Task, chunk gateway.Chunk) {
 			if chunk.Stripes != nil {
-				schedule.Advise(*chunk.Stripes)
+				schedule.Advise(r, *chunk.Stripes)
 			}
 			if chunk.Count > 0 {
-				c.reachIf(StripeRaced, !schedule.Got(r, chunk, chunk.Count, chunk.Bytes))
+				schedule.Got(r, stripe.Chunk[struct{}]{
+					Position: uint64(chunk.Position), Count: uint64(chunk.Count), Bytes: chunk.Bytes * bufferScale, Segment: chunk.Segment, NextSlot: chunk.NextSlot,
+				})
+			} else if chunk.End != nil {
+				schedule.Ended(r, uint64(*chunk.End))
 			}
-			arrived.Broadcast()
-			return true
+			for arrived.Broadcast(); r.Full() && !ended; {
+				t.Sleep(time.Millisecond)
+			}
 		})
 		if err != nil {
 			ended = ended || !api.AsError(err).Retryable()
@@ -93,7 +100,11 @@ func (c *client) readStripes(t *loop.Task, f *follower, schedule *stripe.Schedul
 	for !ended && !schedule.Over() {
 		for _, r := range schedule.Deal() {
 			read := t.Go(func(t *loop.Task) { fetch(t, r) })
-			r.Cancel, reads = read.Cancel, append(slices.DeleteFunc(reads, func(read *loop.Task) bool { return !read.Running() }), read)
+			r.Cancel = func(ending bool) {
+				c.reachIf(ShareMoved, !ending)
+				read.Cancel()
+			}
+			reads = append(slices.DeleteFunc(reads, func(read *loop.Task) bool { return !read.Running() }), read)
 			f.requests++
 		}
 		chunk, ok := schedule.Next()
@@ -103,7 +114,7 @@ func (c *client) readStripes(t *loop.Task, f *follower, schedule *stripe.Schedul
 			schedule.Waited(t.Since(began))
 			continue
 		}
-		if chunk.Position != f.next {
+		if chunk.Position != uint64(f.next) {
 			c.violate("a reader of stripes got position %d when %d was due", chunk.Position, f.next)
 		}
 		c.reach(ReadByStripes)
@@ -112,4 +123,41 @@ func (c *client) readStripes(t *loop.Task, f *follower, schedule *stripe.Schedul
 			t.Sleep(f.pause)
 		}
 	}
+}
+
+// bufferScale makes a reader's buffer hold about as long a time of a simulated log as it does of a real one.
+const bufferScale = 32
+
+// readShare shows each chunk of a share to yield, on a task of the node. The history has each chunk as a read of its own.
+func (c *client) readShare(t *loop.Task, m *machine, r gateway.Range, yield func(*loop.Task, gateway.Chunk)) error {
+	listening := true
+	defer func() { listening = false }()
+	_, err := askLog(t, c, m, forever, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+		for chunk, err := range n.engine.Gateway.Read(t, log, r) {
+			if err != nil || !listening {
+				return nil, err
+			}
+			if m.link != nil {
+				t.Sleep(m.link.carry(c.now, chunk.Bytes))
+			}
+			if !listening {
+				return nil, nil
+			}
+			if chunk.Count > 0 {
+				id := c.record.BeginRead(c.now, &api.ReadRequest{From: new(uint64(chunk.Position)), Follow: true})
+				c.record.Got(id, c.now, uint64(chunk.Position), entriesOf(chunk), c.describe(chunk.Spans))
+				c.record.EndRead(id, c.now, errLeft)
+			}
+			yield(t, chunk)
+		}
+		return nil, nil
+	})
+	return err
+}
+
+func entriesOf(chunk gateway.Chunk) (entries [][]byte) {
+	for _, piece := range chunk.Pieces {
+		entries = slices.AppendSeq(entries, piece.All())
+	}
+	return entries
 }

@@ -73,7 +73,7 @@ var (
 	NoRoom        = rareEvent("a gateway refused an append")
 	Evicted       = rareEvent("a reader that had stalled was evicted")
 	ReadByStripes = rareEvent("a follower read by stripes")
-	StripeRaced   = rareEvent("two nodes sent a reader the same entries of a stripe")
+	ShareMoved    = rareEvent("a reader took a share of its stripes from a node")
 	GaveUp        = rareEvent("a gateway gave up")
 
 	RebuiltFromBackup = rareEvent("the logs went on after a restore from an old backup")

@@ -107,6 +107,12 @@ func (s spy) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.Exce
 	return e, err
 }
 
+func (s spy) Feed(p loglet.Placement, slots loglet.Slots, deliver func(loglet.Offset, []byte)) {
+	if feeder, ok := s.Loglet.(loglet.Feeder); ok {
+		feeder.Feed(p, slots, deliver)
+	}
+}
+
 func (s spy) Committed(t *loop.Task, p loglet.Placement) loglet.Offset {
 	return loglet.Committed(t, s.Loglet, p)
 }

@@ -313,6 +313,7 @@ func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveFromTheirStart(t *testin
 		return
 	}
 	for seed := range uint64(8) {
+		readersBehindOnFullLinks(t, seed, 0, (*scenario).follow)
 		readersBehindOnFullLinks(t, seed, 0, followByAnyStripes)
 	}
 }

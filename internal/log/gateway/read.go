@@ -11,6 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/flow/quota"
 	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -26,8 +27,10 @@ type Range struct {
 	Limit *uint64
 	// Follow waits at the tail instead of ending there.
 	Follow bool
-	// Stripe is set for one stripe of a larger read, which follows. See package stripe.
+	// Stripe is set for a part of a larger read, which follows. That part is the whole range, or else its Share. See package stripe.
+	// A share ends with the segment that holds From, and then has a last chunk with [Chunk.End].
 	Stripe bool
+	Share  stripe.Share
 	// After, if set, asks for [Chunk.Segment]. Unless it is zero, it is that of the entry before From. See [Gateway.CheckPast].
 	After *uint64
 	// Client names the reader to operators. It is also a [quota.Client].
@@ -36,10 +39,12 @@ type Range struct {
 	Evict func()
 }
 
-// A Chunk is consecutive entries. Its spans are valid only until the reader asks for the next.
+// A Chunk is consecutive entries. It is valid only until the reader asks for the next, or for the one after a chunk without More.
+// Its pieces are valid for as long as anyone has retained its Refs.
 type Chunk struct {
 	Position batch.Position
 	Pieces   []batch.Entries
+	Refs     buffer.Refs
 	Spans    batch.Spans
 	Count    int
 	Bytes    int
@@ -50,6 +55,9 @@ type Chunk struct {
 	End   *batch.Position
 	// Stripes, if set, says how a heavy read could be spread over several nodes.
 	Stripes *stripe.Advice
+	// NextSlot, in a share, is that of the batch after the entries. More is set if another chunk of the share is at hand.
+	NextSlot int
+	More     bool
 }
 
 // chunkBytes is the size at which a chunk ends. With one more batch it still fits a message.
@@ -68,7 +76,12 @@ func (g *Gateway) Read(t *loop.Task, log *virtuallog.Log, r Range) iter.Seq2[Chu
 		var err error
 		reader := &Reader{Log: log, Client: r.Client, stripe: r.Stripe}
 		defer func() { g.dismiss(reader, err) }()
-		if err = g.read(t, log, r, func(c Chunk) bool { return g.offer(reader, c, yield) }); err != nil {
+		wanted := true
+		err = g.read(t, log, r, func(c Chunk) bool {
+			wanted = wanted && g.offer(reader, c, yield)
+			return wanted
+		})
+		if err != nil && wanted {
 			yield(Chunk{}, err)
 		}
 	}
@@ -82,7 +95,7 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 	if err != nil {
 		return err
 	}
-	first := Chunk{LogID: log.Chain.ID}
+	first, shared := Chunk{LogID: log.Chain.ID}, r.Share.Batches > 0
 	if r.Stripe {
 		log.Poll() // The advice has the commit point, which a node that only serves history would never ask for.
 		first.Stripes = g.stripes(log, from)
@@ -100,7 +113,7 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 	if !more || from >= to {
 		return err
 	}
-	if checks && ahead && !r.Stripe {
+	if checks && ahead && (!r.Stripe || shared) {
 		if more, err := g.announcePast(t, log, from, *r.After, yield); !more {
 			return err
 		}
@@ -113,14 +126,19 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 		if c.Bytes >= pacedBytes {
 			g.pace(t, log, r, c)
 		}
-		if !r.Stripe {
-			c.Stripes = g.advise(log, &taken, c, to, r.Follow)
+		if !r.Stripe || shared {
+			c.Stripes = g.advise(log, &taken, c, to, r)
 		}
 		return yield(c)
 	}
-	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Stripe: r.Stripe, Client: quota.Client(r.Client), Evict: r.Evict}); ; {
+	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Stripe: r.Stripe, Share: r.Share, Client: quota.Client(r.Client), Evict: r.Evict}); ; {
 		err := stream(t, log, &from, reading, deliver)
-		if err == errRebuilt {
+		if end, ok := errors.AsType[shareEnd](err); ok {
+			yield(Chunk{Position: from, End: &end.Position, Stripes: g.stripes(log, end.Position)})
+			return nil
+		} else if err == errRebuilt && shared {
+			return api.Errorf(api.Error_UNKNOWN, "the chain of log %q has been rebuilt", log.Name())
+		} else if err == errRebuilt {
 			continue
 		} else if errors.Is(err, virtuallog.ErrOutOfReach) {
 			if err := g.checkReach(t, log, from); err != nil {
@@ -128,8 +146,8 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 			}
 			continue
 		}
-		// A reader at the trim point may have its place at the end of a segment that is dropped.
-		if trimmed := log.Chain.Trimmed(from); !errors.Is(err, trimmed) {
+		// A reader at the trim point may have its place at the end of a segment that is dropped. A share cannot begin again by itself.
+		if trimmed := log.Chain.Trimmed(from); !errors.Is(err, trimmed) || shared {
 			return err
 		} else if from < log.Chain.Trim {
 			return trimmed // A read ahead may have failed at an earlier trim point, which the reader had reached.
@@ -179,6 +197,11 @@ func admit(log *virtuallog.Log, r Range) error {
 // And after an accepted loss, its place may be in a successor that was given up, whose number another segment now has.
 var errRebuilt = errors.New("the chain has been rebuilt")
 
+// A shareEnd is how a share ends well: its reader has been sent all its entries before a position.
+type shareEnd struct{ batch.Position }
+
+func (shareEnd) Error() string { return "the share has ended" }
+
 // stream yields the entries up to the reading's end, and moves from past them.
 func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallog.Reading, yield func(Chunk) bool) error {
 	var (
@@ -186,15 +209,27 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 		trimmed error
 		rebuild = log.Chain.Rebuild
 		lostTo  = log.Chain.LostTo
+		first   = *from
+		shared  = r.Share.Batches > 0
 	)
+	if shared && first < lostTo {
+		return api.Errorf(api.Error_INVALID, "log %q has lost entries before position %d, so it cannot be read in shares from %d", log.Name(), lostTo, first)
+	}
 	send := func(c Chunk) bool {
 		if c.Position < log.Chain.Trim {
 			ended, trimmed = true, log.Chain.Trimmed(c.Position)
 			return false
 		}
-		*from += batch.Position(c.Count)
+		*from = c.Position + batch.Position(c.Count)
 		ended = !yield(c) || *from == r.To
 		return !ended
+	}
+	// done is for a read that has no more entries before its end.
+	done := func() error {
+		if shared && trimmed == nil {
+			return shareEnd{r.To}
+		}
+		return trimmed
 	}
 	readPosition, err := log.Seek(t, *from, r, func(p batch.Piece) bool {
 		return send(Chunk{Position: *from, Pieces: []batch.Entries{p.Entries}, Spans: p.Spans, Count: p.Count, Bytes: len(p.Entries)})
@@ -209,26 +244,42 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 		} else if err != nil {
 			return err
 		}
-		for i, b := range page.Batches {
-			if start := b.Start().Position; chunk.Count == 0 && chunk.Position < start && start <= log.Chain.LostTo {
+		for i, p := range page {
+			if start := p.Start.Position; chunk.Count == 0 && chunk.Position < start && shared {
+				chunk.Position = start // The entries between are in other shares.
+			} else if chunk.Count == 0 && chunk.Position < start && start <= log.Chain.LostTo {
 				return log.Chain.Gap(chunk.Position, start)
 			}
-			if b.Kind() == batch.Filler && chunk.Position < b.End().Position {
-				return log.Chain.Gap(chunk.Position, b.End().Position)
+			if chunk.Position >= r.To {
+				return done()
+			} else if p.Filler && chunk.Position < p.End.Position {
+				return log.Chain.Gap(chunk.Position, p.End.Position)
 			}
-			chunk.add(b, r.To)
+			chunk.add(p, r.To)
 			next := chunk.Position + batch.Position(chunk.Count)
-			more := i+1 < len(page.Batches) && page.Batches[i+1].Kind() != batch.Filler
-			if chunk.Count == 0 || next < r.To && chunk.Bytes+len(chunk.Spans)*spanBytes < chunkBytes && more {
+			more := i+1 < len(page) && !page[i+1].Filler
+			if chunk.Count == 0 || next < r.To && chunk.Bytes+len(chunk.Spans)*spanBytes < chunkBytes && more && page[i+1].Start.Offset == p.End.Offset {
 				continue
 			}
-			if !send(chunk) {
+			if shared {
+				chunk.NextSlot = r.Share.Slot(uint64(p.End.Offset))
+				chunk.More = more && len(page[i+1].Entries) > 0 && page[i+1].Start.Position < r.To
+			}
+			if !send(chunk) && next == r.To {
+				return done()
+			} else if ended {
 				return trimmed
 			}
-			chunk = Chunk{Position: next, Spans: chunk.Spans[:0]}
+			if chunk.More {
+				chunk = Chunk{}
+			}
+			chunk = Chunk{Position: next, Pieces: chunk.Pieces[:0], Refs: chunk.Refs[:0], Spans: chunk.Spans[:0]}
 		}
 	}
-	return nil
+	if s := log.Chain.Holding(first); shared && s != nil && s.Start <= first && s.End != nil {
+		return shareEnd{s.End.Position}
+	}
+	return log.Chain.Trimmed(first) // Only a share's pages end without an error.
 }
 
 func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to batch.Position, err error) {
@@ -283,23 +334,26 @@ func PastTail(log *virtuallog.Log, p, tail batch.Position) *api.Error {
 		With(uint64(tail))
 }
 
-// add takes the batch's entries that follow the chunk and lie before to.
-func (c *Chunk) add(b batch.Batch, to batch.Position) {
-	at := b.Start().Position
-	if at > c.Position+batch.Position(c.Count) {
+// add takes the parcel's entries that follow the chunk and lie before to.
+func (c *Chunk) add(p *virtuallog.Parcel, to batch.Position) {
+	at, first, end := p.Start.Position, c.Position+batch.Position(c.Count), min(p.End.Position, to)
+	if at > first {
 		panic("gateway: a reader would skip entries")
+	} else if first >= end {
+		return
 	}
-	for r := range b.Records() {
-		first, end := max(at, c.Position+batch.Position(c.Count)), min(at+batch.Position(r.Count), to)
-		if first < end {
-			entries := r.Entries
-			if int(end-first) < r.Count {
-				_, entries = entries.Cut(int(first - at))
-				entries, _ = entries.Cut(int(end - first))
-			}
-			c.Pieces, c.Count, c.Bytes = append(c.Pieces, entries), c.Count+int(end-first), c.Bytes+len(entries)
-			c.Spans = c.Spans.Add(first, int(end-first), b.Time(), r.Attributes(at))
+	_, entries := p.Entries.Cut(int(first - at))
+	if end < p.End.Position {
+		entries, _ = entries.Cut(int(end - first))
+	}
+	c.Pieces, c.Count, c.Bytes = append(c.Pieces, entries), c.Count+int(end-first), c.Bytes+len(entries)
+	if p.Buffer != nil {
+		c.Refs = append(c.Refs, p.Buffer)
+	}
+	for _, span := range p.Spans {
+		if from, to := max(at, first), min(at+batch.Position(span.Count), end); from < to {
+			c.Spans = c.Spans.Add(from, int(to-from), span.Time, span.Attributes)
 		}
-		at += batch.Position(r.Count)
+		at += batch.Position(span.Count)
 	}
 }

@@ -83,7 +83,7 @@ func (r *Reader) behind() bool { return r.Position < r.Log.CommitPoint().Positio
 
 func (g *Gateway) reviewReaders() {
 	for r := range g.Readers() {
-		if r.behind() && !r.taking {
+		if r.behind() && !r.taking && !r.stripe { // The entries that a stripe lacks may be for other nodes to send.
 			r.waiting++
 		}
 	}

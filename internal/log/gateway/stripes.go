@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -13,14 +14,18 @@ import (
 )
 
 const (
-	// DefaultStripeBytes is the usual [Gateway.StripeBytes]. A batch that two stripes share is fetched twice, so
-	// they should be much larger than batches. But one stripe server sends a stripe to all its readers at once.
+	// DefaultStripeBytes is the usual [Gateway.StripeBytes]. A reader that is far behind waits for disks, and its stripes are twice that.
 	DefaultStripeBytes = 512 << 10
 	// A read is heavy if it has taken sampleStripes within sampleTime, or has taken them and is still backlogStripes behind.
 	sampleStripes  = 16
 	sampleTime     = 500 * time.Millisecond
 	backlogStripes = 64
+	// Within tailBatches of the commit point a stripe is one batch, which the replicas can push.
+	tailBatches = 1024
 )
+
+// A share of single batches is a set of a loglet's slots.
+const _ = uint(stripe.Slots-loglet.SlotCount) + uint(loglet.SlotCount-stripe.Slots)
 
 // A sample is what a read has taken since it was last judged.
 type sample struct {
@@ -28,13 +33,13 @@ type sample struct {
 	bytes int
 }
 
-// advise returns advice for a read that has just taken a chunk, if that shows it to be heavy.
-func (g *Gateway) advise(log *virtuallog.Log, s *sample, c Chunk, to batch.Position, follows bool) *stripe.Advice {
+// advise returns advice for a read that has just taken a chunk, now and then, if the read is heavy or is a share of one that is.
+func (g *Gateway) advise(log *virtuallog.Log, s *sample, c Chunk, to batch.Position, r Range) *stripe.Advice {
 	s.bytes += c.Bytes
 	if s.bytes < sampleStripes*g.StripeBytes {
 		return nil
 	}
-	fast := follows && g.endpoint.Since(s.since) <= sampleTime
+	fast := r.Stripe || r.Follow && g.endpoint.Since(s.since) <= sampleTime
 	*s = sample{since: g.endpoint.Now()}
 	if !fast && log.BytesAfter(c.Position) < log.BytesAfter(to)+uint64(backlogStripes*g.StripeBytes) {
 		return nil
@@ -52,33 +57,46 @@ func (g *Gateway) class(log *virtuallog.Log, p batch.Position) loglet.Class {
 
 // stripes says how to stripe a log from a position on.
 func (g *Gateway) stripes(log *virtuallog.Log, p batch.Position) *stripe.Advice {
-	bytes := float64(g.StripeBytes)
-	if g.class(log, p) == loglet.History {
-		bytes *= 2 // A reader so far behind waits for disks, and needs more under way.
+	// With powers of two, nodes agree although their estimates differ.
+	fit := func(bytes, each float64) uint64 { return uint64(math.Exp2(max(math.Round(math.Log2(bytes/each)), 0))) }
+	bytes, batchBytes := float64(g.StripeBytes), log.BatchBytes(p)
+	advice := &stripe.Advice{Batches: 1, Committed: uint64(log.CommitPoint().Position)}
+	if g.class(log, p) == loglet.History || float64(log.BytesAfter(p)) > tailBatches*batchBytes {
+		bytes *= 2
+		advice.Batches = min(fit(bytes, batchBytes), stripe.MaxBatches)
 	}
-	// With a power of two, nodes agree although their estimates differ.
-	entries := math.Exp2(max(math.Round(math.Log2(bytes/log.EntryBytes(p))), 0))
-	return &stripe.Advice{Entries: uint64(entries), Committed: uint64(log.CommitPoint().Position), Servers: g.stripeServers(log)}
+	// Only one stream can tell a reader where entries are lost.
+	if g.logs.Store.ClusterVersion() < version.V2 || p < log.Chain.LostTo {
+		advice.Batches = 0
+	}
+	advice.Entries, advice.Servers = fit(bytes, log.EntryBytes(p)), g.stripeServers(log)
+	for _, node := range g.logs.Store.Nodes() {
+		if advice.Zones = append(advice.Zones, node.Zone); node.Name == g.endpoint.Name {
+			advice.Zone = node.Zone
+		}
+	}
+	return advice
 }
 
-// stripeServers names the working nodes that hold no copy of the open segment, for [stripe.Advice]. A reader
-// needs a second one to turn to, so a small cluster uses the replicas too, but never the sequencer.
+// stripeServers names the working nodes that hold no copy of the open segment, for [stripe.Advice]. A reader needs a second
+// one to turn to, so a small cluster uses the replicas too, and so does a zone that has no other node. The sequencer is never named.
 func (g *Gateway) stripeServers(log *virtuallog.Log) []string {
 	open, nodes := log.Target(), g.logs.Store.Nodes()
 	holders := open.Placement.Nodes()
-	working, spare, spares := make([]string, len(nodes)), make([]string, len(nodes)), 0
+	servers, spareZones := make([]string, len(nodes)), []string{}
 	for i, node := range nodes {
 		if peer := g.peers.Get(node.Name); node.State != metastore.Serving || peer.Absent() || peer.Draining || node.Name == open.Sequencer {
 			continue
 		}
-		working[i] = node.Address
+		servers[i] = node.Address
 		if !slices.Contains(holders, node.Name) {
-			spare[i] = node.Address
-			spares++
+			spareZones = append(spareZones, node.Zone)
 		}
 	}
-	if spares < 2 {
-		return working
+	for i, node := range nodes {
+		if len(spareZones) >= 2 && slices.Contains(holders, node.Name) && (node.Zone == "" || slices.Contains(spareZones, node.Zone)) {
+			servers[i] = ""
+		}
 	}
-	return spare
+	return servers
 }

@@ -17,17 +17,15 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/stamps"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
-	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 // Each function here calls the sequencer of a log's open segment, from any node.
 
 var (
-	submitMethod      = rpc.Method[submitRequest, submitReply]{Name: "sequencer.submit", Lane: rpc.Stream}
-	tailMethod        = rpc.Method[address, Tail]{Name: "sequencer.tail"}
-	commitPointMethod = rpc.Method[commitPointRequest, commitPointReply]{Name: "sequencer.commitpoint"}
-	probeMethod       = rpc.Method[address, rpc.Nothing]{Name: "sequencer.probe"}
+	submitMethod = rpc.Method[submitRequest, submitReply]{Name: "sequencer.submit", Lane: rpc.Stream}
+	tailMethod   = rpc.Method[address, Tail]{Name: "sequencer.tail"}
+	probeMethod  = rpc.Method[address, rpc.Nothing]{Name: "sequencer.probe"}
 )
 
 type address struct {
@@ -74,17 +72,6 @@ func (r *submitReply) unpack(count int) ([]dedup.Answer, error) {
 		return nil, fmt.Errorf("%d answers to %d records", len(answers), count)
 	}
 	return answers, nil
-}
-
-type commitPointRequest struct {
-	To    address
-	After loglet.Offset
-}
-
-// A commitPointReply has the commit point. Its blobs, if any, are committed batches from the request's offset on.
-type commitPointReply struct {
-	CommitPoint batch.Boundary
-	rpc.Payload
 }
 
 // A Submitter gathers records, and submits them together. The zero value is ready, and keeps its memory for the next submission.
@@ -139,22 +126,6 @@ type Source struct {
 	Peers    *health.Table
 }
 
-// CommitPoint implements [virtuallog.Source].
-func (s Source) CommitPoint(t *loop.Task, log *virtuallog.Log, after loglet.Offset) (batch.Boundary, error) {
-	open := log.Chain.Open()
-	reply, err := commitPointMethod.Call(t, s.Endpoint, open.Sequencer, &commitPointRequest{*addressOf(log), after}, longPoll+timeouts.Ask)
-	if err != nil {
-		return batch.Boundary{}, err
-	}
-	if reply.CommitPoint.Offset > after {
-		s.Peers.Quicken()
-	}
-	if batches, err := virtuallog.CheckBatches(open, after, reply.Blobs); err == nil {
-		log.Keep(open.ID, batches...)
-	}
-	return reply.CommitPoint, nil
-}
-
 // AskSuccessor implements [virtuallog.Source].
 func (s Source) AskSuccessor(t *loop.Task, log *virtuallog.Log) {
 	if successor := log.Successor(); successor != nil {
@@ -191,9 +162,10 @@ func (h *Host) serve() {
 	tailMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Tail, error)) {
 		withSequencer(h, req, reply, func(s *Sequencer) { s.checkTail(reply) })
 	})
-	commitPointMethod.Handle(h.Endpoint, func(_ string, req *commitPointRequest, reply func(*commitPointReply, error)) {
-		withSequencer(h, &req.To, reply, func(s *Sequencer) { s.awaitBatches(req.After, reply) })
+	commitPointMethod.Handle(h.Endpoint, func(from string, req *commitPointRequest, reply func(*commitPointReply, error)) {
+		withSequencer(h, &req.To, reply, func(s *Sequencer) { s.serveCommitPoint(from, req, reply) })
 	})
+	committedMethod.Handle(h.Endpoint, h.takeCommitted)
 	probeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*rpc.Nothing, error)) {
 		withSequencer(h, req, reply, func(s *Sequencer) {
 			switch {

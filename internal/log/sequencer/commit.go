@@ -39,35 +39,6 @@ func (s *Sequencer) awaitCommit(after loglet.Offset, reply func(*batch.Boundary,
 	s.commitWaiters = append(s.commitWaiters, f)
 }
 
-// inlineBytes is the most that goes with a commit point. That spares a light log's followers a round trip to a
-// replica. A node has one question out at a time, so it takes at most so much of this node's link in each round trip.
-const inlineBytes = 8 << 10
-
-// awaitBatches is awaitCommit for a node with readers.
-func (s *Sequencer) awaitBatches(after loglet.Offset, reply func(*commitPointReply, error)) {
-	s.followed = true
-	s.awaitCommit(after, func(commitPoint *batch.Boundary, err error) {
-		if err != nil {
-			reply(nil, err)
-			return
-		}
-		answer := &commitPointReply{CommitPoint: *commitPoint}
-		for _, b := range s.log.Cached(s.Segment.ID, loglet.Range{From: after, To: commitPoint.Offset, Limit: inlineBytes}) {
-			if commitPoint.Bytes-b.Start().Bytes > inlineBytes {
-				break
-			}
-			answer.Blobs = append(answer.Blobs, b)
-		}
-		reply(answer, nil)
-	})
-}
-
-func (s *Sequencer) keepForFollowers(b batch.Batch) {
-	if s.followed && len(b) <= inlineBytes {
-		s.log.Keep(s.Segment.ID, slices.Clone(b))
-	}
-}
-
 // publish gives the commit point to this node's readers, and to every node that waits for it.
 func (s *Sequencer) publish() {
 	commitPoint := s.commitPoint
@@ -77,6 +48,7 @@ func (s *Sequencer) publish() {
 		f.reply(&commitPoint, s.closeErr)
 	}
 	s.commitWaiters = nil
+	s.tellWatches()
 }
 
 // A Tail is the answer to a tail check.

@@ -1,10 +1,12 @@
 package virtuallog
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/fifo"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -25,7 +27,8 @@ const (
 	recentBatches = 64
 )
 
-// A cache lets all of a node's followers of a log share one read of each batch.
+// A cache lets all of a node's followers of a log share one read of each batch. It has one reference to each parcel, and
+// gives another with each that it returns. It may have batches beyond the commit point, which no caller asks for.
 type cache struct {
 	room          int // for the tail
 	loop          *loop.Loop
@@ -35,14 +38,14 @@ type cache struct {
 
 // A queue is the batches that share some room, oldest first.
 type queue struct {
-	entries  []cacheEntry
+	entries  fifo.Queue[cacheEntry]
 	bytes    int
 	expiring *loop.Task
 }
 
 // A cachedSegment has at least one batch or one load.
 type cachedSegment struct {
-	batches map[loglet.Offset]batch.Batch
+	batches map[loglet.Offset]*Parcel
 	// top is beyond the highest batch that it has had.
 	top   loglet.Offset
 	loads []*load
@@ -50,7 +53,7 @@ type cachedSegment struct {
 
 type cacheEntry struct {
 	segment uint64
-	offset  loglet.Offset
+	parcel  *Parcel
 	added   time.Time
 }
 
@@ -61,8 +64,8 @@ type load struct {
 }
 
 // load returns the first batches of a range. If it must read them, and share is set, other
-// readers wait for that read and find them here. A critical read waits for no other.
-func (c *cache) load(t *loop.Task, segment uint64, r loglet.Range, share bool, read func(loglet.Range) ([]batch.Batch, error)) ([]batch.Batch, error) {
+// readers wait for that read and find them here.
+func (c *cache) load(t *loop.Task, segment uint64, r loglet.Range, share bool, read func(loglet.Range) ([]*Parcel, error)) ([]*Parcel, error) {
 	for {
 		if batches := c.get(segment, r); len(batches) > 0 {
 			return batches, nil
@@ -70,7 +73,7 @@ func (c *cache) load(t *loop.Task, segment uint64, r loglet.Range, share bool, r
 		other := c.segments[segment].loading(r.From)
 		if other == nil && share {
 			break
-		} else if other == nil || r.Class == loglet.Critical {
+		} else if other == nil {
 			return read(r)
 		}
 		other.done.Wait(t)
@@ -91,7 +94,9 @@ func (c *cache) load(t *loop.Task, segment uint64, r loglet.Range, share bool, r
 		own.done.Broadcast()
 	}()
 	batches, err := read(r)
-	c.add(segment, batches, r.Class)
+	for _, p := range batches {
+		c.add(segment, p, r.Class)
+	}
 	return batches, err
 }
 
@@ -107,12 +112,18 @@ func (s *cachedSegment) loading(offset loglet.Offset) *load {
 }
 
 // get returns the first batches of a range, as far as they are here.
-func (c *cache) get(segment uint64, r loglet.Range) (batches []batch.Batch) {
+func (c *cache) get(segment uint64, r loglet.Range) (batches []*Parcel) {
 	s := c.segments[segment]
 	for at := r.From; s != nil && at < r.To && s.batches[at] != nil && r.Limit > 0; at++ {
-		batches, r.Limit = append(batches, s.batches[at]), r.Limit-len(s.batches[at])
+		batches, r.Limit = append(batches, s.batches[at]), r.Limit-s.batches[at].size
+		s.batches[at].Buffer.Retain()
 	}
 	return batches
+}
+
+func (c *cache) has(segment uint64, offset loglet.Offset) bool {
+	s := c.segments[segment]
+	return s != nil && s.batches[offset] != nil
 }
 
 // find returns the offset of the batch that holds a position, if it is among the latest here and before end.
@@ -123,10 +134,10 @@ func (c *cache) find(segment uint64, p batch.Position, end loglet.Offset) (logle
 	}
 	offset := loglet.Offset(sort.Search(int(s.top), func(i int) bool {
 		b := s.batches[loglet.Offset(i)]
-		return b != nil && b.End().Position > p
+		return b != nil && b.End.Position > p
 	}))
 	b := s.batches[offset]
-	return offset, offset < end && b != nil && b.Start().Position <= p
+	return offset, offset < end && b != nil && b.Start.Position <= p
 }
 
 func (c *cache) segment(id uint64) *cachedSegment {
@@ -134,28 +145,27 @@ func (c *cache) segment(id uint64) *cachedSegment {
 		c.segments = map[uint64]*cachedSegment{}
 	}
 	if c.segments[id] == nil {
-		c.segments[id] = &cachedSegment{batches: map[loglet.Offset]batch.Batch{}}
+		c.segments[id] = &cachedSegment{batches: map[loglet.Offset]*Parcel{}}
 	}
 	return c.segments[id]
 }
 
 func (c *cache) tidy(id uint64) {
-	if s := c.segments[id]; len(s.batches)+len(s.loads) == 0 {
+	if s := c.segments[id]; s != nil && len(s.batches)+len(s.loads) == 0 {
 		delete(c.segments, id)
 	}
 }
 
-func (c *cache) add(segment uint64, batches []batch.Batch, class loglet.Class) {
+func (c *cache) add(segment uint64, p *Parcel, class loglet.Class) {
 	q, room := &c.tail, c.room
 	if class == loglet.History {
 		q, room = &c.history, historyBytes
 	}
-	for _, b := range batches {
-		s, offset := c.segment(segment), b.Start().Offset
-		if s.batches[offset] == nil {
-			s.batches[offset], s.top = b, max(s.top, offset+1)
-			q.entries, q.bytes = append(q.entries, cacheEntry{segment, offset, c.loop.Now()}), q.bytes+len(b)+cacheOverhead
-		}
+	if s, offset := c.segment(segment), p.Start.Offset; s.batches[offset] == nil {
+		p.Buffer.Retain()
+		s.batches[offset], s.top = p, max(s.top, offset+1)
+		q.entries.Push(cacheEntry{segment, p, c.loop.Now()})
+		q.bytes += p.size + cacheOverhead
 	}
 	for q.bytes > room {
 		c.dropOldest(q)
@@ -168,18 +178,29 @@ func (c *cache) add(segment uint64, batches []batch.Batch, class loglet.Class) {
 func (c *cache) expire(t *loop.Task, q *queue) {
 	for q.bytes > restingBytes {
 		t.Sleep(cacheTime / 4)
-		for q.bytes > restingBytes && t.Since(q.entries[0].added) > cacheTime {
+		for q.bytes > restingBytes && t.Since(q.entries.Items()[0].added) > cacheTime {
 			c.dropOldest(q)
 		}
 	}
 }
 
 func (c *cache) dropOldest(q *queue) {
-	oldest := q.entries[0]
-	s := c.segments[oldest.segment]
-	q.entries, q.bytes = q.entries[1:], q.bytes-len(s.batches[oldest.offset])-cacheOverhead
-	delete(s.batches, oldest.offset)
-	c.tidy(oldest.segment)
+	oldest := q.entries.Pop()
+	if s, offset := c.segments[oldest.segment], oldest.parcel.Start.Offset; s != nil && s.batches[offset] == oldest.parcel {
+		delete(s.batches, offset)
+		c.tidy(oldest.segment)
+	}
+	q.bytes -= oldest.parcel.size + cacheOverhead
+	oldest.parcel.Buffer.Release()
+}
+
+// dropFrom makes sure that a segment's batches from an offset on are never returned. Their memory goes in its turn.
+func (c *cache) dropFrom(segment uint64, offset loglet.Offset) {
+	if s := c.segments[segment]; s != nil {
+		maps.DeleteFunc(s.batches, func(at loglet.Offset, _ *Parcel) bool { return at >= offset })
+		s.top = min(s.top, offset)
+		c.tidy(segment)
+	}
 }
 
 // LimitCache sets the room for the tail, so that a simulation can overflow the cache with little data.

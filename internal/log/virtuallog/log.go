@@ -30,6 +30,7 @@ type Log struct {
 	growth      growth
 	advanced    loop.Signal
 	poll        *loop.Task
+	following   following
 	// invited is a successor that is taking over, and whose begin is not known to have committed.
 	invited *chain.Segment
 	// uninvited is set once that one has failed an append.
@@ -97,14 +98,15 @@ func (l *Log) Publish(segment uint64, commitPoint batch.Boundary) {
 	}
 }
 
-// Keep puts committed batches of the segment with that ID in the node's cache. The caller has checked them.
+// Keep copies batches of the segment with that ID into the node's cache. The caller has checked them.
 func (l *Log) Keep(segment uint64, batches ...batch.Batch) {
-	l.logs.cache.add(segment, batches, loglet.Follow)
-}
-
-// Cached returns the first batches of a committed range of the segment with that ID, as far as they are in memory.
-func (l *Log) Cached(segment uint64, r loglet.Range) []batch.Batch {
-	return l.logs.cache.get(segment, r)
+	for _, b := range batches {
+		if !l.logs.cache.has(segment, b.Start().Offset) {
+			p := pack(b)
+			l.logs.cache.add(segment, p, loglet.Follow)
+			p.Buffer.Release()
+		}
+	}
 }
 
 // NoteUse notes that the log has a caller, at this node or another.
@@ -156,10 +158,15 @@ func (l *Log) recheckChain() {
 // awaitMore waits until more is committed or the chain changes. However many
 // readers wait, the node has one question out to the sequencer.
 func (l *Log) awaitMore(t *loop.Task) error {
+	l.Poll()
+	return l.awaitNews(t)
+}
+
+// awaitNews is awaitMore for a caller that has seen to it that the sequencer will answer.
+func (l *Log) awaitNews(t *loop.Task) error {
 	if l.Deleted {
 		return l.Gone()
 	}
-	l.Poll()
 	l.advanced.Wait(t)
 	if l.Troubled() > timeouts.Read {
 		return api.Errorf(api.Error_UNKNOWN, "this node cannot follow the sequencer of log %q", l.Name())
@@ -169,15 +176,15 @@ func (l *Log) awaitMore(t *loop.Task) error {
 
 // Poll asks the sequencer for a later commit point, unless this node is doing so already.
 func (l *Log) Poll() {
-	if !l.poll.Running() {
-		l.poll = l.logs.Go(l.pollCommitPoint)
+	if f := &l.following; !l.Deleted && !l.poll.Running() && !(f.watch.Running() && f.watched == loglet.AllSlots) {
+		l.poll = l.logs.Go(func(t *loop.Task) { l.askCommitPoint(t, 0) })
 	}
 }
 
-func (l *Log) pollCommitPoint(t *loop.Task) {
+func (l *Log) askCommitPoint(t *loop.Task, slots loglet.Slots) {
 	defer l.advanced.Broadcast()
 	open := l.Chain.Open().ID
-	commitPoint, err := l.logs.source.CommitPoint(t, l, l.commitPoint.Offset)
+	commitPoint, err := l.logs.source.CommitPoint(t, l, l.commitPoint.Offset, slots)
 	if err != nil {
 		l.Trouble()
 		t.Sleep(l.Pace(min(time.Millisecond+l.Troubled()/2, 200*time.Millisecond)))

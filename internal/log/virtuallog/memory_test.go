@@ -58,8 +58,8 @@ func (s *stage) scan(log *virtuallog.Log, to batch.Position, pause func(*loop.Ta
 			if c.err = err; err != nil {
 				return
 			}
-			require.Equal(s.t, c.at, page.Batches[0].Start().Position)
-			if c.at = page.Batches[len(page.Batches)-1].End().Position; c.at >= to {
+			require.Equal(s.t, c.at, page[0].Start.Position)
+			if c.at = page[len(page)-1].End.Position; c.at >= to {
 				return
 			}
 			pause(t, c)

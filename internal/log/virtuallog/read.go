@@ -2,16 +2,13 @@ package virtuallog
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"iter"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/flow/quota"
-	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -27,6 +24,8 @@ const (
 	maxSpans    = 32
 	// A stripe is short, and its reader is known to be heavy, so it has all its spans out from the start.
 	stripeSpans = 3
+	// A reader of a share has one at each of several nodes, so each reads at most shareAhead bytes ahead.
+	shareAhead = 8 << 20
 	// A follower that is more than followerBytes behind is a reader of history like any other.
 	followerBytes = 256 << 20
 )
@@ -59,6 +58,8 @@ type Reading struct {
 	Follow bool
 	// Stripe is set if many readers are likely to read just this range, one soon after another.
 	Stripe bool
+	// Share, if set, is the only stripes that it wants. It then ends with the segment that holds its first entry.
+	Share stripe.Share
 	// Client takes turns with the log's other clients where memory is short.
 	Client quota.Client
 	// Evict, if set, ends the read of a client that has stalled with memory that others need.
@@ -74,7 +75,11 @@ type span struct {
 	class       loglet.Class
 	follows     bool // its reader does, however far behind it is
 	reservation *reservation
-	batches     *loop.Future[[]batch.Batch]
+	// Once it is ready it has an error, or a reference to each of its first parcels.
+	ready   bool
+	parcels []*Parcel
+	err     error
+	loading *loop.Task
 }
 
 // A scan is one reader's way through the log.
@@ -84,24 +89,27 @@ type scan struct {
 	critical bool
 	until    uint64 // the segment at whose beginning it ends
 
+	first batch.Position // of the first entry that it was due
 	at    batch.Position // of the next entry that it is due
 	out   []*span        // in order, from the reader's place to next
 	next  ReadPosition
 	ahead int // how many spans it may have out beyond the first
 
-	spare *reservation // of the span that it has just finished, until fill uses or releases it
+	spare  *reservation // of the span that it has just finished, until fill uses or releases it
+	loaded loop.Signal
 }
 
 // Read yields to a client the committed batches from a read position on, waiting for them as need be.
 // The client is due the entry at position at. Nothing is read ahead that is likely to
 // lie beyond the reading's end, but it is for the caller to stop there. Read ends after any error.
-func (l *Log) Read(t *loop.Task, from ReadPosition, at batch.Position, r Reading) iter.Seq2[Page, error] {
-	return func(yield func(Page, error) bool) {
-		s := &scan{Log: l, Reading: r, until: Forever, at: at, next: from}
+// The parcels of a page are of one segment, and are valid until the caller asks for the next.
+func (l *Log) Read(t *loop.Task, from ReadPosition, at batch.Position, r Reading) iter.Seq2[[]*Parcel, error] {
+	return func(yield func([]*Parcel, error) bool) {
+		s := &scan{Log: l, Reading: r, until: Forever, first: at, at: at, next: from}
 		if r.Stripe {
 			s.ahead = stripeSpans - 1
 		}
-		s.run(t, yield)
+		s.run(t, func(parcels []*Parcel, _ ReadPosition, err error) bool { return yield(parcels, err) })
 	}
 }
 
@@ -117,42 +125,54 @@ func (e *ReplayError) Unwrap() error { return e.error }
 // before all clients. It ends at the beginning of segment until.
 func (l *Log) ReadUrgently(t *loop.Task, from ReadPosition, until uint64) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		(&scan{Log: l, Reading: Reading{To: math.MaxUint64}, critical: true, until: until, next: from}).run(t, yield)
+		s := &scan{Log: l, Reading: Reading{To: math.MaxUint64}, critical: true, until: until, next: from}
+		s.run(t, func(parcels []*Parcel, next ReadPosition, err error) bool {
+			page := Page{Next: next}
+			for _, p := range parcels {
+				page.Batches = append(page.Batches, p.raw)
+			}
+			return yield(page, err)
+		})
 	}
 }
 
-func (s *scan) run(t *loop.Task, yield func(Page, error) bool) {
+func (s *scan) run(t *loop.Task, yield func(page []*Parcel, next ReadPosition, err error) bool) {
 	defer s.forget(0)
 	for {
 		if err := s.fill(t); err != nil {
-			yield(Page{}, err)
+			yield(nil, s.next, err)
 			return
 		}
+		if len(s.out) == 0 && s.next.Segment >= s.until {
+			return
+		}
+		s.subscribe()
 		if len(s.out) == 0 {
-			if s.next.Segment >= s.until {
-				return
-			}
-			if err := s.awaitMore(t); err != nil {
-				yield(Page{}, err)
+			if err := s.awaitNews(t); err != nil {
+				yield(nil, s.next, err)
 				return
 			}
 			continue
 		}
 		first := s.out[0]
-		batches, err := first.batches.Wait(t)
-		if err != nil {
+		for !first.ready {
+			s.loaded.Wait(t)
+		}
+		if err := first.err; err != nil {
 			if s.critical {
 				err = &ReplayError{first.from.Segment, err}
 			}
-			yield(Page{}, err)
+			yield(nil, s.next, err)
 			return
 		}
-		first.from.Offset += loglet.Offset(len(batches))
-		s.at, s.ahead = max(s.at, batches[len(batches)-1].End().Position), min(s.ahead+1, maxSpans-1)
-		if !s.hand(t, Page{batches, first.from}, yield) {
+		first.from.Offset += loglet.Offset(len(first.parcels))
+		s.join()
+		s.at, s.ahead = max(s.at, first.parcels[len(first.parcels)-1].End.Position), min(s.ahead+1, maxSpans-1)
+		if !s.hand(t, yield) {
 			return
 		}
-		if first.from.Offset < first.to {
+		release(first.parcels)
+		if first.parcels = nil; first.from.Offset < first.to {
 			first.entries = 0
 			s.start(t, first)
 		} else {
@@ -161,22 +181,57 @@ func (s *scan) run(t *loop.Task, yield func(Page, error) bool) {
 	}
 }
 
-// hand yields a page of the first span. If the client stalls over it, the other spans are given up.
-func (s *scan) hand(t *loop.Task, page Page, yield func(Page, error) bool) (more bool) {
+// subscribe has this node told of the batches that the reader will want next, if it is at the tail or near it.
+func (s *scan) subscribe() {
+	switch atTail := len(s.out) == 0; {
+	case s.critical || !s.Follow:
+		if atTail {
+			s.Poll()
+		}
+	case s.Share.Batches == 1:
+		s.follow(loglet.Slots(s.Share.Slots), loglet.Slots(s.Share.Slots))
+	case !atTail && !s.recent(s.out[0]):
+	case s.Stripe: // Most batches are for other nodes to send, and slots cannot say which.
+		s.follow(loglet.AllSlots, 0)
+	default:
+		s.follow(loglet.AllSlots, loglet.AllSlots)
+	}
+}
+
+// join gives the first span those behind it that are ready. Each stripe of a share is a span of its
+// own, and a reader that got only one in each turn of a busy loop would fall behind.
+func (s *scan) join() {
+	for first := s.out[0]; s.Share.Batches > 0 && len(s.out) > 1 && first.from.Offset == first.to; {
+		next := s.out[1]
+		if !next.ready || next.err != nil || next.from.Segment != first.from.Segment || size(first.parcels)+size(next.parcels) > spanBytes {
+			return
+		}
+		first.parcels = append(first.parcels, next.parcels...)
+		first.from.Offset, first.to = next.from.Offset+loglet.Offset(len(next.parcels)), next.to
+		first.reservation.resize(size(first.parcels))
+		next.reservation.release()
+		s.out = slices.Delete(s.out, 1, 2)
+	}
+}
+
+// hand yields the first span's parcels. If the client stalls over them, the other spans are given up.
+func (s *scan) hand(t *loop.Task, yield func([]*Parcel, ReadPosition, error) bool) (more bool) {
+	first := s.out[0]
 	if len(s.out) > 1 && !s.critical {
 		defer t.After(stallLimit, func() {
-			s.next, s.ahead = ReadPosition{page.Next.Segment, s.out[0].to}, 0
+			s.next, s.ahead = ReadPosition{first.from.Segment, first.to}, 0
 			s.forget(1)
 		})()
 	}
-	s.out[0].reservation.send(func() { more = yield(page, nil) })
+	first.reservation.send(func() { more = yield(first.parcels, first.from, nil) })
 	return more
 }
 
 // forget gives up all but the first few spans.
 func (s *scan) forget(keep int) {
 	for _, sp := range s.out[keep:] {
-		sp.batches.Cancel()
+		sp.loading.Cancel()
+		release(sp.parcels)
 		sp.reservation.release()
 	}
 	s.out = slices.Delete(s.out, keep, len(s.out))
@@ -196,7 +251,7 @@ func (s *scan) fill(t *loop.Task) error {
 				held += sp.reservation.bytes
 			}
 		}
-		if at >= s.To && len(s.out) > 0 {
+		if at >= s.To && len(s.out) > 0 || s.Share.Batches > 0 && held >= shareAhead {
 			return nil
 		}
 		sp, err := s.plan(at)
@@ -242,12 +297,21 @@ func (s *scan) plan(at batch.Position) (*span, error) {
 		if s.critical && segment.End != nil {
 			end = segment.ReplayEnd()
 		}
-		if s.next.Offset < end.Offset {
+		last := end.Offset
+		if s.Share.Batches > 0 {
+			if segment.Start > s.first {
+				s.until = segment.Number
+				break
+			}
+			from, to := s.Share.Next(uint64(s.next.Offset))
+			s.next.Offset, last = loglet.Offset(from), min(last, loglet.Offset(to))
+		}
+		if s.next.Offset < last {
 			usual, bytes := s.shape(segment), uint64(spanBytes)
 			if !s.critical {
 				bytes = s.logs.Headroom.Portion(bytes)
 			}
-			n := min(uint64(end.Offset-s.next.Offset), spanBatches, bytes/usual.bytes+1, uint64(max(s.To, at+1)-at-1)/usual.entries+1)
+			n := min(uint64(last-s.next.Offset), spanBatches, bytes/usual.bytes+1, uint64(max(s.To, at+1)-at-1)/usual.entries+1)
 			sp := &span{from: s.next, to: s.next.Offset + loglet.Offset(n), limit: int(2 * n * usual.bytes), entries: n * usual.entries, follows: s.Follow}
 			if !s.critical {
 				sp.class = s.class(segment, at, s.Reading)
@@ -261,13 +325,32 @@ func (s *scan) plan(at batch.Position) (*span, error) {
 	return nil, nil
 }
 
+// start gets a span's first parcels. At the tail they are usually in the cache, and then need no task.
 func (s *scan) start(t *loop.Task, sp *span) {
-	sp.batches = loop.Spawn(t, func(t *loop.Task) ([]batch.Batch, error) {
-		batches, err := s.fetch(t, sp)
+	settle := func(parcels []*Parcel, err error) {
+		sp.ready, sp.parcels, sp.err = true, parcels, err
 		if err == nil {
-			sp.reservation.resize(batch.Size(batches))
+			sp.reservation.resize(size(parcels))
 		}
-		return batches, err
+	}
+	if segment, err := s.segment(sp.from.Segment); err == nil && !s.critical {
+		if parcels := s.logs.cache.get(cacheKey(segment), loglet.Range{From: sp.from.Offset, To: sp.to, Limit: sp.limit}); len(parcels) > 0 {
+			settle(parcels, nil)
+			return
+		}
+	}
+	sp.ready, sp.loading = false, t.Go(func(t *loop.Task) {
+		defer s.loaded.Broadcast()
+		if !s.critical {
+			settle(s.load(t, sp))
+			return
+		}
+		batches, err := s.fetch(t, sp)
+		parcels := make([]*Parcel, len(batches))
+		for i, b := range batches {
+			parcels[i] = &Parcel{End: b.End(), raw: b}
+		}
+		settle(parcels, err)
 	})
 }
 
@@ -306,6 +389,14 @@ func (l *Log) EntryBytes(p batch.Position) float64 {
 		bytes, entries = bytes+before.End.Bytes, entries+uint64(before.End.Position-before.Start)
 	}
 	return max(float64(bytes)/float64(max(entries, 1)), 1)
+}
+
+// BatchBytes estimates the size of the batches near a position. It is at least 1.
+func (l *Log) BatchBytes(p batch.Position) float64 {
+	if s := l.Chain.Holding(max(min(p, l.commitPoint.Position), l.Chain.Trim)); s != nil {
+		return float64(l.shape(s).bytes)
+	}
+	return 1
 }
 
 // bytesAfter goes by the size of the entries in the position's segment.
@@ -350,72 +441,4 @@ func (l *Log) end(s *chain.Segment) batch.Boundary {
 		return *s.End
 	}
 	return l.commitPoint
-}
-
-// fetch reads committed batches from wherever the chain says that they are now.
-func (l *Log) fetch(t *loop.Task, want *span) ([]batch.Batch, error) {
-	backoff := loop.Backoff{Min: 2 * time.Millisecond, Max: 200 * time.Millisecond}
-	for began := t.Now(); ; backoff.Wait(t) {
-		s, err := l.segment(want.from.Segment)
-		if err != nil {
-			return nil, err
-		}
-		r := loglet.Range{From: want.from.Offset, To: want.to, Limit: want.limit, Priority: loglet.Priority{Class: want.class, Log: l.Chain.ID}}
-		recent := l.recent(want)
-		if recent {
-			r.Class = min(r.Class, loglet.Follow) // Followers will be waiting for this read.
-		} else if want.follows {
-			r.CatchUp = l.CatchUpRate()
-		}
-		// What has been given up must not come back from the cache, so each new hole changes the key.
-		batches, err := l.logs.cache.load(t, s.ID+s.Holes.Batches, r, recent || want.follows, func(r loglet.Range) ([]batch.Batch, error) {
-			// This reader may have waited seconds for another's read to fail, and the segment may have moved meanwhile.
-			s, err := l.segment(want.from.Segment)
-			if err != nil {
-				return nil, err
-			}
-			return l.logs.ReadSegment(t, s, r)
-		})
-		switch refused := errors.Is(err, loglet.ErrOverloaded); {
-		case err == nil:
-			return batches, nil
-		case t.Since(began) > timeouts.Read && refused:
-			return nil, overloaded(l)
-		case t.Since(began) > timeouts.Read:
-			return nil, api.Errorf(api.Error_UNKNOWN, "cannot read segment %d of log %q: %v", s.Number, l.Name(), err)
-		case !refused:
-			l.recheckChain()
-		}
-	}
-}
-
-// ReadSegment reads a segment's loglet once, and checks what it gets.
-func (ls *Logs) ReadSegment(t *loop.Task, s *chain.Segment, r loglet.Range) ([]batch.Batch, error) {
-	store, err := ls.Protocols.Store(s.Placement.Protocol)
-	if err != nil {
-		return nil, err
-	}
-	raw, err := store.Read(t, s.Placement.Of(s.ID), r)
-	if err != nil {
-		return nil, err
-	}
-	if len(raw) == 0 || loglet.Offset(len(raw)) > r.To-r.From {
-		return nil, fmt.Errorf("the loglet gave %d batches for offsets %d to %d", len(raw), r.From, r.To)
-	}
-	return CheckBatches(s, r.From, raw)
-}
-
-// CheckBatches returns raw as batches if they are intact, and are those of a segment from an offset on.
-func CheckBatches(s *chain.Segment, from loglet.Offset, raw [][]byte) (batches []batch.Batch, err error) {
-	batches = make([]batch.Batch, len(raw))
-	for i := range raw {
-		if batches[i], err = batch.Check(raw[i], s.ID, from+loglet.Offset(i)); err != nil {
-			return nil, err
-		}
-		end := batches[i].End()
-		if i > 0 && !batches[i].Follows(batches[i-1]) || s.End != nil && end.Offset == s.End.Offset && end != *s.End {
-			return nil, fmt.Errorf("batch %d does not match the segment's checksum", end.Offset-1)
-		}
-	}
-	return batches, nil
 }

@@ -136,8 +136,8 @@ func (s *stage) follow(pace time.Duration) *reader {
 	s.Go(func(t *loop.Task) {
 		for page, err := range s.Read(t, virtuallog.ReadPosition{}, 0, following) {
 			r.err = err
-			for _, b := range page.Batches {
-				r.counts = append(r.counts, int(b.End().Position-b.Start().Position))
+			for _, b := range page {
+				r.counts = append(r.counts, int(b.End.Position-b.Start.Position))
 			}
 			t.Sleep(pace)
 		}
@@ -151,13 +151,16 @@ func TestEachReaderHasItsClass(t *testing.T) {
 			s.commit(1)
 			s.roll()
 		}
-		class := func(pages iter.Seq2[virtuallog.Page, error]) loglet.Class {
+		class := func(pages iter.Seq2[[]*virtuallog.Parcel, error]) loglet.Class {
 			for range pages {
 				break
 			}
 			return s.shelf.class
 		}
-		require.Equal(t, loglet.Critical, class(s.ReadUrgently(s.Task, virtuallog.ReadPosition{}, 1)))
+		for range s.ReadUrgently(s.Task, virtuallog.ReadPosition{}, 1) {
+			break
+		}
+		require.Equal(t, loglet.Critical, s.shelf.class)
 		require.Equal(t, loglet.Follow, class(s.Read(s.Task, virtuallog.ReadPosition{Segment: 1}, 1, following)))
 		require.Equal(t, loglet.History, class(s.Read(s.Task, virtuallog.ReadPosition{}, 0, scanning)))
 
@@ -340,7 +343,7 @@ func extend(c *chain.Chain, open uint64, end batch.Boundary, layout chain.Layout
 // commitPoints is the sequencer of a stage.
 type commitPoints struct{ *stage }
 
-func (m commitPoints) CommitPoint(t *loop.Task, _ *virtuallog.Log, after loglet.Offset) (batch.Boundary, error) {
+func (m commitPoints) CommitPoint(t *loop.Task, _ *virtuallog.Log, after loglet.Offset, _ loglet.Slots) (batch.Boundary, error) {
 	for m.commitPoint.Offset <= after {
 		m.published.Wait(t)
 	}

@@ -60,6 +60,9 @@ func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(batch
 		if end := l.end(s); p == end.Position {
 			return ReadPosition{s.Number, end.Offset}, nil
 		}
+		if p == s.Start && r.Share.Batches > 0 {
+			return ReadPosition{s.Number, 0}, nil // Shares begin anew with each segment.
+		}
 		if offset, ok := l.logs.cache.find(s.ID, p, l.end(s).Offset); ok && r.Follow {
 			return ReadPosition{s.Number, offset}, nil // A follower that has just come from another node costs no replica a lookup.
 		}

@@ -47,7 +47,8 @@ func (p Protocols) Loglet(name string) (loglet.Loglet, error) {
 // A Source asks a log's sequencers what the chain does not say.
 type Source interface {
 	// CommitPoint asks the open segment's sequencer for a commit point beyond an offset. It may return one that is not, after a while.
-	CommitPoint(t *loop.Task, log *Log, after loglet.Offset) (batch.Boundary, error)
+	// Given some slots, it lasts for a [WatchLease] or until the next such call, and meanwhile their commits reach [Log.Publish].
+	CommitPoint(t *loop.Task, log *Log, after loglet.Offset, slots loglet.Slots) (batch.Boundary, error)
 	// AskSuccessor finds out whether the successor has taken over, and calls [Log.LearnHandover] if it has.
 	AskSuccessor(t *loop.Task, log *Log)
 }
@@ -140,6 +141,7 @@ func (ls *Logs) changed(name string) {
 		delete(ls.logs, name)
 		log.Deleted = true
 		log.poll.Cancel()
+		log.leaveOpenSegment(log.Chain.Open().ID, 0)
 		ls.announce(log)
 		log = nil
 	}
@@ -152,6 +154,13 @@ func (ls *Logs) changed(name string) {
 	}
 	if log.Chain == nil || log.Chain.Open().ID != c.Open().ID {
 		log.poll.Cancel()
+		if log.Chain != nil {
+			old, end := log.Chain.Open(), loglet.Offset(0)
+			if sealed := c.Segment(old.Number); sealed != nil && sealed.ID == old.ID {
+				end = sealed.End.Offset
+			}
+			log.leaveOpenSegment(old.ID, end)
+		}
 		log.commitPoint, log.Opened, log.StandIn = c.Open().Beginning(), ls.Now(), nil
 		log.Progress()
 	}

@@ -175,7 +175,8 @@ func (q *Loglet) firstTry(id uint64, from loglet.Offset) bool {
 // several reads out draws on several machines.
 //
 // Followers go by the reverse of the members' order instead. The appends are relayed in that order, so the
-// last member sends them to nobody, and no commit waits for its link.
+// last member sends them to nobody, and no commit waits for its link. But a member in this node's
+// zone comes before the others, so that the log crosses into each zone only once.
 //
 // A scan of history is short of disks rather than links. So it passes over only the
 // busiest sequencer, and all gateways shuffle the rest alike, so that readers at one
@@ -213,17 +214,19 @@ func (q *Loglet) byPreference(members []loglet.Member, order order, from loglet.
 	place := func(m loglet.Member) int {
 		switch peer := q.peers.Get(m.Node); {
 		case peer.Absent():
-			return 4
+			return 5
 		case peer.Degraded != "" || peer.Fsync > minHedge+hedgeFactor*fastest:
-			return 3
+			return 4
 		case q.delay(m.Node).expected(now) > 2*quickest+slowBy:
-			return 3
+			return 4
 		case m.Node == q.endpoint.Name && !scan:
 			return 0
+		case order == lastFirst && q.Near != nil && q.Near(m.Node):
+			return 1
 		case peer.Load > 0 && (!scan || m == busiest):
-			return 2
+			return 3
 		}
-		return 1
+		return 2
 	}
 	slices.SortStableFunc(members, func(a, b loglet.Member) int { return place(a) - place(b) })
 	return members

@@ -62,6 +62,7 @@ const (
 	responseLogID    = 3
 	responseEnd      = 4
 	responseStripes  = 6
+	responseNextSlot = 7
 	responseRouting  = 16
 	responseSpans    = 5
 	responseSegment  = 20
@@ -103,6 +104,9 @@ func (r *readResponse) encode() mem.BufferSlice {
 	if c.Segment != 0 {
 		numbers = appendNumber(numbers, responseSegment, c.Segment)
 	}
+	if c.NextSlot != 0 {
+		numbers = appendNumber(numbers, responseNextSlot, uint64(c.NextSlot))
+	}
 	if c.End != nil {
 		numbers = appendNumber(numbers, responseEnd, uint64(*c.End))
 	}
@@ -114,7 +118,9 @@ func (r *readResponse) encode() mem.BufferSlice {
 		pieces = append(pieces, encodeField(responseRouting, r.routing))
 	}
 	if advice := c.Stripes; advice != nil {
-		pieces = append(pieces, encodeField(responseStripes, &api.Stripes{Entries: advice.Entries, Committed: advice.Committed, StripeServers: advice.Servers}))
+		pieces = append(pieces, encodeField(responseStripes, &api.Stripes{
+			Entries: advice.Entries, Committed: advice.Committed, StripeServers: advice.Servers, Batches: advice.Batches, Zones: advice.Zones, Zone: advice.Zone,
+		}))
 	}
 	for _, entries := range c.Pieces {
 		pieces = append(pieces, mem.SliceBuffer(entries))

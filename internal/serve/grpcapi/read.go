@@ -2,11 +2,13 @@ package grpcapi
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/flow/quota"
+	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
@@ -46,8 +48,8 @@ func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 	return s.ReadChunks(ctx, req, send)
 }
 
-// ReadChunks is Read for any transport. An empty chunk is a heartbeat. Send must not return while it
-// has the chunk's memory, and must fail once the connection that ctx names is closed.
+// ReadChunks is Read for any transport. An empty chunk is a heartbeat. Send must not succeed while it
+// has the chunk's memory, and must fail once the connection that ctx names is closed. If it fails, it may keep the memory.
 func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func(*gateway.Chunk) error) error {
 	wanted, err := newRange(req)
 	if err != nil {
@@ -66,12 +68,13 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 
 	// A chunk counts against the node's memory for readers until it is taken, and the task
 	// reads no further than its read-ahead meanwhile. So a reader that stalls holds up nobody else.
-	type offer struct {
-		chunk gateway.Chunk
-		taken func(error)
-	}
-	offers, ended := make(chan offer, 1), make(chan error, 1)
-	var task *loop.Task
+	var (
+		task *loop.Task
+		// The task adds to offered, and then waits for taken. Meanwhile only this goroutine touches the chunks.
+		offered []gateway.Chunk
+		taken   loop.Signal
+	)
+	offers, ended, resume := make(chan []gateway.Chunk, 1), make(chan error, 1), taken.Broadcast
 	s.Loop.Post(func() {
 		task = s.Loop.Go(func(t *loop.Task) {
 			defer started()
@@ -79,7 +82,12 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 				if chunk.Count > 0 || req.Follow {
 					started()
 				}
-				_ = t.Wait(func(taken func(error)) { offers <- offer{chunk, taken} })
+				chunk.Refs.Retain() // The task may be cancelled, and the cache may move on, while a transport has the bytes.
+				if offered = append(offered, chunk); !chunk.More {
+					offers <- offered
+					taken.Wait(t)
+					offered = slices.Delete(offered, 0, len(offered))
+				}
 			})
 		})
 	})
@@ -92,25 +100,33 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 		began bool
 	)
 	for ; ; heartbeat.Reset(api.Keepalive) {
-		var (
-			chunk gateway.Chunk
-			taken func(error)
-		)
 		select {
-		case o := <-offers:
-			chunk, taken, began = o.chunk, o.taken, true
-			if chunk.Count == 0 { // It holds nothing, so the task need not wait.
-				s.Loop.Post(func() { o.taken(nil) })
+		case chunks := <-offers:
+			began = true
+			empty := len(chunks) == 1 && chunks[0].Count == 0
+			if empty { // It holds nothing, so the task need not wait.
+				chunks = slices.Clone(chunks)
+				s.Loop.Post(resume)
 			}
-			next = chunk.Position + batch.Position(chunk.Count)
-		case <-heartbeat.C:
-			if !began { // No heartbeat goes before the first response, so the read fails where one would say to leave.
-				if err := s.cutFrom(req.Log); err != nil {
-					return public(err)
+			for i := range chunks {
+				if err := send(&chunks[i]); err != nil {
+					return err
 				}
-				continue
+				chunks[i].Refs.Release()
+				next = chunks[i].Position + batch.Position(chunks[i].Count)
 			}
-			chunk.Position = next
+			if !empty {
+				s.Loop.Post(resume)
+			}
+		case <-heartbeat.C:
+			if began {
+				err = send(&gateway.Chunk{Position: next})
+			} else { // No heartbeat goes before the first response, so the read fails where one would say to leave.
+				err = public(s.cutFrom(req.Log))
+			}
+			if err != nil {
+				return err
+			}
 		case err := <-ended:
 			if api.AsError(err).GetCode() == api.Error_REFUSED {
 				starting.refusals.Add(1)
@@ -118,12 +134,6 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 			return public(err)
 		case <-ctx.Done():
 			return public(ctx.Err())
-		}
-		if err := send(&chunk); err != nil {
-			return err
-		}
-		if chunk.Count > 0 {
-			s.Loop.Post(func() { taken(nil) })
 		}
 	}
 }
@@ -136,8 +146,12 @@ func newRange(req *api.ReadRequest) (gateway.Range, error) {
 	if req.Stripe && (!req.Follow || req.From == nil || req.To == nil || req.LogId == 0) {
 		return r, api.Errorf(api.Error_INVALID, "a stripe must follow, and have from, to and log_id")
 	}
-	if r.After = req.AfterSegmentId; req.GetAfterSegmentId() != 0 && (req.GetFrom() == 0 || req.Stripe) {
-		return r, api.Errorf(api.Error_INVALID, "after_segment_id names the entry before from, so it needs a from above 0, and does not go with stripe")
+	r.Share = stripe.Share{Batches: req.Share.GetBatches(), Slots: req.Share.GetSlots()}
+	if req.Share != nil && (!req.Stripe || req.Limit != nil || !r.Share.Valid()) {
+		return r, api.Errorf(api.Error_INVALID, "a share needs stripe, no limit, from 1 to %d batches, and some of the slots from 0 to %d", stripe.MaxBatches, stripe.Slots-1)
+	}
+	if r.After = req.AfterSegmentId; req.GetAfterSegmentId() != 0 && (req.GetFrom() == 0 || req.Stripe && req.Share == nil) {
+		return r, api.Errorf(api.Error_INVALID, "after_segment_id names the entry before from, so it needs a from above 0, and goes with stripe only in a share")
 	}
 	if req.Since != nil {
 		if !req.Since.IsValid() {

@@ -29,6 +29,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
 // preface holds the format's version. It is as long as HTTP/2's, so a server that
@@ -95,6 +96,10 @@ type framedConn struct {
 	credit int
 	// reserve is [Guards.Reserve], if there is one.
 	reserve func(bytes int)
+	// beneath is set at a server's end of a connection with TLS.
+	beneath *link
+	// quick is for the large messages of such a connection.
+	quick net.Conn
 }
 
 func newFramedConn(conn net.Conn, codec encoding.CodecV2) framedConn {
@@ -187,6 +192,12 @@ func (l *framedConn) write(f frames) error {
 		}
 		_, err := buffers.WriteTo(l.conn)
 		return err
+	}
+	if l.beneath != nil && pieces.Len() >= minGathered {
+		if l.quick == nil {
+			l.quick = tcp.Raw(l.beneath.raw)
+		}
+		return l.beneath.writeCorked(l.quick, pieces)
 	}
 	whole := Buffers.Get(pieces.Len())
 	defer Buffers.Put(whole)

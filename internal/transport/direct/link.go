@@ -3,9 +3,13 @@ package direct
 import (
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/mem"
+
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 )
 
 // A link is what the server keeps of a connection from one call to the next, whether a goroutine or a poller serves it.
@@ -19,6 +23,11 @@ type link struct {
 	early []byte
 	// polled is set while a poller has the socket.
 	polled *PolledConn
+	// corked, if set, gathers the records of a large message. TLS may write while it reads, so a lock keeps the records in order.
+	corking sync.Mutex
+	corked  *buffer.Buffer
+	// quick is [tcp.Raw] of raw while a message is corked.
+	quick net.Conn
 }
 
 // stream returns what a goroutine reads and writes.
@@ -54,7 +63,63 @@ func (l *link) Write(b []byte) (int, error) {
 		l.polled.poller.sealed = append(l.polled.poller.sealed, b...)
 		return len(b), nil
 	}
-	return l.raw.Write(b)
+	l.corking.Lock()
+	defer l.corking.Unlock()
+	if l.corked == nil {
+		return l.raw.Write(b)
+	}
+	if len(l.corked.B)+len(b) > cap(l.corked.B) {
+		if _, err := l.quick.Write(l.corked.B); err != nil {
+			return 0, err
+		}
+		l.corked.B = l.corked.B[:0]
+	}
+	l.corked.B = append(l.corked.B, b...)
+	return len(b), nil
+}
+
+const (
+	// corkBytes is the most that is sent with one system call. More would not stay in the processor's cache.
+	corkBytes = 256 << 10
+	// A piece of under minRecord is copied, so that it can share a TLS record with its neighbours.
+	minRecord = 2 << 10
+)
+
+// writeCorked sends a large message through TLS, which by itself would make a system call for each 16 KiB.
+func (l *link) writeCorked(quick net.Conn, pieces mem.BufferSlice) (err error) {
+	corked, small := buffer.Get(min(pieces.Len()+pieces.Len()/16, corkBytes)), buffer.Get(8*minRecord)
+	defer corked.Release()
+	defer small.Release()
+	corked.B, small.B = corked.B[:0], small.B[:0]
+	l.corking.Lock()
+	l.corked, l.quick = corked, quick
+	l.corking.Unlock()
+
+	seal := func(data []byte) {
+		if err == nil && len(data) > 0 {
+			_, err = l.secured.Write(data)
+		}
+	}
+	for _, piece := range pieces {
+		data := piece.ReadOnlyData()
+		if len(data) >= minRecord || len(small.B)+len(data) > cap(small.B) {
+			seal(small.B)
+			small.B = small.B[:0]
+		}
+		if len(data) >= minRecord {
+			seal(data)
+		} else {
+			small.B = append(small.B, data...)
+		}
+	}
+	seal(small.B)
+
+	l.corking.Lock()
+	defer l.corking.Unlock()
+	if l.corked, l.quick = nil, nil; err == nil {
+		_, err = quick.Write(corked.B)
+	}
+	return err
 }
 
 // CloseWrite lets a caller whose handshake is refused read why.

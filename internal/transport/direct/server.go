@@ -162,6 +162,9 @@ func (s *Server) attend(link *link, limit time.Duration, prepare func(*serverCon
 		l := &serverConn{link: link, server: s, disown: context.AfterFunc(s.ctx, func() { raw.Close() })}
 		l.framedConn = newFramedConn(link.stream(), s.codec)
 		l.in.Reset((*lateReader)(link))
+		if link.secured != nil {
+			l.beneath = link
+		}
 		// A deadline would not do: gRPC clears it as it lets go of the connection.
 		hangUp := time.AfterFunc(limit, func() { raw.Close() })
 		ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: link.auth})

@@ -273,7 +273,7 @@ var bugs = []bug{
 	}},
 	{"read-past-the-end", "BUG_READ_PAST_END", []edit{
 		{
-			"internal/log/virtuallog/read.go", "store.Read(t, s.Placement.Of(s.ID), r)",
+			"internal/log/virtuallog/fetch.go", "store.Read(t, s.Placement.Of(s.ID), r)",
 			"func() ([][]byte, error) { if s.End != nil && r.To == s.End.Offset { r.To++ }; return store.Read(t, s.Placement.Of(s.ID), r) }()",
 		},
 	}},
@@ -285,20 +285,21 @@ var bugs = []bug{
 	{"stripe-begins-a-batch-late", "", []edit{
 		{"internal/log/virtuallog/locate.go", "return e.Next - 1, nil", "return e.Next, nil"},
 	}},
-	{"both-hedges-are-delivered", "", []edit{
-		{"internal/flow/stripe/stripe.go", "st.to == r.To && st.next == from", "st.to == r.To && st.next >= from"},
+	{"shares-are-merged-out-of-order", "", []edit{
+		{"internal/flow/stripe/schedule.go", "r.chunks.Items()[0].Position <= s.next })", "r.chunks.Items()[0].Position <= s.next+1 })"},
+		{"internal/flow/stripe/schedule.go", "c.Position != s.next || ", ""},
 	}},
 	{"silent-stripe-server-is-waited-for", "", []edit{
-		{"internal/flow/stripe/stripe.go", "case st.overtaken >= timeout<<st.hedges:", "case st.overtaken >= timeout<<st.hedges && false:"},
+		{"internal/flow/stripe/schedule.go", "late >= lateAfter && ", "late >= lateAfter && false && "},
 	}},
 	{"slow-stripe-server-gets-more-stripes", "", []edit{
-		{"internal/flow/stripe/stripe.go", "r.avoidUntil > 0 || out == maxPerNode", "out == maxPerNode"},
+		{"internal/flow/stripe/deal.go", "		return p.limit\n", "		return Slots\n"},
 	}},
-	{"hedges-go-to-busy-stripe-servers", "", []edit{
-		{"internal/flow/stripe/stripe.go", "hedged := ask(st, true)", "hedged := ask(st, false)"},
+	{"server-is-blamed-though-all-are-late", "", []edit{
+		{"internal/flow/stripe/schedule.go", "lateFactor       = 3", "lateFactor       = 0"},
 	}},
 	{"quiet-log-stays-striped", "", []edit{
-		{"internal/flow/stripe/stripe.go", " || s.now-s.completed >= giveUpAfter", ""},
+		{"internal/flow/stripe/schedule.go", " || s.now-s.progressed >= giveUpAfter", ""},
 	}},
 	{"sequencer-serves-readers", "", []edit{
 		{"internal/log/gateway/stripes.go", " || node.Name == open.Sequencer", ""},
@@ -322,10 +323,10 @@ var bugs = []bug{
 		{"internal/log/gateway/read.go", "if c.Bytes >= pacedBytes {", "if c.Bytes >= pacedBytes && false {"},
 	}},
 	{"light-log-is-fetched-from-a-replica", "", []edit{
-		{"internal/log/sequencer/commit.go", "s.followed && len(b) <= inlineBytes", "false"},
+		{"internal/log/sequencer/followers.go", "!s.followed || len(b) > inlineBytes", "true"},
 	}},
 	{"lagging-readers-fetch-alone", "", []edit{
-		{"internal/log/virtuallog/read.go", "recent || want.follows", "recent"},
+		{"internal/log/virtuallog/fetch.go", "recent || want.follows", "recent"},
 	}},
 	{"one-tail-round-at-a-time", "", []edit{
 		{"internal/flow/rounds/pipeline.go", "p.out < MaxOut", "false"},

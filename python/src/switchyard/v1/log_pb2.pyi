@@ -440,6 +440,7 @@ class ReadRequest(_message.Message):
     LAST_FIELD_NUMBER: _builtins.int
     LIMIT_FIELD_NUMBER: _builtins.int
     STRIPE_FIELD_NUMBER: _builtins.int
+    SHARE_FIELD_NUMBER: _builtins.int
     AFTER_SEGMENT_ID_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     to: _builtins.int
@@ -455,7 +456,7 @@ class ReadRequest(_message.Message):
     limit: _builtins.int
     """End after this many entries, even when following."""
     stripe: _builtins.bool
-    """The read is one stripe of a larger one: see Stripes. It must follow, and have from, to and log_id."""
+    """The read is a part of a larger one: see Stripes. It must follow, and have from, to and log_id."""
     after_segment_id: _builtins.int
     """To resume a read, the segment_id that came with the entry before `from`. The read fails with FORKED
     unless this log has that very entry. Zero checks nothing, and only asks for segment_id in the responses.
@@ -466,6 +467,10 @@ class ReadRequest(_message.Message):
         is further. A read that follows waits for such an entry, and until then the
         position in its responses may rise.
         """
+
+    @_builtins.property
+    def share(self) -> Global___Share:
+        """With stripe, the only batches of the range that are wanted."""
 
     def __init__(
         self,
@@ -478,11 +483,12 @@ class ReadRequest(_message.Message):
         last: _builtins.int | None = ...,
         limit: _builtins.int | None = ...,
         stripe: _builtins.bool = ...,
+        share: Global___Share | None = ...,
         after_segment_id: _builtins.int | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id", "_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "after_segment_id", b"after_segment_id", "from", b"from", "last", b"last", "limit", b"limit", "since", b"since", "to", b"to"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id", "_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "after_segment_id", b"after_segment_id", "from", b"from", "last", b"last", "limit", b"limit", "share", b"share", "since", b"since", "to", b"to"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id", "_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "after_segment_id", b"after_segment_id", "follow", b"follow", "from", b"from", "last", b"last", "limit", b"limit", "log", b"log", "log_id", b"log_id", "since", b"since", "stripe", b"stripe", "to", b"to"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id", "_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "after_segment_id", b"after_segment_id", "follow", b"follow", "from", b"from", "last", b"last", "limit", b"limit", "log", b"log", "log_id", b"log_id", "share", b"share", "since", b"since", "stripe", b"stripe", "to", b"to"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__after_segment_id: _TypeAlias = _typing.Literal["after_segment_id"]  # noqa: Y015
     _WhichOneofArgType__after_segment_id: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id"]  # noqa: Y015
@@ -517,6 +523,7 @@ class ReadResponse(_message.Message):
     END_FIELD_NUMBER: _builtins.int
     SPANS_FIELD_NUMBER: _builtins.int
     STRIPES_FIELD_NUMBER: _builtins.int
+    NEXT_SLOT_FIELD_NUMBER: _builtins.int
     SEGMENT_ID_FIELD_NUMBER: _builtins.int
     ROUTING_FIELD_NUMBER: _builtins.int
     position: _builtins.int
@@ -526,7 +533,10 @@ class ReadResponse(_message.Message):
     end: _builtins.int
     """In the first response of a read that does not follow, the position before
     which it ends. Give it as `to` when resuming, or the tail is taken anew.
+    In the last response of a share, the position before which all its entries have been sent.
     """
+    next_slot: _builtins.int
+    """In a share, the slot of the batch after these entries."""
     segment_id: _builtins.int
     """The ID of the segment that has these entries, if the request had after_segment_id. An empty
     response may have that of the entry before its position. A position and this ID name one entry for
@@ -559,12 +569,13 @@ class ReadResponse(_message.Message):
         end: _builtins.int | None = ...,
         spans: _abc.Iterable[Global___Span] | None = ...,
         stripes: Global___Stripes | None = ...,
+        next_slot: _builtins.int = ...,
         segment_id: _builtins.int = ...,
         routing: Global___Routing | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "routing", b"routing", "stripes", b"stripes"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "position", b"position", "routing", b"routing", "segment_id", b"segment_id", "spans", b"spans", "stripes", b"stripes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "next_slot", b"next_slot", "position", b"position", "routing", b"routing", "segment_id", b"segment_id", "spans", b"spans", "stripes", b"stripes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__end: _TypeAlias = _typing.Literal["end"]  # noqa: Y015
     _WhichOneofArgType__end: _TypeAlias = _typing.Literal["_end", b"_end"]  # noqa: Y015
@@ -575,10 +586,12 @@ Global___ReadResponse: _TypeAlias = ReadResponse  # noqa: Y015
 @_typing.final
 class Stripes(_message.Message):
     """Stripes is advice to a reader that one connection or one node may be too slow for. It may ignore that.
-    Otherwise it cuts the log at the multiples of `entries`, has several stripes out at once, each as a read
-    with `stripe`, and orders the entries by position. Readers that ask the same node for a stripe share its work,
-    so the stripe that holds position p should be asked of stripe server p / entries, modulo their number, unless that
-    one is empty or slow. A stripe's status says nothing of the stripes before it.
+    Otherwise it makes several reads with `stripe` at once, and orders their entries by position. Readers that ask the same node
+    for the same entries share its work. The status of one such read says nothing of the entries before it.
+
+    The best way is to read one Share at each stripe server, dealing the slots in turn among those that are named.
+    Another is to cut the log at the multiples of `entries`, and to ask stripe server p / entries, modulo
+    their number, for the range that holds position p, unless that server is empty or slow.
     """
 
     DESCRIPTOR: _descriptor.Descriptor
@@ -586,12 +599,22 @@ class Stripes(_message.Message):
     ENTRIES_FIELD_NUMBER: _builtins.int
     COMMITTED_FIELD_NUMBER: _builtins.int
     STRIPE_SERVERS_FIELD_NUMBER: _builtins.int
+    BATCHES_FIELD_NUMBER: _builtins.int
+    ZONES_FIELD_NUMBER: _builtins.int
+    ZONE_FIELD_NUMBER: _builtins.int
     entries: _builtins.int
     committed: _builtins.int
     """The log is committed at least up to this position."""
+    batches: _builtins.int
+    """For a Share. If it is zero, the reader must not ask for one."""
+    zone: _builtins.str
     @_builtins.property
     def stripe_servers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """One for each node: its endpoint, or nothing if it is down or the log's appends need its link."""
+
+    @_builtins.property
+    def zones(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The zone of each of those nodes, and of the node that gives the advice."""
 
     def __init__(
         self,
@@ -599,14 +622,46 @@ class Stripes(_message.Message):
         entries: _builtins.int = ...,
         committed: _builtins.int = ...,
         stripe_servers: _abc.Iterable[_builtins.str] | None = ...,
+        batches: _builtins.int = ...,
+        zones: _abc.Iterable[_builtins.str] | None = ...,
+        zone: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["committed", b"committed", "entries", b"entries", "stripe_servers", b"stripe_servers"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "committed", b"committed", "entries", b"entries", "stripe_servers", b"stripe_servers", "zone", b"zone", "zones", b"zones"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Stripes: _TypeAlias = Stripes  # noqa: Y015
+
+@_typing.final
+class Share(_message.Message):
+    """A Share is a standing read of some of the batches in which a segment is stored. They are cut into stripes, and the
+    stripes take turns in 60 slots. Shares with the same `batches` and `from` that have every slot between them bring
+    every entry once. A share ends at `to` or with the segment that holds `from`, and its last response has `end` and new advice.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    BATCHES_FIELD_NUMBER: _builtins.int
+    SLOTS_FIELD_NUMBER: _builtins.int
+    batches: _builtins.int
+    """The length of a stripe, as advised."""
+    slots: _builtins.int
+    """A bit for each slot that is wanted, from the lowest."""
+    def __init__(
+        self,
+        *,
+        batches: _builtins.int = ...,
+        slots: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "slots", b"slots"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Share: _TypeAlias = Share  # noqa: Y015
 
 @_typing.final
 class Span(_message.Message):
