@@ -41,6 +41,9 @@ var bugs = []bug{
 	{"successor-starts-with-a-small-window", "", []edit{
 		{sequencer, "cmp.Or(r.lastWindow, backlogBytes)", "firstWindowBytes"},
 	}},
+	{"one-batch-a-turn", "", []edit{
+		{sequencer, "rest := s.queuedBytes / 2;", "rest := s.queuedBytes;"},
+	}},
 	{"retry-appends-behind-its-begin", "", []edit{
 		{sequencer, " && !s.Segment.Origin.Retry", ""},
 	}},
