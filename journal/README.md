@@ -51,6 +51,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 |---|---|
 | [One loop](one-loop.md) | A node's logic runs on one loop, so that the simulator drives the code that ships |
 | [The data path](data-path.md) | Where an append's time goes |
+| [Batches without garbage](pooled-batches.md) | A batch lies in one pooled buffer from the cut to the disk, and a backlog is cut by halves |
 | [One flow window](flow-window.md) | Small messages are spaced by time and not by count, in the client, the gateway and the sequencer |
 | [Between nodes](between-nodes.md) | Framed TCP, since gRPC costs a fifth more CPU |
 | [Relaying](relaying.md) | The sequencer sends each byte once, down a chain that a silent relay does not stop |

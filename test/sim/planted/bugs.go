@@ -370,7 +370,7 @@ var bugs = []bug{
 	{"duplicate-answered-at-once", "BUG_DUPLICATE_ANSWERED_AT_ONCE", []edit{
 		{
 			sequencer, "	s.send(batch.EncodePooled(",
-			"if len(s.records) == 0 { earlier := s.decided.Len() - whole; all := slices.Clone(s.decided.Items()); s.decided = fifo.Queue[*submission]{}; for i, sub := range all { if i < earlier { s.decided.Push(sub) } else { sub.reply(sub.answers, nil) } }; s.queue = slices.Delete(s.queue, 0, whole); return }\ns.send(batch.EncodePooled(",
+			"if len(s.records) == 0 && description == nil { earlier := s.decided.Len() - whole; all := slices.Clone(s.decided.Items()); s.decided = fifo.Queue[*submission]{}; for i, sub := range all { if i < earlier { s.decided.Push(sub) } else { sub.reply(sub.answers, nil) } }; return }\ns.send(batch.EncodePooled(",
 		},
 	}},
 	{"any-sequence-lands", "BUG_ANY_SEQUENCE", []edit{
