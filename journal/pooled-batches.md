@@ -16,12 +16,13 @@ Unless a row says otherwise, figures are from four cores of a machine with a loa
 | The appender and the replicas release batches | 4,862 bytes an append in all nodes, with one writer at 150,000/s on a quiet machine | 365, at 75,000/s |
 | The table's index has 16 shards | It stopped the loop for 1.9, 2.6 and 3.5 ms, as it passed 16,384, 32,768 and 65,536 writers | No batch took 1 ms |
 | A standby takes a long delta in parts of 64 KiB | All that committed while it fetched the table, in one step. By calculation that is 4 ms at peak | Not timed |
-| A submission of 32 KiB or more is cut at once | A heavy writer sends every 0.4 ms, and batches were 0.6 ms apart | Not timed. A trial that spaced all batches by 0.1 ms gained 0.25 ms for one writer, and cost twelve writers as much |
+| A submission of 32 KiB or more is cut at once | A heavy writer sends every 0.4 ms, and batches were 0.6 ms apart | Not timed. A trial that spaced all batches by 0.1 ms gained 0.25 ms for one writer, and cost twelve writers nearly as much |
 
 Pooling the sequencer's batches gained nothing until the last holder released them too, because a buffer that is not released is garbage like any other.
 What is left is a few small objects for each call between nodes, and the pool's growth as the sizes of batches change.
 
 A protocol from outside may keep a batch for ever, so `batch.Lend` never releases one that it gives to such an appender. Neither does `disk.Store.Read`, whose caller may keep the bytes too.
+For a while the disk's cache counted a batch by the size of its buffer. Small batches then left it sooner, and a simulated failover took one more access to the disk, so it counts their own bytes again.
 The simulator's spy copies each batch for its own record. Otherwise it would keep every buffer alive, and no early release would be poisoned.
 
 ## The checksums
@@ -37,7 +38,7 @@ The plan was to take them off the loop, or to derive some from others. A profile
 | CRC of each sector | Replica, off the loop | Tells a torn write from damage |
 
 A whole cut took about 0.5 µs an append, with both passes, the copy and the calls to the replicas. That is 50 µs for a batch of 100 KB, and a hand-off to another thread and back costs as much.
-A replica's encoding took 0.5 µs an append, of a node's 32 in all. Its batch's CRC could be combined from those of the sections, but by calculation the arithmetic takes as long as the pass.
+A replica's encoding took 0.5 µs an append, of the 32 that all nodes took. Its batch's CRC could be combined from those of the sections, but by calculation the arithmetic takes as long as the pass.
 
 ## A backlog is cut by halves
 

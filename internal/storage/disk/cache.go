@@ -49,9 +49,6 @@ func (c *cache) add(r *recent, w *write, maxBytes int64) {
 		r.holders.Push(w.holder.Retain())
 		entry.bytes += int64(len(batch)) + cachedOverhead
 	}
-	if w.holder != nil {
-		entry.bytes = max(entry.bytes, int64(cap(w.holder.B))+cachedOverhead)
-	}
 	c.entries.Push(entry)
 	for c.bytes += entry.bytes; c.bytes > maxBytes; {
 		oldest := c.entries.Pop()
