@@ -58,6 +58,9 @@ func (t *Table) suspects(p *Peer) bool {
 	return (p.Down || t.overdue(p) || t.concurs(p)) && (p.Lost || !t.abstains())
 }
 
+// Doubted reports whether this node and another have voted against a node that is not yet down.
+func (p *Peer) Doubted() bool { return p.votes > 1 && !p.Down }
+
 // concurs reports whether a majority has voted against a node without this one, which has missed a heartbeat of it too.
 // A takeover needs the votes of the standby and of two replicas, and would otherwise wait for the most patient of them.
 // With fewer than five nodes there is no such majority.

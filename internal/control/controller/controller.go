@@ -48,6 +48,8 @@ type Controller struct {
 	byLog     map[*virtuallog.Log]*logState
 	// load has the number of logs whose chains name each node as their sequencer.
 	load map[string]int
+	// checking counts the checks of successors that are under way.
+	checking int
 	// swapQueues has the swap requests that this node has yet to store, oldest first.
 	swapQueues map[*virtuallog.Log][]*loop.Signal
 
@@ -97,6 +99,8 @@ type logState struct {
 	neededSince time.Time
 	// lostSince is when its sequencer was first found to be gone.
 	lostSince time.Time
+	// readiness is the latest check of this node's successor for it.
+	readiness *readiness
 	// blamed are the members that have dropped out of it.
 	blamed []string
 	// declined are the nodes that were asked to take over from it, and failed. The last did so at lastDeclined.
@@ -196,6 +200,7 @@ func (s *logState) review() {
 	}
 	if cause := s.assess(); cause == nil {
 		s.reviewStandby()
+		s.checkAhead()
 	} else if u := s.urgencyOf(cause); s.slots.admit(s.ticket, u) {
 		s.startAttempt(u, s.assess, func(error) {})
 	}

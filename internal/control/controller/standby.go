@@ -3,9 +3,11 @@ package controller
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -122,12 +124,65 @@ func (s *logState) prepareTakeover(t *loop.Task) error {
 
 // standbyIsReady reports whether this node has a successor that would take appends now.
 func (s *logState) standbyIsReady(t *loop.Task) bool {
-	own := s.sequencers.Successor(s.log)
-	if own == nil || !own.Waiting() || own.Segment.Origin.Kind != "" || s.log.Chain.Successor.AcceptedEnd != nil {
+	own := s.waitingSuccessor()
+	if own == nil {
 		return false
 	}
-	protocol, err := s.logs.Protocols.Loglet(own.Segment.Placement.Protocol)
-	return err == nil && protocol.CheckOpen(t, own.Segment.Placement) == nil && own.Waiting()
+	for check := s.checkSuccessor(own); ; check.ended.Wait(t) {
+		if check.done {
+			return check.open && own.Waiting()
+		}
+	}
+}
+
+func (s *logState) waitingSuccessor() *sequencer.Sequencer {
+	own := s.sequencers.Successor(s.log)
+	if own == nil || !own.Waiting() || own.Segment.Origin.Kind != "" || s.log.Chain.Successor.AcceptedEnd != nil {
+		return nil
+	}
+	return own
+}
+
+const (
+	// readinessLasts is how long after its start a check of a successor stands for a new one. It spans the votes of one verdict.
+	readinessLasts = 3 * time.Millisecond
+	// maxChecksAhead keeps a false alarm about the sequencer of thousands of logs from causing a flood.
+	maxChecksAhead = 16
+)
+
+// A readiness is one check that a successor's loglet is open.
+type readiness struct {
+	of         *sequencer.Sequencer
+	began      time.Time
+	done, open bool
+	ended      loop.Signal
+}
+
+// checkAhead checks the successor of a log in use while the votes against its sequencer come in, so that a takeover need not wait for that round trip.
+func (s *logState) checkAhead() {
+	if open := s.log.Chain.Open(); open.Standby == s.Name && s.peers.Get(open.Sequencer).Doubted() && s.log.InUse() && s.checking < maxChecksAhead {
+		if own := s.waitingSuccessor(); own != nil {
+			s.checkSuccessor(own)
+		}
+	}
+}
+
+// checkSuccessor returns a check that has only just begun.
+func (s *logState) checkSuccessor(own *sequencer.Sequencer) *readiness {
+	if last := s.readiness; last != nil && last.of == own && s.Since(last.began) < readinessLasts {
+		return last
+	}
+	check := &readiness{of: own, began: s.Now()}
+	s.readiness = check
+	s.checking++
+	s.Go(func(t *loop.Task) {
+		protocol, err := s.logs.Protocols.Loglet(own.Segment.Placement.Protocol)
+		check.open = err == nil && protocol.CheckOpen(t, own.Segment.Placement) == nil
+		check.done = true
+		s.checking--
+		check.ended.Broadcast()
+	})
+	return check
 }
 
 // planNext places the segment with which this node would take over.
