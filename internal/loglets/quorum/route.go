@@ -7,7 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 )
 
-// Under load the appender's link is the limit, so it sends each batch once, down a path:
+// Under load the appender's link may be the limit (uplink.go). It then sends each batch once, down a path:
 //
 //	appender ──batch──▶ first member ──batch──▶ second member ...
 //	    ▲                    │                       │
@@ -50,6 +50,7 @@ type relayState struct {
 	demoted time.Time
 	// Until directUntil it is left out of the path, and gets its batches from the appender.
 	directUntil time.Time
+	trend       trend
 }
 
 // route sends a batch to the members whose next it is.
@@ -130,6 +131,7 @@ func (a *appender) acknowledged(s *stream, appended time.Time) {
 func (s *stream) travelled(took time.Duration) {
 	s.fastest = min(s.fastest, took)
 	s.queued += (took - s.fastest - s.queued) / 8
+	s.trend.note(took - s.fastest)
 }
 
 // queuedAt returns how long batches have lately queued on the link of a path's ith member, as far as that can be told. See package headroom.

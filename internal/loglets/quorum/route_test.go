@@ -65,6 +65,7 @@ func relayScenario(t *testing.T, replicas int, body func(*relayStage)) {
 		assert.NoError(t, s.caller.Prepare(task, s.placement))
 		s.Sleep(time.Millisecond)
 		s.appender = s.caller.Open(s.placement).(*appender)
+		s.caller.uplink.probation = maxProbation // The link is known to need relays.
 		s.load(40, heavyBatch)
 		body(s)
 	})

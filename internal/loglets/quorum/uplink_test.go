@@ -1,0 +1,54 @@
+package quorum
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+)
+
+// limitUplink has a's link carry so many batches in a millisecond, and forgets what was known of it. Batches of 1 KiB then make a heavy load.
+func (s *relayStage) limitUplink(batches float64) {
+	s.caller.uplink, s.caller.RelayAbove = uplink{}, 100<<10
+	free := s.Now()
+	s.link = func(from, _ string, f rpc.Frame, deliver func()) {
+		if from != "a" || len(f.Blobs) == 0 {
+			deliver()
+			return
+		}
+		free = s.Now().Add(max(free.Sub(s.Now()), 0) + time.Duration(float64(time.Millisecond)/batches))
+		s.After(free.Sub(s.Now()), deliver)
+	}
+}
+
+func TestAHeavyLoadIsRelayedOnlyUntilTheLinkHasShownRoom(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		relayScenario(t, replicas, func(s *relayStage) {
+			s.limitUplink(8)
+			s.load(200, 1<<10)
+			assert.Equal(t, 200, s.sentBy("a"))
+			s.load(100, 1<<10)
+			s.load(100, 1<<10)
+			assert.Equal(t, 100*(replicas-1), s.sentBy("a"))
+		})
+	}
+}
+
+func TestALinkThatCannotCarryEveryCopyIsTriedBrieflyAndEverMoreRarely(t *testing.T) {
+	for _, c := range []struct {
+		replicas int
+		room     float64
+		worst    time.Duration
+	}{{3, 1.2, 7 * time.Millisecond}, {3, 1.8, 4 * time.Millisecond}, {5, 2, 10 * time.Millisecond}} {
+		relayScenario(t, c.replicas, func(s *relayStage) {
+			s.limitUplink(c.room)
+			s.load(2000, 1<<10)
+			assert.Less(t, s.worst, c.worst)
+			assert.Less(t, s.sentBy("a"), 2100)
+			s.load(2000, 1<<10)
+			assert.Equal(t, 2000, s.sentBy("a"))
+		})
+	}
+}
