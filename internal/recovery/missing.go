@@ -19,7 +19,8 @@ import (
 // in the roster, because a node takes no copy until a majority's manifests name it (admit.go). One of the two is not M, and has answered
 // from a disk that is vouched for, and that has every file which its record names. It has not deleted that batch,
 // because a segment goes only after a later one has committed, or with its log, whose deletion two nodes have recorded.
-// So it would have shown the batch, and there is no such segment. A log with one replica has two manifests in the place of two copies (lone.go).
+// A batch that committed without witnesses may be gone from a disk that is vouched for, but it was on three machines: M and one older disk leave one.
+// So some node would have shown the batch, and there is no such segment. A log with one replica has two manifests in the place of two copies (lone.go).
 //
 // The log is then as the lost store had it, with L open, and an ordinary seal and handover end L. Unlike a rebuild that
 // has heard from everyone, this one decides no end for L itself, and shows nothing beyond L's commit point.

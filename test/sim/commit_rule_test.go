@@ -120,6 +120,32 @@ func TestABareMajorityWaitsForItsWitnesses(t *testing.T) {
 	}
 }
 
+// n1's own acknowledgement is firm, and n2's is not.
+func TestOneFirmAcknowledgementBesideABareOneCommitsNothing(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to != "n1" && m.to != "n2" })
+		s.drop(messages("vouch.keep", "n2", ""))
+		a := s.send(s.n1)
+		s.wait(time.Second)
+		s.expect(!a.answered(), "an append was acknowledged whose loss from n2 nobody would notice")
+	})
+}
+
+// With n3 late, the request for a firm acknowledgement overtakes the batch. A count from before the sync would pass a disk that lacks the batch.
+func TestWitnessesAreToldOfACountFromAfterTheSync(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to != "n1" && m.to != "n2" })
+		s.write(s.n1)
+		arrive := s.hold(messages("quorum.append", "", "n2"))
+		a := s.send(s.n1)
+		s.wait(50 * time.Millisecond)
+		s.drop(messages("vouch.keep", "n2", ""))
+		arrive()
+		s.wait(time.Second)
+		s.expect(!a.answered(), "an append was acknowledged whose loss from n2 nobody would notice")
+	})
+}
+
 func TestALogWithOneReplicaWaitsForItsWitnesses(t *testing.T) {
 	tell(t, setting{nodes: 5, replicas: 1}, func(s *scenario) {
 		mend := s.drop(messages("vouch.keep", "", ""))

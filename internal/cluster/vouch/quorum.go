@@ -7,7 +7,7 @@ import (
 
 // A rack loses power. The sequencer of a segment never returns, and a replica reboots. The third
 // replica cannot say whether the two went on without it for a while, so the group cannot vouch
-// for the one that rebooted. A quorum of witnesses can: a replica acknowledges an append only
+// for the one that rebooted. A quorum of witnesses can: a replica acknowledges an append firmly only
 // once two of its witnesses keep a count that refutes the disk from before (acknowledge.go).
 // After a restart one of those two is among any that leave out just one witness.
 //
@@ -106,7 +106,7 @@ func (q *quorum) keep(witnesses Witnesses, count uint64) bool {
 	return len(witnesses) == 0 || keeping >= Holders
 }
 
-// Proven reports whether a quorum has vouched that the disk holds all that an earlier incarnation acknowledged.
+// Proven reports whether a quorum has vouched that the disk holds all that an earlier incarnation acknowledged firmly.
 func (l *State) Proven(incarnation uint64) bool {
 	return l.refutedBy == "" && slices.Contains(l.proven, incarnation)
 }

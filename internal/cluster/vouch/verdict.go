@@ -46,7 +46,8 @@ func (l *State) Verdict(g Group) Verdict {
 	return Verdict{Vouched: true}
 }
 
-// Vouched reports whether the disk holds all that an earlier incarnation acknowledged in a copy, to the last write.
+// Vouched reports whether the disk holds all that an earlier incarnation acknowledged firmly in a copy, which is through [Witness.WhenWitnessed].
+// It may lack a batch that committed without witnesses, so its "I don't have it" counts only as one of a majority.
 func (l *State) Vouched(incarnation, copyID uint64) bool {
 	return l.ByHand() || l.Proven(incarnation) || l.HadSealed(incarnation, copyID)
 }
@@ -74,6 +75,7 @@ func (l *State) Compared(names []string) bool {
 
 // Intact reports whether the disk holds all that it acknowledged together with any one of some nodes. Either those nodes are
 // there to speak for themselves, or a quorum of witnesses has found no count beyond that of its last incarnation.
+// Like [State.Vouched], it does not cover a batch that committed without witnesses. Two other nodes have synced such a batch.
 func (l *State) Intact(names []string) bool {
 	away := func(name string) bool { return name != l.name && !l.inTouch(name) }
 	return l.Verdict(Group{Members: names, Majority: 2}).Vouched && (l.byHand || !slices.ContainsFunc(names, away)) ||

@@ -3,6 +3,7 @@ package main
 const (
 	replica     = "internal/loglets/quorum/replica.go"
 	seal        = "internal/loglets/quorum/seal.go"
+	firm        = "internal/loglets/quorum/firm.go"
 	tally       = "internal/loglets/quorum/tally.go"
 	successor   = "internal/control/handover/successor.go"
 	sequencer   = "internal/log/sequencer/sequencer.go"
@@ -103,6 +104,30 @@ var bugs = []bug{
 	}},
 	{"early-batch-passes-the-seal", "", []edit{
 		{replica, "r.take(c, next.request, next.reply)", "r.take(c, next.request, func(_ *openReply, err error) { next.reply(&openReply{}, err) })"},
+	}},
+
+	// The fast commit rule.
+	{"bare-majority-commits", "FAST=2", []edit{
+		{firm, "{ return majority(p) + 1 }", "{ return majority(p) }"},
+	}},
+	{"all-that-are-up-commit", "BUG_ALL_THAT_ARE_UP", []edit{
+		{"internal/loglets/quorum/append.go", " && len(a.streams) >= fastQuorum(p)", ""},
+		{firm, "below := a.reached(fastQuorum(a.placement), ", "below := a.reached(min(len(a.streams), fastQuorum(a.placement)), "},
+	}},
+	{"one-firm-is-enough", "BUG_ONE_FIRM", []edit{
+		{firm, "a.reached(majority(a.placement), (*stream).firmBelow)", "min(a.onMajority, a.reached(1, (*stream).firmBelow))"},
+	}},
+	{"later-incarnation-makes-firm", "BUG_STRANGER_FIRMS", []edit{
+		{firm, "c.acknowledged < req.Below;", "c.acknowledged < req.Below && req.Member.Incarnation == r.Incarnation;"},
+	}},
+	{"firm-before-the-sync", "BUG_EARLIER_COUNT", []edit{
+		{firm, "c.acknowledged < req.Below;", "c.acknowledged < req.Below && c.sealed;"},
+	}},
+	{"one-vouched-replica-decides", "BUG_ONE_VOUCHED_DECIDES", []edit{
+		{seal, "if _, _, ok := reports.decide(); !ok && out == 0 {", "if r != nil && r.Assurance == Vouched { reports = tally{{Sure, r.Commit, r.Tail}, {Sure, r.Commit, r.Tail}, {Sure, r.Commit, r.Tail}, nil, nil}[:len(reports)] } else if _, _, ok := reports.decide(); !ok && out == 0 {"},
+	}},
+	{"witnessed-log-commits-fast", "", []edit{
+		{"internal/loglets/quorum/append.go", "p.FastCommit && ", ""},
 	}},
 
 	// Older disks.
