@@ -21,6 +21,7 @@ Whatever the flags leave out stays as it is. Appends wait through the swap, and
 none is lost. The cluster finishes a swap even if this command is interrupted.`,
 		Example: `  switchyard swap orders --to quorum
   switchyard swap orders --to striped --stripes 4
+  switchyard swap orders --commit witnessed
   switchyard swap orders --nodes n4,n5,n1   # n4 becomes the sequencer
   switchyard swap orders --nodes n4,n5,n1 --pin   # and the log stays there`,
 		Args: takes("LOG"),

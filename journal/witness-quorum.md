@@ -2,7 +2,7 @@
 
 - **Question.** How can a replica be vouched for when it restarts just as the other replica of its majority dies?
 - **Answer.** On five nodes or more it acknowledges only while two others keep its count, so all but one of them can vouch for it.
-- **Status.** It stands, but every append now waits for a count from after its sync. The choice below [lost entries](bugs/disk-loses-last-writes.md), even on a quiet log.
+- **Status.** It stands, but an append that only a majority has [waits for a count from after its sync](commit-rule.md). The choice below [lost entries](bugs/disk-loses-last-writes.md), even on a quiet log.
 - **Commits.** `4ba0601`.
 
 ## The problem

@@ -40,8 +40,9 @@ var (
 	Retired       = rareEvent("a retired machine was destroyed")
 	StaleLog      = rareEvent("an append was sent to a log that had been deleted")
 
-	Relayed       = rareEvent("a replica passed a batch on to another")
-	RelayBypassed = rareEvent("a sequencer sent a batch that a relay had sent already")
+	Relayed        = rareEvent("a replica passed a batch on to another")
+	WitnessesAsked = rareEvent("a replica was late, and the others were asked for firm acknowledgements")
+	RelayBypassed  = rareEvent("a sequencer sent a batch that a relay had sent already")
 
 	StandbyTookOver = rareEvent("a standby took over with the successor that it had ready")
 	PromotedByOther = rareEvent("a successor's begin was found by a seal, and recorded")

@@ -30,7 +30,7 @@ func relayRepeats(w *world, _ *machine) (undo func()) {
 // stands for a heavy load, at which the mesh deals such frames over several connections.
 func (n *network) overtakes(m *message) bool { return n.w.plan.Relaying && m.frame.Lane == rpc.Spread }
 
-// watchRelays reaches the rare events of relaying.
+// watchRelays reaches the rare events of relaying, and of a replica that is late.
 func (w *world) watchRelays() {
 	type delivery struct {
 		batch uint32
@@ -38,6 +38,7 @@ func (w *world) watchRelays() {
 	}
 	sent := map[delivery]bool{}
 	w.net.addRule(func(m *message) bool {
+		w.reachIf(WitnessesAsked, m.method == "quorum.firm.reply")
 		if w.plan.Relaying && m.method == "quorum.append" && len(m.frame.Blobs) == 1 && len(m.frame.Blobs[0]) > 0 {
 			d := delivery{crc32.ChecksumIEEE(m.frame.Blobs[0]), m.to}
 			w.reachIf(Relayed, relayed(m))
