@@ -70,7 +70,7 @@ func tell(t *testing.T, in setting, script func(*scenario)) {
 		p.Scrutiny = 0.02 // Each check reads the whole segment, and these scenarios have thousands of commits.
 	}
 	if in.timed {
-		p.ExtraOpenFiles, p.Scrutiny = 100, 0.02
+		p.ExtraOpenFiles, p.ExtraCacheBytes, p.Scrutiny = 100, 1<<20, 0.02
 	}
 	for seed := range uint64(3) {
 		var trace bytes.Buffer
