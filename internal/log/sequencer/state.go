@@ -191,7 +191,7 @@ func (s *Sequencer) fail(err error) {
 //
 // The old sequencer must have published that boundary. The next successor might otherwise find a lower one.
 func (s *Sequencer) failBegin(err error) {
-	if s.boundary == published && !s.Voting() {
+	if s.boundary != tentative && !s.Voting() {
 		s.fail(err)
 	} else {
 		s.close(err)
