@@ -34,11 +34,13 @@ type nodes struct {
 	// retries is for the calls that are neither reads nor appends.
 	retries retryBudget
 
-	mu      sync.Mutex
-	open    map[*conn]struct{} // nil once closed
-	failure string             // the latest, for error messages
-	failed  time.Time
-	spread  time.Duration // as the cluster last gave it: see [api.WatchNodeResponse]
+	mu   sync.Mutex
+	open map[*conn]struct{} // nil once closed
+	// The latest failure, and where and when it was, for error messages.
+	failure  error
+	failedAt *node
+	failed   time.Time
+	spread   time.Duration // as the cluster last gave it: see [api.WatchNodeResponse]
 }
 
 type node struct {
@@ -51,8 +53,10 @@ type node struct {
 
 func newNodes(endpoints []string, o options) *nodes {
 	ns := &nodes{options: o, open: map[*conn]struct{}{}, dialing: make(chan struct{}, 1), choosing: make(chan struct{}, 1)}
-	for _, endpoint := range endpoints {
-		ns.all = append(ns.all, &node{endpoint: endpoint})
+	all := make([]node, len(endpoints))
+	for i, endpoint := range endpoints {
+		all[i].endpoint = endpoint
+		ns.all = append(ns.all, &all[i])
 	}
 	return ns
 }
@@ -170,7 +174,7 @@ func (ns *nodes) noteFailure(n *node, why error) {
 	}
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	ns.failure, ns.failed = fmt.Sprintf("%s: %v", n.endpoint, api.AsError(why)), time.Now()
+	ns.failure, ns.failedAt, ns.failed = why, n, time.Now()
 }
 
 func (ns *nodes) lastFailure() string {
@@ -179,7 +183,7 @@ func (ns *nodes) lastFailure() string {
 	if time.Since(ns.failed) > maxConnectTimeout {
 		return ""
 	}
-	return ns.failure
+	return fmt.Sprintf("%s: %v", ns.failedAt.endpoint, api.AsError(ns.failure))
 }
 
 // A connector makes a connection. It may call makeWay, to let the next attempt begin beside it.

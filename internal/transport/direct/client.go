@@ -70,10 +70,37 @@ type clientConn struct {
 	secure bool // whether TLS lies between the frames and the outlet
 	// yielded is the call that has given up the connection and may not have had its status yet. See [Stream.Yield].
 	yielded *Stream
-	// ctx ends when the connection is hung up.
-	ctx    context.Context
-	hangUp context.CancelFunc
-	expiry *time.Timer // runs while it is idle
+	// broken is set once the connection takes no more calls, and closed once it need not be closed any more.
+	broken, closed atomic.Bool
+	expiry         *time.Timer // runs while it is idle
+}
+
+// close waits until the connection's reader and writer have woken. It leaves out TLS, which would wait to say goodbye to a frozen server.
+func (l *clientConn) close() {
+	if l.broken.Store(true); !l.closed.Swap(true) {
+		l.outlet.Close()
+	}
+}
+
+// hangUp is close for a caller that must not wait.
+func (l *clientConn) hangUp() {
+	if l.broken.Store(true); !l.closed.Load() {
+		go l.close()
+	}
+}
+
+// setAside is hangUp for a connection that the server has closed. It is closed here with the client, or by the next attempt to connect.
+//
+// When a node dies, thousands of connections may break in one process at once, and a close costs more than an append. Most of
+// them have nothing in flight, and should not delay those that have.
+func (l *clientConn) setAside() {
+	l.broken.Store(true)
+	_ = l.outlet.SetWriteDeadline(time.Unix(1, 0)) // That wakes a writer. It fails only if the connection is closed.
+}
+
+// isHungUp reports whether a read or a write has failed because the other end has closed the connection.
+func isHungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 // Close fails the calls in progress, and all later ones. It does not block.
@@ -127,11 +154,17 @@ func (c *Client) tryTake() (*clientConn, *news, error) {
 	for len(c.idle) > 0 {
 		l := c.idle[len(c.idle)-1]
 		c.idle = slices.Delete(c.idle, len(c.idle)-1, len(c.idle))
-		if l.expiry.Stop() && l.ctx.Err() == nil {
+		if l.expiry.Stop() && !l.broken.Load() {
 			return l, nil, nil
 		}
 	}
-	c.all = slices.DeleteFunc(c.all, func(l *clientConn) bool { return l.ctx.Err() != nil })
+	c.all = slices.DeleteFunc(c.all, func(l *clientConn) bool {
+		if !l.broken.Load() {
+			return false
+		}
+		l.hangUp()
+		return true
+	})
 	if c.refused || len(c.all) == maxConns {
 		return nil, nil, ErrNoConn
 	}
@@ -184,7 +217,7 @@ func (c *Client) rest(l *clientConn) {
 	if l.expiry == nil {
 		limit = firstCallLimit
 	}
-	l.expiry = time.AfterFunc(limit/2, l.hangUp)
+	l.expiry = time.AfterFunc(limit/2, l.close)
 	c.idle = append(c.idle, l)
 	c.announce(nil)
 }
@@ -194,11 +227,9 @@ func (c *Client) connect(ctx context.Context) (*clientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &clientConn{client: c}
-	l.ctx, l.hangUp = context.WithCancel(context.Background())
-	context.AfterFunc(l.ctx, func() { raw.Close() }) // TLS would wait to say goodbye to a frozen server.
-	inTime := context.AfterFunc(ctx, l.hangUp)
-	if err = l.greet(raw); !inTime() {
+	l := &clientConn{client: c, outlet: newOutlet(raw), secure: c.Transport.Info().SecurityProtocol == "tls"}
+	inTime := context.AfterFunc(ctx, l.close)
+	if err = l.greet(ctx, raw); !inTime() {
 		err = ctx.Err()
 	}
 	if err != nil {
@@ -208,12 +239,11 @@ func (c *Client) connect(ctx context.Context) (*clientConn, error) {
 	return l, nil
 }
 
-func (l *clientConn) greet(raw net.Conn) error {
-	l.outlet, l.secure = newOutlet(raw), l.client.Transport.Info().SecurityProtocol == "tls"
+func (l *clientConn) greet(ctx context.Context, raw net.Conn) error {
 	if l.secure {
 		raw = l.outlet
 	}
-	conn, _, err := l.client.Transport.ClientHandshake(l.ctx, l.client.Endpoint, raw)
+	conn, _, err := l.client.Transport.ClientHandshake(ctx, l.client.Endpoint, raw)
 	if err != nil {
 		return err
 	}
@@ -223,10 +253,9 @@ func (l *clientConn) greet(raw net.Conn) error {
 		answered, err = l.readPreface()
 	}
 	// HAProxy hangs up without a byte on whatever is not HTTP/2. So does a node that is dying, and then gRPC fails too.
-	hungUp := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 	if answered {
 		l.client.answered.Store(true)
-	} else if err == nil || hungUp && !l.client.answered.Load() {
+	} else if err == nil || isHungUp(err) && !l.client.answered.Load() {
 		return ErrNoConn
 	}
 	return err
@@ -276,6 +305,6 @@ func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 		s.unsent, s.after, l.yielded = s.unsent.add(kindEnd), l.yielded.over, nil
 	}
 	s.unsent = s.unsent.add(kindCall, mem.SliceBuffer(call))
-	s.release = context.AfterFunc(ctx, l.hangUp)
+	s.release = context.AfterFunc(ctx, l.close)
 	return s, nil
 }

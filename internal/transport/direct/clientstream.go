@@ -130,7 +130,7 @@ func (s *Stream) RecvMsg(message any) error {
 	if s.after != nil {
 		<-s.after // The end of ctx hangs up, and so ends the previous call too.
 		s.after = nil
-		if err := s.conn.ctx.Err(); err != nil {
+		if s.conn.broken.Load() {
 			return s.fail(errors.New("the connection's previous call has failed"))
 		}
 	}
@@ -192,6 +192,9 @@ func (s *Stream) fail(err error) error {
 	if s.ctx.Err() != nil {
 		return s.end(status.FromContextError(s.ctx.Err()).Err())
 	}
+	if isHungUp(err) {
+		s.conn.setAside()
+	}
 	return s.end(status.Errorf(codes.Unavailable, "connection error: %v", err))
 }
 
@@ -203,16 +206,16 @@ func (s *Stream) end(how error) error {
 	if !s.ended.CompareAndSwap(nil, &how) {
 		return *s.ended.Load()
 	}
-	switch {
-	case s.over != nil:
-		if how != io.EOF {
-			s.conn.hangUp()
-		}
-		close(s.over)
-	case s.release() && how == io.EOF && s.reusable:
-		c.rest(s.conn)
-	default:
+	yielded := s.over != nil
+	if yielded {
+		defer close(s.over)
+	}
+	switch held := yielded || s.release(); {
+	case s.conn.broken.Load():
+	case !held || how != io.EOF || !s.reusable:
 		s.conn.hangUp()
+	case !yielded:
+		c.rest(s.conn)
 	}
 	return how
 }
