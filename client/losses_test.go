@@ -101,3 +101,21 @@ func TestAnAppendWaitsBehindOneThatMayBeCaughtInALoss(t *testing.T) {
 		must(t, l.errs[2*busySends+1])
 	})
 }
+
+// Thousands of writers come out of an outage together, and each round trip then waits behind the others' backlogs.
+func TestTheAnswerToAResentBatchSparesAWriterItsQuestion(t *testing.T) {
+	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+		l := &numberedWriter{t: t, w: log.NewWriter(), sent: []string{""}, positions: []uint64{0}}
+		l.send(1)
+		l.flush()
+		f.nodes[0].holding.shut()
+		for range 10 {
+			l.send(1)
+			time.Sleep(time.Second)
+		}
+		f.nodes[0].stop()
+		if l.wantAllLanded(f); f.questionsOfWriters() != 0 {
+			t.Error("it has asked")
+		}
+	})
+}

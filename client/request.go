@@ -1,11 +1,13 @@
 package client
 
 import (
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 // encodeGreeting encodes the fields that only a stream's first request has.
@@ -102,24 +104,38 @@ type answer struct {
 	err      *api.Error
 }
 
-// Decode implements direct.Decoder.
+// receive waits for a stream's next response. By gRPC that is of the generated type, which a caller's interceptors may look into.
+func (r *appendResponse) receive(stream grpc.ClientStream) error {
+	if _, ok := stream.(*direct.Stream); ok {
+		return stream.RecvMsg(r)
+	}
+	generated := new(api.AppendStreamResponse)
+	err := stream.RecvMsg(generated)
+	r.set(generated)
+	return err
+}
+
+// Decode implements [direct.Decoder].
 func (r *appendResponse) Decode(message []byte) error {
 	r.outcomes, r.news = r.outcomes[:0], nil
 	if r.decodePositions(message) {
 		return nil
 	}
-	r.outcomes, r.news = r.outcomes[:0], new(api.AppendStreamResponse)
-	if err := proto.Unmarshal(message, r.news); err != nil {
-		return err
-	}
-	for _, outcome := range r.news.Outcomes {
+	generated := new(api.AppendStreamResponse)
+	err := proto.Unmarshal(message, generated)
+	r.set(generated)
+	return err
+}
+
+func (r *appendResponse) set(generated *api.AppendStreamResponse) {
+	r.outcomes, r.news = r.outcomes[:0], generated
+	for _, outcome := range generated.Outcomes {
 		a := answer{position: outcome.Position}
 		if outcome.Error != nil {
 			a.err = named(outcome.Error)
 		}
 		r.outcomes = append(r.outcomes, a)
 	}
-	return nil
 }
 
 // decodePositions reports whether the message consists of outcomes that have nothing but a position.

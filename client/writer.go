@@ -75,7 +75,7 @@ type Writer struct {
 	// The log remembers the writer for at least window after lastUse.
 	lastUse time.Time
 	window  time.Duration
-	checked time.Time // when the writer last asked, and the log still knew it
+	checked time.Time // when the writer last sent something whose answer showed that the log knew it
 	// stopped is what Sends fail with once the pipeline has failed, and pipeline counts the earlier ones.
 	stopped  error
 	pipeline uint64

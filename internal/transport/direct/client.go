@@ -227,7 +227,7 @@ func (c *Client) connect(ctx context.Context) (*clientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &clientConn{client: c, outlet: newOutlet(raw), secure: c.Transport.Info().SecurityProtocol == "tls"}
+	l := &clientConn{client: c, outlet: newOutlet(raw), secure: c.Transport.Info().SecurityProtocol != "insecure"}
 	inTime := context.AfterFunc(ctx, l.close)
 	if err = l.greet(ctx, raw); !inTime() {
 		err = ctx.Err()
@@ -247,7 +247,9 @@ func (l *clientConn) greet(ctx context.Context, raw net.Conn) error {
 	if err != nil {
 		return err
 	}
-	l.framedConn = newFramedConn(conn, l.client.Codec)
+	if l.framedConn = newFramedConn(conn, l.client.Codec); !l.secure {
+		l.in.Reset(l.outlet) // Writes keep to the socket itself, which can gather them.
+	}
 	answered := false
 	if _, err = io.WriteString(conn, preface); err == nil {
 		answered, err = l.readPreface()

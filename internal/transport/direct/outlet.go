@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
 // An outlet is a client's socket, beneath TLS if there is any. It can hold back what is written to it, so that
@@ -21,7 +23,7 @@ type outlet struct {
 }
 
 func newOutlet(conn net.Conn) *outlet {
-	o := &outlet{Conn: conn}
+	o := &outlet{Conn: tcp.Raw(conn)}
 	if plain, ok := conn.(*net.TCPConn); ok {
 		o.socket, _ = plain.SyscallConn() // If that fails, every write is one that may wait.
 		o.offerOnce = o.offer
@@ -70,7 +72,7 @@ func (o *outlet) tryFlush() bool {
 
 // offer makes one system call, which does not block. It leaves any error for flush to meet again.
 func (o *outlet) offer(fd uintptr) (done bool) {
-	if n, _ := syscall.Write(int(fd), *o.held); n > 0 {
+	if n, _ := tcp.WriteNow(fd, *o.held); n > 0 {
 		*o.held = (*o.held)[:copy(*o.held, (*o.held)[n:])]
 	}
 	return true

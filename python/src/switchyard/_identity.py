@@ -26,7 +26,7 @@ class Identity:
         # The log remembers the writer for at least the window after its last use, which is by time.monotonic.
         self._window = self._last_use = 0.0
         self._wall_clock_offset = 0.0
-        self.checked = 0.0  # when the writer last asked, and the log still knew it
+        self.checked = 0.0  # when the writer last sent something whose answer showed that the log knew it
 
     def used(self, when: float) -> None:
         self._last_use, self._wall_clock_offset = max(self._last_use, when), time.time() - time.monotonic()

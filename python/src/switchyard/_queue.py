@@ -52,6 +52,7 @@ class Batch:
     sends: list[tuple[asyncio.Future[int], int]] = dataclasses.field(default_factory=list)
     attempts: int = 0  # those that may have landed
     first_sent: float | None = None
+    last_sent: float = 0
     ends_request: bool = False
 
     def finish(self, outcome: int | errors.Error) -> None:
@@ -171,7 +172,7 @@ class Queue:
             if batch.attempts == 0:
                 batch.first_sent = now
             batch.attempts += 1
-            batch.ends_request = False
+            batch.ends_request, batch.last_sent = False, now
             size += batch.size
             self.sent.append(batch)
         self.sent[-1].ends_request = True

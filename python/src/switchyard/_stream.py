@@ -161,6 +161,8 @@ class Stream:
             if isinstance(error, errors.OutOfSequence) and batch.attempts > 1:
                 error = unknown_outcome(error)  # An earlier attempt lands if the numbers before it are used first.
             identity.used(batch.first_sent or 0)
+            if error is None:  # A log that has forgotten a writer gives it no position.
+                identity.checked = batch.last_sent
             batch.finish(outcome.position if error is None else error)
             if error is None or isinstance(error, errors.AlreadyLanded):
                 continue
