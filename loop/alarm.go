@@ -4,12 +4,19 @@ import "time"
 
 // An Alarm runs a function once, however often it is asked to before then.
 // It lets a sender gather what arrives in one turn of the loop, or within a delay.
-// An Alarm must not be copied once it has been set.
+// An Alarm must not be copied or overwritten once it has been set.
 type Alarm struct {
+	_     noCopy
 	f     func()
 	soon  bool
 	timer *Timer
 }
+
+// noCopy has go vet report a copy.
+type noCopy struct{}
+
+func (*noCopy) Lock()   {}
+func (*noCopy) Unlock() {}
 
 // Set has f run after a delay or, if that is zero, after whatever is already due. If the
 // alarm is set already, only a delay of zero brings it forward.
