@@ -122,11 +122,7 @@ func checkQuestion(req *api.WatchNodeRequest) error {
 // servePolled leaves the call to its poller. The interceptors will have returned, so the watcher itself heeds the lapse of its caller's token.
 func (w *watcher) servePolled(caller *auth.Caller, node string) {
 	w.caller = caller
-	w.stopWatching = caller.OnLapse(func() {
-		ctx, cancel := context.WithCancel(context.Background())
-		defer cancel()
-		w.conn.End(auth.Explain(caller.Bind(ctx), context.Canceled))
-	})
+	w.stopWatching = caller.OnLapse(func() { w.conn.End(caller.Explain(context.Canceled)) })
 	w.asked = time.Now()
 	w.watch(node)
 	w.conn.Serve(w)

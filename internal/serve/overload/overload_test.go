@@ -151,3 +151,30 @@ func TestMemoryThatNoEstimateSeesIsStillWonBack(t *testing.T) {
 	require.Equal(t, []uint64{1}, closed(920, 6), "that did not help, so the memory is the node's own")
 	require.Len(t, closed(970, 8), 3)
 }
+
+func TestAnEvictionIsNotLostWhileAConnGoesToItsPollerOrComesBack(t *testing.T) {
+	accept := func(t *testing.T) (*Connections, context.Context, net.Conn) {
+		all := New()
+		plain, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { plain.Close() })
+		client, err := net.Dial("tcp", plain.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { client.Close() })
+		server, err := all.Listen(plain, true).Accept()
+		require.NoError(t, err)
+		return all, all.Attach(t.Context(), server.LocalAddr(), server.RemoteAddr()), server
+	}
+
+	all, call, _ := accept(t)
+	From(call).Evict()
+	_, open := all.Poll(call, true, func() {})
+	require.False(t, open, "the poller would use a descriptor that has been closed")
+
+	all, call, server := accept(t)
+	conn, _ := all.Poll(call, true, func() {}) // The poller hears of the eviction only after it has let go.
+	conn.Evict()
+	conn.Returned(server)
+	require.Zero(t, all.Count())
+	require.Zero(t, conn.calls.Load())
+}

@@ -21,6 +21,8 @@ type link struct {
 	auth    credentials.AuthInfo
 	// early was received before the goroutine that is to read it took over.
 	early []byte
+	// idleSince is when the last call ended. Bytes that begin no call, such as a change of keys, do not keep a connection open.
+	idleSince time.Time
 	// polled is set while a poller has the socket.
 	polled *PolledConn
 	// corked, if set, gathers the records of a large message. TLS may write while it reads, so a lock keeps the records in order.

@@ -10,12 +10,15 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http/httptest"
+	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -365,4 +368,99 @@ func TestAConnBetweenCallsHasNoGoroutineAndIsHungUpInTheEnd(t *testing.T) {
 			require.ErrorIs(t, err, io.EOF)
 		}
 	})
+}
+
+func TestBytesThatBeginNoCallDoNotKeepAConnOpen(t *testing.T) {
+	inTheClearAndByTLS(t, func(t *testing.T, l *lot) {
+		l.conns.mu.Lock()
+		l.conns.parkAfter, l.conns.idleLimit = time.Millisecond, 500*time.Millisecond
+		l.conns.mu.Unlock()
+		c := l.connect(opening(api.Log_Tail_FullMethodName))
+		c.expect(t, kindMessage)
+		c.expect(t, kindStatus)
+		start := []byte{kindCall, 0, 0x3f, 0, 0}
+		if l.tls != nil {
+			start = []byte{23, 3, 3, 0x3f, 0} // of a long record
+		}
+		_, err := c.raw.Write(start)
+		for ; err == nil; time.Sleep(20 * time.Millisecond) {
+			_, err = c.raw.Write([]byte{0})
+		}
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	})
+}
+
+// A poller knows a socket by its number, which the next connection gets as soon as it is closed.
+func TestNoCallerGetsAnothersBytesWhileConnsComeAndGo(t *testing.T) {
+	inTheClearAndByTLS(t, func(t *testing.T, l *lot) {
+		l.conns.mu.Lock()
+		l.conns.parkAfter = time.Microsecond
+		l.conns.mu.Unlock()
+		var callers, closing sync.WaitGroup
+		done := make(chan struct{})
+		closing.Go(func() {
+			for {
+				select {
+				case e := <-l.echoes:
+					if rand.N(4) == 0 {
+						time.AfterFunc(rand.N(2*time.Millisecond), e.polled.hangUpNow)
+					}
+					closing.Go(func() { <-e.closed })
+				case <-done:
+					return
+				}
+			}
+		})
+		var echoed atomic.Int64
+		for id := range 8 {
+			callers.Go(func() {
+				for range 40 {
+					echoed.Add(visitAtRandom(t, l, byte(id)))
+				}
+			})
+		}
+		callers.Wait()
+		l.conns.Stop()
+		close(done)
+		closing.Wait()
+		require.Greater(t, echoed.Load(), int64(1000))
+	})
+}
+
+// visitAtRandom makes some calls on one connection until either end hangs up, and returns how many messages came back.
+func visitAtRandom(t *testing.T, l *lot, id byte) (echoed int64) {
+	c := l.connect(nil)
+	defer c.raw.Close()
+	var ending []byte
+	for _, method := range []string{api.Log_WatchNode_FullMethodName, api.Log_WatchNode_FullMethodName, api.Log_AppendStream_FullMethodName} {
+		if ending != nil && rand.N(2) == 0 { // The connection is idle for a moment.
+			_, _ = c.conn.Write(ending)
+			time.Sleep(time.Millisecond)
+			ending = []byte{}
+		}
+		_, _ = c.conn.Write(slices.Concat(ending, opening(method)))
+		if ending != nil {
+			kind, _, err := c.read(api.MaxMessageBytes, nil)
+			if err != nil {
+				return echoed
+			}
+			assert.EqualValues(t, kindStatus, kind)
+		}
+		for range 6 {
+			message := bytes.Repeat([]byte{"wa"[rand.N(2)], id, byte(echoed)}, rand.N(turnBuffer))
+			if _, _ = c.conn.Write(frame(kindMessage, message)); rand.N(40) == 0 {
+				return echoed
+			}
+			_, got, err := c.read(api.MaxMessageBytes, nil)
+			if err != nil {
+				assert.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+				assert.NotContains(t, err.Error(), "tls:")
+				return echoed
+			}
+			assert.True(t, bytes.Equal(message, got.ReadOnlyData()))
+			echoed++
+		}
+		ending = frame(kindEnd, nil)
+	}
+	return echoed
 }

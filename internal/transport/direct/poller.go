@@ -220,10 +220,7 @@ func (p *poller) scheduleSweep() {
 func (p *poller) sweep() {
 	p.scheduleSweep()
 	for _, conn := range p.conns {
-		if !conn.idle {
-			continue
-		}
-		if conn.age++; conn.age > sweepsWhileIdle {
+		if conn.idle && time.Since(conn.link.idleSince) >= p.server.idleLimit {
 			conn.hangUp()
 		}
 	}

@@ -143,7 +143,7 @@ func (s *Server) adopt(link *link) {
 
 // resume takes a connection back from its poller, with the credit that it has earned.
 func (s *Server) resume(link *link, credit int) {
-	s.attend(link, s.idleLimit, func(l *serverConn) bool {
+	s.attend(link, s.idleLimit-time.Since(link.idleSince), func(l *serverConn) bool {
 		l.credit, l.reusable = credit, true
 		return l.raw.SetDeadline(time.Time{}) == nil
 	})
@@ -191,7 +191,7 @@ func (l *serverConn) park(ctx context.Context, hangUp *time.Timer) bool {
 		return false
 	}
 	if l.poll(ctx, true) == nil {
-		hangUp.Reset(l.server.idleLimit)
+		hangUp.Reset(l.server.idleLimit - time.Since(l.idleSince))
 	}
 	return l.polled
 }
@@ -223,6 +223,7 @@ func (s *Server) serveCall(ctx context.Context, l *serverConn, call string, hang
 	}
 	if err == nil && l.reusable {
 		hangUp.Reset(s.idleLimit)
+		l.idleSince = time.Now()
 		return stream.sendStatus(nil) == nil
 	}
 
