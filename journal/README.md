@@ -54,6 +54,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The data path](data-path.md) | Where an append's time goes |
 | [Batches without garbage](pooled-batches.md) | A batch lies in one pooled buffer from the cut to the disk, and a backlog is cut by halves |
 | [One flow window](flow-window.md) | Small messages are spaced by time and not by count, in the client, the gateway and the sequencer |
+| [Rounds and credit](credit.md) | Requests reach the loop in rounds and make no garbage, and the gateway's window is the only credit |
 | [Between nodes](between-nodes.md) | Framed TCP, since gRPC costs a fifth more CPU |
 | [Relaying](relaying.md) | The sequencer sends each byte once, down a chain that a silent relay does not stop |
 | [Deduplication](deduplication.md) | The table forgets only by time and pushes back when full, and a pipeline stops at its first failure |
@@ -346,7 +347,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [With a slow link and a second fault, or with every link slow, a log may stall for over 10 s](bugs/slow-links-stall-log.md) | Found by testers, an outage | **Open** |
 | [A Raft leader whose uplink is slow keeps the lead, and stops every log on `etcd`](bugs/slow-uplink-keeps-raft-lead.md) | Found by a tester, an outage | Fixed |
 | [A sequencer that was slow only to receive kept its log](bugs/slow-to-receive.md) | A2.15, an outage | Fixed |
-| [After an overload of slow links, a log stays at a quarter of its rate](bugs/overload-collapse.md) | REC1, an outage | **Partly fixed** |
+| [After an overload of slow links, a log stays at a quarter of its rate](bugs/overload-collapse.md) | REC1, an outage | Fixed |
 | [Callers that replace their writer at each timeout keep a cluster stalled after the cause is gone](bugs/impatient-writers.md) | CLT12, a hang | Fixed |
 | [A follower that is far behind never catches up while round trips vary](bugs/reader-never-catches-up.md) | CLT4, a broken promise | Fixed |
 | [Many followers that are far behind stall the appends on a full link](bugs/catch-up-starves-appends.md) | Found later, an outage | Fixed |

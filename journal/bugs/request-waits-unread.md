@@ -11,8 +11,8 @@ REC9, a broken promise. **Partly fixed.**
   That was not tried, since smaller requests cost more processor time for each entry, and may keep [a blackout's backlog](../queued-streams.md#a-backlog-that-did-not-drain) from draining.
   Nor is it a small change. A writer joins its callers' entries under one token, which can never be split once it may have landed, and a refusal comes only after the joining. So it would have to stop joining before it is refused,
   and then hold more tokens than the 4,096 that a log keeps for it. The Go client already sends a quiet writer's oldest batch first and alone.
-- **Tests.** `TestAStreamsRequestIsAdmittedOrRefusedWithinSeconds`, `TestARequestThatCouldNotUseItsTurnDoesNotWaitAsLongAgain`, and `TestANodeAdmitsNoMoreOfASlowLogThanItsGatewayCanSend`, in `internal/serve/grpcapi`.
-  `TestAWriterThatRetriesHasAnAnswerWithinSecondsInADeepOverload` is marked.
+- **Tests.** `TestAStreamWaitsForAsLongAsItsQueueMoves`, `TestARequestThatCostsFarMoreThanItsSizeDoesNotWaitAsLongAgain` and `TestALogHasAsMuchCreditAsItsLimitSaysNow`, in `internal/flow/credit`.
+  `TestAWriterThatRetriesHasAnAnswerWithinSecondsInADeepOverload` is marked. No order of [credit](../credit.md) can pass it, since its requests take the link 25 s. Only clients that send less at a time can.
 - **Attack.** Two small overloads, side by side with the earlier build, carried 52 to 55 appends a second against 31 to 33, though that one had false failovers. Each byte was sent up to 3.6 times.
   The recorder's `overload` still saw 1 or 2 of 150 single requests wait 12 to 13 s, where it had seen 22. Those had been admitted, and waited in the gateway.
 - **Cost.** A refusal ends the stream, so in a deep overload each writer connects and sends its backlog again every few seconds. The `overload` benchmark was run with 6,000 clients on four shared cores, once for each figure.

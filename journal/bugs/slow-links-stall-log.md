@@ -6,6 +6,7 @@ Found by testers, an outage. **Open.** Nothing was lost or answered wrongly in a
   1. A sequencer dies with 6 MB in flight, and one of the other two replicas is slow to receive. In the simulator the takeover took 12 to 13 s at 4 MiB/s, 38 to 65 s at 1 MiB/s, and had not ended after 100 s at 256 KiB/s.
   2. Five nodes can each send 20 Mbit/s, and a log on `etcd` takes entries of 900 KB. A tester had 2 appends answered in about a minute, with a gap of 25 s. 0.1.0 had 7, with one of 18 s. At 25 and 35 Mbit/s, 0.1.0 had the fewer.
   3. Two nodes of five have slow uplinks, and one is the sequencer of a log on `etcd`. Appends waited for 11 and 13 s, in two turns of four.
+  4. In the simulator, five nodes with links of 6 Mbit/s are flooded with entries of 1 MB. The backlog of 30 MiB has not drained after two minutes. At 8 Mbit/s [it does](overload-collapse.md). This was not traced.
 - **Cause.**
   1. The seal must copy what was in flight to that replica. Each node that tries sends all of it in one call, and a call that times out stays queued before the next.
   2. An entry takes the leader 1.4 s to send. That is longer than it waits before it [resigns](slow-uplink-keeps-raft-lead.md), and about as long as a loglet may stall. Each resignation and handover sends the entry again.

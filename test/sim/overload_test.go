@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -72,12 +71,11 @@ func TestTheLargestEntriesGetThroughVerySlowLinks(t *testing.T) {
 	overloadLinks(t, 20_000_000/8, 5, 1000<<10)
 }
 
-// They get through, but a write may time out behind the others.
+// Each such batch takes a second or two, so a window may not admit one more than fits, and a replica is late for longer than usual.
 func TestTheLargestEntriesCauseNoHandoverOnTheSlowestLinks(t *testing.T) {
-	if knownbug.Open(t, "overload-collapse") {
-		return
-	}
 	overloadLinks(t, 10_000_000/8, 4, 1000<<10)
+	overloadLinks(t, 10_000_000/8, 8, 1000<<10)
+	overloadLinks(t, 8_000_000/8, 6, 500<<10)
 }
 
 // overloadLinks has each machine append so many MiB at once, over links of so many bytes a second.

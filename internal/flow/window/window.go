@@ -98,7 +98,7 @@ func (w *Window) Unqueued() time.Duration { return w.unqueued }
 // Delay is how long a queue of so many bytes must wait before its next message is sent. It is zero if that may go now.
 func (w *Window) Delay(now time.Time, queued int) time.Duration {
 	switch {
-	case w.bytes >= w.Size():
+	case w.bytes+w.overshoot(queued) >= w.Size():
 		return UntilAnswered
 	case len(w.flights) < unspaced || queued >= api.CoalesceBytes:
 		return 0
@@ -108,6 +108,18 @@ func (w *Window) Delay(now time.Time, queued int) time.Duration {
 	if waited := now.Sub(newest.sent); waited >= 0 && waited < spacing { // A clock that has been set back delays nothing.
 		// Under load the next append or answer comes sooner than a timer could, and asks again.
 		return max(spacing-waited, time.Millisecond)
+	}
+	return 0
+}
+
+// overshoot is the likely size of the next message, if that is unusually large and the window is bounded in time. On a slow link, a
+// message with the largest entries takes seconds. One more than fits would then make every message in flight late, since they share the link.
+func (w *Window) overshoot(queued int) int {
+	if w.MaxLatency == nil || len(w.flights) == 0 {
+		return 0
+	}
+	if next := min(w.flights[len(w.flights)-1].bytes, queued); next > api.CoalesceBytes {
+		return next
 	}
 	return 0
 }
