@@ -62,6 +62,10 @@ func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 		k.BeforeDelete(t)
 	}
 	t.Rand.Shuffle(len(garbage), func(i, j int) { garbage[i], garbage[j] = garbage[j], garbage[i] })
+	// Fresh garbage goes on the word of the move that replaced it, so it must not wait for hours behind the reads that stale garbage needs.
+	isStale := func(g metastore.Garbage) bool { return listed.Sub(g.Condemned()).Abs() > staleAfter }
+	fresh := slices.DeleteFunc(slices.Clone(garbage), isStale)
+	queue := slices.Concat(fresh, slices.DeleteFunc(slices.Clone(garbage), func(g metastore.Garbage) bool { return !isStale(g) }))
 	failing := map[logPlace]bool{}
 	var notOwned *chain.NotOwnerError
 	if bin == metastore.Shared {
@@ -70,7 +74,7 @@ func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 			defer k.planDeletions(garbage)
 		}
 	}
-	for some := range slices.Chunk(garbage, deletesAtOnce) {
+	for some := range slices.Chunk(queue, deletesAtOnce) {
 		var deleted []metastore.Garbage
 		err := loop.Each(t, some, func(t *loop.Task, _ int, g metastore.Garbage) error {
 			place := chain.DestinationOf(g.Placement)
@@ -78,7 +82,7 @@ func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 				return nil
 			}
 			store, err := k.logs.Protocols.Store(place.Protocol)
-			stale := listed.Sub(g.Condemned()).Abs() > staleAfter
+			stale := isStale(g)
 			for _, m := range g.Placement.AllMembers() {
 				if err == nil {
 					err = k.checkCopy(t, kept, m.Copy, stale)

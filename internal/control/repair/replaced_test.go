@@ -142,3 +142,21 @@ func TestAReplacedCopyIsSetAsideIfTheLossIsAcceptedWhileTheCollectorReads(t *tes
 		require.True(t, r.nodes["n4"].hasSetAside())
 	})
 }
+
+func TestANodeDoesNotRetireWithTheOnlyIntactCopyInItsBin(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
+		_, mend := r.archiveWithoutN4()
+		r.start("n4")
+		retirement := func() repair.Progress {
+			p, err := r.home().Retirement(r.Task, "n4")
+			require.NoError(t, err)
+			return p
+		}
+		require.NoError(t, r.home().Repairer.Retire(r.Task, "n4"))
+		r.Sleep(time.Minute)
+		require.False(t, retirement().Done, "the machine was said to be safe to remove")
+		require.Contains(t, fmt.Sprint(retirement().Stuck), "n4 keeps an earlier copy")
+		mend()
+		r.await("n4 has retired", func() bool { return retirement().Done })
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -50,6 +51,12 @@ func (k *Repairer) finishRetirements(t *loop.Task) error {
 		if !k.mayRetire(t, n.Name) {
 			continue
 		}
+		if unchecked, err := k.uncheckedCopies(t, n.Name); err != nil {
+			return err
+		} else if len(unchecked) > 0 {
+			k.retirement.TriggerIn(binPoll)
+			continue
+		}
 		err := k.logs.Store.UpdateNode(t, n.Name, func(n *metastore.Node) error {
 			if n.State == metastore.Retired {
 				return nil
@@ -69,6 +76,23 @@ func (k *Repairer) finishRetirements(t *loop.Task) error {
 		_ = k.logs.Store.Collected(t, garbage)
 	}
 	return nil
+}
+
+// binPoll is how often the others look into the bin of a node that has nothing else left. Only that node hears of changes to it.
+const binPoll = 500 * time.Millisecond
+
+// uncheckedCopies lists the garbage that a node has yet to check and delete. A copy that was replaced while the node was away may be
+// the only one that is intact (see earlier.go), so the machine is not yet safe to remove. A node or disk that is dead has none to offer.
+func (k *Repairer) uncheckedCopies(t *loop.Task, name string) ([]metastore.Garbage, error) {
+	if k.peers.Get(name).Down && len(k.peers.HeardBy(name)) == 0 || k.view.nodes[name].failed {
+		return nil, nil
+	}
+	unsorted, err := k.logs.Store.Garbage(t, metastore.Unsorted) // Garbage passes through the bins in this order.
+	if err != nil {
+		return nil, err
+	}
+	own, err := k.logs.Store.Garbage(t, metastore.NodeBin(name))
+	return append(own, slices.DeleteFunc(unsorted, func(g metastore.Garbage) bool { return !slices.Contains(g.Placement.Nodes(), name) })...), err
 }
 
 func (k *Repairer) mayRetire(t *loop.Task, name string) bool {
@@ -120,6 +144,13 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 	}
 	if short > 0 {
 		p.Stuck = append(p.Stuck, fmt.Sprintf("too few nodes: %d segments have nowhere to go, as only %d nodes take copies; add a node", short, len(k.view.targets)))
+	}
+	if p.Segments == 0 && n.State == metastore.Retiring {
+		unchecked, _ := k.uncheckedCopies(t, name) // The line only explains a wait.
+		if slices.ContainsFunc(unchecked, func(g metastore.Garbage) bool { return t.Since(g.Condemned()).Abs() > staleAfter }) {
+			p.Stuck = append(p.Stuck, name+" keeps an earlier copy until it has read that segment elsewhere, in case its own is the only one intact: "+
+				"wait for that, or mend what 'switchyard status' names, or stop the node to retire it without that copy")
+		}
 	}
 	if n.Metadata && p.Segments == 0 {
 		p.Stuck = append(p.Stuck, name+" is still a member of the metadata store, until another node has taken its place")
