@@ -509,5 +509,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A sequencer whose link has a long queue is voted lost](bugs/queue-passes-for-lost-node.md) | Found by the simulator, a needless handover | Fixed |
 | [A full deduplication table does not fit a frame between nodes](bugs/checkpoint-exceeds-frame.md) | Found later, a hang | Fixed |
 | [After a disk fails during a scrub, the node's next member never gets its vote](bugs/scrub-outlives-member.md) | Found later, a hang | Fixed |
+| [A node retires with the only intact copy of a segment](bugs/retirement-drops-the-only-copy.md) | Found in a review, a loss | Fixed |
+| [Rolls in quick succession fail with "a handover was left half done"](bugs/standby-ends-a-rolls-successor.md) | Found with a chain of 20,000 segments, a pause | Fixed |
 | [A copy is deleted if its segment's loss is accepted while the collector runs](bugs/loss-accepted-during-collection.md) | Found in a review, a loss | Fixed |
 | [Accepting a loss on the etcd protocol takes most of a minute](bugs/etcd-reads-wait-for-dead-members.md) | Found by an end-to-end test, a slowdown | Fixed |

@@ -118,3 +118,33 @@ func TestAHandoverThatIsTriedAgainSendsNothingBehindItsBegin(t *testing.T) {
 		s.expect(len(retry.batches) == 1, "%d batches have followed the begin", len(retry.batches)-1)
 	})
 }
+
+// After each roll the standby prepares a successor of its own. Here the sequencer records the next roll's
+// meanwhile, and the standby hears of that before the sequencer does.
+func TestAStandbyLeavesAloneASuccessorThatAppearsWhileItPreparesItsOwn(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{SegmentBytes: 128 << 10}, Nodes: []string{"n1"}}, forever))
+		s.wait(100 * time.Millisecond)
+		w, first := s.newWriter(true), s.chain().Open()
+		fill := func() {
+			w.add(checker.Batch{Entries: 1}, 200<<10)
+			s.expect(w.flush(s.task, s.n2, forever), "the append got no answer")
+		}
+		prepared := s.hold(messages("quorum.prepare", first.Standby, ""))
+		fill()
+		s.awaitSegment(first.Number + 1)
+		s.wait(20 * time.Millisecond)
+
+		var heard func()
+		s.at(messages("store.commit", "n1", ""), func() bool { heard = s.hold(messages("", storeName, "n1")); return false })
+		fill()
+		s.soon(time.Second, "the next roll is recorded", func() bool { return s.chain().Successor != nil })
+		roll := s.chain().Successor.ID
+		s.wait(5 * time.Millisecond)
+		prepared()
+		s.wait(30 * time.Millisecond)
+		heard()
+		s.awaitSegment(first.Number + 2)
+		s.expect(s.chain().Open().ID == roll, "the roll's successor was ended, and the segment opened because %s", s.chain().Open().Origin.Reason)
+	})
+}

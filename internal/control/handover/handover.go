@@ -133,7 +133,7 @@ func (h *handover) prepare(t *loop.Task) error {
 	if !h.Broken() && h.Since.IsZero() { // Otherwise the open segment has stopped, perhaps for want of those very nodes.
 		h.Next.Guards = h.chooseGuards(h.old, h.Next)
 	}
-	err := h.record(t, h.log, h.Next, h.Broken, func(t *loop.Task) error {
+	err := h.record(t, h.log, h.Next, h.Broken, func() bool { return true }, func(t *loop.Task) error {
 		if h.Broken() {
 			return h.findEnd(t, nil)
 		}

@@ -21,13 +21,18 @@ var (
 )
 
 // RecordSuccessor is step 1 alone, which a standby takes ahead of any handover.
+//
+// It replaces only the successor that the chain names now. One that appears meanwhile is that of a handover under way,
+// whose node may not yet have heard that it was recorded. To end that one would fail the handover after appends have stopped.
 func (d *Driver) RecordSuccessor(t *loop.Task, log *virtuallog.Log, next *chain.Successor, broken func() bool) error {
-	return d.record(t, log, next, broken, func(*loop.Task) error { return nil })
+	found := log.Chain.SuccessorID()
+	mayReplace := func() bool { return log.Chain.SuccessorID() == found }
+	return d.record(t, log, next, broken, mayReplace, func(*loop.Task) error { return nil })
 }
 
 // record prepares a segment for this node, and has the chain name it as the successor.
 // The compare-and-swap also waits for alongside, which runs while the last successor is being ended.
-func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor, broken func() bool, alongside func(*loop.Task) error) error {
+func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor, broken, mayReplace func() bool, alongside func(*loop.Task) error) error {
 	protocol, err := d.logs.Protocols.Loglet(next.Placement.Protocol)
 	if err != nil {
 		return err
@@ -50,7 +55,7 @@ func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor
 	}
 	other := loop.Spawn(t, func(t *loop.Task) (any, error) { return nil, alongside(t) })
 	// A standby may record its own successor meanwhile, which is then replaced in turn.
-	for log.Chain.Open().ID == open.ID {
+	for log.Chain.Open().ID == open.ID && mayReplace() {
 		replaced := log.Chain.Successor
 		err := d.EndSuccessor(t, log)
 		givenUp := errors.Is(err, ErrUnended) && replaced.AcceptedEnd != nil
