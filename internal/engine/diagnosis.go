@@ -91,8 +91,8 @@ func (e *Engine) replaced(t *loop.Task, name string) bool {
 	if n, _ := e.Store.Node(name); n.Metadata || n.EtcdMember || !e.Repairer.Leaving(name) {
 		return false
 	}
-	for c, s := range e.Repairer.Segments(t) {
-		if c.Recovering() || !s.Empty() && slices.Contains(s.Nodes(), name) {
+	for c, cohort := range e.Repairer.Cohorts(t) {
+		if s := cohort.Sample; c.Recovering() || !s.Empty() && slices.Contains(s.Nodes(), name) {
 			return false
 		}
 	}

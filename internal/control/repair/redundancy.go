@@ -41,9 +41,12 @@ func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 
 	var single []string
 	concentrated, fatal := 0, ""
-	for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool { return !s.Empty() }) {
+	for c, cohort := range k.Cohorts(t) {
+		if cohort.Sample.Empty() {
+			continue
+		}
 		exposed := false
-		for _, group := range k.groups(s) {
+		for _, group := range k.groups(cohort.Sample) {
 			if copies, known := r.Copies[c.Name]; !known || group.reachable < copies {
 				r.Copies[c.Name] = group.reachable
 			}
@@ -55,7 +58,7 @@ func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 			}
 		}
 		if exposed {
-			concentrated++
+			concentrated += cohort.Count
 		}
 	}
 	for _, name := range single {

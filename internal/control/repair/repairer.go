@@ -114,7 +114,8 @@ type logState struct {
 	// alarms are set for the segments that time alone will give a job, by number.
 	alarms map[uint64]*background.Timer
 	// head is that of the chain before the last change.
-	head chain.Head
+	head   chain.Head
+	census census
 }
 
 // An address names a segment.
@@ -184,11 +185,13 @@ func (k *Repairer) chainChanged(log *virtuallog.Log) {
 		w := k.logStates[log]
 		if w == nil {
 			w = &logState{Log: log, head: log.Chain.Head, alarms: map[uint64]*background.Timer{}, doubts: map[uint64]doubt{}, measurements: map[uint64]measurement{}}
+			w.census.cohorts = map[string]*Cohort{}
 			w.trimming = k.newJob("trimming a log", background.After(0), func(t *loop.Task) error { return k.trim(t, w) })
 			w.dating = k.newJob("dating segments", background.After(0), func(t *loop.Task) error { return k.date(t, w) })
 			k.logStates[log] = w
 		}
 		w.changed = k.Now()
+		k.recount(w)
 		was, now := w.head, log.Chain.Head
 		if now.Migration.Destination != was.Migration.Destination || now.Policy.Archive != was.Policy.Archive {
 			w.retryStates = nil

@@ -51,9 +51,9 @@ type rig struct {
 	options repair.Options
 	store   metastoretest.Store
 	nodes   map[string]*node
-	// requests counts the calls to the metadata store.
-	requests int
-	tail     batch.Position
+	// requests counts the calls to the metadata store, and wholeReads those for which etcd reads every segment's key.
+	requests, wholeReads int
+	tail                 batch.Position
 	// entryBytes, if set, shortens or lengthens the entries.
 	entryBytes int
 	// isolated names a node that reaches only the metadata store, or several that reach each other too.
@@ -195,6 +195,9 @@ func (p *port) Send(to string, f rpc.Frame) {
 
 func (p *port) Range(t *loop.Task, prefix string, since metastore.Revision) ([]metastore.Pair, metastore.Revision, error) {
 	p.requests++
+	if prefix == "live/" {
+		p.wholeReads++
+	}
 	return p.Client.Range(t, prefix, since)
 }
 

@@ -92,19 +92,32 @@ func (k *Repairer) Repair(t *loop.Task) Progress {
 		damaged []stretch // in an archive
 		short   int
 	)
-	for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool { return k.UnderReplicated(s) }) {
-		p.add(s)
-		switch n := len(missing) - 1; {
+	outOfReach := map[string]bool{} // by the log's name
+	for c, cohort := range k.Cohorts(t) {
+		s := cohort.Sample
+		if !k.UnderReplicated(s) {
+			continue
+		}
+		p.Segments, p.Bytes = p.Segments+cohort.Count, p.Bytes+cohort.Bytes
+		switch {
 		case k.damagedInArchive(s):
 			damaged = append(damaged, stretch{c, s, s})
-		case !k.missing(s):
-			if anyGroup(s.Placement, func(g []loglet.Member) bool { return slices.ContainsFunc(g, k.unwanted) && !k.improvable(g) }) {
-				short++
+		case k.missing(s):
+			outOfReach[c.Name] = true
+		case anyGroup(s.Placement, func(g []loglet.Member) bool { return slices.ContainsFunc(g, k.unwanted) && !k.improvable(g) }):
+			short += cohort.Count
+		}
+	}
+	// Only the chain itself says which positions are out of reach.
+	if len(outOfReach) > 0 {
+		for c, s := range k.segments(t, func(c *chain.Chain, s *chain.Segment) bool {
+			return outOfReach[c.Name] && k.UnderReplicated(s) && !k.damagedInArchive(s) && k.missing(s)
+		}) {
+			if n := len(missing) - 1; n >= 0 && missing[n].c == c && missing[n].last.End.Position == s.Start {
+				missing[n].last = s
+			} else {
+				missing = append(missing, stretch{c, s, s})
 			}
-		case n >= 0 && missing[n].c == c && missing[n].last.End.Position == s.Start:
-			missing[n].last = s
-		default:
-			missing = append(missing, stretch{c, s, s})
 		}
 	}
 	for _, m := range missing[:min(len(missing), maxProblems)] {

@@ -45,10 +45,10 @@ func (k *Repairer) TooFewNodes(withoutAway bool) string {
 // TooFewCopies describes a segment that was made with one copy, if there is one. That is for good
 // if its log still wants only one. Otherwise the repairers add the others.
 func (k *Repairer) TooFewCopies(t *loop.Task) (why string, forGood bool) {
-	for c, s := range k.Segments(t) {
-		if !forGood && !s.Empty() && anyGroup(s.Placement, func(group []loglet.Member) bool { return len(group) < minCopies }) {
-			why = fmt.Sprintf("log %q would not survive the loss of %s, as segment %d has fewer than %d copies",
-				c.Name, strings.Join(slices.Sorted(slices.Values(s.Placement.Nodes())), " or "), s.Number, minCopies)
+	for c, cohort := range k.Cohorts(t) {
+		if s := cohort.Sample; !forGood && !s.Empty() && anyGroup(s.Placement, func(group []loglet.Member) bool { return len(group) < minCopies }) {
+			why = fmt.Sprintf("log %q would not survive the loss of %s, as a segment has fewer than %d copies",
+				c.Name, strings.Join(slices.Sorted(slices.Values(s.Placement.Nodes())), " or "), minCopies)
 			forGood = c.Layout.Replicas < minCopies
 		}
 	}

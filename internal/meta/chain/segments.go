@@ -50,9 +50,9 @@ func (l Segments) At(i int) *Segment {
 // All yields the segments in order.
 func (l Segments) All() iter.Seq[*Segment] { return l.ChangedSince(Segments{}) }
 
-// ChangedSince yields in order those that an earlier list of the same log did not have, as they are now.
+// ChangedSince yields in order those that another list of the same log does not have, as they are in this one. The other is usually earlier.
 func (l Segments) ChangedSince(old Segments) iter.Seq[*Segment] {
-	return func(yield func(*Segment) bool) { l.root.differences(old.grown(l.height).root, yield) }
+	return func(yield func(*Segment) bool) { l.grown(old.height).root.differences(old.grown(l.height).root, yield) }
 }
 
 // Bytes is the size of the sealed segments.

@@ -56,6 +56,8 @@ const (
 
 	// timePerKey is about how long etcd takes over each key of a range.
 	timePerKey = 5 * time.Microsecond
+	// Up to fewSegments, reading all their keys is as quick as asking for the revision and waiting for the watch.
+	fewSegments = 200
 )
 
 // A Store is one node's view of the metadata store.
@@ -95,7 +97,7 @@ type Store struct {
 	seen          Revision
 	loaded        bool
 	onLoaded      loop.Signal
-	advanced      loop.Signal // some version has
+	advanced      loop.Signal // some version has, or seen
 	onChain       []func(name string)
 	onNodes       []func()
 	onRestoration []func()
@@ -167,6 +169,11 @@ func (s *Store) AwaitLoaded(t *loop.Task) {
 
 // Sync brings the whole mirror up to date, in one attempt.
 func (s *Store) Sync(t *loop.Task) error {
+	if s.loaded && !s.doubtStaged && s.segments > fewSegments {
+		if caughtUp, err := s.awaitWatch(t); caughtUp || err != nil {
+			return err
+		}
+	}
 	since, anew := s.seen, s.doubtStaged
 	if anew {
 		since = 0
@@ -184,6 +191,19 @@ func (s *Store) Sync(t *loop.Task) error {
 	s.seen, s.loaded = max(s.seen, revision), true
 	s.onLoaded.Broadcast()
 	return nil
+}
+
+// awaitWatch reports whether the watch brings the mirror up to the store's present revision, in about the time
+// that etcd would take to read every segment's key. It does not if the watch is broken, or another program wrote last.
+func (s *Store) awaitWatch(t *loop.Task) (caughtUp bool, _ error) {
+	revision, err := s.Revision(t)
+	if err != nil {
+		return false, err
+	}
+	for end := t.Now().Add(time.Duration(s.segments) * timePerKey); s.seen < revision && t.Now().Before(end); {
+		s.advanced.WaitFor(t, end.Sub(t.Now()))
+	}
+	return s.seen >= revision, nil
 }
 
 // Refresh returns a log's chain as the store has it now, or nil, in one attempt.
@@ -253,6 +273,7 @@ func (s *Store) mirror(t *loop.Task) {
 				err := s.absorb(pairs)
 				if err == nil && len(pairs) > 0 {
 					s.seen = max(s.seen, pairs[0].Revision)
+					s.advanced.Broadcast()
 				}
 				return err // Later changes build on this one, so the mirror starts again.
 			})

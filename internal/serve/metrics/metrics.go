@@ -223,8 +223,8 @@ func (m *Monitor) sampleNodes() (s sample) {
 func (m *Monitor) sampleSegments(t *loop.Task) (s sample) {
 	k := m.server.Engine.Repairer
 	onTheMove := 0
-	for _, segment := range k.Segments(t) {
-		if segment.Moving != nil {
+	for _, cohort := range k.Cohorts(t) {
+		if cohort.Sample.Moving != nil {
 			onTheMove++
 		}
 	}
