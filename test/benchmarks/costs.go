@@ -42,6 +42,8 @@ type coreTimes struct {
 	nodes, loads threadTimes
 	// idle is in seconds, over the cores that this process may use. It is lower if other programs use them too.
 	idle float64
+	// stolen is the time for which a virtual machine's host kept those cores waiting.
+	stolen float64
 }
 
 func (r *rig) coreTimes() coreTimes {
@@ -51,6 +53,7 @@ func (r *rig) coreTimes() coreTimes {
 		stat, _ := fs.Stat()
 		for _, core := range cores {
 			t.idle += stat.CPU[int64(core)].Idle + stat.CPU[int64(core)].Iowait
+			t.stolen += stat.CPU[int64(core)].Steal
 		}
 	}
 	return t
@@ -68,6 +71,7 @@ func (r *rig) addCoreTimes(before, after coreTimes, rate float64) {
 	add("load", before.loads, after.loads)
 	r.add("node_cores", (after.nodes.ran-before.nodes.ran)/seconds)
 	r.add("idle_cores", (after.idle-before.idle)/seconds)
+	r.add("stolen_cores", (after.stolen-before.stolen)/seconds)
 }
 
 // A nodeHeap is what a node had allocated at some moment. The moment is zero if the node did not say.
