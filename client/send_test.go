@@ -5,36 +5,81 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/switchyard-log/switchyard/api"
 )
 
-func TestSendDoesNotWaitForANodeThatReadsNothing(t *testing.T) {
-	f := startFake(t, 1)
-	l := newNumberedWriter(t, f.dialWith(t, WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
-		if err == nil {
-			err = conn.(*net.TCPConn).SetWriteBuffer(4 << 10)
-		}
-		return conn, err
-	})), Named("w", 0))
-	l.send(1)
-	l.flush()
-	f.nodes[0].frozen.shut()
-	for i := range 100 { // Each is small, and comes late enough for its caller to send it.
-		l.sendBatch(Batch{Entries: [][]byte{bytes.Repeat([]byte{byte(i)}, maxInlineBytes/2)}})
-		time.Sleep(2 * ms)
+// withEitherSecurity runs a test in the clear and through TLS, with a client whose connections are wrapped as it likes.
+func withEitherSecurity(t *testing.T, wrap func(*net.TCPConn) net.Conn, test func(*testing.T, *fakeCluster, *Client)) {
+	web := httptest.NewTLSServer(nil) // It has a certificate for 127.0.0.1.
+	defer web.Close()
+	for name, secure := range map[string]bool{"plain": false, "TLS": true} {
+		t.Run(name, func(t *testing.T) {
+			opts := []Option{WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
+				if err != nil {
+					return nil, err
+				}
+				return wrap(conn.(*net.TCPConn)), nil
+			})}
+			f := startFake(t, 1, func(f *fakeCluster) {
+				if n := f.nodes[0]; secure {
+					n.server = grpc.NewServer(grpc.Creds(n.lines.Beside(credentials.NewServerTLSFromCert(&web.TLS.Certificates[0]))))
+					opts = append(opts, WithTLS(web.Client().Transport.(*http.Transport).TLSClientConfig))
+				}
+			})
+			f.locked(func() { f.up = []string{f.nodes[0].endpoint} }) // The client then looks for no spare.
+			test(t, f, f.dialWith(t, opts...))
+		})
 	}
-	f.nodes[0].frozen.open()
-	l.wantAllLanded(f)
+}
+
+func TestSendDoesNotWaitForANodeThatReadsNothing(t *testing.T) {
+	narrow := func(conn *net.TCPConn) net.Conn {
+		_ = conn.SetWriteBuffer(32 << 10) // If that fails, the buffer only takes longer to fill.
+		return conn
+	}
+	withEitherSecurity(t, narrow, func(t *testing.T, f *fakeCluster, c *Client) {
+		l := newNumberedWriter(t, c, Named("w", 0))
+		l.send(1)
+		l.flush()
+		f.nodes[0].frozen.shut()
+		for i := range 100 { // Each is small, and comes late enough for its caller to send it.
+			l.sendBatch(Batch{Entries: [][]byte{bytes.Repeat([]byte{byte(i)}, maxInlineBytes/2)}})
+			time.Sleep(5 * ms)
+		}
+		f.nodes[0].frozen.open()
+		l.wantAllLanded(f)
+	})
+}
+
+func TestARequestIsOneWrite(t *testing.T) {
+	if onlyGRPC {
+		t.Skip("HTTP/2 decides for itself")
+	}
+	writes := new(atomic.Int64)
+	withEitherSecurity(t, func(conn *net.TCPConn) net.Conn { return countingConn{conn, writes} }, func(t *testing.T, f *fakeCluster, c *Client) {
+		l := newNumberedWriter(t, c)
+		l.send(1)
+		l.flush()
+		before := writes.Load()
+		l.sendBatch(Batch{Entries: [][]byte{make([]byte, 100<<10)}})
+		if l.wantAllLanded(f); writes.Load() != before+1 {
+			t.Errorf("it took %d writes", writes.Load()-before)
+		}
+	})
 }
 
 // A countingConn counts its writes.

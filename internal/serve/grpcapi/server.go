@@ -84,7 +84,7 @@ func New(config Config) *Server {
 	s.watchers.byNode = map[string]map[*watcher]struct{}{}
 	if s.Engine != nil { // Without one, a server can only list its methods.
 		s.keepalives.loop, s.flush = s.Loop.Loop, s.unflushed.Flush
-		s.Loop.Post(s.followLosses)
+		s.Loop.Post(func() { s.Loop.Go(s.followLosses) })
 		s.Loop.Post(func() { s.Loop.Go(s.publishRoutes) })
 	}
 	if s.Keyring != nil {

@@ -372,7 +372,8 @@ class WatchNodeResponse(_message.Message):
     loss_mark: _builtins.int
     """It changes when this node learns that the loss of any log's entries has been accepted, and a watch that names a node then gets
     a response. While such a watch is open and its mark stays the same, a writer that has been idle need not ask whether
-    the log still knows it. The mark is the same at every node. Zero, from an older node or one that is out of touch, says nothing.
+    the log still knows it. The mark is the same at every node. Zero says nothing: the node is older or out of touch,
+    or a log is waiting for nodes that are lost.
     """
     @_builtins.property
     def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
