@@ -43,8 +43,10 @@ type conn struct {
 	watch    *watch
 	name     string
 	sameZone []string
-	// tellsOfLosses is set if the watch's last response had a loss mark. The router's lock guards it.
-	tellsOfLosses bool
+	// These are what the watch's last response said. The router's lock guards them.
+	tellsOfLosses, outOfTouch bool
+	// awaited counts the writers that wait for the node to start. Meanwhile the router makes no spare.
+	awaited atomic.Int32
 
 	mu     sync.Mutex
 	shared []*sharedConn

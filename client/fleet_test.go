@@ -11,6 +11,11 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/switchyard-log/switchyard/api"
 )
 
 // These tests are of what thousands of clients do to a cluster together, in virtual time.
@@ -186,6 +191,38 @@ func TestAttemptsAtADeadClusterThinOut(t *testing.T) {
 			if n := m.dials.Load(); n < 3 || n > 10 {
 				t.Fatalf("a client made %d attempts in ten seconds", n)
 			}
+		}
+	})
+}
+
+func TestWritersMakeFewConnectionsWhileEveryNodeIsStarting(t *testing.T) {
+	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
+		const start = 8 * time.Second
+		ready := time.Now().Add(start)
+		f.locked(func() { f.spread = 0 }) // The nodes have no clients yet.
+		for _, n := range f.nodes {
+			n.cutOff.Store(new(api.Routing))
+			time.AfterFunc(start, func() { n.cutOff.Store(nil) })
+			n.onRequest = func(*api.AppendStreamRequest) error {
+				if time.Now().Before(ready) {
+					return status.Error(codes.Unavailable, "starting")
+				}
+				return nil
+			}
+		}
+		fleet = fleet[:200]
+		var callers sync.WaitGroup
+		for _, m := range fleet {
+			callers.Go(func() { appendOne(t, m.log) })
+		}
+		takes(t, start, start+2*time.Second, callers.Wait)
+		var dials int64
+		for _, m := range fleet {
+			dials += m.dials.Load()
+		}
+		each := float64(dials) / float64(len(fleet))
+		if t.Logf("each made %.1f connections", each); each > 4 {
+			t.Error("that is too many")
 		}
 	})
 }

@@ -16,9 +16,10 @@ type losses struct {
 	changed time.Time
 }
 
-// hearOfLosses takes note of a response to a connection's watch. The router's lock is held.
-func (r *router) hearOfLosses(c *conn, response *api.WatchNodeResponse) {
+// hearFrom takes note of a response to a connection's watch, which may be nil. The router's lock is held.
+func (r *router) hearFrom(c *conn, response *api.WatchNodeResponse) {
 	mark := response.GetLossMark()
+	c.outOfTouch = response != nil && !response.InTouch
 	c.tellsOfLosses = mark != 0 && c.watch.node != ""
 	if mark != 0 && mark != r.losses.mark {
 		r.losses = losses{mark, time.Now()}

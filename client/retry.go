@@ -12,6 +12,7 @@ import (
 // A retrier follows the failures of one call since it last made progress.
 type retrier struct {
 	failures, timeouts, refusals int
+	starting                     int // how many of its nodes were out of touch: see [conn.awaitStart]
 	// owes is set if the next attempt needs a token of a [retryBudget], and paid if the last had one.
 	owes, paid bool
 }

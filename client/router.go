@@ -311,7 +311,7 @@ func (r *router) settle() {
 // improve gets a settled router the spare that it should have. If that is at the sequencer, the router moves there.
 func (r *router) improve() {
 	to := r.preferredSpare()
-	if to == nil && r.spare == nil {
+	if to == nil && r.spare == nil && r.active.awaited.Load() == 0 {
 		to = r.nodes.spareFor(r.active)
 	}
 	switch {
@@ -375,7 +375,7 @@ func (r *router) doesBetter(c *conn, response *api.WatchNodeResponse) bool {
 // told acts on a response to the spare's watch.
 func (r *router) told(c *conn, response *api.WatchNodeResponse) {
 	if c == r.spare || c == r.active {
-		r.hearOfLosses(c, response)
+		r.hearFrom(c, response)
 	}
 	if c != r.spare {
 		return

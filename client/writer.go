@@ -337,6 +337,7 @@ func (w *Writer) run() {
 			}
 			continue
 		}
+		to.awaitStart(w.ctx, &retry)
 		s := &appendStream{w: w, conn: to, retry: &retry, renewed: w.identity != earlier}
 		retry.await(w.ctx, &w.log.appendRetries, w.afterStream(s, s.run()))
 	}

@@ -49,6 +49,14 @@ An answer to a batch that was sent again also counts as the log's word, which sa
 **What it gives up.** An append gets `EXPIRED`, with its outcome unknown, where the question would have saved it, in two cases. One is that the spare's node is silently dead or cut off during the loss, and the append's first attempt
 goes unanswered as well. The other is that an idle writer begins an append during the outage, and the nodes have not withdrawn the mark: in its first second or so, if the replicas are up on empty disks, or if most of the cluster is lost. A busy writer always got `EXPIRED` in that case.
 
+## After a restart of all nodes
+
+Appends had stalled for 13 s after all nodes were restarted under 4,000 clients. A recorded run showed two things that the client added. Each writer made three trips through the backlog: the resend, the question, and then the rest.
+The question is now gone, as above. And the clients made 34,000 connections in 16 s, because a node that is starting ends each append stream, and the connection with it.
+A writer now waits on the watch at the second such node. In virtual time, with nodes that take 8 s to start, it makes 3.3 connections in place of 27.
+
+That run lost, repeated and reordered none of its 1.9 million entries. It still had waits of up to 30 s, but on a machine so busy that appends queued before any fault, and the recorder itself stood still for 4 s. So it does not show whether the stall has ended.
+
 ## Why connecting was slow
 
 Each process of 5,000 clients took 11 to 16 s before its load began. Part of that is the benchmark, which first touches its whole heap. The client's part is CPU: 3.8 ms for a client and its spare on the busy machine, of which the two
