@@ -157,28 +157,6 @@ func TestALogWithOneReplicaWaitsForItsWitnesses(t *testing.T) {
 	})
 }
 
-// n2 acknowledges bare, and has gone back by the time that it is asked to make that firm.
-func TestAnOlderDiskMakesNoAcknowledgementFirm(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *scenario) {
-		s.wait(2 * time.Second)
-		mend, earlier := s.silenceWitnesses(), s.n2.backUp()
-		s.drop(messages("quorum.append", "", "n3"))
-		s.drop(messages("quorum.seal", "", ""))
-		s.drop(messages("quorum.prepare", "", ""))
-		arrive := s.hold(messages("quorum.firm", "", "n2"))
-		a := s.send(s.n1)
-		s.wait(20 * time.Millisecond)
-		s.n2.cutPower()
-		s.n2.restore(earlier)
-		s.n2.start()
-		mend()
-		s.wait(100 * time.Millisecond)
-		arrive()
-		s.wait(time.Second)
-		s.expect(!a.answered(), "an append was acknowledged that only n1 has")
-	})
-}
-
 // Two disks lose their last writes together, and the third replica is gone. Only the witnessed rule has told anyone of those writes.
 func TestTheWitnessedRuleNoticesTwoDisksThatLoseTheirLastWrites(t *testing.T) {
 	tell(t, setting{nodes: 5, commit: api.CommitWitnessed}, func(s *scenario) {

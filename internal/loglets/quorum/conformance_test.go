@@ -20,7 +20,8 @@ func TestConformance(t *testing.T) {
 				if relaying == "always" {
 					cluster.RelayAlways()
 				}
-				h := cluster.Harness(loglet.Request{Replicas: replicas}, func(_ *loop.Loop, q *quorum.Loglet) loglet.Loglet { return q })
+				fast := (replicas == 3) == (relaying == "under load") // Each size and each way of sending gets both commit rules.
+				h := cluster.Harness(loglet.Request{Replicas: replicas, FastCommit: fast}, func(_ *loop.Loop, q *quorum.Loglet) loglet.Loglet { return q })
 				h.Faults, h.Outages = cluster.Faults(replicas/2), cluster.Faults(replicas/2+1)
 				loglettest.TestLoglet(t, h)
 			})

@@ -134,6 +134,7 @@ func (c *Cluster) start(n *node) {
 			return err
 		}
 		replica := &quorum.Replica{Incarnation: t.NewID(), Disk: n.disk, Store: store}
+		replica.HasWitnesses = func() bool { return true } // They answer at once, but a fast placement has to ask them.
 		endpoint = rpc.NewEndpoint(t.Loop, n.name, transport)
 		replica.Serve(endpoint)
 		table = health.New(endpoint, func() health.Report { return health.Report{Incarnation: replica.Incarnation, Disk: replica.Disk} })

@@ -16,7 +16,7 @@ import (
 func TestConformance(t *testing.T) {
 	t.Parallel()
 	cluster := quorumtest.Start(t, 5)
-	h := cluster.Harness(loglet.Request{Replicas: 3}, func(l *loop.Loop, q *quorum.Loglet) loglet.Loglet {
+	h := cluster.Harness(loglet.Request{Replicas: 3, FastCommit: true}, func(l *loop.Loop, q *quorum.Loglet) loglet.Loglet {
 		return striped.New(l, "quorum", q)
 	})
 	h.Faults, h.Outages = cluster.Faults(1), cluster.Faults(3)
