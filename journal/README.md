@@ -78,6 +78,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Measuring stages](measuring-stages.md) | Marks in sampled entries, run queues and a lean load say where an append waits |
 | [Many connections](many-connections.md) | What is harmless for twelve clients and ruins 60,000 |
 | [The direct transport](direct-transport.md) | The busiest calls skip HTTP/2, and a few epoll loops serve thousands of writers |
+| [Pollers that own their sockets](owned-sockets.md) | One goroutine does all for its connections, and neither a spare nor a token has a goroutine or a timer |
 | [The cost of a frame](mesh-cost.md) | Frames lie in counted buffers, a link is written once in a round, and the kernel is most of what is left |
 | [Dialling](dialling.md) | A lookup outlives the attempt that starts it, a name's addresses are raced, and nothing goes to a proxy |
 | [Streams that wait their turn](queued-streams.md) | Under an overload requests stay in their sockets, and a node admits what it answers in 200 ms |

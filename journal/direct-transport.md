@@ -42,7 +42,7 @@ when its caller has taken nothing for a minute. TCP cannot tell that from a read
 
 ## Append streams without goroutines
 
-What does a node spend on 12,000 connections that each append a few times a second, and how much of that can a design avoid? A few epoll loops serve every append stream of the direct transport. A stream has a goroutine only while one of its requests must wait.
+What does a node spend on 12,000 connections that each append a few times a second, and how much of that can a design avoid? A few epoll loops serve every append stream of the direct transport, and were [later rebuilt](owned-sockets.md). A stream has a goroutine only while one of its requests must wait.
 
 ### The problem
 

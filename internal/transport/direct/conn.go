@@ -12,7 +12,7 @@
 //
 // A client sends a call, its messages, and for a stream of them an end. A server
 // sends its messages and a status. The connection then takes another call, unless the
-// call was an append stream. The server may serve such a stream without a goroutine: see [PolledConn].
+// call was an append stream. The server may serve a stream without a goroutine: see [PolledConn].
 package direct
 
 import (
