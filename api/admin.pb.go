@@ -1196,8 +1196,10 @@ type StatusResponse struct {
 	Warnings []string `protobuf:"bytes,16,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The cluster version, which says which formats and messages the nodes use. Zero, from an older build, means 1.
 	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the balancer is doing, if anything. It needs nothing of the operator.
+	Balancing     []string `protobuf:"bytes,11,rep,name=balancing,proto3" json:"balancing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1300,6 +1302,13 @@ func (x *StatusResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetBalancing() []string {
+	if x != nil {
+		return x.Balancing
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1315,7 +1324,9 @@ type NodeStatus struct {
 	// Set if it embeds a member of the cluster behind the etcd protocol.
 	EtcdMember bool `protobuf:"varint,16,opt,name=etcd_member,json=etcdMember,proto3" json:"etcd_member,omitempty"`
 	// The median of the last few fsyncs by which it judges its disk.
-	Fsync         *durationpb.Duration `protobuf:"bytes,9,opt,name=fsync,proto3" json:"fsync,omitempty"`
+	Fsync *durationpb.Duration `protobuf:"bytes,9,opt,name=fsync,proto3" json:"fsync,omitempty"`
+	// Set while it is drained for maintenance.
+	DrainedUntil  *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=drained_until,json=drainedUntil,proto3" json:"drained_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1416,6 +1427,13 @@ func (x *NodeStatus) GetEtcdMember() bool {
 func (x *NodeStatus) GetFsync() *durationpb.Duration {
 	if x != nil {
 		return x.Fsync
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDrainedUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DrainedUntil
 	}
 	return nil
 }
@@ -1794,6 +1812,121 @@ func (*RetireNodeResponse) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
+type DrainNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// How long the maintenance may take, from a second to 7 days.
+	Duration *durationpb.Duration `protobuf:"bytes,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	// Ends the maintenance instead.
+	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// Chosen at random, and the same in a retry.
+	RequestId     uint64   `protobuf:"varint,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainNodeRequest) Reset() {
+	*x = DrainNodeRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodeRequest) ProtoMessage() {}
+
+func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
+func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *DrainNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DrainNodeRequest) GetDuration() *durationpb.Duration {
+	if x != nil {
+		return x.Duration
+	}
+	return nil
+}
+
+func (x *DrainNodeRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+func (x *DrainNodeRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DrainNodeRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+type DrainNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainNodeResponse) Reset() {
+	*x = DrainNodeResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodeResponse) ProtoMessage() {}
+
+func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
+func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
 type MoveSegmentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -1815,7 +1948,7 @@ type MoveSegmentsRequest struct {
 
 func (x *MoveSegmentsRequest) Reset() {
 	*x = MoveSegmentsRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1960,7 @@ func (x *MoveSegmentsRequest) String() string {
 func (*MoveSegmentsRequest) ProtoMessage() {}
 
 func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1973,7 @@ func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MoveSegmentsRequest) GetLog() string {
@@ -1904,7 +2037,7 @@ type MoveSegmentsResponse struct {
 
 func (x *MoveSegmentsResponse) Reset() {
 	*x = MoveSegmentsResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2049,7 @@ func (x *MoveSegmentsResponse) String() string {
 func (*MoveSegmentsResponse) ProtoMessage() {}
 
 func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2062,7 @@ func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MoveSegmentsResponse) GetBefore() uint64 {
@@ -1963,7 +2096,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2108,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2121,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Move) GetLogId() uint64 {
@@ -2039,6 +2172,7 @@ type GetProgressRequest struct {
 	//
 	//	*GetProgressRequest_Node
 	//	*GetProgressRequest_Log
+	//	*GetProgressRequest_DrainedNode
 	Of isGetProgressRequest_Of `protobuf_oneof:"of"`
 	// The log's move to report on. It is SUPERSEDED once something else keeps it from finishing.
 	// Without this the answer is about the log's last move, which may be another caller's.
@@ -2049,7 +2183,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2195,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2208,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetProgressRequest) GetOf() isGetProgressRequest_Of {
@@ -2102,6 +2236,15 @@ func (x *GetProgressRequest) GetLog() string {
 	return ""
 }
 
+func (x *GetProgressRequest) GetDrainedNode() string {
+	if x != nil {
+		if x, ok := x.Of.(*GetProgressRequest_DrainedNode); ok {
+			return x.DrainedNode
+		}
+	}
+	return ""
+}
+
 func (x *GetProgressRequest) GetMove() *Move {
 	if x != nil {
 		return x.Move
@@ -2121,9 +2264,15 @@ type GetProgressRequest_Log struct {
 	Log string `protobuf:"bytes,2,opt,name=log,proto3,oneof"`
 }
 
+type GetProgressRequest_DrainedNode struct {
+	DrainedNode string `protobuf:"bytes,4,opt,name=drained_node,json=drainedNode,proto3,oneof"`
+}
+
 func (*GetProgressRequest_Node) isGetProgressRequest_Of() {}
 
 func (*GetProgressRequest_Log) isGetProgressRequest_Of() {}
+
+func (*GetProgressRequest_DrainedNode) isGetProgressRequest_Of() {}
 
 type Progress struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2140,7 +2289,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2301,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2314,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Progress) GetDone() bool {
@@ -2211,7 +2360,7 @@ type GetRedundancyRequest struct {
 
 func (x *GetRedundancyRequest) Reset() {
 	*x = GetRedundancyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2372,7 @@ func (x *GetRedundancyRequest) String() string {
 func (*GetRedundancyRequest) ProtoMessage() {}
 
 func (x *GetRedundancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2385,7 @@ func (x *GetRedundancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRedundancyRequest.ProtoReflect.Descriptor instead.
 func (*GetRedundancyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 // A Policy says what becomes of a log's history. It acts on whole segments, so a
@@ -2265,7 +2414,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2426,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2439,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Policy) GetRetainBytes() uint64 {
@@ -2371,7 +2520,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2532,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2545,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetPolicyRequest) GetLog() string {
@@ -2442,7 +2591,7 @@ type SetPolicyResponse struct {
 
 func (x *SetPolicyResponse) Reset() {
 	*x = SetPolicyResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2603,7 @@ func (x *SetPolicyResponse) String() string {
 func (*SetPolicyResponse) ProtoMessage() {}
 
 func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2616,7 @@ func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type ConfirmLogRequest struct {
@@ -2482,7 +2631,7 @@ type ConfirmLogRequest struct {
 
 func (x *ConfirmLogRequest) Reset() {
 	*x = ConfirmLogRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2643,7 @@ func (x *ConfirmLogRequest) String() string {
 func (*ConfirmLogRequest) ProtoMessage() {}
 
 func (x *ConfirmLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2656,7 @@ func (x *ConfirmLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLogRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLogRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ConfirmLogRequest) GetLog() string {
@@ -2539,7 +2688,7 @@ type ConfirmLogResponse struct {
 
 func (x *ConfirmLogResponse) Reset() {
 	*x = ConfirmLogResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2700,7 @@ func (x *ConfirmLogResponse) String() string {
 func (*ConfirmLogResponse) ProtoMessage() {}
 
 func (x *ConfirmLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2713,7 @@ func (x *ConfirmLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLogResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLogResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type TakeArchivesRequest struct {
@@ -2580,7 +2729,7 @@ type TakeArchivesRequest struct {
 
 func (x *TakeArchivesRequest) Reset() {
 	*x = TakeArchivesRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2741,7 @@ func (x *TakeArchivesRequest) String() string {
 func (*TakeArchivesRequest) ProtoMessage() {}
 
 func (x *TakeArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2754,7 @@ func (x *TakeArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeArchivesRequest.ProtoReflect.Descriptor instead.
 func (*TakeArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TakeArchivesRequest) GetFrom() string {
@@ -2637,7 +2786,7 @@ type TakeArchivesResponse struct {
 
 func (x *TakeArchivesResponse) Reset() {
 	*x = TakeArchivesResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2798,7 @@ func (x *TakeArchivesResponse) String() string {
 func (*TakeArchivesResponse) ProtoMessage() {}
 
 func (x *TakeArchivesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2811,7 @@ func (x *TakeArchivesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeArchivesResponse.ProtoReflect.Descriptor instead.
 func (*TakeArchivesResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type PurgeArchivesRequest struct {
@@ -2676,7 +2825,7 @@ type PurgeArchivesRequest struct {
 
 func (x *PurgeArchivesRequest) Reset() {
 	*x = PurgeArchivesRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2837,7 @@ func (x *PurgeArchivesRequest) String() string {
 func (*PurgeArchivesRequest) ProtoMessage() {}
 
 func (x *PurgeArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2850,7 @@ func (x *PurgeArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeArchivesRequest.ProtoReflect.Descriptor instead.
 func (*PurgeArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PurgeArchivesRequest) GetConfirmed() bool {
@@ -2726,7 +2875,7 @@ type PurgeArchivesResponse struct {
 
 func (x *PurgeArchivesResponse) Reset() {
 	*x = PurgeArchivesResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2887,7 @@ func (x *PurgeArchivesResponse) String() string {
 func (*PurgeArchivesResponse) ProtoMessage() {}
 
 func (x *PurgeArchivesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2900,7 @@ func (x *PurgeArchivesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeArchivesResponse.ProtoReflect.Descriptor instead.
 func (*PurgeArchivesResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 // A GivenUp is a directory under given-up/ on a node, or stands for the copies of a
@@ -2773,7 +2922,7 @@ type GivenUp struct {
 
 func (x *GivenUp) Reset() {
 	*x = GivenUp{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2934,7 @@ func (x *GivenUp) String() string {
 func (*GivenUp) ProtoMessage() {}
 
 func (x *GivenUp) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2947,7 @@ func (x *GivenUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
 func (*GivenUp) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GivenUp) GetName() string {
@@ -2844,7 +2993,7 @@ type ListGivenUpRequest struct {
 
 func (x *ListGivenUpRequest) Reset() {
 	*x = ListGivenUpRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +3005,7 @@ func (x *ListGivenUpRequest) String() string {
 func (*ListGivenUpRequest) ProtoMessage() {}
 
 func (x *ListGivenUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +3018,7 @@ func (x *ListGivenUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGivenUpRequest.ProtoReflect.Descriptor instead.
 func (*ListGivenUpRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 type ListGivenUpResponse struct {
@@ -2883,7 +3032,7 @@ type ListGivenUpResponse struct {
 
 func (x *ListGivenUpResponse) Reset() {
 	*x = ListGivenUpResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3044,7 @@ func (x *ListGivenUpResponse) String() string {
 func (*ListGivenUpResponse) ProtoMessage() {}
 
 func (x *ListGivenUpResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3057,7 @@ func (x *ListGivenUpResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGivenUpResponse.ProtoReflect.Descriptor instead.
 func (*ListGivenUpResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListGivenUpResponse) GetItems() []*GivenUp {
@@ -2934,7 +3083,7 @@ type SaveGivenUpRequest struct {
 
 func (x *SaveGivenUpRequest) Reset() {
 	*x = SaveGivenUpRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3095,7 @@ func (x *SaveGivenUpRequest) String() string {
 func (*SaveGivenUpRequest) ProtoMessage() {}
 
 func (x *SaveGivenUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3108,7 @@ func (x *SaveGivenUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveGivenUpRequest.ProtoReflect.Descriptor instead.
 func (*SaveGivenUpRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SaveGivenUpRequest) GetName() string {
@@ -2980,7 +3129,7 @@ type SaveGivenUpResponse struct {
 
 func (x *SaveGivenUpResponse) Reset() {
 	*x = SaveGivenUpResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3141,7 @@ func (x *SaveGivenUpResponse) String() string {
 func (*SaveGivenUpResponse) ProtoMessage() {}
 
 func (x *SaveGivenUpResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3154,7 @@ func (x *SaveGivenUpResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveGivenUpResponse.ProtoReflect.Descriptor instead.
 func (*SaveGivenUpResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SaveGivenUpResponse) GetEntries() uint64 {
@@ -3033,7 +3182,7 @@ type PurgeGivenUpRequest struct {
 
 func (x *PurgeGivenUpRequest) Reset() {
 	*x = PurgeGivenUpRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3194,7 @@ func (x *PurgeGivenUpRequest) String() string {
 func (*PurgeGivenUpRequest) ProtoMessage() {}
 
 func (x *PurgeGivenUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3207,7 @@ func (x *PurgeGivenUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeGivenUpRequest.ProtoReflect.Descriptor instead.
 func (*PurgeGivenUpRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PurgeGivenUpRequest) GetName() string {
@@ -3083,7 +3232,7 @@ type PurgeGivenUpResponse struct {
 
 func (x *PurgeGivenUpResponse) Reset() {
 	*x = PurgeGivenUpResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3244,7 @@ func (x *PurgeGivenUpResponse) String() string {
 func (*PurgeGivenUpResponse) ProtoMessage() {}
 
 func (x *PurgeGivenUpResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3257,7 @@ func (x *PurgeGivenUpResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeGivenUpResponse.ProtoReflect.Descriptor instead.
 func (*PurgeGivenUpResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type AcceptLossRequest struct {
@@ -3130,7 +3279,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3291,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3304,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -3227,7 +3376,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3388,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3401,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -3430,7 +3579,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12 \n" +
 	"\vprovisional\x18\x16 \x01(\bR\vprovisionalB\x06\n" +
 	"\x04_end\"\x0f\n" +
-	"\rStatusRequest\"\xaa\x03\n" +
+	"\rStatusRequest\"\xc8\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12:\n" +
 	"\x19under_replicated_segments\x18\x02 \x01(\x04R\x17underReplicatedSegments\x12'\n" +
@@ -3442,7 +3591,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\x12\x1a\n" +
 	"\bwarnings\x18\x10 \x03(\tR\bwarnings\x12'\n" +
 	"\x0fcluster_version\x18\n" +
-	" \x01(\rR\x0eclusterVersion\"\xb9\x02\n" +
+	" \x01(\rR\x0eclusterVersion\x12\x1c\n" +
+	"\tbalancing\x18\v \x03(\tR\tbalancing\"\xfa\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -3457,7 +3607,9 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\tR\aversion\x12\x1f\n" +
 	"\vetcd_member\x18\x10 \x01(\bR\n" +
 	"etcdMember\x12/\n" +
-	"\x05fsync\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05fsync\"5\n" +
+	"\x05fsync\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05fsync\x12?\n" +
+	"\rdrained_until\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\fdrainedUntil\"5\n" +
 	"\x15ConfirmUpgradeRequest\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\"A\n" +
 	"\x16ConfirmUpgradeResponse\x12'\n" +
@@ -3477,7 +3629,15 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x14\n" +
-	"\x12RetireNodeResponse\"\xef\x01\n" +
+	"\x12RetireNodeResponse\"\xc6\x01\n" +
+	"\x10DrainNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x125\n" +
+	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12\x16\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\x04R\trequestId\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x13\n" +
+	"\x11DrainNodeResponse\"\xef\x01\n" +
 	"\x13MoveSegmentsRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1a\n" +
 	"\bprotocol\x18\x02 \x01(\tR\bprotocol\x12\x1a\n" +
@@ -3497,10 +3657,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\blocation\x18\x03 \x01(\tR\blocation\x12\x16\n" +
 	"\x06mirror\x18\x04 \x01(\tR\x06mirror\x12\x14\n" +
 	"\x05below\x18\x05 \x01(\x04R\x05below\x12\x18\n" +
-	"\aswapped\x18\x06 \x01(\bR\aswapped\"m\n" +
+	"\aswapped\x18\x06 \x01(\bR\aswapped\"\x92\x01\n" +
 	"\x12GetProgressRequest\x12\x14\n" +
 	"\x04node\x18\x01 \x01(\tH\x00R\x04node\x12\x12\n" +
-	"\x03log\x18\x02 \x01(\tH\x00R\x03log\x12'\n" +
+	"\x03log\x18\x02 \x01(\tH\x00R\x03log\x12#\n" +
+	"\fdrained_node\x18\x04 \x01(\tH\x00R\vdrainedNode\x12'\n" +
 	"\x04move\x18\x03 \x01(\v2\x13.switchyard.v1.MoveR\x04moveB\x04\n" +
 	"\x02of\"\x98\x01\n" +
 	"\bProgress\x12\x12\n" +
@@ -3590,7 +3751,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\fout_of_reach\x18\a \x01(\tR\n" +
 	"outOfReach\x12\x18\n" +
 	"\apending\x18\b \x01(\bR\apending\x12\x1b\n" +
-	"\tend_found\x18\t \x01(\bR\bendFound2\xcf\r\n" +
+	"\tend_found\x18\t \x01(\bR\bendFound2\x9f\x0e\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
 	"\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n" +
@@ -3602,7 +3763,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\tVouchNode\x12\x1f.switchyard.v1.VouchNodeRequest\x1a .switchyard.v1.VouchNodeResponse\x12_\n" +
 	"\x0eBackupMetadata\x12$.switchyard.v1.BackupMetadataRequest\x1a%.switchyard.v1.BackupMetadataResponse0\x01\x12Q\n" +
 	"\n" +
-	"RetireNode\x12 .switchyard.v1.RetireNodeRequest\x1a!.switchyard.v1.RetireNodeResponse\x12W\n" +
+	"RetireNode\x12 .switchyard.v1.RetireNodeRequest\x1a!.switchyard.v1.RetireNodeResponse\x12N\n" +
+	"\tDrainNode\x12\x1f.switchyard.v1.DrainNodeRequest\x1a .switchyard.v1.DrainNodeResponse\x12W\n" +
 	"\fMoveSegments\x12\".switchyard.v1.MoveSegmentsRequest\x1a#.switchyard.v1.MoveSegmentsResponse\x12I\n" +
 	"\vGetProgress\x12!.switchyard.v1.GetProgressRequest\x1a\x17.switchyard.v1.Progress\x12M\n" +
 	"\rGetRedundancy\x12#.switchyard.v1.GetRedundancyRequest\x1a\x17.switchyard.v1.Progress\x12N\n" +
@@ -3631,7 +3793,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -3658,118 +3820,125 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*BackupMetadataResponse)(nil), // 22: switchyard.v1.BackupMetadataResponse
 	(*RetireNodeRequest)(nil),      // 23: switchyard.v1.RetireNodeRequest
 	(*RetireNodeResponse)(nil),     // 24: switchyard.v1.RetireNodeResponse
-	(*MoveSegmentsRequest)(nil),    // 25: switchyard.v1.MoveSegmentsRequest
-	(*MoveSegmentsResponse)(nil),   // 26: switchyard.v1.MoveSegmentsResponse
-	(*Move)(nil),                   // 27: switchyard.v1.Move
-	(*GetProgressRequest)(nil),     // 28: switchyard.v1.GetProgressRequest
-	(*Progress)(nil),               // 29: switchyard.v1.Progress
-	(*GetRedundancyRequest)(nil),   // 30: switchyard.v1.GetRedundancyRequest
-	(*Policy)(nil),                 // 31: switchyard.v1.Policy
-	(*SetPolicyRequest)(nil),       // 32: switchyard.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),      // 33: switchyard.v1.SetPolicyResponse
-	(*ConfirmLogRequest)(nil),      // 34: switchyard.v1.ConfirmLogRequest
-	(*ConfirmLogResponse)(nil),     // 35: switchyard.v1.ConfirmLogResponse
-	(*TakeArchivesRequest)(nil),    // 36: switchyard.v1.TakeArchivesRequest
-	(*TakeArchivesResponse)(nil),   // 37: switchyard.v1.TakeArchivesResponse
-	(*PurgeArchivesRequest)(nil),   // 38: switchyard.v1.PurgeArchivesRequest
-	(*PurgeArchivesResponse)(nil),  // 39: switchyard.v1.PurgeArchivesResponse
-	(*GivenUp)(nil),                // 40: switchyard.v1.GivenUp
-	(*ListGivenUpRequest)(nil),     // 41: switchyard.v1.ListGivenUpRequest
-	(*ListGivenUpResponse)(nil),    // 42: switchyard.v1.ListGivenUpResponse
-	(*SaveGivenUpRequest)(nil),     // 43: switchyard.v1.SaveGivenUpRequest
-	(*SaveGivenUpResponse)(nil),    // 44: switchyard.v1.SaveGivenUpResponse
-	(*PurgeGivenUpRequest)(nil),    // 45: switchyard.v1.PurgeGivenUpRequest
-	(*PurgeGivenUpResponse)(nil),   // 46: switchyard.v1.PurgeGivenUpResponse
-	(*AcceptLossRequest)(nil),      // 47: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 48: switchyard.v1.AcceptLossResponse
-	nil,                            // 49: switchyard.v1.GetChainResponse.CursorsEntry
-	(*Attempt)(nil),                // 50: switchyard.v1.Attempt
-	(*durationpb.Duration)(nil),    // 51: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 52: google.protobuf.Timestamp
+	(*DrainNodeRequest)(nil),       // 25: switchyard.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 26: switchyard.v1.DrainNodeResponse
+	(*MoveSegmentsRequest)(nil),    // 27: switchyard.v1.MoveSegmentsRequest
+	(*MoveSegmentsResponse)(nil),   // 28: switchyard.v1.MoveSegmentsResponse
+	(*Move)(nil),                   // 29: switchyard.v1.Move
+	(*GetProgressRequest)(nil),     // 30: switchyard.v1.GetProgressRequest
+	(*Progress)(nil),               // 31: switchyard.v1.Progress
+	(*GetRedundancyRequest)(nil),   // 32: switchyard.v1.GetRedundancyRequest
+	(*Policy)(nil),                 // 33: switchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 34: switchyard.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),      // 35: switchyard.v1.SetPolicyResponse
+	(*ConfirmLogRequest)(nil),      // 36: switchyard.v1.ConfirmLogRequest
+	(*ConfirmLogResponse)(nil),     // 37: switchyard.v1.ConfirmLogResponse
+	(*TakeArchivesRequest)(nil),    // 38: switchyard.v1.TakeArchivesRequest
+	(*TakeArchivesResponse)(nil),   // 39: switchyard.v1.TakeArchivesResponse
+	(*PurgeArchivesRequest)(nil),   // 40: switchyard.v1.PurgeArchivesRequest
+	(*PurgeArchivesResponse)(nil),  // 41: switchyard.v1.PurgeArchivesResponse
+	(*GivenUp)(nil),                // 42: switchyard.v1.GivenUp
+	(*ListGivenUpRequest)(nil),     // 43: switchyard.v1.ListGivenUpRequest
+	(*ListGivenUpResponse)(nil),    // 44: switchyard.v1.ListGivenUpResponse
+	(*SaveGivenUpRequest)(nil),     // 45: switchyard.v1.SaveGivenUpRequest
+	(*SaveGivenUpResponse)(nil),    // 46: switchyard.v1.SaveGivenUpResponse
+	(*PurgeGivenUpRequest)(nil),    // 47: switchyard.v1.PurgeGivenUpRequest
+	(*PurgeGivenUpResponse)(nil),   // 48: switchyard.v1.PurgeGivenUpResponse
+	(*AcceptLossRequest)(nil),      // 49: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 50: switchyard.v1.AcceptLossResponse
+	nil,                            // 51: switchyard.v1.GetChainResponse.CursorsEntry
+	(*Attempt)(nil),                // 52: switchyard.v1.Attempt
+	(*durationpb.Duration)(nil),    // 53: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 54: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
-	50, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	50, // 2: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 2: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
 	7,  // 3: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
 	8,  // 4: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	51, // 5: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	51, // 6: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	53, // 5: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	53, // 6: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
 	0,  // 7: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
-	50, // 8: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 8: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
 	13, // 9: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	13, // 10: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	49, // 11: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	31, // 12: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
+	51, // 11: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	33, // 12: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
 	13, // 13: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
 	0,  // 14: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
-	52, // 15: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	51, // 16: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	54, // 15: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	53, // 16: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
 	16, // 17: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 18: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	51, // 19: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	50, // 20: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	50, // 21: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
-	27, // 22: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
-	27, // 23: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
-	51, // 24: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	51, // 25: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	51, // 26: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	51, // 27: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	31, // 28: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	50, // 29: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
-	50, // 30: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	50, // 31: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	50, // 32: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	40, // 33: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
-	50, // 34: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
-	1,  // 35: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 36: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 37: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 38: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 39: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	14, // 40: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	17, // 41: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
-	19, // 42: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	21, // 43: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	23, // 44: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	25, // 45: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	28, // 46: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	30, // 47: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	32, // 48: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	47, // 49: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	41, // 50: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
-	43, // 51: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
-	45, // 52: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
-	34, // 53: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	36, // 54: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	38, // 55: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
-	2,  // 56: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 57: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 58: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 59: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 60: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 61: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 62: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
-	20, // 63: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	22, // 64: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	24, // 65: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	26, // 66: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	29, // 67: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	29, // 68: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	33, // 69: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	48, // 70: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	42, // 71: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
-	44, // 72: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
-	46, // 73: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
-	35, // 74: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	37, // 75: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	39, // 76: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
-	56, // [56:77] is the sub-list for method output_type
-	35, // [35:56] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	53, // 19: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	54, // 20: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
+	52, // 21: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 22: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
+	52, // 23: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 24: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
+	29, // 25: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
+	29, // 26: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
+	53, // 27: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	53, // 28: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	53, // 29: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	53, // 30: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	33, // 31: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	52, // 32: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 33: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 34: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 35: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	42, // 36: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
+	52, // 37: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	1,  // 38: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 39: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 40: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 41: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 42: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	14, // 43: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	17, // 44: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
+	19, // 45: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	21, // 46: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	23, // 47: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	25, // 48: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
+	27, // 49: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	30, // 50: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	32, // 51: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	34, // 52: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	49, // 53: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	43, // 54: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
+	45, // 55: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
+	47, // 56: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
+	36, // 57: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	38, // 58: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	40, // 59: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
+	2,  // 60: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 61: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 62: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 63: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 64: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 65: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 66: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
+	20, // 67: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	22, // 68: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	24, // 69: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	26, // 70: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
+	28, // 71: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	31, // 72: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	31, // 73: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	35, // 74: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	50, // 75: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	44, // 76: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
+	46, // 77: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
+	48, // 78: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
+	37, // 79: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	39, // 80: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	41, // 81: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
+	60, // [60:82] is the sub-list for method output_type
+	38, // [38:60] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }
@@ -3784,20 +3953,21 @@ func file_switchyard_v1_admin_proto_init() {
 	file_switchyard_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[28].OneofWrappers = []any{
+	file_switchyard_v1_admin_proto_msgTypes[27].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[30].OneofWrappers = []any{
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
+		(*GetProgressRequest_DrainedNode)(nil),
 	}
-	file_switchyard_v1_admin_proto_msgTypes[40].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[47].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[42].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	Admin_VouchNode_FullMethodName      = "/switchyard.v1.Admin/VouchNode"
 	Admin_BackupMetadata_FullMethodName = "/switchyard.v1.Admin/BackupMetadata"
 	Admin_RetireNode_FullMethodName     = "/switchyard.v1.Admin/RetireNode"
+	Admin_DrainNode_FullMethodName      = "/switchyard.v1.Admin/DrainNode"
 	Admin_MoveSegments_FullMethodName   = "/switchyard.v1.Admin/MoveSegments"
 	Admin_GetProgress_FullMethodName    = "/switchyard.v1.Admin/GetProgress"
 	Admin_GetRedundancy_FullMethodName  = "/switchyard.v1.Admin/GetRedundancy"
@@ -74,11 +75,14 @@ type AdminClient interface {
 	// RetireNode has everything moved off a node, live or dead, and the node then
 	// removed. It answers once the cluster has taken that on.
 	RetireNode(ctx context.Context, in *RetireNodeRequest, opts ...grpc.CallOption) (*RetireNodeResponse, error)
+	// DrainNode begins or ends a node's maintenance. It is refused if the node's stop would cost any
+	// majority. It answers once the cluster has taken it on, and GetProgress says when the node may be stopped.
+	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
 	// MoveSegments has a log's sealed segments moved to another protocol, or to an
 	// archive. It answers once the cluster has taken that on, in place of any
 	// earlier such request for the log.
 	MoveSegments(ctx context.Context, in *MoveSegmentsRequest, opts ...grpc.CallOption) (*MoveSegmentsResponse, error)
-	// GetProgress says what is left of a RetireNode or a MoveSegments.
+	// GetProgress says what is left of a RetireNode, a DrainNode or a MoveSegments.
 	GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*Progress, error)
 	// GetRedundancy says what is left to do before the cluster could lose any one machine.
 	GetRedundancy(ctx context.Context, in *GetRedundancyRequest, opts ...grpc.CallOption) (*Progress, error)
@@ -215,6 +219,16 @@ func (c *adminClient) RetireNode(ctx context.Context, in *RetireNodeRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RetireNodeResponse)
 	err := c.cc.Invoke(ctx, Admin_RetireNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DrainNodeResponse)
+	err := c.cc.Invoke(ctx, Admin_DrainNode_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -363,11 +377,14 @@ type AdminServer interface {
 	// RetireNode has everything moved off a node, live or dead, and the node then
 	// removed. It answers once the cluster has taken that on.
 	RetireNode(context.Context, *RetireNodeRequest) (*RetireNodeResponse, error)
+	// DrainNode begins or ends a node's maintenance. It is refused if the node's stop would cost any
+	// majority. It answers once the cluster has taken it on, and GetProgress says when the node may be stopped.
+	DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error)
 	// MoveSegments has a log's sealed segments moved to another protocol, or to an
 	// archive. It answers once the cluster has taken that on, in place of any
 	// earlier such request for the log.
 	MoveSegments(context.Context, *MoveSegmentsRequest) (*MoveSegmentsResponse, error)
-	// GetProgress says what is left of a RetireNode or a MoveSegments.
+	// GetProgress says what is left of a RetireNode, a DrainNode or a MoveSegments.
 	GetProgress(context.Context, *GetProgressRequest) (*Progress, error)
 	// GetRedundancy says what is left to do before the cluster could lose any one machine.
 	GetRedundancy(context.Context, *GetRedundancyRequest) (*Progress, error)
@@ -430,6 +447,9 @@ func (UnimplementedAdminServer) BackupMetadata(*BackupMetadataRequest, grpc.Serv
 }
 func (UnimplementedAdminServer) RetireNode(context.Context, *RetireNodeRequest) (*RetireNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireNode not implemented")
+}
+func (UnimplementedAdminServer) DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DrainNode not implemented")
 }
 func (UnimplementedAdminServer) MoveSegments(context.Context, *MoveSegmentsRequest) (*MoveSegmentsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MoveSegments not implemented")
@@ -654,6 +674,24 @@ func _Admin_RetireNode_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).RetireNode(ctx, req.(*RetireNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_DrainNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).DrainNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_DrainNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).DrainNode(ctx, req.(*DrainNodeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -898,6 +936,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RetireNode",
 			Handler:    _Admin_RetireNode_Handler,
+		},
+		{
+			MethodName: "DrainNode",
+			Handler:    _Admin_DrainNode_Handler,
 		},
 		{
 			MethodName: "MoveSegments",

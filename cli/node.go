@@ -107,6 +107,6 @@ by another node. Every initial member must be up for the first start.`,
 	must(cmd.MarkFlagRequired("dir"))
 	refuseZero(flags, "repair-rate", "repair-after", "scrub-every", "archive-delete-after")
 	takeSettings(cmd)
-	cmd.AddCommand(newNodeListCommand(), newRetireCommand(), newVouchCommand(), newAdmitCommand())
+	cmd.AddCommand(newNodeListCommand(), newDrainCommand(), newUndrainCommand(), newRetireCommand(), newVouchCommand(), newAdmitCommand())
 	return cmd
 }

@@ -3,6 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
 )
@@ -24,6 +28,30 @@ func (c *Client) retire(ctx context.Context, request *api.RetireNodeRequest) err
 		return api.NewAdminClient(to).RetireNode(ctx, request)
 	})
 	return err
+}
+
+// DrainNode begins a node's maintenance, which may take so long, or sets its time anew. It is refused if the node's stop
+// would cost any majority. It returns once the cluster has taken it on: see [Client.Drainage].
+func (c *Client) DrainNode(ctx context.Context, name string, d time.Duration) error {
+	return c.drain(ctx, &api.DrainNodeRequest{Node: name, Duration: durationpb.New(d), RequestId: rand.Uint64()})
+}
+
+// UndrainNode ends a node's maintenance.
+func (c *Client) UndrainNode(ctx context.Context, name string) error {
+	return c.drain(ctx, &api.DrainNodeRequest{Node: name, Cancel: true})
+}
+
+func (c *Client) drain(ctx context.Context, request *api.DrainNodeRequest) error {
+	_, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.DrainNodeResponse, error) {
+		request.Attempt = a
+		return api.NewAdminClient(to).DrainNode(ctx, request)
+	})
+	return err
+}
+
+// Drainage is done once a drained node leads nothing, and may be stopped.
+func (c *Client) Drainage(ctx context.Context, name string) (*api.Progress, error) {
+	return c.progress(ctx, &api.GetProgressRequest{Of: &api.GetProgressRequest_DrainedNode{DrainedNode: name}})
 }
 
 // Redundancy says what is left to do before the cluster could lose any one machine.

@@ -50,6 +50,7 @@ func (r *incarnation) startEtcdProtocol() error {
 		r.engine.AddProblems(engine.Fault, r.etcdCluster.Problems)
 		r.engine.Repairer.UnopenedEtcd = func() string { return r.etcdCluster.Host().Unopened(r.engine.Now()) }
 		r.engine.AddProblems(engine.Symptom, func() []string { return r.etcdCluster.Host().Shortfall() })
+		r.engine.AddLead(func() bool { return r.etcdCluster.Host().Leads() })
 		r.engine.AddMargin(func(t *loop.Task) error { return r.etcdCluster.Host().CheckMargin(t) })
 		return r.etcdCluster.Start(config)
 	})

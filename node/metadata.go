@@ -71,6 +71,7 @@ func (r *incarnation) startMembers() error {
 		r.engine.AddProblems(engine.Fault, r.members.Problems)
 		r.engine.AddProblems(engine.Symptom, r.members.Shortfall)
 		r.engine.AddMargin(r.members.CheckMargin)
+		r.engine.AddLead(r.members.Leads)
 		r.engine.AddProblems(engine.Cause, r.addressProblems)
 		r.loop.Go(r.search)
 		return nil

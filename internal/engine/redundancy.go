@@ -12,16 +12,23 @@ import (
 // AddMargin adds a check that something other than the segments would survive the loss of any one machine.
 func (e *Engine) AddMargin(check func(*loop.Task) error) { e.margins = append(e.margins, check) }
 
+func (e *Engine) checkMargins(t *loop.Task) (failures []string) {
+	for _, check := range e.margins {
+		if err := check(t); err != nil {
+			failures = append(failures, err.Error())
+		}
+	}
+	return failures
+}
+
 // Redundancy is done when the cluster could lose any one machine. A node that is down may yet return.
 func (e *Engine) Redundancy(t *loop.Task) repair.Progress {
 	if err := e.Store.Sync(t); err != nil {
 		return repair.Progress{Stuck: []string{cmp.Or(e.Store.Refusal(), metastore.ErrUnreachable).Error()}}
 	}
 	p := e.Repairer.Repair(t)
-	for _, check := range e.margins {
-		if err := check(t); err != nil {
-			p.Done, p.Stuck = false, append(p.Stuck, err.Error())
-		}
+	if failures := e.checkMargins(t); len(failures) > 0 {
+		p.Done, p.Stuck = false, append(p.Stuck, failures...)
 	}
 	if why, forGood := e.Repairer.TooFewCopies(t); forGood {
 		p.Impossible = why

@@ -101,6 +101,7 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 		s.Warnings = append(s.Warnings, h.Warnings...)
 	}
 	e.describeUpgrade(s)
+	e.describeDrains(s)
 	e.describeCopies(t, s)
 	e.diagnose(t, s, down, storeAnswers)
 	return s

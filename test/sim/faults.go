@@ -134,6 +134,24 @@ var faults = []fault{
 		return func() {}
 	})},
 
+	{"maintenance", func(w *world, m *machine) func() {
+		// The drain may be refused, and ends by itself, in the middle of whatever else goes wrong.
+		length := w.dice.between(time.Second, 2*time.Second)
+		maintain := w.outside.loop.Go(func(t *loop.Task) {
+			_, err := ask(t, pick(w.dice, w.machines...), time.Second, func(t *loop.Task, n *node) (any, error) {
+				return nil, n.engine.DrainNode(t, m.name, length, t.NewID())
+			})
+			if err == nil {
+				w.reach(Drained)
+				t.Sleep(w.dice.between(0, 100*time.Millisecond))
+				m.cutPower()
+			}
+		})
+		return func() {
+			maintain.Cancel()
+			m.start()
+		}
+	}},
 	{"retire", func(w *world, m *machine) func() {
 		w.replace(m)
 		return func() {}

@@ -38,6 +38,7 @@ var (
 	MoveGivenUp   = rareEvent("a move was given up")
 	MoveTrimmed   = rareEvent("a segment was dropped while it moved")
 	Retired       = rareEvent("a retired machine was destroyed")
+	Drained       = rareEvent("a node was drained for maintenance")
 	StaleLog      = rareEvent("an append was sent to a log that had been deleted")
 
 	Relayed        = rareEvent("a replica passed a batch on to another")

@@ -27,7 +27,7 @@ type Report struct {
 	Swamped bool `cbor:",omitempty"`
 	// Damaged has the IDs of those of its embedded etcd members whose databases fail their checksums.
 	Damaged []uint64 `cbor:",omitempty"`
-	// Draining is set once it has been told to stop.
+	// Draining is set once it has been told to stop, and while it is drained for maintenance.
 	Draining bool
 	// Supports is the highest cluster version that its build supports. Zero stands for version 1.
 	Supports version.Version `cbor:",omitempty"`

@@ -12,7 +12,8 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-func noSuchNode(name string) error {
+// NoSuchNode is the error for a node that the cluster has never had.
+func NoSuchNode(name string) error {
 	return api.Errorf(api.Error_NO_SUCH_NODE, "there is no node %.200q", name)
 }
 
@@ -21,7 +22,7 @@ func noSuchNode(name string) error {
 func (k *Repairer) Retire(t *loop.Task, name string) error {
 	return k.logs.Store.UpdateNode(t, name, func(n *metastore.Node) error {
 		if n.Name == "" {
-			return noSuchNode(name)
+			return NoSuchNode(name)
 		}
 		if n.State == metastore.Serving {
 			n.State = metastore.Retiring
@@ -35,7 +36,7 @@ func (k *Repairer) CancelRetirement(t *loop.Task, name string) error {
 	return k.logs.Store.UpdateNode(t, name, func(n *metastore.Node) error {
 		switch {
 		case n.Name == "":
-			return noSuchNode(name)
+			return NoSuchNode(name)
 		case n.State == metastore.Retired:
 			return api.Errorf(api.Error_INVALID, "%s has retired already; add the machine again under a new name", name)
 		}
@@ -123,7 +124,7 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 	}
 	n, ok := k.logs.Store.Node(name)
 	if !ok {
-		return Progress{}, noSuchNode(name)
+		return Progress{}, NoSuchNode(name)
 	}
 	if n.State == metastore.Serving {
 		return Progress{}, api.Errorf(api.Error_INVALID, "%s is not retiring; its retirement may have been cancelled", name)

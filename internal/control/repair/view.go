@@ -37,7 +37,9 @@ type nodeView struct {
 	degraded, failed bool
 	// target is set if it takes new copies, and leaving if its copies are to be replaced.
 	target, leaving bool
-	seed            uint64
+	// excused is set if it would be leaving, but is down for maintenance. See drained.go.
+	excused bool
+	seed    uint64
 }
 
 // refreshView brings the view up to date.
@@ -50,13 +52,17 @@ func (k *Repairer) refreshView(t *loop.Task) error {
 		p, hash := k.peers.Get(n.Name), fnv.New64a()
 		hash.Write([]byte(n.Name))
 		s := nodeView{up: p.Up, zone: n.Zone, leaving: n.State != metastore.Serving || k.away(p), seed: hash.Sum64()}
+		drained := k.logs.Store.Drained(n.Name)
+		if drained && s.leaving && p.Down && n.State == metastore.Serving {
+			s.leaving, s.excused = false, true
+		}
 		if p.Up {
 			s.disk, s.degraded, s.failed = p.Disk, p.Degraded != "", p.DiskState == health.DiskFailed
-			s.target = !s.leaving && !s.degraded && !p.Draining && !n.Joining
+			s.target = !s.leaving && !s.degraded && !p.Draining && !drained && !n.Joining
 			v.up = append(v.up, n.Name)
 		}
 		v.zoned = v.zoned || n.Zone != ""
-		if !s.leaving && (!p.Up || s.degraded) {
+		if !s.leaving && !s.excused && (!p.Up || s.degraded) {
 			k.viewRefresh.TriggerIn(k.options.RepairAfter / 16)
 		}
 		if s.target {

@@ -14,6 +14,7 @@ import (
 const relieveAfter = 5 * time.Second
 
 // relieve takes the lead from a node whose disk is slow, since every write to the store would wait for that disk.
+// A node that is drained gives the lead up.
 //
 // At first the leader is not asked. Each step of a transfer would wait for its disk too, and Raft
 // gives a transfer up after one election timeout. The others all stand on the same beat instead.
@@ -22,6 +23,8 @@ func (h *Host) relieve(t *loop.Task) {
 		member := h.member
 		membership := slices.IndexFunc(h.State.Memberships, func(s etcd.Membership) bool { return member != nil && s.ID == member.ID() && !s.Learner })
 		switch {
+		case h.Leads() && h.Store.Drained(h.Witness.Name):
+			h.HandOver(t)
 		case membership < 0 || !h.betterLeaderThan(member.Leader()):
 			since = t.Now()
 		case t.Since(since) < relieveAfter:
@@ -34,6 +37,11 @@ func (h *Host) relieve(t *loop.Task) {
 			}
 		}
 	}
+}
+
+// Leads reports whether this node's member, if it has one, is the leader.
+func (h *Host) Leads() bool {
+	return h != nil && h.member != nil && h.member.Leader() == h.Witness.Name
 }
 
 // betterLeaderThan does not ask whether the store answers this node, since every read waits for the slow leader too.

@@ -26,7 +26,7 @@ const markPrefix = "marks/"
 // A ChangeKind groups the changes that can undo each other.
 type ChangeKind string
 
-// The kinds of change. All but the last two are to a log.
+// The kinds of change. All but the last three are to a log.
 const (
 	Creation     ChangeKind = "create"
 	Deletion     ChangeKind = "delete"
@@ -41,6 +41,7 @@ const (
 	// CursorChange needs no mark, since each cursor has a key of its own.
 	CursorChange  ChangeKind = "cursor"
 	Retirement    ChangeKind = "retire"
+	DrainChange   ChangeKind = "drain"
 	ArchiveChange ChangeKind = "archives"
 )
 
@@ -68,7 +69,7 @@ type Attempt struct {
 
 func (a *Attempt) prefix() string {
 	switch a.Kind {
-	case Retirement:
+	case Retirement, DrainChange:
 		return markPrefix + "nodes/" + a.Name + "/"
 	case ArchiveChange:
 		return markPrefix + "cluster/"
@@ -220,7 +221,7 @@ func (s *Store) CarryOut(t *loop.Task, step func() error) error {
 // exists reports whether there is anything to mark. Otherwise a client could fill the store with marks for names of its choice.
 func (s *Store) exists(a *Attempt) bool {
 	switch a.Kind {
-	case Retirement:
+	case Retirement, DrainChange:
 		return s.nodes[a.Name].Name != ""
 	case ArchiveChange:
 		return true

@@ -11,6 +11,7 @@
 //	live/restore               how far the logs have been rebuilt since
 //	live/version               the cluster version, unless it is 1
 //	live/nodes/NAME            a node
+//	live/drains                the nodes that are in maintenance
 //	live/admitted/NAME         a node that a restored cluster lets in
 //	live/etcd                  the founding of the etcd protocol's cluster
 //	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log
@@ -93,6 +94,8 @@ type Store struct {
 	unrecorded map[string]unrecorded
 	admitted   []string
 	nodes      map[string]Node
+	drains     Drains
+	drainsAt   Revision
 	// seen is a revision up to which the mirror has everything.
 	seen          Revision
 	loaded        bool
@@ -296,6 +299,8 @@ func (s *Store) absorb(pairs []Pair) error {
 			errs = append(errs, s.absorbNode(pair))
 		} else if name, ok := strings.CutPrefix(pair.Key, admittedPrefix); ok && pair.Value != nil {
 			s.absorbAdmitted(name)
+		} else if pair.Key == drainsKey && pair.Value != nil {
+			errs = append(errs, s.absorbDrains(pair))
 		} else if pair.Key == clusterVersionKey && pair.Value != nil {
 			errs = append(errs, s.absorbClusterVersion(pair))
 		} else if pair.Key == etcdClusterKey && pair.Value != nil {

@@ -47,7 +47,7 @@ const (
 	Retired  NodeState = "retired"
 )
 
-// OnNodes calls f whenever a node is added or changed.
+// OnNodes calls f whenever a node is added or changed, or its drain is.
 func (s *Store) OnNodes(f func()) { s.onNodes = append(s.onNodes, f) }
 
 // Nodes returns the nodes that are not retired, in order of name.

@@ -215,6 +215,9 @@ func (s *Server) nodeStatus(n metastore.Node) *api.NodeStatus {
 	if p.Up && p.Fsync > 0 {
 		status.Fsync = durationpb.New(p.Fsync)
 	}
+	if d, drained := s.Engine.Store.Drains()[n.Name]; drained {
+		status.DrainedUntil = timestamppb.New(d.Until)
+	}
 	switch {
 	case n.State == metastore.Retiring:
 		status.State = "retiring"

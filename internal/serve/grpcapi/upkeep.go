@@ -25,6 +25,16 @@ func (s *Server) RetireNode(ctx context.Context, req *api.RetireNodeRequest) (*a
 	})
 }
 
+// DrainNode implements [api.AdminServer].
+func (s *Server) DrainNode(ctx context.Context, req *api.DrainNodeRequest) (*api.DrainNodeResponse, error) {
+	return change(ctx, s, metastore.DrainChange, req.Node, req.Attempt, func(t *loop.Task) (*api.DrainNodeResponse, error) {
+		if req.Cancel {
+			return &api.DrainNodeResponse{}, s.Engine.UndrainNode(t, req.Node)
+		}
+		return &api.DrainNodeResponse{}, s.Engine.DrainNode(t, req.Node, req.Duration.AsDuration(), cmp.Or(req.RequestId, t.NewID()))
+	})
+}
+
 // MoveSegments implements [api.AdminServer].
 func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest) (*api.MoveSegmentsResponse, error) {
 	kind := metastore.MoveChange
@@ -59,6 +69,9 @@ func (s *Server) GetProgress(ctx context.Context, req *api.GetProgressRequest) (
 	p, err := call(ctx, s, func(t *loop.Task) (repair.Progress, error) {
 		if node := req.GetNode(); node != "" {
 			return s.Engine.Retirement(t, node)
+		}
+		if node := req.GetDrainedNode(); node != "" {
+			return s.Engine.Drainage(t, node)
 		}
 		if m := req.Move; m != nil {
 			order := repair.Order{LogID: m.LogId, Swapped: m.Swapped}

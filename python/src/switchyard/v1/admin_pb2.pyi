@@ -613,6 +613,7 @@ class StatusResponse(_message.Message):
     UNDER_REPLICATED_BYTES_FIELD_NUMBER: _builtins.int
     WARNINGS_FIELD_NUMBER: _builtins.int
     CLUSTER_VERSION_FIELD_NUMBER: _builtins.int
+    BALANCING_FIELD_NUMBER: _builtins.int
     healthy: _builtins.bool
     """True when there are no problems."""
     under_replicated_segments: _builtins.int
@@ -638,6 +639,10 @@ class StatusResponse(_message.Message):
     def warnings(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """What will go wrong, such as an expiry, and what can be done. They leave the cluster healthy."""
 
+    @_builtins.property
+    def balancing(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """What the balancer is doing, if anything. It needs nothing of the operator."""
+
     def __init__(
         self,
         *,
@@ -651,10 +656,11 @@ class StatusResponse(_message.Message):
         under_replicated_bytes: _builtins.int = ...,
         warnings: _abc.Iterable[_builtins.str] | None = ...,
         cluster_version: _builtins.int = ...,
+        balancing: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_version", b"cluster_version", "consequences", b"consequences", "healthy", b"healthy", "logs", b"logs", "metadata_leader", b"metadata_leader", "nodes", b"nodes", "problems", b"problems", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments", "warnings", b"warnings"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["balancing", b"balancing", "cluster_version", b"cluster_version", "consequences", b"consequences", "healthy", b"healthy", "logs", b"logs", "metadata_leader", b"metadata_leader", "nodes", b"nodes", "problems", b"problems", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments", "warnings", b"warnings"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -674,6 +680,7 @@ class NodeStatus(_message.Message):
     VERSION_FIELD_NUMBER: _builtins.int
     ETCD_MEMBER_FIELD_NUMBER: _builtins.int
     FSYNC_FIELD_NUMBER: _builtins.int
+    DRAINED_UNTIL_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     endpoint: _builtins.str
     zone: _builtins.str
@@ -690,6 +697,10 @@ class NodeStatus(_message.Message):
     def fsync(self) -> _duration_pb2.Duration:
         """The median of the last few fsyncs by which it judges its disk."""
 
+    @_builtins.property
+    def drained_until(self) -> _timestamp_pb2.Timestamp:
+        """Set while it is drained for maintenance."""
+
     def __init__(
         self,
         *,
@@ -703,10 +714,11 @@ class NodeStatus(_message.Message):
         version: _builtins.str = ...,
         etcd_member: _builtins.bool = ...,
         fsync: _duration_pb2.Duration | None = ...,
+        drained_until: _timestamp_pb2.Timestamp | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["fsync", b"fsync"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["drained_until", b"drained_until", "fsync", b"fsync"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoint", b"endpoint", "etcd_member", b"etcd_member", "free_bytes", b"free_bytes", "fsync", b"fsync", "metadata_member", b"metadata_member", "name", b"name", "state", b"state", "used_bytes", b"used_bytes", "version", b"version", "zone", b"zone"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["drained_until", b"drained_until", "endpoint", b"endpoint", "etcd_member", b"etcd_member", "free_bytes", b"free_bytes", "fsync", b"fsync", "metadata_member", b"metadata_member", "name", b"name", "state", b"state", "used_bytes", b"used_bytes", "version", b"version", "zone", b"zone"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -880,6 +892,58 @@ class RetireNodeResponse(_message.Message):
 Global___RetireNodeResponse: _TypeAlias = RetireNodeResponse  # noqa: Y015
 
 @_typing.final
+class DrainNodeRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    NODE_FIELD_NUMBER: _builtins.int
+    DURATION_FIELD_NUMBER: _builtins.int
+    CANCEL_FIELD_NUMBER: _builtins.int
+    REQUEST_ID_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
+    node: _builtins.str
+    cancel: _builtins.bool
+    """Ends the maintenance instead."""
+    request_id: _builtins.int
+    """Chosen at random, and the same in a retry."""
+    @_builtins.property
+    def duration(self) -> _duration_pb2.Duration:
+        """How long the maintenance may take, from a second to 7 days."""
+
+    @_builtins.property
+    def attempt(self) -> _log_pb2.Attempt: ...
+    def __init__(
+        self,
+        *,
+        node: _builtins.str = ...,
+        duration: _duration_pb2.Duration | None = ...,
+        cancel: _builtins.bool = ...,
+        request_id: _builtins.int = ...,
+        attempt: _log_pb2.Attempt | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "duration", b"duration"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "cancel", b"cancel", "duration", b"duration", "node", b"node", "request_id", b"request_id"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___DrainNodeRequest: _TypeAlias = DrainNodeRequest  # noqa: Y015
+
+@_typing.final
+class DrainNodeResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___DrainNodeResponse: _TypeAlias = DrainNodeResponse  # noqa: Y015
+
+@_typing.final
 class MoveSegmentsRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -996,9 +1060,11 @@ class GetProgressRequest(_message.Message):
 
     NODE_FIELD_NUMBER: _builtins.int
     LOG_FIELD_NUMBER: _builtins.int
+    DRAINED_NODE_FIELD_NUMBER: _builtins.int
     MOVE_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     log: _builtins.str
+    drained_node: _builtins.str
     @_builtins.property
     def move(self) -> Global___Move:
         """The log's move to report on. It is SUPERSEDED once something else keeps it from finishing.
@@ -1010,13 +1076,14 @@ class GetProgressRequest(_message.Message):
         *,
         node: _builtins.str = ...,
         log: _builtins.str = ...,
+        drained_node: _builtins.str = ...,
         move: Global___Move | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "move", b"move", "node", b"node", "of", b"of"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["drained_node", b"drained_node", "log", b"log", "move", b"move", "node", b"node", "of", b"of"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "move", b"move", "node", b"node", "of", b"of"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["drained_node", b"drained_node", "log", b"log", "move", b"move", "node", b"node", "of", b"of"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_of: _TypeAlias = _typing.Literal["node", "log"]  # noqa: Y015
+    _WhichOneofReturnType_of: _TypeAlias = _typing.Literal["node", "log", "drained_node"]  # noqa: Y015
     _WhichOneofArgType_of: _TypeAlias = _typing.Literal["of", b"of"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_of) -> _WhichOneofReturnType_of | None: ...
 

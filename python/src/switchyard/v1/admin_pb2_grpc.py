@@ -85,6 +85,11 @@ class AdminStub:
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.RetireNodeRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_admin__pb2.RetireNodeResponse.FromString,
                 _registered_method=True)
+        self.DrainNode = channel.unary_unary(
+                '/switchyard.v1.Admin/DrainNode',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.DrainNodeRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.DrainNodeResponse.FromString,
+                _registered_method=True)
         self.MoveSegments = channel.unary_unary(
                 '/switchyard.v1.Admin/MoveSegments',
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.MoveSegmentsRequest.SerializeToString,
@@ -222,6 +227,14 @@ class AdminServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def DrainNode(self, request, context):
+        """DrainNode begins or ends a node's maintenance. It is refused if the node's stop would cost any
+        majority. It answers once the cluster has taken it on, and GetProgress says when the node may be stopped.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def MoveSegments(self, request, context):
         """MoveSegments has a log's sealed segments moved to another protocol, or to an
         archive. It answers once the cluster has taken that on, in place of any
@@ -232,7 +245,7 @@ class AdminServicer:
         raise NotImplementedError('Method not implemented!')
 
     def GetProgress(self, request, context):
-        """GetProgress says what is left of a RetireNode or a MoveSegments.
+        """GetProgress says what is left of a RetireNode, a DrainNode or a MoveSegments.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -357,6 +370,11 @@ def add_AdminServicer_to_server(servicer, server):
                     servicer.RetireNode,
                     request_deserializer=switchyard_dot_v1_dot_admin__pb2.RetireNodeRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_admin__pb2.RetireNodeResponse.SerializeToString,
+            ),
+            'DrainNode': grpc.unary_unary_rpc_method_handler(
+                    servicer.DrainNode,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.DrainNodeRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.DrainNodeResponse.SerializeToString,
             ),
             'MoveSegments': grpc.unary_unary_rpc_method_handler(
                     servicer.MoveSegments,
@@ -685,6 +703,33 @@ class Admin:
             '/switchyard.v1.Admin/RetireNode',
             switchyard_dot_v1_dot_admin__pb2.RetireNodeRequest.SerializeToString,
             switchyard_dot_v1_dot_admin__pb2.RetireNodeResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def DrainNode(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/DrainNode',
+            switchyard_dot_v1_dot_admin__pb2.DrainNodeRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.DrainNodeResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -63,13 +63,17 @@ class AdminStub:
     """RetireNode has everything moved off a node, live or dead, and the node then
     removed. It answers once the cluster has taken that on.
     """
+    DrainNode: _grpc.UnaryUnaryMultiCallable[_admin_pb2.DrainNodeRequest, _admin_pb2.DrainNodeResponse]
+    """DrainNode begins or ends a node's maintenance. It is refused if the node's stop would cost any
+    majority. It answers once the cluster has taken it on, and GetProgress says when the node may be stopped.
+    """
     MoveSegments: _grpc.UnaryUnaryMultiCallable[_admin_pb2.MoveSegmentsRequest, _admin_pb2.MoveSegmentsResponse]
     """MoveSegments has a log's sealed segments moved to another protocol, or to an
     archive. It answers once the cluster has taken that on, in place of any
     earlier such request for the log.
     """
     GetProgress: _grpc.UnaryUnaryMultiCallable[_admin_pb2.GetProgressRequest, _admin_pb2.Progress]
-    """GetProgress says what is left of a RetireNode or a MoveSegments."""
+    """GetProgress says what is left of a RetireNode, a DrainNode or a MoveSegments."""
     GetRedundancy: _grpc.UnaryUnaryMultiCallable[_admin_pb2.GetRedundancyRequest, _admin_pb2.Progress]
     """GetRedundancy says what is left to do before the cluster could lose any one machine."""
     SetPolicy: _grpc.UnaryUnaryMultiCallable[_admin_pb2.SetPolicyRequest, _admin_pb2.SetPolicyResponse]
@@ -132,13 +136,17 @@ class AdminAsyncStub(AdminStub):
     """RetireNode has everything moved off a node, live or dead, and the node then
     removed. It answers once the cluster has taken that on.
     """
+    DrainNode: _aio.UnaryUnaryMultiCallable[_admin_pb2.DrainNodeRequest, _admin_pb2.DrainNodeResponse]  # type: ignore[assignment]
+    """DrainNode begins or ends a node's maintenance. It is refused if the node's stop would cost any
+    majority. It answers once the cluster has taken it on, and GetProgress says when the node may be stopped.
+    """
     MoveSegments: _aio.UnaryUnaryMultiCallable[_admin_pb2.MoveSegmentsRequest, _admin_pb2.MoveSegmentsResponse]  # type: ignore[assignment]
     """MoveSegments has a log's sealed segments moved to another protocol, or to an
     archive. It answers once the cluster has taken that on, in place of any
     earlier such request for the log.
     """
     GetProgress: _aio.UnaryUnaryMultiCallable[_admin_pb2.GetProgressRequest, _admin_pb2.Progress]  # type: ignore[assignment]
-    """GetProgress says what is left of a RetireNode or a MoveSegments."""
+    """GetProgress says what is left of a RetireNode, a DrainNode or a MoveSegments."""
     GetRedundancy: _aio.UnaryUnaryMultiCallable[_admin_pb2.GetRedundancyRequest, _admin_pb2.Progress]  # type: ignore[assignment]
     """GetRedundancy says what is left to do before the cluster could lose any one machine."""
     SetPolicy: _aio.UnaryUnaryMultiCallable[_admin_pb2.SetPolicyRequest, _admin_pb2.SetPolicyResponse]  # type: ignore[assignment]
@@ -260,6 +268,16 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         """
 
     @_abc_1.abstractmethod
+    def DrainNode(
+        self,
+        request: _admin_pb2.DrainNodeRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.DrainNodeResponse, _abc.Awaitable[_admin_pb2.DrainNodeResponse]]:
+        """DrainNode begins or ends a node's maintenance. It is refused if the node's stop would cost any
+        majority. It answers once the cluster has taken it on, and GetProgress says when the node may be stopped.
+        """
+
+    @_abc_1.abstractmethod
     def MoveSegments(
         self,
         request: _admin_pb2.MoveSegmentsRequest,
@@ -276,7 +294,7 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         request: _admin_pb2.GetProgressRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_admin_pb2.Progress, _abc.Awaitable[_admin_pb2.Progress]]:
-        """GetProgress says what is left of a RetireNode or a MoveSegments."""
+        """GetProgress says what is left of a RetireNode, a DrainNode or a MoveSegments."""
 
     @_abc_1.abstractmethod
     def GetRedundancy(
