@@ -354,7 +354,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A follower that is far behind never catches up while round trips vary](bugs/reader-never-catches-up.md) | CLT4, a broken promise | Fixed |
 | [Many followers that are far behind stall the appends on a full link](bugs/catch-up-starves-appends.md) | Found later, an outage | Fixed |
 | [Followers that are far behind delay the appends on a full link by a third of a second](bugs/catch-up-slows-appends.md) | Found later, a slowdown | **Partly fixed** |
-| [On a nearly saturated machine with many followers, a backlog of appends takes over a minute to go](bugs/backlog-drains-slowly.md) | Found by a benchmark, a slowdown | **Open** |
+| [On a nearly saturated machine with many followers, a backlog of appends takes over a minute to go](bugs/backlog-drains-slowly.md) | Found by a benchmark, a slowdown | Fixed |
 | [An etcd that has reached its quota stays stopped after a trim, or for good](bugs/etcd-quota-alarm.md) | CORE10 and STOR7, a hang | Fixed |
 | [A slow disk under the `etcd` protocol's leader stops its logs for half a minute](bugs/limping-etcd-leader.md) | SUITE1, an outage | Fixed |
 | [When every disk is slow, handovers go round for ever and the log serves nothing](bugs/all-disks-slow.md) | CORE6, a hang | Fixed |

@@ -1,18 +1,18 @@
 # On a nearly saturated machine with many followers, a backlog of appends takes over a minute to go
 
-Found by a benchmark, a slowdown. **Open.** Nothing is lost. Two fixes were tried, and each was worse in another way.
+Found by a benchmark, a slowdown. **Fixed.** Only the simulator has shown that. Nothing was lost. The first two fixes were each worse in another way.
 
 - **How it showed.** [With 60,000 clients, TLS and twelve readers](../../docs/performance.md#what-the-fixes-cost) on one machine, the backlog after a kill or a pause of 5 s had not gone within a minute in two runs of three.
   After the pause, 0.1.0 took 12 to 46 s, and its readers fell 44 to 90 s behind.
 - **Cause, in the simulator.** Since the fix of [reader-never-catches-up](reader-never-catches-up.md), a follower that is far behind has a claim to 1.5 times the log's rate.
   It no longer yields to the backlog, so each append of that must be sent to every follower too, from the little that is spare.
-- **Tests.** `TestABacklogDrainsBesideFollowersOnANearlySaturatedMachine`, in `test/sim`, is marked as expected to fail. Nine nodes share one link, which eight writers and twelve followers fill to about 95%.
+- **Tests.** `TestABacklogDrainsBesideFollowersOnANearlySaturatedMachine`, in `test/sim`, was marked as expected to fail. Nine nodes share one link, which eight writers and twelve followers fill to about 95%.
   All the nodes are paused for 5 s, which leaves a backlog of 1,250 appends. It should be gone in 30 s. The test has the first of these five seeds.
 
   | | The backlog | The slowest follower is then behind by |
   |---|---|---|
-  | Now | 671 to 1,055 are left after 30 s | 520 to 760 entries |
-  | Now, with no claims (`catchUpFactor = 0`) | Gone in 5 to 16 s | 1,815 to 2,503 |
+  | With the bug | 671 to 1,055 are left after 30 s | 520 to 760 entries |
+  | The same, with no claims (`catchUpFactor = 0`) | Gone in 5 to 16 s | 1,815 to 2,503 |
   | At `66ff66f` | Gone in 3 to 6 s | 1,944 to 2,584 |
 
 - **What the test does not show.** That the claims caused the benchmark's failures: it has not been run without them. The simulator has no processors or TLS, the log has 4 MB/s with the stripes and shares scaled to it,
@@ -25,16 +25,26 @@ Found by a benchmark, a slowdown. **Open.** Nothing is lost. Two fixes were trie
 
   | The link is full to | Claims | The backlog | It is, at 90 s | The slowest follower is then behind by |
   |---|---|---|---|---|
-  | 95% | As now | Never goes | 607 to 1,215 | 403 to 827 |
+  | 95% | As they were | Never goes | 607 to 1,215 | 403 to 827 |
   | | Suspended for 20 s | Goes in 10 s, and returns to a peak of 1,748 to 3,773 | 129 to 3,559 | 22 to 10,144 |
   | | Suspended in arrears | Comes and goes | 6 to 1,439 | 9,664 to 12,509, and growing |
-  | 80% | As now | Goes in 20 to 30 s, for good | 2 to 5 | 1 to 313 |
+  | 80% | As they were | Goes in 20 to 30 s, for good | 2 to 5 | 1 to 313 |
   | | Suspended for 20 s | Goes in 5 s, and returns to a peak of 724 to 1,017 | 2 to 118 | 1 to 5,428 |
   | | Suspended in arrears | Comes and goes | 2 to 167 | 439 to 9,552, and growing in three seeds |
 
-  So the first only puts the backlog off, and at 95% makes it larger. The second brings the old bug back for as long as it applies, even at 80%, where the cluster now recovers by itself.
+  So the first only puts the backlog off, and at 95% makes it larger. The second brings the old bug back for as long as it applies, even at 80%, where the cluster recovered by itself.
   Variants of the second had one seed each: a claim of 1 or 1.2 times the usual rate, a claim that shrinks as the arrears grow, and arrears that are never forgiven. At 95% the slowest follower fell ever further behind in each, as it does with no claims.
   A rule that forgave sooner had three seeds, and the backlog was back within 20 s. None was run with real processes, or with writers that saturate the log for good.
 - **Why it is hard.** A suspension saves no work. The followers must still be sent the backlog, and with a twentieth of the link spare, 5 s of it take 100 s under any schedule.
   Writers can be served sooner only if the followers stay behind meanwhile, and then catch up on no more than what is spare. A claim takes more than that, and history gets too little.
-- **Left to try.** Have writers report their backlog, and size the claims by it. Judge any fix by the writers and the slowest follower together, for minutes after the backlog first goes.
+- **Fix.** None was aimed at it. The test still failed with [one scheme of credit](../credit.md), and passed after a series of changes that included pushing batches to the followers (`a6cefcd0`). The series was not bisected.
+  Since the test ends too soon to judge a fix, these runs went on for 75 s after the pause, at 95%, with a seed each and a sample every 5 s.
+
+  | Writers | The backlog is under 40 after | Its peak from then on | The slowest follower is behind by, at worst | And at 75 s |
+  |--:|--:|--:|--:|--:|
+  | 8 | 20 s | 98 | 917 | 0 |
+  | 8 | 25 s | 32 | 1,548 | 467 |
+  | 16 | 5 s | 19 | 1,629 | 0 |
+  | 32 | 5 s | 39 | 2,097 | 1,104 |
+
+  So the backlog does not return, and the followers do not fall ever further behind. In two runs they had yet to catch up, which with a twentieth to spare may take 100 s.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -14,9 +13,6 @@ import (
 // So a backlog can go quickly only if the followers yield to it.
 func TestABacklogDrainsBesideFollowersOnANearlySaturatedMachine(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "backlog-drains-slowly") {
-		return
-	}
 	const writers, small = 8, 25
 	tell(t, nineBusyNodes, func(s *scenario) {
 		s.plan.Scrutiny = 0 // The segment grows too long to be read again and again.
