@@ -55,7 +55,8 @@ Appends had stalled for 13 s after all nodes were restarted under 4,000 clients.
 The question is now gone, as above. And the clients made 34,000 connections in 16 s, because a node that is starting ends each append stream, and the connection with it.
 A writer now waits on the watch at the second such node. In virtual time, with nodes that take 8 s to start, it makes 3.3 connections in place of 27.
 
-That run lost, repeated and reordered none of its 1.9 million entries. It still had waits of up to 30 s, but on a machine so busy that appends queued before any fault, and the recorder itself stood still for 4 s. So it does not show whether the stall has ended.
+With real nodes the gain is not shown. The same seed after this change still made 30,000 connections in those 16 s, and the cause of the rest was not traced. Neither run lost, repeated or reordered an entry, of 3.5 million in all.
+Both broke the promise that a crowd is served within 10 s: the first by stalls of up to 30 s, and the second of up to 11.4 s. But the machine was so busy that appends queued for seconds before any fault. So **the stall is not known to have ended**.
 
 ## Why connecting was slow
 
