@@ -99,6 +99,9 @@ func printStatus(w io.Writer, status *api.StatusResponse, all bool) {
 	for _, warning := range status.Warnings {
 		fmt.Fprintln(w, "Warning:", warning)
 	}
+	for _, line := range status.Balancing {
+		fmt.Fprintln(w, "Balancing:", line)
+	}
 
 	if len(status.Nodes) > 0 {
 		fmt.Fprintln(w)

@@ -44,6 +44,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Failure detection](failure-detection.md) | A majority decides that a node is lost, and a load test that it is slow. One decaying penalty keeps logs off it |
 | [Bad disks](bad-disks.md) | One fsync tells a hung, dead or slow disk, which is then a failed machine |
 | [Health checks on a long chain](long-chains.md) | A census of where segments are stored, and a sync that waits for the watch |
+| [The balancer, and drains](balancer.md) | The least movement that is fair, by pure plans that come to rest |
 | [Many logs](many-logs.md) | Handovers wait in line, so that a storm of them does not feed itself |
 | [Zones](zones.md) | Zones rank above penalties, and copies that have gathered in one are spread again |
 | [Pins](pins.md) | A log's nodes can be pinned, as a preference and never a condition |

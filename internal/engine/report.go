@@ -24,8 +24,9 @@ var reportMethod = rpc.Method[rpc.Nothing, nodeReport]{Name: "engine.report"}
 
 // A nodeReport is what only one node can know, for another's [ClusterStatus].
 type nodeReport struct {
-	Found    findings
-	Warnings []string
+	Found     findings
+	Warnings  []string
+	Balancing []string `cbor:",omitempty"`
 	// NoStore is set if the metadata store does not answer it.
 	NoStore     bool
 	Unreachable []string
@@ -57,7 +58,7 @@ func (e *Engine) serveReport(t *loop.Task, _ string, _ *rpc.Nothing) (*nodeRepor
 		})
 	})
 	began := t.Now()
-	own := &nodeReport{Logs: e.reportOnLogs(t)}
+	own := &nodeReport{Logs: e.reportOnLogs(t), Balancing: e.Balancer.Doing()}
 	own.Warnings = e.Repairer.DirWarnings(t)
 	_, err := store.Wait(t)
 	own.NoStore = err != nil

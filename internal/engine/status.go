@@ -28,8 +28,10 @@ type ClusterStatus struct {
 	Problems, Warnings []string
 	// Consequences are what else is wrong, but follows from the problems. See [Depth].
 	Consequences []string
-	Logs         map[string]*LogStatus
-	Repair       repair.Progress
+	// Balancing says what the balancer is doing.
+	Balancing []string
+	Logs      map[string]*LogStatus
+	Repair    repair.Progress
 
 	found findings
 }
@@ -98,7 +100,7 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 		for depth, lines := range h.Found {
 			s.found.add(Depth(depth), lines...)
 		}
-		s.Warnings = append(s.Warnings, h.Warnings...)
+		s.Warnings, s.Balancing = append(s.Warnings, h.Warnings...), append(s.Balancing, h.Balancing...)
 	}
 	e.describeUpgrade(s)
 	e.describeDrains(s)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/control/balance"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -41,6 +42,7 @@ type setting struct {
 	lopsided        bool
 	limits          dedup.Limits
 	upkeep          repair.Options
+	balance         balance.Options
 	// large is set for a scenario that is too slow to run more than once.
 	large bool
 	// relaying is as in a plan, and busy is set for a scenario with a steady load.
@@ -64,7 +66,7 @@ func tell(t *testing.T, in setting, script func(*scenario)) {
 	}
 	p := plan{
 		Nodes: max(3, in.nodes), Zones: in.zones, Lopsided: in.lopsided, Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
-		Relaying: in.relaying, Upkeep: in.upkeep, Vouching: true, Scrutiny: 1,
+		Relaying: in.relaying, Upkeep: in.upkeep, Balance: in.balance, Vouching: true, Scrutiny: 1,
 	}
 	if in.busy {
 		p.Scrutiny = 0.02 // Each check reads the whole segment, and these scenarios have thousands of commits.

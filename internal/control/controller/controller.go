@@ -106,6 +106,8 @@ type logState struct {
 	// declined are the nodes that were asked to take over from it, and failed. The last did so at lastDeclined.
 	declined     map[string]bool
 	lastDeclined time.Time
+	// heir is the node to which the balancer wants the log given, if any.
+	heir string
 	// blindTries counts those that were asked while this node could not reach the metadata store.
 	blindTries int
 }

@@ -38,6 +38,9 @@ func (s *logState) nextSequencer(cause *cause) string {
 			return name
 		}
 	}
+	if cause.Reason == forBalance && s.heir != "" {
+		return s.heir
+	}
 	if cause.Kind == chain.ForSlow {
 		defer s.pardon()
 		return cmp.Or(s.relief(own), s.rescuer(own), s.Name)

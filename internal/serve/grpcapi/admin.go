@@ -111,7 +111,7 @@ func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusR
 		status := &api.StatusResponse{
 			Healthy: report.Healthy(), Problems: report.Problems, Consequences: report.Consequences, Warnings: report.Warnings, Logs: s.summaries(t),
 			UnderReplicatedSegments: uint64(report.Repair.Segments), UnderReplicatedBytes: report.Repair.Bytes,
-			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()),
+			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()), Balancing: report.Balancing,
 		}
 		for _, log := range status.Logs {
 			log.Status = logStatus(report.Logs[log.Name])

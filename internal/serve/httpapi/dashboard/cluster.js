@@ -18,7 +18,8 @@ export function drawHealth(status, error) {
   show($("warnings"), (error ? [] : status.warnings ?? []).map((warning) => html("li", {}, warning)));
   if (error) return;
   const up = status.nodes.filter((node) => node.state === "up").length;
-  $("summary").textContent = `${up} of ${plural(status.nodes.length, "node")} up · ${plural(status.logs.length, "log")}`;
+  $("summary").textContent = `${up} of ${plural(status.nodes.length, "node")} up · ${plural(status.logs.length, "log")}`
+    + (status.balancing ?? []).map((line) => ` · ${line}`).join("");
 }
 
 // otherNodes links to the same page on the nodes that were up when this one last answered. HTTP is on the port after a node's endpoint.

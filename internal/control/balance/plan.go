@@ -1,0 +1,176 @@
+package balance
+
+import (
+	"cmp"
+	"slices"
+)
+
+// The plans in this file are pure functions. Each step of one takes something from a node to another that is lighter by
+// at least one and a half times as much. That lowers the sum of the squares of the nodes' totals, so the steps must end.
+
+const (
+	// A node within a fifth of the mean has its fair share.
+	tolerance = 5
+	// roundBytes is how much one node gives to another at a time, unless a segment is larger.
+	roundBytes = 256 << 20
+)
+
+func over(total, mean uint64) bool  { return total > mean+mean/tolerance }
+func under(total, mean uint64) bool { return total < mean-mean/tolerance }
+
+// A Node is one that may give work away and take it.
+type Node struct {
+	Name, Zone string
+	// Free is the space on its disk.
+	Free uint64
+	// Suspect is set if it has lately been slow. It is given no sequencer.
+	Suspect bool
+}
+
+// A Load is the work of one log's sequencer.
+type Load struct {
+	Log, Node string
+	// Weight is in appends a second, and BytesPerSecond is what they store.
+	Weight, BytesPerSecond uint64
+	// Fixed is set if the log must stay where it is.
+	Fixed bool
+}
+
+// A Handover gives a log's sequencer to another node.
+type Handover struct{ Log, From, To string }
+
+// PlanHandovers returns handovers after which it would plan no more. A node with less than minWeight gives nothing away.
+func PlanHandovers(nodes []Node, loads []Load, minWeight uint64) (plan []Handover) {
+	loads = slices.Clone(loads)
+	slices.SortFunc(loads, func(a, b Load) int { return cmp.Or(cmp.Compare(b.Weight, a.Weight), cmp.Compare(a.Log, b.Log)) })
+	origins := slices.Clone(loads)
+	for giveOne(nodes, loads, minWeight) {
+	}
+	for i, l := range loads {
+		if l.Node != origins[i].Node {
+			plan = append(plan, Handover{l.Log, origins[i].Node, l.Node})
+		}
+	}
+	return plan
+}
+
+// giveOne moves one of the loads, which are heaviest first, if any node has too much.
+func giveOne(nodes []Node, loads []Load, minWeight uint64) bool {
+	var sum, mostFree uint64
+	totals, heaviest := map[string]uint64{}, map[string]uint64{}
+	for _, l := range loads {
+		totals[l.Node], heaviest[l.Node], sum = totals[l.Node]+l.Weight, max(heaviest[l.Node], l.Weight), sum+l.Weight
+	}
+	for _, n := range nodes {
+		mostFree = max(mostFree, n.Free)
+	}
+	nodes = lightestFirst(nodes, totals)
+	// A full segment takes its log to a node with twice the room, which would undo the handover.
+	i := slices.IndexFunc(nodes, func(n Node) bool { return !n.Suspect && n.Free >= mostFree/2 })
+	if i < 0 {
+		return false
+	}
+	to := nodes[i].Name
+	for _, from := range slices.Backward(nodes[i+1:]) {
+		// No node can carry less than its heaviest log, so small logs beside a large one are not worth moving.
+		total := totals[from.Name]
+		if total < minWeight || !over(total, max(sum/uint64(len(nodes)), heaviest[from.Name])) {
+			continue
+		}
+		// The best is the heaviest that leaves the giver the heavier, and failing that the lightest that helps at all.
+		gap, best := total-totals[to], -1
+		for j, l := range loads {
+			if l.Node == from.Name && !l.Fixed && l.Weight > 0 && 3*l.Weight <= 2*gap && (best < 0 || 2*loads[best].Weight > gap) {
+				best = j
+			}
+		}
+		if best >= 0 {
+			loads[best].Node = to
+			return true
+		}
+	}
+	return false
+}
+
+func lightestFirst(nodes []Node, totals map[string]uint64) []Node {
+	return slices.SortedFunc(slices.Values(nodes), func(a, b Node) int {
+		return cmp.Or(cmp.Compare(totals[a.Name], totals[b.Name]), cmp.Compare(a.Name, b.Name))
+	})
+}
+
+// A Stock is some sealed segments of one log, each of which has a copy on the same nodes.
+type Stock struct {
+	Holders []string
+	Count   int
+	// Bytes is what they take on each of those nodes.
+	Bytes uint64
+	// Fixed is set if they must stay where they are. Pin, if it is not empty, lists the only nodes to which they may go.
+	Fixed bool
+	Pin   []string
+}
+
+// A Move takes the copies of some segments of the stock with an index from one node to another. At least one segment fits into Bytes.
+type Move struct {
+	Stock    int
+	From, To string
+	Bytes    uint64
+}
+
+// PlanMoves returns one round of moves, in which each node and each stock has a part at most once.
+// It moves nothing between two nodes that differ by less than minBytes.
+func PlanMoves(nodes []Node, stocks []Stock, minBytes uint64) (plan []Move) {
+	totals, zones := map[string]uint64{}, map[string]string{}
+	for _, s := range stocks {
+		for _, name := range s.Holders {
+			totals[name] += s.Bytes
+		}
+	}
+	var mean uint64
+	for _, n := range nodes {
+		zones[n.Name], mean = n.Zone, mean+totals[n.Name]/uint64(len(nodes))
+	}
+	nodes = lightestFirst(nodes, totals)
+	taken := func(name string) bool {
+		return slices.ContainsFunc(plan, func(m Move) bool { return m.From == name || m.To == name })
+	}
+	for i, from := range slices.Backward(nodes) {
+		for _, to := range nodes[:i] {
+			gap := totals[from.Name] - totals[to.Name]
+			if gap < max(minBytes, mean/tolerance) || !over(totals[from.Name], mean) && !under(totals[to.Name], mean) || taken(from.Name) || taken(to.Name) {
+				continue
+			}
+			best := Move{Stock: -1}
+			for j, s := range stocks {
+				if !s.mayMove(from.Name, to.Name, zones) || slices.ContainsFunc(plan, func(m Move) bool { return m.Stock == j }) {
+					continue
+				}
+				typical := (s.Bytes + uint64(s.Count) - 1) / uint64(s.Count)
+				bytes := min(s.Bytes, max(typical, min(gap/2, roundBytes)))
+				// A small disk is not filled for the sake of a larger one.
+				if 3*bytes <= 2*gap && bytes > best.Bytes && to.Free > bytes+from.Free/2 {
+					best = Move{j, from.Name, to.Name, bytes}
+				}
+			}
+			if best.Stock >= 0 {
+				plan = append(plan, best)
+			}
+		}
+	}
+	return plan
+}
+
+// mayMove reports whether a copy may go from one node to another. It never leaves the copies less spread over the zones.
+func (s Stock) mayMove(from, to string, zones map[string]string) bool {
+	if s.Fixed || !slices.Contains(s.Holders, from) || slices.Contains(s.Holders, to) || len(s.Pin) > 0 && !slices.Contains(s.Pin, to) {
+		return false
+	}
+	neighbours := func(name string) (n int) {
+		for _, other := range s.Holders {
+			if other != from && zones[name] != "" && zones[other] == zones[name] {
+				n++
+			}
+		}
+		return n
+	}
+	return neighbours(to) <= neighbours(from)
+}

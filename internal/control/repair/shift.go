@@ -1,0 +1,60 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A shift is a move of one sound copy to another node, which the balancer asks for. It only records the
+// new placement. The segment's caretaker then finishes that like any move, or calls it off if the new node is lost.
+
+// Shifting reports whether a segment is moving to other members of the same placement, for balance or for repair.
+func Shifting(s *chain.Segment) bool { return replacing(s) }
+
+// MayShift reports whether a segment is whole and at rest, and has no other move coming. A single copy stays where its log is.
+func (k *Repairer) MayShift(c *chain.Chain, s *chain.Segment) bool {
+	members := s.Placement.Members
+	return s.End != nil && s.Whole && s.Moving == nil && s.Salvager == nil && c.Recovery == nil && len(members) > 1 &&
+		!slices.ContainsFunc(members, func(m loglet.Member) bool { return !k.fillable(m) || k.unwanted(m) }) &&
+		k.destination(c, s) == chain.Destination{} && !k.spreadable(c, s)
+}
+
+// Shift begins to move the copies of some of a cohort's segments from one node to another, up to so many bytes, and returns those segments.
+// It takes the newest, which a trim will reach last.
+func (k *Repairer) Shift(t *loop.Task, log string, cohort Cohort, from, to string, bytes uint64) (begun []*chain.Segment) {
+	w := k.logStates[k.logs.Get(log)]
+	if w == nil || !k.view.nodes[to].target || k.cramped(to, bytes) {
+		return nil
+	}
+	c, key := w.Chain, cohortKey(cohort.Sample)
+	for i := c.Segments.Len() - 1; i >= 0 && len(begun) < min(chain.MaxRevised, cohort.Count); i-- {
+		t.Breathe(i)
+		s := c.Segments.At(i)
+		old := slices.IndexFunc(s.Placement.Members, func(m loglet.Member) bool { return m.Node == from })
+		if old < 0 || s.End == nil || s.End.Bytes > bytes || cohortKey(s) != key || !k.MayShift(c, s) {
+			continue
+		}
+		target := s.Placement
+		target.Members = slices.Clone(target.Members)
+		target.Members[old] = loglet.Member{Node: to, Disk: k.view.nodes[to].disk, Copy: k.NewID()}
+		begun, bytes = append(begun, s.Revised(func(s *chain.Segment) { s.Moving = &target })), bytes-s.End.Bytes
+	}
+	k.revise(t, w, begun)
+	return begun
+}
+
+// verifyShift reads back the new copy of a segment that needed no move, before a sound one is given up for it.
+func (k *Repairer) verifyShift(t *loop.Task, w *logState, s *chain.Segment) error {
+	fresh := s.Moving.Filter(func(m loglet.Member) bool { return !s.Placement.Has(m) })
+	return k.verify(t, w, s, fresh)
+}
+
+// isShift reports whether a segment is moving only for balance.
+func (k *Repairer) isShift(c *chain.Chain, s *chain.Segment) bool {
+	return replacing(s) && len(s.Placement.Members) > 1 && !k.spreadable(c, s) &&
+		!slices.ContainsFunc(s.Placement.Members, func(m loglet.Member) bool { return !s.Moving.Has(m) && (!k.fillable(m) || k.unwanted(m)) }) &&
+		slices.ContainsFunc(s.Moving.Members, func(m loglet.Member) bool { return !s.Placement.Has(m) })
+}
