@@ -70,6 +70,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 
 | Reads | |
 |---|---|
+| [Pushing to followers](push.md) | Replicas feed the readers' nodes, the sequencer pushes the commit point, and a reader has a standing share at each node |
 | [Fan-out](fan-out.md) | Heavy readers take stripes from several nodes, and only what the appends leave. It replaced a tree |
 | [Classes of reads](read-classes.md) | Bounded queues with guaranteed rates replace four feedback loops |
 | [Lookups](lookups.md) | One old entry costs 23 KiB of disk reads, however it was batched |
@@ -354,8 +355,8 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Callers that replace their writer at each timeout keep a cluster stalled after the cause is gone](bugs/impatient-writers.md) | CLT12, a hang | Fixed |
 | [A follower that is far behind never catches up while round trips vary](bugs/reader-never-catches-up.md) | CLT4, a broken promise | Fixed |
 | [Many followers that are far behind stall the appends on a full link](bugs/catch-up-starves-appends.md) | Found later, an outage | Fixed |
-| [Followers that are far behind delay the appends on a full link by a third of a second](bugs/catch-up-slows-appends.md) | Found later, a slowdown | **Partly fixed** |
 | [On a nearly saturated machine with many followers, a backlog of appends takes over a minute to go](bugs/backlog-drains-slowly.md) | Found by a benchmark, a slowdown | Fixed |
+| [Followers that are far behind delay the appends on a full link by a third of a second](bugs/catch-up-slows-appends.md) | Found later, a slowdown | Fixed |
 | [An etcd that has reached its quota stays stopped after a trim, or for good](bugs/etcd-quota-alarm.md) | CORE10 and STOR7, a hang | Fixed |
 | [A slow disk under the `etcd` protocol's leader stops its logs for half a minute](bugs/limping-etcd-leader.md) | SUITE1, an outage | Fixed |
 | [When every disk is slow, handovers go round for ever and the log serves nothing](bugs/all-disks-slow.md) | CORE6, a hang | Fixed |

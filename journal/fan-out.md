@@ -2,7 +2,7 @@
 
 - **Question.** How do twelve readers each get 150 MB/s without slowing the appends, when a pair of machines often cannot carry the log once?
 - **Answer.** A heavy reader takes ranges of the log from several nodes at once. Nodes send to readers only what the appends leave of their links.
-- **Status.** It stands, and replaced [a tree](#before-the-readers-tree). The target for the readers' lag is **missed**. With readers minutes behind, all appends are carried with no handover, which is [shown only at 20,000 a second on capped links](#on-capped-links). The aim of a p99 within twice that without readers is **missed** in three runs of five, and in every run of [a repeat on one machine](#capped-links-again-on-one-machine). There, on steady links with room to spare, readers at the tail **lagged eight times as much as under `969ebed`**.
+- **Status.** [Pushed batches and standing shares](push.md) have replaced its ranged stripes, and this page describes what came before them. It had replaced [a tree](#before-the-readers-tree). The target for the readers' lag is **missed**. With readers minutes behind, all appends are carried with no handover, which is [shown only at 20,000 a second on capped links](#on-capped-links). The aim of a p99 within twice that without readers is **missed** in three runs of five, and in every run of [a repeat on one machine](#capped-links-again-on-one-machine). There, on steady links with room to spare, readers at the tail **lagged eight times as much as under `969ebed`**.
 - **Commits.** `3c2e90d` has the stripes and removes the tree, which `146d052` is the last to have. `3db3231` keeps a status behind its entries. `bd67dbe` limits history on every node, and [starved followers](#on-machines-that-are-short-of-processor-time) until they had their own shares again.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Followers that are far behind delay the appends on a full link by a third of a second
 
-Found in a review of a test, a slowdown. **Partly fixed.** It came with the fix of [reader-never-catches-up](reader-never-catches-up.md). Nothing is lost, and the log was not handed over.
+Found in a review of a test, a slowdown. **Fixed.** It came with the fix of [reader-never-catches-up](reader-never-catches-up.md). Nothing is lost, and the log was not handed over.
 
 - **How it showed.** `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave` allows an append 200 ms beside twelve such followers, on links that carry the log three times. It passed with its own seed by luck, until an unrelated change of timing.
   The table has the worst append from 2 s to 5 s after the followers began, over eight seeds. The test is not too tight: `66ff66f` met it every time, with room to spare.
@@ -24,5 +24,18 @@ Found in a review of a test, a slowdown. **Partly fixed.** It came with the fix 
   | Both | 100 to 151 ms | 45 to 261 ms |
 
   The pause gained nothing, since the readers made up for it in one burst, so it was not kept.
-- **What remains.** Appends still take over 300 ms as the followers begin, and about 200 beside followers that read by stripes. Such a follower has a whole claim at each of its stripe servers, which may be why.
-- **Tests.** `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveWithOtherSeeds`, in `test/sim`, now passes. `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveFromTheirStart` is marked as expected to fail.
+- **What remained.** Appends still took over 300 ms as the followers began, and about 200 beside followers that read by stripes. A trace of each node's limiter showed four causes.
+  History began at 32 MiB/s on links of 12, and the appends took 100 to 250 ms to report the queue. The first reads were of 1 MiB, since the limit was still infinite. A replica sent these readers 1.25 times the log from the followers' share, whatever the queue.
+  And claims were met until the appends queued for 400 ms.
+- **Fix.** A follower that is over a second behind is limited as history is, which now starts from one share and rises by 15% in each 25 ms. Claims have a limit of their own, which falls for a queue that is 20 ms longer than the *noise*.
+  A node learns the noise by trying: it is the queue that stays when claims and history have had next to nothing for a while. That replaces the three rules that suspended claims by their number and age.
+
+  | The worst append from the followers' start, over four seeds of each kind | |
+  |---|---|
+  | The claims' own limit alone | 173 to 325 ms. The nodes took their own bursts for noise |
+  | With the slower start, small first reads, no followers' share, and no probe while history is busy | **45 to 99 ms** |
+
+  On a machine with noise, four followers then kept the claims' limit hovering just too high for a probe. So a limit that keeps falling is now held down until the noise is known.
+- **A second bug.** All the followers that one node fetched for shared one claim at a replica, and so did all the reads of one connection at its node. So one caught up while the others fell further behind.
+  Each read now has a claim, in proportion to its share of the stripes, and a node claims their sum.
+- **Tests.** `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveFromTheirStart` and `TestFollowersAtOneNodeAllCatchUpThoughRoundTripsVary`, in `test/sim`, and `TestClaimsFillALinkWithoutMakingALongQueue`, in `headroom`.

@@ -27,6 +27,8 @@ type follower struct {
 	zone  string
 	// switches counts the times that it has begun to, and requests the shares that it has asked for.
 	switches, requests int
+	// foreignBytes counts what it has been sent from outside its zone.
+	foreignBytes int
 }
 
 func (c *client) follow(m *machine) *follower {
@@ -80,6 +82,9 @@ func (c *client) readStripes(t *loop.Task, f *follower, schedule *stripe.Schedul
 		err := c.readShare(t, c.machine(r.Node), wanted, func(t *loop.Task, chunk gateway.Chunk) {
 			if chunk.Stripes != nil {
 				schedule.Advise(r, *chunk.Stripes)
+			}
+			if c.machine(r.Node).zone != f.zone {
+				f.foreignBytes += chunk.Bytes
 			}
 			if chunk.Count > 0 {
 				schedule.Got(r, stripe.Chunk[struct{}]{

@@ -9,7 +9,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -309,9 +308,6 @@ func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveWithOtherSeeds(t *testin
 
 func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveFromTheirStart(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "catch-up-slows-appends") {
-		return
-	}
 	for seed := range uint64(8) {
 		readersBehindOnFullLinks(t, seed, 0, (*scenario).follow)
 		readersBehindOnFullLinks(t, seed, 0, followByAnyStripes)
@@ -343,6 +339,7 @@ func readersBehindOnFullLinks(t *testing.T, seed uint64, settle time.Duration, s
 		}
 		b.slowest = 0
 		s.wait(3 * time.Second)
+		t.Logf("seed %d: the slowest append took %v", seed, b.slowestAppend())
 		s.expect(b.slowestAppend() < 200*time.Millisecond, "an append took %v", b.slowestAppend())
 		s.expect(s.chain().Open().Number == segment, "the log was handed over")
 		for i, r := range b.readers {

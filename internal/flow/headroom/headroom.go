@@ -10,7 +10,7 @@
 // Reads must finish too, so there are shares that are sent whatever the limit is: for history and for followers, to the node's own clients
 // and to other nodes. The last has a little more than the log's own rate besides, which is what all its stripe servers need together.
 // Followers have the larger shares. On a machine that is short of processor time frames queue whatever it sends, so the limit stays at its
-// least, and a follower that gets less than the log's rate falls behind for good. One that is far behind reads history, but has a [Claim].
+// least, and a follower that gets less than the log's rate falls behind for good. One that is far behind reads as history does, but has a [Claim].
 package headroom
 
 import (
@@ -35,10 +35,11 @@ const (
 	interval           = 25 * time.Millisecond
 	decrease, increase = 0.8, 1.05
 	// Readers of history would use all of a limit that has never been tried. So while there are any it rises only to
-	// maxUnused times what is sent, and those that come after a pause of restartAfter start with initialRate more than that.
-	maxUnused    = 2
-	restartAfter = time.Second
-	initialRate  = 32 << 20
+	// maxUnused times what is sent, and those that come after a pause of restartAfter start with a share more than that.
+	// Until frames then first queue, the limit rises by startIncrease.
+	maxUnused     = 2
+	restartAfter  = time.Second
+	startIncrease = 1.15
 	// A smaller read than minPortion costs more in calls than it saves in queueing.
 	minPortion = 64 << 10
 	// A node takes appends if it has had one within memory.
@@ -76,7 +77,8 @@ type Limiter struct {
 	loop *loop.Loop
 	link func() (queued time.Duration, inUse bool)
 	// limit is in bytes a second. It is infinite until frames have first queued, or history has been read.
-	limit float64
+	limit    float64
+	starting bool
 	// All reads are charged to spare, and those that their share covers are charged to that too.
 	spare                            bucket
 	follow, history                  bucket
@@ -89,19 +91,14 @@ type Limiter struct {
 	queued time.Duration
 	// Of the appends that the node has taken, ended are those that it sent no further.
 	sent, taken, ended meter
-	// queuedLong is when frames last queued for longer than longQueue, which they have kept doing since queueingSince.
-	queuedLong, queueingSince time.Time
-	claims                    map[Claimant]standing
-	claimsMade                uint64
-	// starved is when the appends last queued for longer than starvingQueue.
-	starved time.Time
-	// claimants take turns at one place among the followingClients, so that they cannot crowd out those at the tail.
+	claims             claims
+	// claimants are the clients that wait for their claims to be met, in turn.
 	claimants list.List
 }
 
 // New returns a limiter that has seen no append. Link says whether any log is in use, and if so how long frames wait on the node's link.
 func New(l *loop.Loop, link func() (queued time.Duration, inUse bool)) *Limiter {
-	return &Limiter{MinShare: DefaultMinShare, FollowShare: DefaultFollowShare, loop: l, link: link, limit: math.Inf(1), claims: map[Claimant]standing{}}
+	return &Limiter{MinShare: DefaultMinShare, FollowShare: DefaultFollowShare, loop: l, link: link, limit: math.Inf(1), claims: claims{due: map[Claimant]time.Time{}}}
 }
 
 // Appended takes note of an append, and of how long its segment's appends have lately queued on the
@@ -139,27 +136,23 @@ func (l *Limiter) adjust(now time.Time) {
 	}
 	if l.takesAppends() {
 		queued = max(queued, l.queued)
-		if l.queued > starvingQueue {
-			l.starved = now
-		}
 	}
-	if queued > longQueue {
-		if now.Sub(l.queuedLong).Abs() > suspendFor {
-			l.queueingSince = now
-		}
-		l.queuedLong = now
-	}
+	l.claims.adjust(now, elapsed, queued, l.takesAppends() && l.queued > starvingQueue, l.limit > 2*l.share(), l.share())
 	if queued > target {
-		l.limit = max(decrease*min(l.limit, l.sent.rate), l.share())
-	} else if l.limit < maxUnused*l.sent.rate || !l.sendsHistory() {
+		l.limit, l.starting = max(decrease*min(l.limit, l.sent.rate), l.share()), false
+	} else if used := l.limit < maxUnused*l.sent.rate; used && l.starting {
+		l.limit *= startIncrease
+	} else if used || !l.sendsHistory() {
 		l.limit *= increase
 	}
 	l.adjusted = now
 }
 
 // Portion returns how many bytes to read for a client at a time, up to some. They are sent in one burst, which appends queue behind.
-func (l *Limiter) Portion(most uint64) uint64 {
-	if l == nil || !l.takesAppends() && !l.sendsHistory() {
+func (l *Limiter) Portion(class loglet.Class, most uint64) uint64 {
+	if l == nil {
+		return most
+	} else if l.beginHistory(class); !l.takesAppends() && !l.sendsHistory() {
 		return most
 	}
 	return uint64(min(max(l.limit*target.Seconds()/2, minPortion), float64(most)))
@@ -180,15 +173,23 @@ func (l *Limiter) Allow(class loglet.Class, bytes int) bool {
 
 // Wait returns when so many bytes may be sent to a client. Those of a class take turns.
 func (l *Limiter) Wait(t *loop.Task, class loglet.Class, bytes int) {
+	l.waitUntil(t, class, bytes, new(bool))
+}
+
+// waitUntil is Wait, but takes nothing once served is set. Otherwise it sets that.
+func (l *Limiter) waitUntil(t *loop.Task, class loglet.Class, bytes int, served *bool) {
 	clients := &l.historyClients
 	if class == loglet.Follow {
 		clients = &l.followingClients
 	}
-	inTurn(t, &clients.waiting, func() {
-		for !l.take(&clients.share, class, bytes) {
-			t.Sleep(interval / 16)
-		}
-	})
+	if clients.waiting.Len() > 0 || *served || !l.take(&clients.share, class, bytes) {
+		inTurn(t, &clients.waiting, func() {
+			for !*served && !l.take(&clients.share, class, bytes) {
+				t.Sleep(interval / 16)
+			}
+		})
+	}
+	*served = true
 }
 
 // inTurn calls f once the tasks that were waiting before this one have left.
@@ -218,15 +219,20 @@ func (l *Limiter) limits(class loglet.Class) bool {
 	return inUse
 }
 
+// beginHistory takes note of a read. If it is the first of history for a while, the limit starts again from what has been tried.
+func (l *Limiter) beginHistory(class loglet.Class) {
+	if class == loglet.History && l.limits(class) {
+		if !l.sendsHistory() {
+			l.limit, l.starting = min(l.limit, maxUnused*l.sent.rate+l.share()), true
+		}
+		l.sentHistory = l.loop.Now()
+	}
+}
+
 func (l *Limiter) take(share *bucket, class loglet.Class, bytes int) bool {
 	now, limited := l.loop.Now(), l.limits(class)
 	l.adjust(now)
-	if limited && class == loglet.History {
-		if !l.sendsHistory() {
-			l.limit = min(l.limit, maxUnused*l.sent.rate+initialRate)
-		}
-		l.sentHistory = now
-	}
+	l.beginHistory(class)
 	elapsed := min(now.Sub(l.filled).Abs(), time.Second)
 	l.filled = now
 	l.spare.fill(min(l.limit, math.MaxInt64), elapsed)

@@ -92,12 +92,12 @@ func TestANodeWithoutAppendsLimitsOnlyHistory(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		l := New(task.Loop, func() (time.Duration, bool) { return 2 * target, true })
 		require.EqualValues(t, 1000*demand, load{class: loglet.Follow}.run(task, l, time.Second))
-		require.EqualValues(t, mb, l.Portion(mb))
+		require.EqualValues(t, mb, l.Portion(loglet.Follow, mb))
 		require.Greater(t, load{appends: true, class: loglet.Follow}.run(task, l, interval), 500.0*demand, "followers alone have lowered the limit")
 
 		load{class: loglet.History}.run(task, l, 2*time.Second)
 		require.InEpsilon(t, DefaultMinShare/mb, load{class: loglet.History}.run(task, l, time.Second), 0.2)
-		require.EqualValues(t, minPortion, l.Portion(mb))
+		require.EqualValues(t, minPortion, l.Portion(loglet.Follow, mb))
 
 		for range 8 {
 			task.Go(func(t *loop.Task) { l.Wait(t, loglet.History, mb) })
@@ -117,7 +117,7 @@ func TestReadersOfHistoryGetNoRateThatHasNotBeenTried(t *testing.T) {
 			task.Sleep(interval)
 			l.Allow(loglet.History, 1)
 		}
-		require.Less(t, history.run(task, l, 4*interval), 2.0*initialRate/mb, "after a trickle")
+		require.Less(t, history.run(task, l, 4*interval), 64.0, "after a trickle")
 
 		history.run(task, l, 3*time.Second)
 		task.Sleep(4 * interval)
@@ -126,7 +126,7 @@ func TestReadersOfHistoryGetNoRateThatHasNotBeenTried(t *testing.T) {
 			task.Sleep(interval)
 			l.Allow(loglet.Follow, 1)
 		}
-		require.Less(t, history.run(task, l, 4*interval), 2.0*initialRate/mb, "after a long pause")
+		require.Less(t, history.run(task, l, 4*interval), 64.0, "after a long pause")
 	})
 }
 
@@ -228,11 +228,11 @@ func TestFollowersThatAreFarBehindYieldToAppendsOnAFullLink(t *testing.T) {
 			defer repeat(func(*loop.Task) { l.Appended(4<<10, true, queued.appends) }).Cancel()
 			for i := range uint64(24) {
 				defer repeat(func(t *loop.Task) {
-					l.WaitFor(t, Claim{Claimant{"client", i}, 6 * mb}, minPortion)
+					l.WaitFor(t, Claim{Claimant{Name: "client", Log: i}, 6 * mb}, minPortion)
 					toClients += minPortion
 				}).Cancel()
 				defer repeat(func(*loop.Task) {
-					if l.AllowFor(Claim{Claimant{"node", i}, 6 * mb}, loglet.History, minPortion) {
+					if l.AllowFor(Claim{Claimant{Name: "node", Log: i}, 6 * mb}, loglet.History, minPortion) {
 						toNodes += minPortion
 					}
 				}).Cancel()
@@ -252,18 +252,46 @@ func TestFollowersThatAreFarBehindYieldToAppendsOnAFullLink(t *testing.T) {
 	}
 }
 
+// The link carries the appends three times, and frames queue on it for as long as it is sent more.
+func TestClaimsFillALinkWithoutMakingALongQueue(t *testing.T) {
+	for _, followers := range []uint64{1, 4, 24} {
+		looptest.Run(t, func(task *loop.Task) {
+			const appends, capacity = 4 * mb, 12 * mb
+			var queued, longest time.Duration
+			send := func(bytes int) { queued += time.Duration(bytes) * time.Second / capacity }
+			l, sent := New(task.Loop, func() (time.Duration, bool) { return queued, true }), 0
+			defer task.Every(time.Millisecond, func() {
+				send(appends / 1000)
+				queued, longest = max(queued-time.Millisecond, 0), max(longest, queued)
+				l.Appended(appends/1000, false, 0)
+			}).Cancel()
+			for i := range followers {
+				defer task.Go(func(t *loop.Task) {
+					for ; ; sent += minPortion {
+						l.WaitFor(t, Claim{Claimant{Log: i}, 1.5 * appends}, minPortion)
+						send(minPortion)
+					}
+				}).Cancel()
+			}
+			task.Sleep(time.Minute)
+			require.Less(t, longest, 100*time.Millisecond, "with %d followers", followers)
+			require.Greater(t, sent/60, 3*appends/2, "with %d followers", followers)
+		})
+	}
+}
+
 func TestEvenAFewClaimsYieldToAppendsThatStarve(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		l, sent := New(task.Loop, func() (time.Duration, bool) { return 0, true }), 0.0
 		defer task.Every(time.Millisecond, func() { l.Appended(1<<10, true, time.Second) }).Cancel()
-		for i := range uint64(fewClaims) {
+		for i := range uint64(8) {
 			defer task.Go(func(t *loop.Task) {
 				for ; ; sent += minPortion {
-					l.WaitFor(t, Claim{Claimant{"client", i}, 3 * mb}, minPortion)
+					l.WaitFor(t, Claim{Claimant{Name: "client", Log: i}, 3 * mb}, minPortion)
 				}
 			}).Cancel()
 		}
-		task.Sleep(2 * inVainAfter)
+		task.Sleep(20 * time.Second)
 		sent = 0
 		task.Sleep(time.Second)
 		require.InEpsilon(t, DefaultMinShare, sent, 0.2)
@@ -289,7 +317,7 @@ func TestManyFollowersCatchUpInTurnOnAMachineThatIsVeryBusy(t *testing.T) {
 		for i := range uint64(followers) {
 			defer task.Go(func(t *loop.Task) {
 				for read := 0.0; read < 20*mb+logRate*t.Since(began).Seconds(); read += minPortion {
-					l.WaitFor(t, Claim{Claimant{"client", i}, 1.5 * logRate}, minPortion)
+					l.WaitFor(t, Claim{Claimant{Name: "client", Log: i}, 1.5 * logRate}, minPortion)
 				}
 				behind--
 			}).Cancel()

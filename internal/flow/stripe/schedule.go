@@ -3,7 +3,6 @@ package stripe
 import (
 	"maps"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -64,10 +63,8 @@ type Request[T any] struct {
 	ended, dropped bool
 }
 
-func (r *Request[T]) slots() int { return bits.OnesCount64(r.Share.Slots) }
-
 // Full reports whether the request's connection should be left unread until the reader has taken a chunk.
-func (r *Request[T]) Full() bool { return r.bytes > maxBuffered*r.slots()/Slots && !r.dropped }
+func (r *Request[T]) Full() bool { return r.bytes > maxBuffered*r.Share.Count()/Slots && !r.dropped }
 
 // A Schedule decides which node is asked for which slots, and returns their chunks in order.
 type Schedule[T any] struct {
@@ -215,7 +212,7 @@ func (s *Schedule[T]) Failed(r *Request[T]) {
 func (s *Schedule[T]) blame(node string, all bool) {
 	held := 0
 	for _, r := range s.at(node) {
-		held += r.slots()
+		held += r.Share.Count()
 	}
 	if all {
 		s.penalize(node, 0, held/2, s.now)

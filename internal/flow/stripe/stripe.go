@@ -55,6 +55,14 @@ func (s Share) Valid() bool {
 	return s.Batches > 0 && s.Batches <= MaxBatches && s.Slots != 0 && s.Slots&^AllSlots == 0
 }
 
+// Count returns how many slots the share has. The zero Share has all.
+func (s Share) Count() int {
+	if s.Batches == 0 {
+		return Slots
+	}
+	return bits.OnesCount64(s.Slots)
+}
+
 // Slot returns the slot of the batch at an offset.
 func (s Share) Slot(offset uint64) int { return int(offset / s.Batches % Slots) }
 

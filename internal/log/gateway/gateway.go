@@ -57,6 +57,7 @@ type Gateway struct {
 	traffic   Traffic
 	submitter sequencer.Submitter // serves all the outboxes
 	readers   list.List           // of *Reader
+	reads     uint64              // how many there have been
 	// full names the nodes whose disks are, and roomy counts the others that could take a segment.
 	full  []string
 	roomy int

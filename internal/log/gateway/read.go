@@ -118,13 +118,14 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 			return err
 		}
 	}
-	taken := sample{since: t.Now()}
+	g.reads++
+	taken, claimant := sample{since: t.Now()}, headroom.Claimant{Name: r.Client, Log: log.Chain.ID, Read: g.reads}
 	deliver := func(c Chunk) bool {
 		if r.After != nil {
 			c.Segment = log.Chain.Holding(c.Position).ID
 		}
 		if c.Bytes >= pacedBytes {
-			g.pace(t, log, r, c)
+			g.pace(t, log, r, claimant, c)
 		}
 		if !r.Stripe || shared {
 			c.Stripes = g.advise(log, &taken, c, to, r)
@@ -169,9 +170,9 @@ func (g *Gateway) checkReach(t *loop.Task, log *virtuallog.Log, from batch.Posit
 }
 
 // pace waits until the node's link has room for a chunk.
-func (g *Gateway) pace(t *loop.Task, log *virtuallog.Log, r Range, c Chunk) {
-	if class := g.class(log, c.Position); class == loglet.History && r.Follow {
-		g.headroom.WaitFor(t, headroom.Claim{Claimant: headroom.Claimant{Name: r.Client, Log: log.Chain.ID}, Rate: log.CatchUpRate()}, c.Bytes)
+func (g *Gateway) pace(t *loop.Task, log *virtuallog.Log, r Range, claimant headroom.Claimant, c Chunk) {
+	if class := g.class(log, c.Position); r.Follow && (class == loglet.History || log.CatchingUp(c.Position, c.Spans[0].Time)) {
+		g.headroom.WaitFor(t, headroom.Claim{Claimant: claimant, Rate: log.CatchUpRate() * float64(r.Share.Count()) / stripe.Slots}, c.Bytes)
 	} else {
 		g.headroom.Wait(t, class, c.Bytes)
 	}

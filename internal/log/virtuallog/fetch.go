@@ -19,13 +19,13 @@ func cacheKey(s *chain.Segment) uint64 { return s.ID + s.Holes.Batches }
 // load returns the first parcels of a span for a client, with a reference to each. Followers share them through the cache.
 func (l *Log) load(t *loop.Task, want *span) ([]*Parcel, error) {
 	return persist(t, l, want, func(s *chain.Segment, r loglet.Range) ([]*Parcel, error) {
-		recent := l.recent(want)
+		recent := l.recent(want.end())
 		if recent {
 			r.Class = min(r.Class, loglet.Follow) // Followers will be waiting for this read.
-		} else if want.follows {
-			r.CatchUp = l.CatchUpRate()
+		} else if want.catchesUp {
+			r.CatchUp = l.claim()
 		}
-		if want.follows && r.Class == loglet.Follow {
+		if want.follows && r.Class == loglet.Follow && r.CatchUp == 0 {
 			l.awaitFeed(t, s.ID, r.From)
 		}
 		return l.logs.cache.load(t, cacheKey(s), r, recent || want.follows, func(r loglet.Range) ([]*Parcel, error) {

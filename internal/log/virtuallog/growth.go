@@ -3,6 +3,7 @@ package virtuallog
 import (
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -11,6 +12,8 @@ const (
 	growthPeriod, growthLasts = 500 * time.Millisecond, 5 * time.Second
 	// A follower that is behind needs so many times the log's rate.
 	catchUpFactor = 1.5
+	// A follower is catching up if it is more than catchUpTime and catchUpBytes behind.
+	catchUpTime, catchUpBytes = time.Second, 1 << 20
 )
 
 // A growth is how many bytes a second a log gained, until it reached a position at some time.
@@ -31,6 +34,24 @@ func (l *Log) measureGrowth() {
 		g.rate = float64(l.BytesAfter(g.to)) / elapsed.Seconds()
 	}
 	g.to, g.at = l.commitPoint.Position, l.logs.Now()
+}
+
+// CatchingUp reports whether a follower is so far behind that it reads as history does, with a claim. It is at a position, and its last entry had a time.
+func (l *Log) CatchingUp(p batch.Position, last batch.Time) bool {
+	return l.commitPoint.Time.UTC().Sub(last.UTC()) > catchUpTime && l.BytesAfter(p) > catchUpBytes
+}
+
+// claim is how many bytes a second this node must fetch so that each of its followers that is behind gains on the log.
+// It is never zero, which would be no claim.
+func (l *Log) claim() float64 { return max(l.CatchUpRate()*float64(l.behind)/stripe.Slots, 1) }
+
+// noteBehind counts a follower among those that are behind, or no longer does.
+func (s *scan) noteBehind(behind bool) {
+	slots := 0
+	if behind {
+		slots = s.Share.Count()
+	}
+	s.behind, s.counted = s.behind+slots-s.counted, slots
 }
 
 // CatchUpRate is how many bytes a second a follower needs to gain on the log. The

@@ -28,9 +28,11 @@ type Log struct {
 	// commitPoint is how much of the open segment is known to be committed.
 	commitPoint batch.Boundary
 	growth      growth
-	advanced    loop.Signal
-	poll        *loop.Task
-	following   following
+	// behind counts the slots that followers read far from the tail. One that reads everything has them all.
+	behind    int
+	advanced  loop.Signal
+	poll      *loop.Task
+	following following
 	// invited is a successor that is taking over, and whose begin is not known to have committed.
 	invited *chain.Segment
 	// uninvited is set once that one has failed an append.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/flow/quota"
 	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -74,6 +75,7 @@ type span struct {
 	entries     uint64 // about how many it has
 	class       loglet.Class
 	follows     bool // its reader does, however far behind it is
+	catchesUp   bool
 	reservation *reservation
 	// Once it is ready it has an error, or a reference to each of its first parcels.
 	ready   bool
@@ -81,6 +83,8 @@ type span struct {
 	err     error
 	loading *loop.Task
 }
+
+func (sp *span) end() ReadPosition { return ReadPosition{sp.from.Segment, sp.to} }
 
 // A scan is one reader's way through the log.
 type scan struct {
@@ -91,12 +95,14 @@ type scan struct {
 
 	first batch.Position // of the first entry that it was due
 	at    batch.Position // of the next entry that it is due
+	time  batch.Time     // of the last batch that it was given
 	out   []*span        // in order, from the reader's place to next
 	next  ReadPosition
 	ahead int // how many spans it may have out beyond the first
 
-	spare  *reservation // of the span that it has just finished, until fill uses or releases it
-	loaded loop.Signal
+	spare   *reservation // of the span that it has just finished, until fill uses or releases it
+	loaded  loop.Signal
+	counted int // its part of the log's behind
 }
 
 // Read yields to a client the committed batches from a read position on, waiting for them as need be.
@@ -138,6 +144,7 @@ func (l *Log) ReadUrgently(t *loop.Task, from ReadPosition, until uint64) iter.S
 
 func (s *scan) run(t *loop.Task, yield func(page []*Parcel, next ReadPosition, err error) bool) {
 	defer s.forget(0)
+	defer s.noteBehind(false)
 	for {
 		if err := s.fill(t); err != nil {
 			yield(nil, s.next, err)
@@ -147,6 +154,7 @@ func (s *scan) run(t *loop.Task, yield func(page []*Parcel, next ReadPosition, e
 			return
 		}
 		s.subscribe()
+		s.noteBehind(len(s.out) > 0 && s.out[0].catchesUp)
 		if len(s.out) == 0 {
 			if err := s.awaitNews(t); err != nil {
 				yield(nil, s.next, err)
@@ -167,7 +175,8 @@ func (s *scan) run(t *loop.Task, yield func(page []*Parcel, next ReadPosition, e
 		}
 		first.from.Offset += loglet.Offset(len(first.parcels))
 		s.join()
-		s.at, s.ahead = max(s.at, first.parcels[len(first.parcels)-1].End.Position), min(s.ahead+1, maxSpans-1)
+		end := first.parcels[len(first.parcels)-1].End
+		s.at, s.time, s.ahead = max(s.at, end.Position), end.Time, min(s.ahead+1, maxSpans-1)
 		if !s.hand(t, yield) {
 			return
 		}
@@ -190,7 +199,7 @@ func (s *scan) subscribe() {
 		}
 	case s.Share.Batches == 1:
 		s.follow(loglet.Slots(s.Share.Slots), loglet.Slots(s.Share.Slots))
-	case !atTail && !s.recent(s.out[0]):
+	case !atTail && !s.recent(s.out[0].end()):
 	case s.Stripe: // Most batches are for other nodes to send, and slots cannot say which.
 		s.follow(loglet.AllSlots, 0)
 	default:
@@ -219,7 +228,7 @@ func (s *scan) hand(t *loop.Task, yield func([]*Parcel, ReadPosition, error) boo
 	first := s.out[0]
 	if len(s.out) > 1 && !s.critical {
 		defer t.After(stallLimit, func() {
-			s.next, s.ahead = ReadPosition{first.from.Segment, first.to}, 0
+			s.next, s.ahead = first.end(), 0
 			s.forget(1)
 		})()
 	}
@@ -260,7 +269,7 @@ func (s *scan) fill(t *loop.Task) error {
 		}
 		if !s.critical {
 			// Readers at the tail share their batches. Any other may get a whole batch, however large, for itself.
-			shared := s.recent(sp)
+			shared := s.recent(sp.end())
 			pool, bytes := &s.logs.pools[poolFor(sp.class, shared)], spanBytes
 			if shared {
 				bytes = min(sp.limit/2, spanBytes)
@@ -275,7 +284,7 @@ func (s *scan) fill(t *loop.Task) error {
 				return nil
 			}
 		}
-		s.out, s.next = append(s.out, sp), ReadPosition{sp.from.Segment, sp.to}
+		s.out, s.next = append(s.out, sp), sp.end()
 		s.start(t, sp)
 	}
 	return nil
@@ -308,11 +317,12 @@ func (s *scan) plan(at batch.Position) (*span, error) {
 		}
 		if s.next.Offset < last {
 			usual, bytes := s.shape(segment), uint64(spanBytes)
+			behind := !s.critical && !s.recent(s.next) && s.CatchingUp(s.at, s.time)
 			if !s.critical {
-				bytes = s.logs.Headroom.Portion(bytes)
+				bytes = s.portion(behind)
 			}
 			n := min(uint64(last-s.next.Offset), spanBatches, bytes/usual.bytes+1, uint64(max(s.To, at+1)-at-1)/usual.entries+1)
-			sp := &span{from: s.next, to: s.next.Offset + loglet.Offset(n), limit: int(2 * n * usual.bytes), entries: n * usual.entries, follows: s.Follow}
+			sp := &span{from: s.next, to: s.next.Offset + loglet.Offset(n), limit: int(2 * n * usual.bytes), entries: n * usual.entries, follows: s.Follow, catchesUp: s.Follow && behind}
 			if !s.critical {
 				sp.class = s.class(segment, at, s.Reading)
 			}
@@ -323,6 +333,16 @@ func (s *scan) plan(at batch.Position) (*span, error) {
 		}
 	}
 	return nil, nil
+}
+
+// portion is how many bytes to read for the client at a time. They are sent in one burst, which appends queue behind.
+func (s *scan) portion(behind bool) uint64 {
+	if !behind {
+		return s.logs.Headroom.Portion(loglet.Follow, spanBytes)
+	} else if s.Follow {
+		return uint64(s.logs.Headroom.PortionFor(headroom.Claim{Rate: max(s.CatchUpRate(), 1)}, spanBytes))
+	}
+	return s.logs.Headroom.Portion(loglet.History, spanBytes)
 }
 
 // start gets a span's first parcels. At the tail they are usually in the cache, and then need no task.
@@ -418,10 +438,10 @@ func poolFor(class loglet.Class, atTail bool) poolKind {
 	return followPool
 }
 
-// recent reports whether a span is so near the tail that all followers want it, and that the replicas have it in memory.
-func (l *Log) recent(sp *span) bool {
-	s := l.Chain.Segment(sp.from.Segment)
-	return s != nil && s.Number+1 >= l.Chain.Open().Number && sp.to+recentBatches >= l.end(s).Offset
+// recent reports whether a place is so near the tail that all followers want it, and that the replicas have it in memory.
+func (l *Log) recent(at ReadPosition) bool {
+	s := l.Chain.Segment(at.Segment)
+	return s != nil && s.Number+1 >= l.Chain.Open().Number && at.Offset+recentBatches >= l.end(s).Offset
 }
 
 func (l *Log) segment(number uint64) (*chain.Segment, error) {

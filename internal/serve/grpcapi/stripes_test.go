@@ -3,6 +3,7 @@ package grpcapi_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -93,4 +94,68 @@ func TestAStripeMustSayWhichLogAndRangeItIsOf(t *testing.T) {
 	require.NoError(t, err)
 	_, err = stream.Recv()
 	require.Equal(t, api.Error_INVALID, api.AsError(err).GetCode())
+}
+
+func TestAShareMustBeOneThatThereCanBe(t *testing.T) {
+	d := start(t)
+	identity, err := d.Identify(d.ctx, &api.IdentifyRequest{Log: "log"})
+	require.NoError(t, err)
+	for name, spoil := range map[string]func(*api.ReadRequest){
+		"no slots":         func(r *api.ReadRequest) { r.Share.Slots = 0 },
+		"a slot beyond 59": func(r *api.ReadRequest) { r.Share.Slots = 1 << 60 },
+		"empty stripes":    func(r *api.ReadRequest) { r.Share.Batches = 0 },
+		"endless stripes":  func(r *api.ReadRequest) { r.Share.Batches = 1 << 63 },
+		"a limit":          func(r *api.ReadRequest) { r.Limit = new(uint64(1)) },
+		"no stripe":        func(r *api.ReadRequest) { r.Stripe = false },
+	} {
+		request := &api.ReadRequest{
+			Log: "log", LogId: identity.LogId, From: new(uint64), To: new(uint64(1)), Follow: true, Stripe: true, Share: &api.Share{Batches: 1, Slots: 1},
+		}
+		spoil(request)
+		stream, err := d.Read(d.ctx, request)
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.Equal(t, api.Error_INVALID, api.AsError(err).GetCode(), name)
+	}
+}
+
+// The reads begin and end inside batches. Clients of 110b5a70 ask for a range without a share.
+func TestSharesOfEverySlotBringARangeOnceAndSoDoesAStripe(t *testing.T) {
+	d := start(t)
+	for i := range byte(100) {
+		_, err := d.cluster.Client().Log("log").Append(d.ctx, []byte{2 * i}, []byte{2*i + 1})
+		require.NoError(t, err)
+	}
+	identity, err := d.Identify(d.ctx, &api.IdentifyRequest{Log: "log"})
+	require.NoError(t, err)
+	const from, to, all = 7, 191, 1<<60 - 1
+	for _, shares := range [][]*api.Share{
+		{nil},
+		{{Batches: 1, Slots: all}},
+		{{Batches: 1, Slots: all / 3}, {Batches: 1, Slots: all / 3 << 1}},
+		{{Batches: 4, Slots: all / 7}, {Batches: 4, Slots: all / 7 * 6}},
+	} {
+		var got []uint64
+		for _, share := range shares {
+			stream, err := d.Read(d.ctx, &api.ReadRequest{
+				Log: "log", LogId: identity.LogId, From: new(uint64(from)), To: new(uint64(to)), Follow: true, Stripe: true, Share: share,
+			})
+			require.NoError(t, err)
+			var end uint64
+			response, err := stream.Recv()
+			for ; err == nil; response, err = stream.Recv() {
+				for i, entry := range response.Entries {
+					got = append(got, response.Position+uint64(i))
+					require.Equal(t, []byte{byte(got[len(got)-1])}, entry)
+				}
+				end = response.GetEnd()
+			}
+			require.ErrorIs(t, err, io.EOF)
+			require.True(t, share == nil || end == to, "the share ended at %d", end)
+		}
+		slices.Sort(got)
+		require.Len(t, got, to-from)
+		require.Len(t, slices.Compact(got), to-from)
+		require.EqualValues(t, from, got[0])
+	}
 }

@@ -345,7 +345,7 @@ var bugs = []bug{
 		{"internal/flow/headroom/headroom.go", "DefaultMinShare = 2 << 20", "DefaultMinShare = 32 << 20"},
 	}},
 	{"slow-link-is-sent-large-bursts", "", []edit{
-		{"internal/log/virtuallog/read.go", "bytes = s.logs.Headroom.Portion(bytes)", "_ = bytes"},
+		{"internal/log/virtuallog/read.go", "bytes = s.portion(behind)", "_ = bytes"},
 	}},
 	{"clients-take-the-whole-link", "", []edit{
 		{"internal/log/gateway/read.go", "if c.Bytes >= pacedBytes {", "if c.Bytes >= pacedBytes && false {"},
