@@ -70,6 +70,14 @@ func (c *Caller) Bind(ctx context.Context) context.Context {
 	return bound
 }
 
+// Validity returns a context that ends, with the reason as its cause, when the caller's token lapses.
+func (c *Caller) Validity() context.Context {
+	if c == nil {
+		return context.Background()
+	}
+	return c.valid
+}
+
 // OnLapse calls f, in a goroutine of its own, if the caller's token lapses before stop is called.
 func (c *Caller) OnLapse(f func()) (stop func() bool) {
 	if c == nil {

@@ -43,12 +43,14 @@ type polledStream struct {
 	appendStream
 	conn         *direct.PolledConn
 	stopWatching func() bool // for the lapse
+	// valid is the caller's. Each request looks only at this, since the caller and its grants would be three more misses of the cache.
+	valid context.Context
 	// finished is set once the last request has been read. It belongs to the poller.
 	finished bool
 }
 
 func (s *Server) servePolled(call context.Context, conn *direct.PolledConn, first *appendRequest) {
-	p := &polledStream{conn: conn, finished: first.last != nil}
+	p := &polledStream{conn: conn, valid: auth.From(call).Validity(), finished: first.last != nil}
 	p.Server, p.carrier, p.caller, p.logName = s, p, auth.From(call), first.Log
 	served := make(chan struct{})
 	p.stopWatching = p.caller.OnLapse(func() {
@@ -102,8 +104,8 @@ func (p *polledStream) Receive(message []byte) (readOn bool) {
 	err := req.decode(p.conn.Keep(message))
 	if err != nil {
 		err = api.Errorf(api.Error_INVALID, "the message is malformed: %v", err)
-	} else {
-		err = p.caller.Require(auth.Known, "")
+	} else if p.valid.Err() != nil {
+		err = context.Cause(p.valid)
 	}
 	if err != nil {
 		req.free()
