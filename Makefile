@@ -65,7 +65,7 @@ stages = mkdir -p bin && : > $(KNOWN_BUGS_REPORT); status=0; \
 
 test: tools build ## Run every test of behavior. It first says what it needs to install.
 	go build -race ./...
-	@$(call stages,e2e '-j $(BESIDE) unit python computing')
+	@$(call stages,e2e conformance '-j $(BESIDE) unit python computing')
 
 test-load: tools build ## Run the floods, and the tests that bound waits and memory. They need a large, idle machine.
 	@$(call stages,floods e2e-plain)
@@ -96,7 +96,11 @@ floods: ## Flood the binary with greedy clients, with the race detector.
 	go -C test $(RACE) -run '$(FLOODS)' ./e2e
 
 e2e: ## Test the binary from outside, with the race detector.
-	go -C test $(RACE) -skip '$(FLOODS)' $$(go -C test list ./... | grep -v '/test/sim$$')
+	go -C test $(RACE) -skip '$(FLOODS)' $$(go -C test list ./... | grep -Ev '/test/(sim|conformance)$$')
+
+conformance: ## Check the Go and Python clients against real nodes under faults, or another client with DRIVER='COMMAND'.
+	$(if $(DRIVER),,python/check.sh install)
+	go -C test test -race -count 1 -parallel $$(( 2 * $(PARALLEL) )) ./conformance $(if $(DRIVER),-driver '$(DRIVER)') $(ARGS)
 
 e2e-plain: ## Run the tests from outside that bound waits and memory, without the race detector.
 	JOBS=$${JOBS:-$$(( $(PACKAGES) + $(PACKAGES) / 2 ))} test/e2e/plain.sh

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Checks the Python client in a virtual environment of its own. With "generate", regenerates its stubs instead.
+# Checks the Python client in a virtual environment of its own. With "generate", regenerates its stubs instead,
+# and with "install", only makes the environment.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -21,6 +22,7 @@ if ! install; then
 fi
 PATH=$PWD/.venv/bin:$PATH
 
+[[ ${1:-} != install ]] || exit 0
 if [[ ${1:-} == generate ]]; then
 	generate src
 	exit

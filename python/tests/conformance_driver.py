@@ -1,0 +1,102 @@
+"""Drives either client for the conformance suite. test/conformance/README.md has the protocol."""
+
+import argparse
+import asyncio
+import collections
+import contextlib
+import inspect
+import sys
+from typing import Any
+
+import switchyard
+from switchyard import errors
+from switchyard.v1 import log_pb2
+
+
+async def settled(value: Any) -> Any:
+    """The result of a call of either client."""
+    return await value if inspect.isawaitable(value) else value
+
+
+def numbers(arguments: dict[str, str], **names: str) -> dict[str, int]:
+    """Those of the protocol's arguments that were given, under the client's names for them."""
+    return {ours: int(arguments[theirs]) for ours, theirs in names.items() if theirs in arguments}
+
+
+class Driver:
+    def __init__(self, *, blocking: bool, only_grpc: bool) -> None:
+        self.blocking, self.only_grpc = blocking, only_grpc
+        self.log: Any = None
+        self.writer: Any = None
+        self.reader: Any = None
+        self.sends: collections.deque[Any] = collections.deque()
+
+    async def obey(self, verb: str, a: dict[str, str]) -> list[object] | None:
+        """Returns the values of the answer, or None at the end of a read."""
+        entries = [entry.encode() for entry in a.get("entries", "").split(",") if entry]
+        match verb:
+            case "connect":
+                self.log = (switchyard.Client if self.blocking else switchyard.aio.Client)(
+                    a["endpoints"],
+                    timeout=None,
+                    ca=a.get("ca"),
+                    access_token_file=a.get("access_token_file"),
+                    only_grpc=self.only_grpc,
+                ).log(a["log"])
+            case "append":
+                return [await settled(self.log.append(*entries))]
+            case "writer":
+                if self.writer:
+                    await settled(self.writer.close())
+                self.writer = self.log.writer(a.get("name"), int(a.get("sequence", 0)))
+            case "send":
+                conditions = numbers(a, expect_tail="expect_tail", fence="fence", generation="generation")
+                try:
+                    self.sends.append(await settled(self.writer.send(*entries, **conditions)))
+                except errors.Error as error:
+                    self.sends.append(error)
+            case "answer":
+                if isinstance(answer := self.sends.popleft(), errors.Error):
+                    raise answer
+                return [answer.result() if self.blocking else await answer]
+            case "flush":
+                with contextlib.suppress(errors.Error):
+                    await settled(self.writer.flush())
+            case "read":
+                if self.reader:
+                    await settled(self.reader.close() if self.blocking else self.reader.aclose())
+                bounds = numbers(a, start="from", stop="to", last="last", limit="limit", after_segment="after_segment")
+                self.reader = self.log.read(follow="follow" in a, **bounds)
+            case "next":
+                e = next(self.reader, None) if self.blocking else await anext(self.reader, None)
+                if e is None:
+                    return None
+                return [e.position, e.data.decode(), e.fence, e.generation, e.batch.start, e.batch.stop, e.segment_id]
+            case "bounds":
+                tail = await settled(self.log.bounds())
+                return [tail.tail, tail.fence, tail.generation]
+            case "trim":
+                return [await settled(self.log.trim(int(a["before"])))]
+            case _:
+                raise ValueError(f"no such command: {verb}")
+        return []
+
+
+async def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("client", choices=["asyncio", "blocking"])
+    parser.add_argument("--only-grpc", action="store_true")
+    options = parser.parse_args()
+    driver = Driver(blocking=options.client == "blocking", only_grpc=options.only_grpc)
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        verb, *words = line.split()
+        try:
+            values = await driver.obey(verb, dict(word.split("=", 1) for word in words))
+            print(*(["end"] if values is None else ["ok", *values]), flush=True)
+        except errors.Error as error:
+            code = log_pb2.Error.Code.Name(log_pb2.Error.Code.ValueType(error.code))
+            print("error", code, error.value, repr(str(error)), flush=True)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

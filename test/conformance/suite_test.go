@@ -1,0 +1,131 @@
+package conformance
+
+import (
+	"flag"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+)
+
+var (
+	otherDriver = flag.String("driver", "", "a shell command that starts a driver, to check in place of this repository's clients")
+	nodeBinary  = flag.String("binary", "", "the nodes' binary, in place of this tree's")
+)
+
+// A testCase is one thing that a client must get right.
+type testCase struct {
+	name string
+	run  func(*session)
+	// ownNodes is the size of the cluster that the case needs to itself, if it does.
+	ownNodes int
+	layout   *api.Layout
+	// inClear is set if the case ends every access token, as a restore does.
+	inClear bool
+}
+
+var cases = []testCase{
+	{name: "basics/batches", run: batchesAreWholeAndInOrder},
+	{name: "resend/lost-answer", run: anAppendWhoseAnswerIsLostLandsOnce},
+	{name: "resend/late-request", run: aRequestThatArrivesLateDoesNothing},
+	{name: "resend/named-writer", run: aNamedWriterGetsItsOldAnswers},
+	{name: "resend/next-log", run: noAppendLandsInTwoLogsOfOneName},
+	{name: "pipeline/stops", run: aPipelineStopsAtItsFirstFailure},
+	{name: "pipeline/chain", run: eachSendOfAChainGetsItsOwnAnswer},
+	{name: "pipeline/next-log", run: aPipelineKeepsToItsLog},
+	{name: "expiry/idle", run: anIdleWriterOutlivesTheLogsMemory},
+	{name: "expiry/unresolved", run: aForgottenAppendIsNotSentAsNew},
+	{name: "fence/deposed", run: aDeposedLeaderKeepsItsAnswersAndGetsNoMore},
+	{name: "fence/generations", run: aWriterStaysInItsGeneration},
+	{name: "read/resumes", run: aReadResumesWhereItWas},
+	{name: "read/limit", run: aResumedReadKeepsItsLimit},
+	{name: "read/next-log", run: aResumedReadKeepsToItsLog},
+	{name: "trim/reader", run: aReaderIsToldOfATrim},
+	{name: "trim/next-log", run: aRetriedTrimSparesTheNextLog},
+	{name: "restore/old-answer", run: aRetryGetsItsAnswerFromARestoredCluster, ownNodes: 3, inClear: true},
+	{name: "restore/fork", run: aReaderBeyondAForkIsTold, ownNodes: 3, inClear: true},
+	{name: "restore/accepted-loss", run: anAcceptedLossIsNotHidden, ownNodes: 4, layout: &api.Layout{Replicas: 1, Nodes: []string{"n4"}}},
+	{name: "leave/silent", run: aClientLeavesANodeThatOnlyItCannotReach},
+	{name: "leave/frozen", run: aClientLeavesAFrozenNodeWhenTold, ownNodes: 3},
+}
+
+func TestClients(t *testing.T) {
+	t.Parallel()
+	type subject struct {
+		name   string
+		driver driver
+		secure bool
+	}
+	subjects := []subject{
+		{"go", goDriver(), false},
+		{"go-tls", goDriver(), true},
+		{"go-grpc-tls", goDriver(client.WithDialOptions()), true},
+		{"python-asyncio", python("asyncio"), false},
+		{"python-blocking-tls", python("blocking"), true},
+		{"python-asyncio-grpc", python("asyncio --only-grpc"), false},
+	}
+	if *otherDriver != "" {
+		subjects = []subject{{"driver", program(*otherDriver), false}, {"driver-tls", program(*otherDriver), true}}
+	}
+	shared := map[bool]*localcluster.Cluster{false: startCluster(t, 3, false), true: startCluster(t, 3, true)}
+	for _, c := range cases {
+		for _, subject := range subjects {
+			t.Run(subject.name+"/"+c.name, func(t *testing.T) {
+				t.Parallel()
+				if v := newSession(t, c.cluster(t, shared[subject.secure]), subject.driver).judge(c); v != nil {
+					t.Fatal(v.text)
+				}
+			})
+		}
+	}
+}
+
+// cluster returns the shared cluster, or one like it if the case needs its own.
+func (c testCase) cluster(t *testing.T, shared *localcluster.Cluster) *localcluster.Cluster {
+	if c.ownNodes == 0 {
+		return shared
+	}
+	return startCluster(t, c.ownNodes, shared.Manifest().CA != "" && !c.inClear)
+}
+
+// startCluster starts nodes that do not take a busy machine's pauses for failures. They are not what is tested, so they have no race detector.
+func startCluster(t *testing.T, nodes int, secure bool) *localcluster.Cluster {
+	config := localcluster.Config{Binary: *nodeBinary, Nodes: nodes, Secure: secure, NodeArgs: []string{"--least-silence", "2s", "--repair-after", "1h"}}
+	if config.Binary == "" {
+		config.Binary = localtest.PlainBinary(t)
+	}
+	return localtest.Start(t, config)
+}
+
+// python is the driver of a Python client. As elsewhere, a missing tool skips the test, except in CI.
+func python(arguments string) driver {
+	const interpreter = "python/.venv/bin/python"
+	return func(t *testing.T) (io.Writer, io.Reader) {
+		if _, err := os.Stat(filepath.Join(root, interpreter)); err != nil && os.Getenv("CI") != "true" {
+			t.Skip("run 'make conformance', which installs the Python client")
+		}
+		return program(interpreter + " python/tests/conformance_driver.py " + arguments)(t)
+	}
+}
+
+const root = "../.."
+
+// program is the driver that a shell command starts, in the repository's root.
+func program(command string) driver {
+	return func(t *testing.T) (io.Writer, io.Reader) {
+		cmd := exec.CommandContext(t.Context(), "sh", "-c", "exec "+command)
+		cmd.Dir, cmd.Stderr, cmd.SysProcAttr = root, os.Stderr, localcluster.ChildAttributes()
+		commands, answers := must(cmd.StdinPipe())(t), must(cmd.StdoutPipe())(t)
+		require.NoError(t, cmd.Start())
+		t.Cleanup(func() { _ = cmd.Wait() }) // The end of the test has killed it.
+		return commands, answers
+	}
+}
