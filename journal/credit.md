@@ -50,6 +50,9 @@ Five nodes shared four busy cores with 1,200 TLS clients, at 3,000 appends a sec
 At that rate a submission has one or two appends, so its own cost weighs far more than at the peak. About a sixth of the old figures was the call to the sequencer, which [other work](mesh-cost.md) made cheaper meanwhile.
 The rounds and the credit were one change, and were not measured apart.
 
+One run of the `overload` benchmark had 6,000 clients, and five nodes on one core of that machine. It offered 23,600 appends a second for 24 s, and 19,400 were served. The best rate that it had found beforehand was 11,800,
+with smaller requests and perhaps more of the machine's noise. No client connected again, the worst latency was 5.3 s, and the backlog went in 3.2 s.
+
 ## What credit did not cure
 
 We expected three known issues to end with it, and none did.
