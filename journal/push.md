@@ -52,11 +52,14 @@ In the simulator, with nine nodes in three zones and readers that prefer their o
 - **A fixed 50 ms before a server is blamed made a busy machine worse than before.** Every server was late by turns. Each blame opened connections that were later still, and readers that disagreed had each batch fetched several times.
   The simulator's tests all passed with that rule, because its nodes are never short of processor time.
 - The first limit on claims took the readers' own bursts for noise, and the second never got low enough to measure any. [The bug's page](bugs/catch-up-slows-appends.md) has both.
+- Holding the claims back for a probe, again and again, wasted more than a nearly full link had to spare, and every follower fell behind in four seeds of four. A hold now ends once the queue has drained, and the next is put off for up to 16 s.
+- Letting a reader of history wait 2 s instead of 0.5 before it returns to one stream saved a third of its requests on such a link, but its slowest follower fell twice as far behind, in one seed. It was not kept.
 
 ## Limits
 
 - A node packs a pushed batch on the loop, which is one checksum and one copy. Only reads of over 256 KiB are packed on another thread.
 - A batch that is read, and not pushed, arrives in memory that is not reused.
-- On a link with 5% to spare, followers that a pause has spread apart by over two seconds share no fetches, and need more than there is. In one simulated seed of three they then fell further behind for a minute, while the appends stayed prompt. In the other two they stayed about 1.5 s behind.
+- On one link that all nodes share, with 5% to spare, followers may not make up for a pause of 5 s, since their claims now yield to the appends. In four simulated seeds, 50 s later, they had caught up in one and stayed about 1.5 s behind in two.
+  In the fourth, half of them stayed 6 s behind and the slowest fell to 15 s. The appends' backlog was gone in all four.
 - Only the `quorum` protocol feeds. Followers of `etcd` and `striped` get the commit point pushed, and read each batch.
 - A reader's zone is that of the node that it begins at, so it must use `InOrder`. A reader in a zone that has only the sequencer reads from the others.

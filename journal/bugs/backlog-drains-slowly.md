@@ -48,3 +48,4 @@ Found by a benchmark, a slowdown. **Fixed.** Only the simulator has shown that. 
   | 32 | 5 s | 39 | 2,097 | 1,104 |
 
   So the backlog does not return, and the followers do not fall ever further behind. In two runs they had yet to catch up, which with a twentieth to spare may take 100 s.
+  Those runs were before [claims yielded to the appends](catch-up-slows-appends.md). Since then some followers [have fallen further behind](../push.md#limits) in one seed of four.

@@ -23,6 +23,8 @@ const (
 	draining                = 0.9
 	// If the limit has fallen in more than manyCuts of about the last cutMemory intervals, the claims are held back until the noise is known.
 	manyCuts, cutMemory = 0.2, 16
+	// That ends once the queue has been short for drainedIntervals.
+	drainedIntervals, longestRespite = 8, 16 * time.Second
 	// The noise moves towards a shorter queue over about so many intervals.
 	noiseMemory = 256
 	// No busy machine explains it if the appends themselves queue for starvingQueue.
@@ -60,6 +62,11 @@ type claims struct {
 	// cuts is the part of the latest intervals in which the limit fell. While holding is set, it stays low for the sake of a probe.
 	cuts    float64
 	holding bool
+	// The limit was heldFrom before that, and the queue has been short for so many intervals. No hold begins within respite of released.
+	heldFrom float64
+	drained  int
+	released time.Time
+	respite  time.Duration
 	// The present probe began at probing. It has seen a queue of longest, and the probe before it one of longestBefore.
 	probing                time.Time
 	longest, longestBefore time.Duration
@@ -79,8 +86,31 @@ func (c *claims) adjust(now time.Time, elapsed, queued time.Duration, starving, 
 	case c.limit < maxUnused*c.met.rate+share:
 		c.limit = max(claimIncrease*c.limit, share/2)
 	}
-	if c.holding = !crowded && (c.holding || c.cuts > manyCuts); c.holding {
-		c.limit = min(c.limit, share/2)
+	c.hold(now, float64(queued) <= noiseMargin*float64(c.noise)+float64(target), crowded, share)
+}
+
+// hold keeps the limit low for a probe while it keeps falling. If the queue then goes, the
+// link is full: the claims get their limit back, and are left alone for longer and longer.
+func (c *claims) hold(now time.Time, drained, crowded bool, share float64) {
+	if !c.holding && !crowded && c.cuts > manyCuts && now.Sub(c.released).Abs() >= c.respite {
+		c.holding, c.heldFrom, c.drained = true, c.limit, 0
+	}
+	if !c.holding {
+		return
+	}
+	if c.limit = min(c.limit, share/2); drained {
+		c.drained++
+	} else {
+		c.drained = 0
+	}
+	if crowded || c.drained >= drainedIntervals {
+		c.release(now, min(max(2*c.respite, restartAfter), longestRespite))
+	}
+}
+
+func (c *claims) release(now time.Time, respite time.Duration) {
+	if c.holding {
+		c.holding, c.cuts, c.limit, c.released, c.respite = false, 0, max(c.limit, c.heldFrom), now, respite
 	}
 }
 
@@ -94,7 +124,8 @@ func (c *claims) measureNoise(now time.Time, queued time.Duration, busy bool) {
 		c.probing, c.longest, c.longestBefore = now, 0, 0
 	case now.Sub(c.probing).Abs() >= min(probeTime*time.Duration(max(len(c.due), 1)), longestProbe):
 		if c.longestBefore > 0 && float64(c.longest) >= draining*float64(c.longestBefore) {
-			c.noise, c.holding, c.cuts = max(c.noise, min(c.longest, c.longestBefore)), false, 0
+			c.noise = max(c.noise, min(c.longest, c.longestBefore))
+			c.release(now, 0)
 		}
 		c.probing, c.longest, c.longestBefore = now, 0, max(c.longest, 1)
 	}
