@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -160,6 +161,16 @@ func TestARetirementWhoseAnswerIsLostIsAskedForOnce(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, d.losingAnswer("RetireNode", cancel).RetireNode(ctx, "n3"), client.ErrUnknown)
 	require.ErrorContains(t, second(other.Retirement(ctx, "n3")), "is not retiring")
+}
+
+func TestADrainWhoseAnswerIsLostIsAskedForOnce(t *testing.T) {
+	d := start(t)
+	ctx, other := d.ctx, d.cluster.Client()
+	undrain := func() { require.NoError(t, other.UndrainNode(ctx, "n3")) }
+	require.NoError(t, d.losingAnswer("DrainNode", func() {}).DrainNode(ctx, "n3", time.Hour))
+	undrain()
+	require.ErrorIs(t, d.losingAnswer("DrainNode", undrain).DrainNode(ctx, "n3", time.Hour), client.ErrUnknown)
+	require.ErrorContains(t, second(other.Drainage(ctx, "n3")), "is not drained")
 }
 
 // A rehearsal takes the archives by mistake, and the live cluster takes them back before the rehearsal's client has its answer.
