@@ -517,3 +517,5 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Rolls in quick succession fail with "a handover was left half done"](bugs/standby-ends-a-rolls-successor.md) | Found with a chain of 20,000 segments, a pause | Fixed |
 | [A copy is deleted if its segment's loss is accepted while the collector runs](bugs/loss-accepted-during-collection.md) | Found in a review, a loss | Fixed |
 | [Accepting a loss on the etcd protocol takes most of a minute](bugs/etcd-reads-wait-for-dead-members.md) | Found by an end-to-end test, a slowdown | Fixed |
+| [Requests without batches use up a node's credit for good](bugs/reserved-credit-is-lost.md) | Found by a tester, an outage | Fixed |
+| [A connection that is evicted on its way to a poller stays open](bugs/eviction-before-adoption.md) | Found by a tester, a leak | Fixed |

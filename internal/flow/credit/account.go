@@ -101,6 +101,7 @@ func (a *Account) Take(bytes int) (bool, error) {
 // Suppose that 12,000 writers each have a backlog of 100 KB. If the node read their requests and refused those that did not fit, each
 // writer would connect and send it all again, and the node would do little but read and refuse. A request that is unread takes no memory while it waits.
 func (a *Account) Expect(bytes int) bool {
+	a.forgo() // The last request that was expected may have had no batches, and so have taken nothing.
 	if len(a.log.queue) == 0 && a.ledger.fits(a.log, bytes) {
 		return true // Nothing is reserved, or callers that never send their requests could make a queue.
 	}

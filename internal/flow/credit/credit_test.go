@@ -253,6 +253,21 @@ func TestCallersThatNeverSendTheirRequestsMakeNoQueue(t *testing.T) {
 }
 
 // The guarantees say that appends beyond the queue's bounds are refused, and that a log answers within seconds.
+// A request may turn out to have no batches, and then takes none of the credit that was reserved for it.
+func TestCreditThatNoRequestTookComesBack(t *testing.T) {
+	run(t, 2*megabyte, func(r *rig) {
+		holders := r.fill("log")
+		empty := r.stream("log").expect(megabyte)
+		holders[0].Give(megabyte)
+		require.True(t, empty.credited())
+		empty.expect(megabyte)
+		holders[1].Give(megabyte)
+		require.True(t, empty.credited())
+		empty.Close()
+		require.Zero(t, r.Held())
+	})
+}
+
 func TestARequestThatCostsFarMoreThanItsSizeDoesNotWaitAsLongAgain(t *testing.T) {
 	run(t, 1, func(r *rig) {
 		r.trickle(10, maxWait/2, time.Minute)

@@ -101,6 +101,8 @@ type lot struct {
 	echoes  chan *echo
 	latest  atomic.Pointer[echo]
 	hangUp  atomic.Value
+	// evicting has each connection hung up as soon as the guard is told of it.
+	evicting atomic.Bool
 }
 
 func (l *lot) AppendStream(stream api.Log_AppendStreamServer) error {
@@ -139,7 +141,9 @@ func inTheClearAndByTLS(t *testing.T, test func(*testing.T, *lot)) {
 				l.tls = &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}}
 			}
 			l.conns = NewServer(encoding.GetCodecV2(proto.Name), Guards{Poll: func(_ context.Context, _ bool, hangUp func()) (Meter, bool) {
-				l.hangUp.Store(hangUp)
+				if l.hangUp.Store(hangUp); l.evicting.Load() {
+					hangUp()
+				}
 				return echoMeter{cmp.Or(l.latest.Load(), new(echo))}, true
 			}})
 			l.conns.NewRound = func() Round { return new(echoRound) }
@@ -320,6 +324,19 @@ func TestPolledConnsHaveNoGoroutinesAndAreAllHungUp(t *testing.T) {
 			_, _, err := c.read(api.MaxMessageBytes, nil)
 			require.Error(t, err)
 		}
+	})
+}
+
+// The guard gives its order only once, and may do so before the poller has the connection.
+func TestAConnThatIsEvictedOnItsWayToAPollerIsHungUp(t *testing.T) {
+	inTheClearAndByTLS(t, func(t *testing.T, l *lot) {
+		l.evicting.Store(true)
+		c := l.call()
+		require.NoError(t, c.raw.SetDeadline(time.Now().Add(10*time.Second)))
+		_, _, err := c.read(api.MaxMessageBytes, nil)
+		require.Error(t, err)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		<-c.closed
 	})
 }
 
