@@ -25,6 +25,7 @@ func main() {
 	binary := flag.String("binary", "", "the switchyard program")
 	work := flag.String("work", "", "an empty directory")
 	onDisk := flag.Bool("on-disk", false, "keep the nodes' data under TMPDIR, with real syncs, and not in memory")
+	secure := flag.Bool("secure", false, "use TLS and access tokens, in a scenario that otherwise would not")
 	command := os.Args[1]
 	must(flag.CommandLine.Parse(os.Args[2:]))
 	debug.SetMemoryLimit(3 << 30)
@@ -48,6 +49,7 @@ func main() {
 		void("there is no scenario %q: try list", command)
 	}
 
+	chosen.secure = chosen.secure || *secure
 	r := &rig{scenario: chosen.withDefaults(), binary: *binary, work: *work, onDisk: *onDisk, random: rand.New(rand.NewPCG(*seed, 0))}
 	r.rec.Scenario, r.rec.Seed = chosen.name, *seed
 	interrupted := make(chan os.Signal, 1)
