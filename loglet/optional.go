@@ -43,6 +43,15 @@ func Failing(a Appender) []string {
 	return nil
 }
 
+// Limping names the members that keep up with an appender, but so late that every commit is slower for it.
+// One that can tell has a method of this name, and its log then moves to better nodes if there are any.
+func Limping(a Appender) []string {
+	if l, ok := a.(interface{ Limping() []string }); ok {
+		return l.Limping()
+	}
+	return nil
+}
+
 // Saturated reports whether an appender's batches are queueing to leave its node.
 // One that can tell has a method of this name, and its log then leaves a slow machine.
 func Saturated(a Appender) bool {

@@ -150,6 +150,8 @@ type spiedAppender struct {
 
 func (a *spiedAppender) Failing() []string { return loglet.Failing(a.Appender) }
 
+func (a *spiedAppender) Limping() []string { return loglet.Limping(a.Appender) }
+
 func (a *spiedAppender) Saturated() bool { return loglet.Saturated(a.Appender) }
 
 // takeHeld counts what a loglet has committed, unless its sequencer is still voting.

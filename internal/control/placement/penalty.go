@@ -34,6 +34,8 @@ const (
 	DroppedOut
 	SlowSequencer
 	BadDisk
+	// Limped is the fault of a replica that kept up, but answered much later than the others.
+	Limped
 )
 
 // A Penalty is the record of one node. The zero value is a clean one.

@@ -56,6 +56,9 @@ func (s *Sequencer) Failing() []string {
 	return loglet.Failing(s.appender)
 }
 
+// Limping names the nodes that make every commit slower.
+func (s *Sequencer) Limping() []string { return loglet.Limping(s.appender) }
+
 // Saturated reports whether batches are queueing to leave this node.
 func (s *Sequencer) Saturated() bool { return s.Err == nil && loglet.Saturated(s.appender) }
 

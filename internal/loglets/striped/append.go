@@ -62,10 +62,15 @@ func (a *appender) settle() {
 	}
 }
 
-func (a *appender) Failing() []string {
+func (a *appender) Failing() []string { return a.namedBy(loglet.Failing) }
+
+func (a *appender) Limping() []string { return a.namedBy(loglet.Limping) }
+
+// namedBy returns the nodes that any child names.
+func (a *appender) namedBy(names func(loglet.Appender) []string) []string {
 	var nodes []string
 	for _, child := range a.children {
-		nodes = append(nodes, loglet.Failing(child)...)
+		nodes = append(nodes, names(child)...)
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)

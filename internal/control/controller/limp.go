@@ -1,0 +1,37 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/control/placement"
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+)
+
+// limping is the cause for replacing a follower that slows every commit, if a better segment can be had.
+//
+// That follower still holds a good copy. So it goes only if it is not pinned, and if the next segment would leave it out, which zones may prevent,
+// and would take in only nodes with no penalty. Each node that limps earns one, so two of them take turns ever more rarely.
+func (s *logState) limping(own *sequencer.Sequencer) *cause {
+	names := slices.DeleteFunc(own.Limping(), func(name string) bool {
+		return name == s.Name || slices.Contains(s.log.Chain.Layout.Pin.Nodes(), name)
+	})
+	if len(names) == 0 {
+		return nil
+	}
+	members := own.Segment.Placement.Nodes()
+	for _, m := range own.Segment.Placement.AllMembers() {
+		if slices.Contains(names, m.Node) && !s.placer.Penalty(m.Node).Avoided(s.Now()) {
+			s.placer.Charge(m.Node, m.Incarnation, placement.Limped)
+		}
+	}
+	why := &cause{Kind: chain.ForUpkeep, Reason: fmt.Sprintf("replica %s was slow", names[0])}
+	next, err := s.planNext(why, nil)
+	if err != nil || slices.ContainsFunc(next.Placement.Nodes(), func(name string) bool {
+		return name == names[0] || !slices.Contains(members, name) && s.placer.Health(name) != placement.Healthy
+	}) {
+		return nil
+	}
+	return why
+}

@@ -1,0 +1,53 @@
+package quorum
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+)
+
+// A member that keeps up with the load, but answers every batch late, never drops out. Under the fast rule it still
+// makes each commit wait for the witnesses. It is found by comparison with the majority on the same batch, so a load or
+// a machine that slows all members blames none. Its distance is not held against it, since a far zone is somebody's choice.
+const (
+	// An answer lags if it takes limpFactor times as long as the majority's, and minLag more.
+	limpFactor = 2
+	minLag     = 4 * time.Millisecond
+	// A member limps once limpAnswers in a row have lagged, and limpFor has passed between the first and the last.
+	// The answers that follow a pause come all at once, and so do not count.
+	limpAnswers = 8
+	limpFor     = 4 * timeouts.Silence
+)
+
+// A limp is a member's latest run of answers that lagged.
+type limp struct {
+	first, last time.Time
+	answers     int
+}
+
+// noteLag compares a member's answer to a batch with the majority's.
+func (a *appender) noteLag(s *stream, b *outgoing) {
+	now := a.endpoint.Now()
+	if b.offset >= a.onMajority || now.Sub(b.appended)-s.fastest < limpFactor*b.onMajority.Sub(b.appended)+minLag {
+		s.limp = limp{}
+		return
+	}
+	if s.limp.answers == 0 {
+		s.limp.first = now
+	}
+	s.limp.last = now
+	s.limp.answers++
+}
+
+// Limping serves [loglet.Limping].
+func (a *appender) Limping() (nodes []string) {
+	if !a.bare || !a.late {
+		return nil
+	}
+	for _, s := range a.streams {
+		if s.err == nil && !s.alone && s.limp.answers >= limpAnswers && s.limp.last.Sub(s.limp.first) >= limpFor && !a.congested(s) {
+			nodes = append(nodes, s.member.Node)
+		}
+	}
+	return nodes
+}
