@@ -55,6 +55,8 @@ func (p *Peer) Absent() bool { return p.Lost || p.Down }
 type Table struct {
 	// LeastSilence, if set, is how long a peer may always be silent before it is suspected.
 	LeastSilence time.Duration
+	// MayRelax, if set, reports whether every node can ask the others to hurry, so that bystanders may send fewer heartbeats.
+	MayRelax func() bool
 
 	endpoint  *rpc.Endpoint
 	report    func() Report
@@ -70,6 +72,7 @@ type Table struct {
 	usedUntil, beatUntil time.Time
 	// lastBeat is when they were last sent, and lastRound the beat of idleEvery on which every peer was last pinged.
 	lastBeat, lastRound time.Time
+	pacer
 	// due is when the next tick should run. It is zero while nothing is timed.
 	due time.Time
 	// cutOffAt is when this node lost touch with the majority, or zero. Until abstainUntil it casts no new vote.

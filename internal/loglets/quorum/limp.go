@@ -9,6 +9,7 @@ import (
 // A member that keeps up with the load, but answers every batch late, never drops out. Under the fast rule it still
 // makes each commit wait for the witnesses. It is found by comparison with the majority on the same batch, so a load or
 // a machine that slows all members blames none. Its distance is not held against it, since a far zone is somebody's choice.
+// Nor is the queue on a busy link, as when it serves readers that are behind. Those would follow the log to the next node.
 const (
 	// An answer lags if it takes limpFactor times as long as the majority's, and minLag more.
 	limpFactor = 2
@@ -25,10 +26,13 @@ type limp struct {
 	answers     int
 }
 
-// noteLag compares a member's answer to a batch with the majority's.
-func (a *appender) noteLag(s *stream, b *outgoing) {
+// noteLag compares a member's answer to a batch with the majority's. The member itself took so long over it.
+func (a *appender) noteLag(s *stream, b *outgoing, took time.Duration) {
 	now := a.endpoint.Now()
-	if b.offset >= a.onMajority || now.Sub(b.appended)-s.fastest < limpFactor*b.onMajority.Sub(b.appended)+minLag {
+	if !a.peers.Get(s.member.Node).Hurried() {
+		took = now.Sub(b.appended) - s.fastest
+	}
+	if b.offset >= a.onMajority || took < limpFactor*b.onMajority.Sub(b.appended)+minLag {
 		s.limp = limp{}
 		return
 	}
