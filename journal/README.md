@@ -53,6 +53,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 |---|---|
 | [One loop](one-loop.md) | A node's logic runs on one loop, so that the simulator drives the code that ships |
 | [The commit rule](commit-rule.md) | One more than a majority needs no witnesses, so an append waits for one fsync |
+| [Late replicas and light clusters](degraded.md) | A follower that limps is replaced within a second, and bystanders send fewer heartbeats |
 | [The data path](data-path.md) | Where an append's time goes |
 | [Batches without garbage](pooled-batches.md) | A batch lies in one pooled buffer from the cut to the disk, and a backlog is cut by halves |
 | [One flow window](flow-window.md) | Small messages are spaced by time and not by count, in the client, the gateway and the sequencer |
