@@ -57,7 +57,7 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 		}
 		r.config.Logger.Error(r.rivalry())
 	})
-	r.witness.Track(vouch.SegmentsPart, store.Extents)
+	r.witness.TrackChanges(vouch.SegmentsPart, store.ChangedExtents)
 	store.BeforeRemove(func(t *loop.Task) { _ = r.witness.Flush(t) }) // A full disk is freed only by deleting.
 	r.witness.Track(memoryFile, r.dataDir.extents)
 	r.witness.SetNodes(slices.Collect(maps.Keys(r.dataDir.get().Nodes)))

@@ -128,7 +128,12 @@ func (r *run) create() {
 		handle := all[i%len(all)].Log(fmt.Sprintf("tenant-%06d", i))
 		r.logs = append(r.logs, &log{Log: handle, index: i, writer: handle.NewWriter(), acked: map[uint64]uint64{}})
 	}
-	d, took := r.each("create", func(ctx context.Context, l *log) error { return all[l.index%len(all)].CreateLog(ctx, l.Name(), nil) })
+	d, took := r.each("create", func(ctx context.Context, l *log) error {
+		if l.index == len(r.logs)*3/4 {
+			r.profile("create")
+		}
+		return all[l.index%len(all)].CreateLog(ctx, l.Name(), nil)
+	})
 	r.say("create_per_s=%.0f create_p99_ms=%.0f", float64(len(d))/took.Seconds(), d.ms(.99))
 	r.appendToAll(time.Now())
 }

@@ -12,10 +12,17 @@ import (
 
 // idle measures the nodes while no log is in use.
 func (r *run) idle(name string) {
+	r.profile(name)
 	time.Sleep(*phase)
 	percent := r.measureCPU()
 	resident, _ := localcluster.Memory(localcluster.PIDs(r.cluster.Nodes()))
 	r.say("%s: cpu_pct=%.1f resident_mb=%d", name, percent, resident/1e6)
+	if *keep != "" {
+		for _, n := range r.cluster.Nodes() {
+			profile, err := get(n, "/debug/pprof/heap?gc=1")
+			r.save(n.Name+"-heap.pprof", profile, err)
+		}
+	}
 }
 
 // calm measures the load while nothing else happens.

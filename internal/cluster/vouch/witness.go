@@ -79,7 +79,7 @@ type Witness struct {
 
 	// found is what the last incarnation recorded of each part, and parts measures those that this incarnation tracks.
 	found map[string]Extents
-	parts map[string]func() Extents
+	parts map[string]func() *table
 }
 
 // Encode returns what [Config.Save] is given.
@@ -110,8 +110,9 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 	}
 	w := &Witness{
 		Endpoint: e, config: config, state: NewState(e.Name, config.Disk, config.Incarnation, found), asking: map[string]bool{},
-		found: found.Parts, parts: map[string]func() Extents{},
+		found: found.Parts, parts: map[string]func() *table{},
 	}
+	w.keepFound()
 	w.state.Restored(config.Restore)
 	if config.ByHand {
 		w.state.VouchByHand()
@@ -235,15 +236,15 @@ func (w *Witness) save() {
 		return
 	}
 	w.saving = true
-	record, owed := w.state.Record(), w.owed
-	record.Parts, w.owed = w.measure(), nil
+	record, parts, owed := w.state.Record(), w.measure(), w.owed
+	w.owed = nil
 	watch, timed := w.NewStopwatch(), func(time.Duration, error) {}
 	if w.config.Timer != nil {
 		timed = w.config.Timer(watch)
 	}
 	var err error
 	w.Offload(func(context.Context) {
-		encoded := record.Encode()
+		encoded := record.encodeWith(parts)
 		err = watch.Time(func() error { return w.config.Save(encoded) })
 	}, func() {
 		took := watch.Took()

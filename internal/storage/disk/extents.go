@@ -14,41 +14,32 @@ import (
 
 // extents are reported with every count, so a report costs only what has changed since the last.
 type extents struct {
-	current, reported map[uint64]uint64
-	// changed has the copies for which the two may differ.
-	changed map[uint64]struct{}
+	current map[uint64]uint64
+	// changed is the next report.
+	changed map[uint64]uint64
 }
 
-func newExtents() extents {
-	return extents{map[uint64]uint64{}, map[uint64]uint64{}, map[uint64]struct{}{}}
-}
+func newExtents() extents { return extents{map[uint64]uint64{}, map[uint64]uint64{}} }
 
 func (e *extents) raise(id, end uint64) {
-	e.current[id], e.changed[id] = max(e.current[id], end), struct{}{}
+	end = max(e.current[id], end)
+	e.current[id], e.changed[id] = end, end
 }
 
 func (e *extents) forget(id uint64) {
 	delete(e.current, id)
-	e.changed[id] = struct{}{}
+	e.changed[id] = 0
 }
 
-// Extents returns how many bytes have been synced of each copy that has been written, in
-// this incarnation or an earlier one, and that has not been [Store.Settled] since.
-// The result stays as it is until the next call, so it may be read away from the loop until then. It must not be modified.
-func (s *Store) Extents() map[uint64]uint64 {
-	e := &s.extents
-	for id := range e.changed {
-		if end, ok := e.current[id]; ok {
-			e.reported[id] = end
-		} else {
-			delete(e.reported, id)
-		}
-	}
-	e.changed = map[uint64]struct{}{} // A cleared map would keep its size, and take as long to visit.
-	return e.reported
+// ChangedExtents returns how many bytes have been synced of each copy that has been written or expected since
+// the last call, and zero for each that has been [Store.Settled] instead. The result is the caller's.
+func (s *Store) ChangedExtents() map[uint64]uint64 {
+	changed := s.extents.changed
+	s.extents.changed = map[uint64]uint64{}
+	return changed
 }
 
-// Expect takes what [Store.Extents] returned in an earlier incarnation. It comes before any other use of the store.
+// Expect takes the extents that an earlier incarnation reported. It comes before any other use of the store.
 func (s *Store) Expect(extents map[uint64]uint64) {
 	for id, end := range extents {
 		s.extents.raise(id, end)
@@ -64,7 +55,7 @@ func (s *Store) Expect(extents map[uint64]uint64) {
 func (s *Store) Vanished() []uint64 { return slices.Sorted(maps.Keys(s.vanished)) }
 
 // BeforeRemove has each deletion settle its copy and call record before it removes a file. That
-// is to record [Store.Extents], or else a crash would leave a deleted copy looking like one that vanished.
+// is to record [Store.ChangedExtents], or else a crash would leave a deleted copy looking like one that vanished.
 func (s *Store) BeforeRemove(record func(*loop.Task)) { s.record = record }
 
 // Unsettled lists the copies that have an extent, in order.

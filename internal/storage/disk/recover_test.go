@@ -46,7 +46,7 @@ func TestACopyThatIsPutBackWithItsSidecarIsDamaged(t *testing.T) {
 	older := fs.Crash(nil)
 	r.writeEach(1, 3, 6)
 	r.rest()
-	extents := r.store.Extents()
+	extents := r.store.ChangedExtents()
 
 	latest, putBack := r.next(fs.Crash(nil)), r.next(older)
 	latest.store.Expect(extents)

@@ -107,7 +107,7 @@ type Store struct {
 	syscalls map[*loop.Stopwatch]struct{}
 	writing  map[*copyFile]struct{} // copies with an unanswered write
 
-	// extents is [Store.Extents], and vanished has the copies that had one and whose files are gone.
+	// extents are for [Store.ChangedExtents], and vanished has the copies that had one and whose files are gone.
 	extents  extents
 	vanished map[uint64]bool
 	record   func(*loop.Task) // see [Store.BeforeRemove]
