@@ -28,9 +28,6 @@ const (
 	// reviewEvery is the pace of the rules that depend on time. The rest run on events.
 	reviewEvery = 250 * time.Millisecond
 	pollEvery   = 100 * time.Millisecond
-	// A review of all logs takes sweepSlice of them at a time, and leaves the loop to other work for sweepPause in between.
-	sweepSlice = 64
-	sweepPause = 2 * time.Millisecond
 )
 
 // A Controller looks after every log, from one node.
@@ -65,12 +62,6 @@ type Controller struct {
 	BeforeDelete func(t *loop.Task, log, open uint64) error
 }
 
-// A sweep is a review of all logs. It goes round [Controller.logStates].
-type sweep struct {
-	next, left int
-	paused     bool
-}
-
 // A logState is the controller's state for one log.
 type logState struct {
 	*Controller
@@ -82,6 +73,8 @@ type logState struct {
 	preflight   preflight
 	setback     setback
 	ticket      *ticket
+	// stirred is when the log last changed, or was seen to be in use or in need of something. See sweep.go.
+	stirred time.Time
 
 	// All of this is about the open segment, which has this ID.
 	segment   uint64
@@ -126,7 +119,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *pl
 		c.After(max(timeouts.HalfDone, minLifetime), func() { c.review(log) })
 	})
 	peers.OnChange(c.reviewAll)
-	e.Every(reviewEvery, c.reviewAll)
+	e.Every(reviewEvery, c.reviewDue)
 	takeOverMethod.Serve(e, c.serveTakeOver)
 	return c
 }
@@ -166,31 +159,9 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 	c.Soon(func() { c.review(log) })
 }
 
-// reviewAll has every log reviewed. A sweep that is under way goes on from where it is, for one whole round more.
-func (c *Controller) reviewAll() {
-	c.placer.NotePeers()
-	c.sweep.left = len(c.logStates)
-	if !c.sweep.paused {
-		c.sweep.next = 0
-		c.reviewSlice()
-	}
-}
-
-func (c *Controller) reviewSlice() {
-	w := &c.sweep
-	w.left = min(w.left, len(c.logStates))
-	for range min(w.left, sweepSlice) {
-		i := w.next % len(c.logStates)
-		w.next, w.left = i+1, w.left-1
-		c.logStates[i].review()
-	}
-	if w.paused = w.left > 0; w.paused {
-		c.After(sweepPause, c.reviewSlice)
-	}
-}
-
 func (c *Controller) review(log *virtuallog.Log) {
 	if s := c.byLog[log]; s != nil {
+		s.stirred = c.Now()
 		s.review()
 	}
 }
