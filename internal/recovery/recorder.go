@@ -23,8 +23,12 @@ import (
 
 const (
 	// saveEvery is how stale a commit point, or a trim point that nobody was told, may be in the manifest. Those change all
-	// the time, and each save costs two fsyncs. Any other change is saved at once.
+	// the time, and each save costs two fsyncs. Any other change to a log is saved at once.
 	saveEvery = 10 * time.Second
+	// A save takes time in proportion to the logs. Beyond fewLogs, new logs therefore share one, and wait
+	// for it sharePerLog for each log that there is. That keeps the saves to about a twentieth of a core.
+	fewLogs     = 200
+	sharePerLog = 100 * time.Microsecond
 	// announceTimeout is how long a deletion waits for a node's disk.
 	announceTimeout = time.Second
 	// abandonedAfter is how long after its announcement a deletion that has not happened is taken to be abandoned.
@@ -90,6 +94,8 @@ type Recorder struct {
 	// So many saves have been asked for, and the first so many of those have been served.
 	asked, served   uint64
 	wanted, flushed loop.Signal
+	// sharing is set while new logs wait for a save.
+	sharing bool
 }
 
 // OpenRecorder starts to keep the manifest of a node whose disk has that identity.
@@ -104,7 +110,9 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 	logs.Store.OnNodes(b.ask)
 	logs.Store.OnRestoration(b.ask)
 	logs.Store.OnChain(func(name string) {
-		if urgent(b.recorded[name], logs.Store.Chain(name)) {
+		if was, now := b.recorded[name], logs.Store.Chain(name); was == nil && len(b.recorded) > fewLogs && onlyCreated(now) {
+			b.askSoon()
+		} else if urgent(was, now) {
 			b.ask()
 		}
 	})
@@ -147,6 +155,22 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 func urgent(was, now *chain.Chain) bool {
 	return was == nil || now == nil || was.ID != now.ID || was.LostTo != now.LostTo || was.Resumes() != now.Resumes() || was.Policy != now.Policy ||
 		was.Migration.Destination != now.Migration.Destination || was.Layout != now.Layout || (was.Recovery == nil) != (now.Recovery == nil)
+}
+
+// onlyCreated reports whether a log is still as it was made, and has several copies, each of which describes it.
+func onlyCreated(c *chain.Chain) bool {
+	return c != nil && c.Open().Number == 0 && c.Layout.Replicas > 1 && len(c.Open().Placement.Nodes()) > 1 && c.Recovery == nil &&
+		c.LostTo == 0 && c.Resumes() == 0 && c.Policy == (chain.Policy{}) && c.Migration.Destination == (chain.Destination{})
+}
+
+func (b *Recorder) askSoon() {
+	if !b.sharing {
+		b.sharing = true
+		b.After(min(time.Duration(len(b.recorded))*sharePerLog, saveEvery), func() {
+			b.sharing = false
+			b.ask()
+		})
+	}
 }
 
 func (b *Recorder) ask() {
@@ -392,24 +416,29 @@ func (b *Recorder) lacksCopies(t *loop.Task) bool {
 }
 
 func (b *Recorder) recordLogs(t *loop.Task) {
-	store, old := b.logs.Store, map[uint64]LogRecord{}
-	for _, record := range b.manifest.Logs {
-		old[record.ID] = record
-	}
-	var (
-		logs     []LogRecord
-		recorded = map[string]*chain.Chain{}
-		live     = map[uint64]uint64{} // the number of each log's open segment
-	)
+	store, old := b.logs.Store, b.manifest.Logs
 	chains := store.Chains()
+	var (
+		logs     = slices.Grow([]LogRecord(nil), len(chains))
+		recorded = make(map[string]*chain.Chain, len(chains))
+		live     = make(map[uint64]uint64, len(chains)) // the number of each log's open segment
+	)
 	b.mirrorCursors(t, chains)
+	slices.SortFunc(chains, func(a, b *chain.Chain) int { return cmp.Compare(a.ID, b.ID) }) // as the old records are
 	for i, c := range chains {
 		t.Breathe(i)
 		recorded[c.Name] = c
 		if c.Recovery != nil {
 			continue // The record is evidence for the rebuild, and must not be replaced by its guesses.
 		}
-		logs, live[c.ID] = append(logs, b.recordLog(t, c, old[c.ID])), c.Open().Number
+		for len(old) > 0 && old[0].ID < c.ID {
+			old = old[1:]
+		}
+		var was LogRecord
+		if len(old) > 0 && old[0].ID == c.ID {
+			was = old[0]
+		}
+		logs, live[c.ID] = append(logs, b.recordLog(t, c, was)), c.Open().Number
 	}
 	deletions := slices.DeleteFunc(slices.Clone(b.manifest.Deletions), func(d Deletion) bool {
 		open, ok := live[d.Log]

@@ -59,6 +59,8 @@ const (
 	timePerKey = 5 * time.Microsecond
 	// Up to fewSegments, reading all their keys is as quick as asking for the revision and waiting for the watch.
 	fewSegments = 200
+	// watchPatience is how long a sound watch may bring nothing on a busy machine.
+	watchPatience = 25 * time.Millisecond
 )
 
 // A Store is one node's view of the metadata store.
@@ -196,15 +198,20 @@ func (s *Store) Sync(t *loop.Task) error {
 	return nil
 }
 
-// awaitWatch reports whether the watch brings the mirror up to the store's present revision, in about the time
-// that etcd would take to read every segment's key. It does not if the watch is broken, or another program wrote last.
+// awaitWatch reports whether the watch brings the mirror up to the store's present revision. It does not if the watch is broken,
+// or another program wrote last. A watch that is only behind is waited for while it advances: callers who gave up on it
+// would each have etcd read every segment's key, which sets the watch back further.
 func (s *Store) awaitWatch(t *loop.Task) (caughtUp bool, _ error) {
 	revision, err := s.Revision(t)
 	if err != nil {
 		return false, err
 	}
-	for end := t.Now().Add(time.Duration(s.segments) * timePerKey); s.seen < revision && t.Now().Before(end); {
-		s.advanced.WaitFor(t, end.Sub(t.Now()))
+	patience := watchPatience + time.Duration(s.segments)*timePerKey
+	for end := t.Now().Add(patience); s.seen < revision && t.Now().Before(end); {
+		seen := s.seen
+		if s.advanced.WaitFor(t, end.Sub(t.Now())); s.seen > seen {
+			end = t.Now().Add(patience)
+		}
 	}
 	return s.seen >= revision, nil
 }
