@@ -30,11 +30,17 @@ func (p Placement) AllMembers() []Member {
 
 // Nodes names the nodes of [Placement.AllMembers], each once.
 func (p Placement) Nodes() []string {
-	var nodes []string
-	for _, m := range p.AllMembers() {
+	return slices.Clip(p.appendNodes(slices.Grow([]string(nil), len(p.Members))))
+}
+
+func (p Placement) appendNodes(nodes []string) []string {
+	for _, m := range p.Members {
 		if !slices.Contains(nodes, m.Node) {
 			nodes = append(nodes, m.Node)
 		}
+	}
+	for _, child := range p.Children {
+		nodes = child.appendNodes(nodes)
 	}
 	return nodes
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -12,7 +13,7 @@ import (
 // An idle log shows no fault until a client meets it, so a status report asks its loglet as a tail check would.
 // Segments that are stored in the same place are reached or not reached together, so only one of them is asked.
 type storageCheck struct {
-	storage string // see storageOf
+	storage string // see appendStorage
 	logs    []checkedLog
 }
 
@@ -30,25 +31,31 @@ func (s *storageChecks) add(own *sequencer.Sequencer, report int) {
 	if s.byStorage == nil {
 		s.byStorage = map[string]*storageCheck{}
 	}
-	storage := storageOf(own.Segment.Placement)
-	check := s.byStorage[storage]
+	key := appendStorage(make([]byte, 0, 128), own.Segment.Placement)
+	check := s.byStorage[string(key)]
 	if check == nil {
+		storage := string(key)
 		check = &storageCheck{storage: storage}
 		s.byStorage[storage], s.all = check, append(s.all, check)
 	}
 	check.logs = append(check.logs, checkedLog{own, report})
 }
 
-// storageOf returns a key that two placements share if they have the same protocol, location and processes.
-func storageOf(p loglet.Placement) string {
-	key := fmt.Sprintf("%s %q %q", p.Protocol, p.Location, p.Private)
+// appendStorage appends a key that two placements share if they have the same protocol, location and processes.
+func appendStorage(key []byte, p loglet.Placement) []byte {
+	key = appendField(appendField(appendField(key, p.Protocol), p.Location), p.Private)
+	key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(len(p.Members))), uint64(len(p.Children)))
 	for _, m := range p.Members {
-		key += fmt.Sprintf(" %s/%x", m.Node, m.Incarnation)
+		key = binary.AppendUvarint(appendField(key, m.Node), m.Incarnation)
 	}
 	for _, child := range p.Children {
-		key += " (" + storageOf(child) + ")"
+		key = appendStorage(key, child)
 	}
 	return key
+}
+
+func appendField[T ~string | ~[]byte](key []byte, field T) []byte {
+	return append(binary.AppendUvarint(key, uint64(len(field))), field...)
 }
 
 // checkStorage adds a fault to the reports of a check's logs if their storage does not answer.

@@ -3,7 +3,6 @@ package repair
 import (
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -104,7 +103,12 @@ func (k *Repairer) Cohorts(t *loop.Task) iter.Seq2[*chain.Chain, Cohort] {
 // list copies the cohorts. Those of a single segment come first, in the chain's order.
 func (c *census) list() []Cohort {
 	list := make([]Cohort, 0, len(c.cohorts))
-	for _, key := range slices.Sorted(maps.Keys(c.cohorts)) {
+	keys := make([]string, 0, 4) // A status report lists every log's twice, and most logs have few.
+	for key := range c.cohorts {
+		keys = append(keys, key)
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
 		list = append(list, *c.cohorts[key])
 	}
 	return list

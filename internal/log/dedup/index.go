@@ -13,7 +13,7 @@ type roster struct {
 	// writers in one. The shards are a sixteenth of that, and double at different moments.
 	shards [1 << shardBits]index
 	count  int
-	blocks []*[blockWriters]writer
+	blocks [][]writer
 	spare  *writer // lists those that are not in use
 }
 
@@ -36,7 +36,7 @@ func (r *roster) get(id batch.WriterID) *writer {
 // add makes a writer that has nothing but its ID.
 func (r *roster) add(id batch.WriterID) *writer {
 	if r.spare == nil {
-		block := new([blockWriters]writer)
+		block := make([]writer, min(max(r.count, 1), blockWriters)) // Most of 10,000 logs have one writer.
 		for i := range block {
 			block[i].next, r.spare = r.spare, &block[i]
 		}
