@@ -329,11 +329,17 @@ func (b *Recorder) rollIfAbandoned(d Deletion) {
 }
 
 func (b *Recorder) keep(t *loop.Task) {
+	var changes uint64 // as of the last save
 	for {
 		if b.served == b.asked {
 			b.wanted.WaitFor(t, t.UntilBeat(saveEvery))
 		}
+		settled := b.err == nil && !b.cursors.behind && b.manifest.Disk == b.disk && !b.logs.Store.Restoring()
+		if b.served == b.asked && len(b.recorded) > fewLogs && settled && changes == b.logs.Changes() {
+			continue // The same manifest would come of it.
+		}
 		serving := b.asked
+		changes = b.logs.Changes()
 		if b.logs.Store.Loaded() {
 			b.recordNodes(t)
 			b.recordLogs(t)

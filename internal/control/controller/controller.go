@@ -73,8 +73,6 @@ type logState struct {
 	preflight   preflight
 	setback     setback
 	ticket      *ticket
-	// stirred is when the log last changed, or was seen to be in use or in need of something. See sweep.go.
-	stirred time.Time
 
 	// All of this is about the open segment, which has this ID.
 	segment   uint64
@@ -161,7 +159,7 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 
 func (c *Controller) review(log *virtuallog.Log) {
 	if s := c.byLog[log]; s != nil {
-		s.stirred = c.Now()
+		log.Stir()
 		s.review()
 	}
 }

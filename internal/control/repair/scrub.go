@@ -188,9 +188,16 @@ func (k *Repairer) settleExtents(t *loop.Task) {
 		}
 		return slices.DeleteFunc(copies, func(id uint64) bool { return open[id] })
 	}
+	var settled uint64 // the changes as of a look that found nothing to settle
 	for {
 		t.Sleep(t.UntilBeat(settleEvery))
-		if copies := closed(k.disk.Unsettled()); len(copies) > 0 && k.logs.Store.Sync(t) == nil && !k.logs.Store.Holding() {
+		changes := k.logs.Changes() + k.disk.Writes()
+		if changes == settled {
+			continue
+		}
+		if copies := closed(k.disk.Unsettled()); len(copies) == 0 {
+			settled = changes
+		} else if k.logs.Store.Sync(t) == nil && !k.logs.Store.Holding() {
 			for _, id := range closed(copies) {
 				k.disk.Settled(id)
 			}

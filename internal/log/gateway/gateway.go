@@ -54,6 +54,7 @@ type Gateway struct {
 	logs      *virtuallog.Logs
 	headroom  *headroom.Limiter
 	logStates map[*virtuallog.Log]*logState
+	used      []*virtuallog.Log // those that have a logState, oldest first
 	traffic   Traffic
 	submitter sequencer.Submitter // serves all the outboxes
 	readers   list.List           // of *Reader
@@ -99,7 +100,9 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, headroom *
 func (g *Gateway) reviewLogs(t *loop.Task) {
 	for {
 		t.Sleep(t.UntilBeat(time.Second))
-		for log := range g.logs.All(t) {
+		g.used = slices.DeleteFunc(g.used, func(log *virtuallog.Log) bool { return log.Deleted })
+		for i, log := range g.used {
+			t.Breathe(i)
 			if d := g.logStates[log]; d != nil {
 				g.sampleLoad(log, d)
 				g.reviewRoom(log)
@@ -110,6 +113,7 @@ func (g *Gateway) reviewLogs(t *loop.Task) {
 
 func (g *Gateway) logState(log *virtuallog.Log) *logState {
 	if g.logStates[log] == nil {
+		g.used = append(g.used, log)
 		g.logStates[log] = &logState{
 			outbox: newOutbox(g, log),
 			tails:  tails{Gateway: g, log: log},

@@ -48,6 +48,8 @@ type Log struct {
 	paced time.Time
 	// used is when this node last saw a sign that the log has callers.
 	used time.Time
+	// stirred is the last [Log.Stir], or zero if the log is not among [Logs.Awake].
+	stirred time.Time
 
 	// The store has been asked about the log so many times, and last answered that one of them.
 	asked, answered uint64
@@ -112,7 +114,10 @@ func (l *Log) Keep(segment uint64, batches ...batch.Batch) {
 }
 
 // NoteUse notes that the log has a caller, at this node or another.
-func (l *Log) NoteUse() { l.used = l.logs.Now() }
+func (l *Log) NoteUse() {
+	l.used = l.logs.Now()
+	l.stir(l.used)
+}
 
 // InUse reports whether the log has lately taken an entry or kept a caller waiting, as far as this node knows.
 func (l *Log) InUse() bool { return l.logs.Since(l.used) < timeouts.Read }

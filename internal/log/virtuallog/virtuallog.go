@@ -68,6 +68,8 @@ type Logs struct {
 	// locations has the latest last.
 	locations []*location
 	onChange  []func(*Log)
+	awake     []*Log
+	stirs     uint64
 	retrying  retryCount
 }
 

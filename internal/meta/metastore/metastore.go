@@ -165,6 +165,9 @@ func (s *Store) Chains() []*chain.Chain {
 // Loaded reports whether the mirror has had all of the store, at some time.
 func (s *Store) Loaded() bool { return s.loaded }
 
+// Changes returns a number that stands still while the mirror's revision does, and no other node tells of a revocation.
+func (s *Store) Changes() uint64 { return uint64(s.seen) + s.AccessTokens.Revocations().sum }
+
 // AwaitLoaded waits until the mirror has been filled once.
 func (s *Store) AwaitLoaded(t *loop.Task) {
 	for !s.loaded {
