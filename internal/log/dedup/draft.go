@@ -181,8 +181,8 @@ func (d *Draft) hasRoom(r *batch.Record, w *writer, stranger bool) bool {
 	return room
 }
 
-// idleBlocks is how many blocks of pending writers a draft keeps once a burst has committed.
-const idleBlocks = 32
+// idleWriters is for how many pending writers a draft keeps room once a burst has committed.
+const idleWriters = 32 * blockWriters
 
 // Commit moves the oldest batch of decisions into the table.
 func (d *Draft) Commit(b batch.Heads) {
@@ -199,7 +199,7 @@ func (d *Draft) Commit(b batch.Heads) {
 			d.pending.free(p)
 		}
 	})
-	if d.records == 0 && len(d.pending.blocks) > idleBlocks {
+	if d.records == 0 && d.pending.room > idleWriters {
 		d.pending = newRoster()
 	}
 }

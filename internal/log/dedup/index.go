@@ -14,6 +14,7 @@ type roster struct {
 	shards [1 << shardBits]index
 	count  int
 	blocks [][]writer
+	room   int     // for so many writers, in all the blocks
 	spare  *writer // lists those that are not in use
 }
 
@@ -36,11 +37,11 @@ func (r *roster) get(id batch.WriterID) *writer {
 // add makes a writer that has nothing but its ID.
 func (r *roster) add(id batch.WriterID) *writer {
 	if r.spare == nil {
-		block := make([]writer, min(max(r.count, 1), blockWriters)) // Most of 10,000 logs have one writer.
+		block := make([]writer, min(max(r.room, 1), blockWriters)) // Most of 10,000 logs have one writer.
 		for i := range block {
 			block[i].next, r.spare = r.spare, &block[i]
 		}
-		r.blocks = append(r.blocks, block)
+		r.blocks, r.room = append(r.blocks, block), r.room+len(block)
 	}
 	w := r.spare
 	r.spare, w.next, w.id = w.next, nil, id
