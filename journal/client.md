@@ -92,8 +92,10 @@ Its tests run in virtual time, on an event loop whose clock jumps. Through a pau
 The problem: give Python the Go client's tokens, order and failover, both blocking and for asyncio, without writing that logic twice more.
 
 - **One implementation, for asyncio.** The blocking client runs it on a thread. That costs a hop between threads for each call: in one run on a
-  badly overloaded machine, one writer made 198,000 sends a second from asyncio and 3,200 from a thread. A thread that needs more puts many entries in one send.
-  Writing the logic once more for threads was not tried.
+  badly overloaded machine, one writer made 198,000 sends a second from asyncio and 3,200 from a thread.
+  Writing the logic once more for threads was not tried. Later, `send` stopped waiting for the hop: it leaves the batch in an inbox, and the queue answers its `concurrent.futures.Future` directly.
+  In three alternating runs on a busy machine, with entries of 100 B, a thread went from 830 to 2,500 sends a second (285 to 416 µs of CPU each) to 11,000 to 27,000 (33 to 41 µs).
+  That is 0.24 to 0.35 of asyncio's rate, and short of the half that was wanted. The rest was not profiled. The blocking reader was left alone, since it had 0.7 to 1.5 of asyncio's rate in those runs.
 - **Probes beside a call, not hedging.** The Go client asks a second node when a query is slow. Here queries and changes share one loop, which leaves a node
   when a probe goes unanswered. A node that is alive but cut off therefore costs a query two seconds instead of a tenth.
 - **The watchdog counts ticks**, as in Go, so an event loop that a caller blocks is not taken for a frozen node. In that same run an append to a frozen node took 146 ms.

@@ -22,28 +22,17 @@ type leader struct {
 	issued           int
 }
 
-// takeOver raises the log's fence, which shuts out every earlier leader, and then
-// reads what they wrote. A fence lets its equals through, so no two leaders may
-// share a term: each takes its own from a position in the log.
+// takeOver shuts out every earlier leader, and then reads what they wrote.
 func takeOver(ctx context.Context, ledger *client.Log) (*leader, error) {
-	bounds, err := ledger.Bounds(ctx)
+	term, err := ledger.Lead(ctx, []byte("candidate")) // This fails with client.ErrFenced if another candidate has won meanwhile.
 	if err != nil {
 		return nil, err
 	}
-	l := &leader{writer: ledger.NewWriter(), generation: bounds.Generation}
-	// This fails with client.ErrFenced if another candidate has won meanwhile.
-	position, err := l.writer.Append(ctx, client.Batch{Entries: [][]byte{[]byte("candidate")}, Fence: bounds.Fence, Generation: l.generation})
-	l.term = position + 1
-	if err == nil {
-		_, err = l.writer.Append(ctx, client.Batch{Fence: l.term, Generation: l.generation})
-	}
-	if err == nil {
-		err = l.catchUp(ctx, ledger)
-	}
-	if err != nil {
-		l.writer.Close()
+	l := &leader{term: term.Fence, generation: term.Generation}
+	if err := l.catchUp(ctx, ledger); err != nil {
 		return nil, err
 	}
+	l.writer = ledger.NewWriter()
 	return l, nil
 }
 

@@ -72,6 +72,8 @@ class Driver:
                 if e is None:
                     return None
                 return [e.position, e.data.decode(), e.fence, e.generation, e.batch.start, e.batch.stop, e.segment_id]
+            case "lead":
+                return list(await settled(self.log.lead(*entries)))
             case "bounds":
                 tail = await settled(self.log.bounds())
                 return [tail.tail, tail.fence, tail.generation]

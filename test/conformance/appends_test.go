@@ -209,3 +209,15 @@ func aWriterStaysInItsGeneration(s *session) {
 	s.reads(2, "c 1 1")
 	s.holds("a", "b", "c")
 }
+
+// A rival takes the lead between the client's announcement and its new fence. Clients in any language must agree on the sum.
+func noTwoLeadersShareAFence(s *session) {
+	must(s.log.ResetFence(s.ctx, 0, 7))(s.t)
+	s.loseAnswer(s.landed(0), func() { s.begin("lead entries=a") })
+	require.Equal(s.t, client.Term{Fence: 7 + 2, Generation: 1, Start: 2}, must(s.log.Lead(s.ctx, []byte("rival")))(s.t))
+	s.proxy.up()
+	s.expect("error FENCED 9")
+	s.do("lead entries=b", "ok 12 1 3")
+	s.do("bounds", "ok 3 12 1")
+	s.holds("a", "rival", "b")
+}

@@ -133,6 +133,9 @@ func (d *goClient) obey(ctx context.Context, verb string, a arguments) ([]any, e
 			return nil, io.EOF
 		}
 		return []any{e.Position, string(e.Data), e.Fence, e.Generation, e.BatchStart, e.BatchEnd, e.SegmentID}, err
+	case "lead":
+		term, err := d.log.Lead(ctx, []byte(a["entries"]))
+		return []any{term.Fence, term.Generation, term.Start}, err
 	case "bounds":
 		b, err := d.log.Bounds(ctx)
 		return []any{b.GetTail(), b.GetFence(), b.GetGeneration()}, err

@@ -45,6 +45,7 @@ var cases = []testCase{
 	{name: "expiry/unresolved", run: aForgottenAppendIsNotSentAsNew},
 	{name: "fence/deposed", run: aDeposedLeaderKeepsItsAnswersAndGetsNoMore},
 	{name: "fence/generations", run: aWriterStaysInItsGeneration},
+	{name: "fence/lead", run: noTwoLeadersShareAFence},
 	{name: "read/resumes", run: aReadResumesWhereItWas},
 	{name: "read/limit", run: aResumedReadKeepsItsLimit},
 	{name: "read/next-log", run: aResumedReadKeepsToItsLog},

@@ -9,10 +9,12 @@ from collections.abc import Coroutine, Generator, Sequence
 from types import TracebackType
 from typing import Any, Self, TypeVar
 
-from switchyard import aio
-from switchyard._client import BUFFER_BYTES
+from switchyard import aio, errors
+from switchyard._client import BUFFER_BYTES, Term
 from switchyard._credentials import StrPath
+from switchyard._queue import Pipeline, memory_of
 from switchyard._read import Entry
+from switchyard._writer import Send, checked
 from switchyard.v1 import admin_pb2, log_pb2
 
 T = TypeVar("T")
@@ -25,16 +27,23 @@ class _Background:
         self._lock = threading.Lock()
         self._running: tuple[asyncio.AbstractEventLoop, threading.Thread] | None = None
 
-    def run(self, work: Coroutine[Any, Any, T]) -> T:
+    def loop(self) -> asyncio.AbstractEventLoop:
         with self._lock:
             if self._running is None:
                 loop = asyncio.new_event_loop()
                 self._running = loop, threading.Thread(target=loop.run_forever, name="switchyard", daemon=True)
                 self._running[1].start()
         loop, thread = self._running
-        if threading.current_thread() is thread or not thread.is_alive():
-            work.close()
+        if threading.get_ident() == thread.ident or not thread.is_alive():
             raise RuntimeError("the blocking client cannot be called from a future's callback, or after a fork")
+        return loop
+
+    def run(self, work: Coroutine[Any, Any, T]) -> T:
+        try:
+            loop = self.loop()
+        except RuntimeError:
+            work.close()
+            raise
         future = asyncio.run_coroutine_threadsafe(work, loop)
         try:
             return future.result()
@@ -42,7 +51,8 @@ class _Background:
             future.cancel()  # after a KeyboardInterrupt
 
 
-_run = _Background().run
+_background = _Background()
+_run = _background.run
 
 
 class Client:
@@ -117,6 +127,9 @@ class Log:
 
     def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
         return _run(self._log.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation))
+
+    def lead(self, announcement: bytes) -> Term:
+        return _run(self._log.lead(announcement))
 
     def read(
         self,
@@ -203,31 +216,51 @@ class Log:
 
 
 class Writer:
-    """`switchyard.aio.Writer` with calls that block."""
+    """`switchyard.aio.Writer` with calls that block.
+
+    To wait for the event loop would cost a send many times its own work. So while the writer has room, a send is only
+    put in an inbox, which the loop empties before it gets to any later call.
+    """
 
     def __init__(self, writer: aio.Writer) -> None:
         self._writer = writer
+        self._lock = threading.Lock()
+        self._inbox: list[tuple[Send, concurrent.futures.Future[int], Pipeline]] = []
+        self._inbox_bytes = 0
 
     def send(
         self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0
     ) -> concurrent.futures.Future[int]:
         """The future's callbacks run on the client's thread, so they must not block."""
+        loop, send = _background.loop(), checked(entries, expect_tail, fence, generation)
         position: concurrent.futures.Future[int] = concurrent.futures.Future()
         position.set_running_or_notify_cancel()
+        with self._lock:
+            if (pipeline := self._writer._pipeline_with_room(self._inbox_bytes)) is not None:
+                if not self._inbox:
+                    loop.call_soon_threadsafe(self._empty_inbox)
+                self._inbox.append((send, position, pipeline))
+                self._inbox_bytes += memory_of(send[0])
+                return position
 
-        def relay(answer: asyncio.Future[int]) -> None:
-            if error := answer.exception():
-                position.set_exception(error)
-            else:
-                position.set_result(answer.result())
+        async def wait_and_send() -> None:
+            await self._writer._await_room()
+            self._writer._push(send, position)
 
-        async def send() -> None:
-            (
-                await self._writer.send(*entries, expect_tail=expect_tail, fence=fence, generation=generation)
-            ).add_done_callback(relay)
-
-        _run(send())
+        _run(wait_and_send())
         return position
+
+    def _empty_inbox(self) -> None:
+        failed = []
+        with self._lock:  # A sender must find each batch counted, either in the inbox or in the writer.
+            for send, position, pipeline in self._inbox:
+                try:
+                    self._writer._push(send, position, pipeline)
+                except errors.Error as error:
+                    failed.append((position, error))
+            self._inbox, self._inbox_bytes = [], 0
+        for position, failure in failed:
+            position.set_exception(failure)
 
     def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
         return _run(self._writer.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation))

@@ -7,7 +7,7 @@ import random
 import secrets
 from collections.abc import AsyncGenerator, Callable, Sequence
 from types import TracebackType
-from typing import Self, TypeVar
+from typing import NamedTuple, Self, TypeVar
 
 import grpc
 
@@ -119,6 +119,15 @@ class Client:
         await self.close()
 
 
+class Term(NamedTuple):
+    """One caller's time as the leader of a log. Give its fence and generation with each of the leader's batches."""
+
+    fence: int
+    generation: int
+    start: int
+    """The tail when the term began. Earlier leaders wrote only before it, so read up to it before you write."""
+
+
 class Log:
     """A handle on one log. Positions are dense from 0, and the tail is the first unwritten position."""
 
@@ -166,6 +175,21 @@ class Log:
     async def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
         """`Writer.append` on an independent writer that all callers share, so concurrent appends travel together."""
         return await self._shared.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation)
+
+    async def lead(self, announcement: bytes) -> Term:
+        """Makes the caller the log's leader, and shuts out every earlier one, with no lease and no clock.
+
+        It appends one entry, the announcement, which may be empty but which readers will see. It raises `Fenced` if
+        another candidate has won meanwhile. After any error the announcement may be in the log, and the earlier leader
+        may have been shut out.
+        """
+        bounds = await self.bounds()
+        async with self.writer() as writer:
+            position = await writer.append(announcement, fence=bounds.fence, generation=bounds.generation)
+            # A fence lets its equals through, so adding one could make two leaders. No two calls get this sum, since a
+            # later announcement has a higher position and no lower fence.
+            fence = bounds.fence + position + 1
+            return Term(fence, bounds.generation, await writer.append(fence=fence, generation=bounds.generation))
 
     async def read(
         self,

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import concurrent.futures
 import dataclasses
 import time
 from collections.abc import Sequence
@@ -33,6 +34,14 @@ class Conditions(NamedTuple):
     generation: int
 
 
+def memory_of(entries: Sequence[bytes]) -> int:
+    """What a send adds to `Queue.memory`."""
+    return sum(map(len, entries)) + len(entries) * _ENTRY_OVERHEAD + _SEND_OVERHEAD
+
+
+Answer = asyncio.Future[int] | concurrent.futures.Future[int]
+
+
 @dataclasses.dataclass(slots=True)
 class Pipeline:
     """A run of a writer's batches, which ends with the first that fails."""
@@ -49,7 +58,7 @@ class Batch:
     size: int = 0
     each: int = 0  # how many entries each of its sends has, other than those with none
     # Each send's answer, and the offset of its first entry.
-    sends: list[tuple[asyncio.Future[int], int]] = dataclasses.field(default_factory=list)
+    sends: list[tuple[Answer, int]] = dataclasses.field(default_factory=list)
     attempts: int = 0  # those that may have landed
     first_sent: float | None = None
     last_sent: float = 0
@@ -104,7 +113,7 @@ class Queue:
     def memory(self) -> int:
         return self._bytes + (self.pushed - self.popped) * _SEND_OVERHEAD
 
-    def push(self, entries: Sequence[bytes], conditions: Conditions, answer: asyncio.Future[int]) -> None:
+    def push(self, entries: Sequence[bytes], conditions: Conditions, answer: Answer) -> None:
         size = sum(map(len, entries)) + len(entries) * _ENTRY_OVERHEAD
         last = self.due[-1] if self._join and self.due and len(self) > self.covered else None
         if (
@@ -220,7 +229,6 @@ class Queue:
         if certain:
             for batch in (*self.sent, *self.due):
                 batch.attempts = 0
-        self.pipeline.failure = cause
         self.fail_all(stopped_by(cause), cause)
         return certain
 
@@ -232,9 +240,9 @@ class Queue:
             if batch.attempts > 0:
                 free = self.sequence
                 outcome = error if isinstance(error, errors.Unknown) else unknown_outcome(cause or error)
-            batch.finish(outcome)
             if not self.independent and self.pipeline.failure is None:
                 self.pipeline.failure = outcome
+            batch.finish(outcome)
         self.sequence = self._pipeline_start = free
 
     def rewind(self) -> None:

@@ -163,6 +163,8 @@ class Stream:
             identity.used(batch.first_sent or 0)
             if error is None:  # A log that has forgotten a writer gives it no position.
                 identity.checked = batch.last_sent
+            elif not (queue.independent or isinstance(error, errors.AlreadyLanded)):
+                queue.pipeline.failure = error  # A thread that sees the batch fail must find the pipeline stopped.
             batch.finish(outcome.position if error is None else error)
             if error is None or isinstance(error, errors.AlreadyLanded):
                 continue

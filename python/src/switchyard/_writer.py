@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from types import TracebackType
 from typing import Self
 
@@ -10,10 +10,12 @@ from switchyard import errors
 from switchyard._closed import ClosedWriters
 from switchyard._failures import RETRYABLE, stopped_by, unknown_outcome
 from switchyard._identity import Identity
-from switchyard._queue import MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Conditions, Pipeline, Queue
+from switchyard._queue import MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Answer, Conditions, Pipeline, Queue
 from switchyard._retry import Retrier, backoff
 from switchyard._router import Router
 from switchyard._stream import Changes, Restart, Spent, Stream
+
+Send = tuple[list[bytes], Conditions]
 
 
 class Writer:
@@ -69,32 +71,37 @@ class Writer:
         log's fence, which it otherwise raises. `generation` is the one that `fence` belongs to, which `Log.bounds`
         gives. A batch with neither is of the generation in which its pipeline's writer began.
         """
-        # A retry must repeat these bytes, and one bad argument must not reach a request that others share.
-        copies = [entry if type(entry) is bytes else bytes(memoryview(entry)) for entry in entries]
-        _check_number("fence", fence)
-        _check_number("generation", generation)
-        _check_number("expect_tail", 0 if expect_tail is None else expect_tail)
-        if (size := sum(map(len, copies))) > MAX_BATCH_BYTES or len(copies) > MAX_BATCH_ENTRIES:
-            raise errors.TooLarge(
-                f"a batch of {len(copies)} entries and {size} bytes is over the limit of "
-                f"{MAX_BATCH_ENTRIES} entries and {MAX_BATCH_BYTES} bytes"
-            )
+        send = checked(entries, expect_tail, fence, generation)
         if self._queue.memory >= self._limit:
-            try:
-                await self._until(lambda: self._queue.memory < self._limit)
-            except errors.Unknown as error:
-                raise errors.Refused(f"the batch was not sent, because the writer's buffer is full: {error}") from None
+            await self._await_room()
+        answer: asyncio.Future[int] = asyncio.get_running_loop().create_future()
+        self._push(send, answer)
+        return answer
+
+    async def _await_room(self) -> None:
+        try:
+            await self._until(lambda: self._queue.memory < self._limit)
+        except errors.Unknown as error:
+            raise errors.Refused(f"the batch was not sent, because the writer's buffer is full: {error}") from None
+
+    def _pipeline_with_room(self, on_the_way: int) -> Pipeline | None:
+        """The pipeline that a send would join without a wait or an error, if there is one. Any thread may ask."""
+        pipeline = self._queue.pipeline
+        if self._closed or self._nodes.closed or pipeline.failure is not None:
+            return None
+        return pipeline if self._queue.memory + on_the_way < self._limit else None
+
+    def _push(self, send: Send, answer: Answer, pipeline: Pipeline | None = None) -> None:
+        """Queues a send. If another thread accepted it for a pipeline that has failed since, it is stopped."""
         if self._closed or self._nodes.closed:
             raise errors.Closed("the writer is closed")
-        if (failure := self._queue.pipeline.failure) is not None:
+        if (failure := (pipeline or self._queue.pipeline).failure) is not None:
             raise stopped_by(failure)
-        answer: asyncio.Future[int] = asyncio.get_running_loop().create_future()
-        self._queue.push(copies, Conditions(expect_tail, fence, generation), answer)
+        self._queue.push(*send, answer)
         self._changes.announce()
         if self._task is None:
             self._task = asyncio.create_task(self._run())
             self._open_writers.add(self)
-        return answer
 
     async def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
         """Sends a batch and waits for its position. After a timeout, which is `Unknown`, the writer goes on trying.
@@ -217,6 +224,20 @@ class Writer:
     def _fail_all(self, error: errors.Error) -> None:
         self._queue.fail_all(error)
         self._changes.announce()
+
+
+def checked(entries: Sequence[bytes], expect_tail: int | None, fence: int, generation: int) -> Send:
+    """A retry must repeat a send's bytes, and one bad argument must not reach a request that others share."""
+    copies = [entry if type(entry) is bytes else bytes(memoryview(entry)) for entry in entries]
+    _check_number("fence", fence)
+    _check_number("generation", generation)
+    _check_number("expect_tail", 0 if expect_tail is None else expect_tail)
+    if (size := sum(map(len, copies))) > MAX_BATCH_BYTES or len(copies) > MAX_BATCH_ENTRIES:
+        raise errors.TooLarge(
+            f"a batch of {len(copies)} entries and {size} bytes is over the limit of "
+            f"{MAX_BATCH_ENTRIES} entries and {MAX_BATCH_BYTES} bytes"
+        )
+    return copies, Conditions(expect_tail, fence, generation)
 
 
 def _check_number(name: str, number: int) -> None:
