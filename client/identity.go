@@ -62,6 +62,10 @@ func (w *Writer) ensureEpoch() error {
 // An accepted loss makes a log forget its writers. It takes an outage of leastLossOutage.
 const leastLossOutage = 2 * time.Second
 
+// A watch whose node has lost power looks open and says nothing. So its silence stands in for the writer's
+// question only until maxUnheard after the log last knew the writer, which is too soon for an operator to have accepted a loss.
+const maxUnheard = 5 * time.Second
+
 // wasAway reports whether a loss may have been accepted since the log last knew the writer, which should then ask before it sends
 // a new batch. If that had to be sent twice, it would be EXPIRED like one that may have landed before the loss. The lock is held.
 func (w *Writer) wasAway() bool {
@@ -72,6 +76,8 @@ func (w *Writer) wasAway() bool {
 	switch q := &w.queue; {
 	case w.named || time.Since(known) <= leastLossOutage:
 		return false
+	case time.Since(known) > maxUnheard:
+		return true
 	case q.unresolved() && time.Since(q.batches[0].firstSent) > leastLossOutage: // This may be the outage that ends in a loss.
 		return true
 	default:

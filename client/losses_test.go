@@ -14,7 +14,7 @@ func withLossMarks(t *testing.T, test func(*testing.T, *fakeCluster, *Log)) {
 		f.locked(func() { f.lossMark = 1 })
 		log := f.dial(t).Log("log")
 		appendOne(t, log)
-		time.Sleep(time.Minute)
+		time.Sleep(leastLossOutage + time.Second)
 		test(t, f, log)
 	})
 }
@@ -63,7 +63,7 @@ func TestAnAppendAfterALossDoesNotExpireThoughTheNodesTellOfLosses(t *testing.T)
 		"the spare has died, and the next has another mark": func(f *fakeCluster) {
 			f.nodes[1].stop()
 			f.acceptLoss()
-			time.Sleep(time.Minute)
+			time.Sleep(time.Second)
 		},
 		"the spare has just died": func(f *fakeCluster) {
 			f.nodes[1].stop()
@@ -81,6 +81,18 @@ func TestAnAppendAfterALossDoesNotExpireThoughTheNodesTellOfLosses(t *testing.T)
 			})
 		})
 	}
+}
+
+// The machines of both of the client's connections have lost power, so neither connection has broken, and the watch looks open.
+func TestAnAppendAfterALossDoesNotExpireThoughTheSpareIsSilentlyDead(t *testing.T) {
+	withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {
+		f.nodes[0].frozen.shut()
+		f.nodes[1].frozen.shut()
+		time.Sleep(3 * time.Second)
+		f.forgetWriters()
+		f.locked(func() { f.lossMark++ })
+		appendOne(t, log)
+	})
 }
 
 func TestAnAppendWaitsBehindOneThatMayBeCaughtInALoss(t *testing.T) {

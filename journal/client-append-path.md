@@ -43,11 +43,11 @@ attempt goes unanswered, so does its question, and the client cannot tell whethe
 | A loss is accepted only after a much longer outage | It slows the operator, and a writer that was idle for longer would still ask |
 | **The spare's watch carries a mark that changes with each accepted loss** | Chosen. It costs nothing until there is a loss, and no answer depends on it |
 
-The writer asks as before if it has no spare, if the node is older, if the mark has changed, if a log has lost a majority of its open segment's nodes, or if a batch of its own has been unanswered for 2 s.
+The writer asks as before if it has been idle for 5 s, [since a spare may be silently dead](bugs/silent-spare-hides-loss.md), if it has no spare, if the node is older, if the mark has changed, if a log has lost a majority of its open segment's nodes, or if a batch of its own has been unanswered for 2 s.
 An answer to a batch that was sent again also counts as the log's word, which saves every writer a round trip after an outage, with older nodes too.
 
-**What it gives up.** An append gets `EXPIRED`, with its outcome unknown, where the question would have saved it, in two cases. One is that the spare's node is silently dead or cut off during the loss, and the append's first attempt
-goes unanswered as well. The other is that an idle writer begins an append during the outage, and the nodes have not withdrawn the mark: in its first second or so, if the replicas are up on empty disks, or if most of the cluster is lost. A busy writer always got `EXPIRED` in that case.
+**What it gives up.** An append gets `EXPIRED`, with its outcome unknown, where the question would have saved it, in two cases. One is that the spare's node is silently dead or cut off during the loss, the append's first attempt
+goes unanswered as well, and the outage, the loss and the append all come within 5 s of the writer's last answer. The other is that an idle writer begins an append during the outage, and the nodes have not withdrawn the mark: in its first second or so, if the replicas are up on empty disks, or if most of the cluster is lost. A busy writer always got `EXPIRED` in that case.
 
 ## After a restart of all nodes
 
