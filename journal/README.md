@@ -91,6 +91,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Fresh memory](memory.md) | A page that was never touched can cost more than a sync |
 | [The clients](client.md) | Batching for fast writers, and one Python implementation for asyncio and threads |
 | [The client's append path](client-append-path.md) | The caller writes, nothing is allocated, and neither idleness nor a move costs a round trip |
+| [One suite for every client](conformance.md) | A line protocol, faults that begin on events, and wrong clients that the suite must catch |
 | [Leaving a bad node](spare-connection.md) | A spare connection tells a client when to move, after timeouts and hedges both multiplied the load |
 
 | The disk | |

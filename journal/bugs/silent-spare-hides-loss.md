@@ -1,6 +1,6 @@
 # An idle writer whose spare had lost power got `EXPIRED` after an accepted loss
 
-Found in a review, a broken promise. **Fixed**, but for the five seconds below. No release had it.
+Found in a review, a broken promise. **Fixed.** A gap of five seconds remains, as below. No release had the bug.
 
 - **How it showed.** The machines of both of a client's connections lose power, and an operator accepts the loss of a log's end. The client's next `Append` goes to a dead node, is sent again elsewhere,
   and fails with `EXPIRED`. Nothing lands twice, but a plain `Append` is promised not to expire so soon, and in `110b5a70` it landed.
