@@ -19,8 +19,9 @@ const (
 )
 
 // The first few connections may be heavy writers, so they are spread over the cores. Thousands
-// are not, and fill one poller after another, so that each round has more messages.
-const fewConns, manyConns = 8, 8192
+// are not, and fill one poller after another, so that each round has more messages. A poller that is nearly always
+// busy makes its clients wait for tens of milliseconds, so it is full long before that: see journal/headline-bottleneck.md.
+const fewConns, manyConns = 8, 2048
 
 // A round reads so many connections at most, and then passes on what it has.
 const maxReady = 256
