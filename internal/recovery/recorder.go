@@ -23,12 +23,10 @@ import (
 
 const (
 	// saveEvery is how stale a commit point, or a trim point that nobody was told, may be in the manifest. Those change all
-	// the time, and each save costs two fsyncs. Any other change to a log is saved at once.
+	// the time, and each save costs two fsyncs. Any other change is saved at once.
 	saveEvery = 10 * time.Second
-	// A save takes time in proportion to the logs. Beyond fewLogs, new logs therefore share one, and wait
-	// for it sharePerLog for each log that there is. That keeps the saves to about a twentieth of a core.
-	fewLogs     = 200
-	sharePerLog = 100 * time.Microsecond
+	// A save takes time in proportion to the logs. Beyond fewLogs, a beat in which nothing has changed is skipped.
+	fewLogs = 200
 	// announceTimeout is how long a deletion waits for a node's disk.
 	announceTimeout = time.Second
 	// abandonedAfter is how long after its announcement a deletion that has not happened is taken to be abandoned.
@@ -94,8 +92,6 @@ type Recorder struct {
 	// So many saves have been asked for, and the first so many of those have been served.
 	asked, served   uint64
 	wanted, flushed loop.Signal
-	// sharing is set while new logs wait for a save.
-	sharing bool
 }
 
 // OpenRecorder starts to keep the manifest of a node whose disk has that identity.
@@ -110,9 +106,7 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 	logs.Store.OnNodes(b.ask)
 	logs.Store.OnRestoration(b.ask)
 	logs.Store.OnChain(func(name string) {
-		if was, now := b.recorded[name], logs.Store.Chain(name); was == nil && len(b.recorded) > fewLogs && onlyCreated(now) {
-			b.askSoon()
-		} else if urgent(was, now) {
+		if urgent(b.recorded[name], logs.Store.Chain(name)) {
 			b.ask()
 		}
 	})
@@ -155,22 +149,6 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 func urgent(was, now *chain.Chain) bool {
 	return was == nil || now == nil || was.ID != now.ID || was.LostTo != now.LostTo || was.Resumes() != now.Resumes() || was.Policy != now.Policy ||
 		was.Migration.Destination != now.Migration.Destination || was.Layout != now.Layout || (was.Recovery == nil) != (now.Recovery == nil)
-}
-
-// onlyCreated reports whether a log is still as it was made, and has several copies, each of which describes it.
-func onlyCreated(c *chain.Chain) bool {
-	return c != nil && c.Open().Number == 0 && c.Layout.Replicas > 1 && len(c.Open().Placement.Nodes()) > 1 && c.Recovery == nil &&
-		c.LostTo == 0 && c.Resumes() == 0 && c.Policy == (chain.Policy{}) && c.Migration.Destination == (chain.Destination{})
-}
-
-func (b *Recorder) askSoon() {
-	if !b.sharing {
-		b.sharing = true
-		b.After(min(time.Duration(len(b.recorded))*sharePerLog, saveEvery), func() {
-			b.sharing = false
-			b.ask()
-		})
-	}
 }
 
 func (b *Recorder) ask() {

@@ -59,7 +59,7 @@ func TestTheManifestOfManyLogsKeepsUp(t *testing.T) {
 		}
 		s.awaitRest()
 		s.succeed(s.newClient("late").create(s.task, s.n1, chain.SwapRequest{ID: 1000, Layout: chain.Layout{Replicas: 3}}))
-		s.wait(100 * time.Millisecond)
+		s.wait(15 * time.Millisecond)
 		for _, m := range s.machines {
 			s.expect(recorded(m, "late").ID != 0, "%s has not recorded the new log", m.name)
 		}
