@@ -123,9 +123,12 @@ func (r *Rebuilder) serveEpoch(t *loop.Task, _ string, req *epochRequest) (*epoc
 }
 
 // replicated reports whether the log is known to have had more than one replica, so that each later segment has too.
-// A description alone would not show that: it may be that of a swap to three replicas which never took effect.
+// A later segment's description would not show that: it may be that of a swap to three replicas which never took effect.
+// The first segment's does, and it is the only evidence for a log so new that no node had saved its manifest since.
 func (w *walk) replicated(last *chain.Description) bool {
-	return last.Layout.Replicas > 1 && slices.ContainsFunc(w.records, func(record LogRecord) bool { return record.Layout.Replicas > 1 })
+	recorded := func(record LogRecord) bool { return record.Layout.Replicas > 1 }
+	madeSo := func(s *traces) bool { return s.description.Segment.Number == 0 && s.description.Layout.Replicas > 1 }
+	return last.Layout.Replicas > 1 && (slices.ContainsFunc(w.records, recorded) || slices.ContainsFunc(w.described, madeSo))
 }
 
 // canReopen reports whether the argument above holds of a log, and an ordinary seal can end its last segment.
