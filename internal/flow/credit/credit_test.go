@@ -191,6 +191,16 @@ func TestAStreamWaitsForAsLongAsItsQueueMoves(t *testing.T) {
 	}
 }
 
+// The guarantees say that appends beyond the queue's bounds are refused, and that a log answers within seconds.
+func TestAnUnreadRequestIsAdmittedOrRefusedWithinSeconds(t *testing.T) {
+	run(t, 1, func(r *rig) {
+		r.trickle(100, maxWait/2, time.Minute)
+		began := r.Now()
+		_ = r.stream("log").expect(megabyte).wait(r.Task)
+		require.Less(t, r.Since(began), 10*time.Second)
+	})
+}
+
 func TestASingleAppendIsRefusedAtOnceWhileTheQueueStands(t *testing.T) {
 	run(t, 1, func(r *rig) {
 		r.trickle(8, maxWait/2, time.Minute)
