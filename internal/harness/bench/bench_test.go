@@ -9,14 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/bench"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
-	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 func TestAgainstACluster(t *testing.T) {
@@ -130,7 +128,7 @@ func TestAgainstACluster(t *testing.T) {
 		var lied atomic.Bool
 		lie := func(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
 			stream, err := open(ctx, desc, cc, method, opts...)
-			return &lyingStream{stream, method == api.Log_AppendStream_FullMethodName, &lied}, err
+			return &lyingStream{stream, &lied}, err
 		}
 		load, err := bench.Start(t.Context(), bench.Config{
 			Endpoints: endpoints, Log: "lies", Size: 64,
@@ -149,26 +147,17 @@ func TestAgainstACluster(t *testing.T) {
 // A lyingStream gives one batch the wrong position.
 type lyingStream struct {
 	grpc.ClientStream
-	appends bool
-	lied    *atomic.Bool
+	lied *atomic.Bool
 }
 
 func (s *lyingStream) RecvMsg(m any) error {
-	if !s.appends {
-		return s.ClientStream.RecvMsg(m)
-	}
-	var response api.AppendStreamResponse
-	if err := s.ClientStream.RecvMsg(&response); err != nil {
-		return err
-	}
-	for _, outcome := range response.Outcomes {
-		if outcome.Position > 0 && !s.lied.Swap(true) {
-			outcome.Position++
+	err := s.ClientStream.RecvMsg(m)
+	if response, ok := m.(*api.AppendStreamResponse); ok {
+		for _, outcome := range response.Outcomes {
+			if outcome.Position > 0 && !s.lied.Swap(true) {
+				outcome.Position++
+			}
 		}
 	}
-	encoded, err := proto.Marshal(&response)
-	if err != nil {
-		return err
-	}
-	return m.(direct.Decoder).Decode(encoded)
+	return err
 }
