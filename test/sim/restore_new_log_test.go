@@ -9,7 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A log is made and takes an append before any node has saved its manifest, which a node with many logs puts off.
+// A log is made and takes an append before any node has saved its manifest, which takes longer the more logs there are.
 // Then the metadata store is lost with the sequencer's machine. No commit point on the other disks covers the entry.
 func TestARestoreWithoutOneMachineKeepsALogThatNoManifestNamesYet(t *testing.T) {
 	for name, meanwhile := range map[string]func(*scenario){
