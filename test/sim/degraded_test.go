@@ -118,3 +118,13 @@ func TestALogStaysWhereAHandoverWouldNotMakeItFaster(t *testing.T) {
 		})
 	}
 }
+
+// Between two appends the slow follower has every batch, and the sequencer keeps none.
+func TestALightLogLeavesAFollowerThatLimps(t *testing.T) {
+	tell(t, setting{nodes: 5, busy: true}, func(s *scenario) {
+		s.mending(s.n3.slowDisk(limp))
+		s.trickle(s.n1, 3*time.Second)
+		open := s.chain().Open()
+		s.expect(open.Number == 1 && !slices.Contains(open.Placement.Nodes(), "n3"), "segment %d is on %q", open.Number, open.Placement.Nodes())
+	})
+}
