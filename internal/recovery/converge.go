@@ -35,6 +35,20 @@ func (w *walk) heardLess(next *chain.Chain) bool {
 	return len(now.Unanswered) == len(was.Unanswered) && silentHere > len(was.Unanswered) && !later(next.Open(), w.old.Open())
 }
 
+// restated returns the stored chain with this node's reason for the wait, or nil if the stored reason stands.
+//
+// A node that has heard less must keep what the others found. But a machine that answered them may have been lost since, and the log then
+// waits for a vouch, which no operator gives unless the reason asks for it. The node that gave a reason also keeps it up to date.
+func (w *walk) restated() *chain.Chain {
+	if w.recovery.Undecided == "" || len(w.e.unvouched) == 0 && w.old.Recovery.By != w.Name {
+		return nil
+	}
+	next := *w.old
+	next.Recovery = new(*w.old.Recovery)
+	next.Recovery.Undecided, next.Recovery.By = w.recovery.Undecided, w.Name
+	return &next
+}
+
 // same reports whether a chain says what the one in the store does.
 func (w *walk) same(next *chain.Chain) bool {
 	same := *next

@@ -108,7 +108,9 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	view := w.view()
 	if l.old != nil && !choosing {
 		if w.heardLess(next) {
-			return nil
+			if next = w.restated(); next == nil {
+				return nil
+			}
 		}
 		if w.same(next) || w.yields(next, view) {
 			r.weighed[l.id] = view
