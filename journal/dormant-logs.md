@@ -6,7 +6,18 @@
 
 ## What an idle log costs today
 
-COSTS
+These come from `bin/manylogs` with 3,000 and 10,000 logs of one writer each, on five nodes that shared four cores of a very busy machine, after [logs learned to rest](many-logs.md#resting-logs). Each is one run, and the cost of one log is the slope between the two.
+
+| For each idle log | Cost | Of which |
+|---|---|---|
+| Processor, on each node | About 5 µs a second: 2.6% of a core with 3,000 logs, and 6.1% with 10,000 | The reviews in turn, the gateways' samples of load and the balancer's measure, at 6 to 8% each. The standbys' polls were 3% |
+| Live heap, on each node | About 18 KB: 66 MB and 194 MB | The chain, and the log's state in the controller and the repairer, which every node has: at least 21%. Pooled buffers: 10%. Sequencers, appenders and nearly empty tables: at least 8% |
+| Timers and calls, from the code | The standby's long poll, with a timer at each end, every 10 s. The same for each node that follows the log. A run each second if it has a retention policy | |
+| Files, from the code | Three, which stay open until a node has 2,048 | |
+| One lost node of five | 0.8 handovers. With 3,000 logs all had served after 3.3 s. With 10,000, only 5,969 had after two minutes | |
+
+**So the handovers matter most, and convoys should be built first.** Dormancy saves little memory for a log with one writer, which was a wrong guess at the outset. It pays for logs with many writers or followers.
+The state that every node keeps of every log is the next limit, and this design leaves that as it is.
 
 ## The design
 
@@ -66,7 +77,7 @@ expires or the open one is due to roll, and puts that in one heap for the node. 
 
 ### The invariants
 
-Each has a mistake in [checks.txt](../spec/checks.txt) that breaks a promise without it.
+Each has a mistake in [checks.txt](../spec/checks.txt) or [long.txt](../spec/long.txt) that breaks a promise without it.
 
 | Invariant | Mistake | What falls |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 - **Question.** One lost node calls for a thousand handovers at once. How does the cluster get through them?
 - **Answer.** Handovers wait in line, abandoned disk work is dropped, a disk is judged only by its system calls, and long visits give the loop back.
-- **Status.** It stands. An idle log still costs processor time, and [some work](#what-is-left) still grows with the number of logs.
+- **Status.** It stands. [Idle logs now rest](#resting-logs), and [some work](#what-is-left) still grows with the number of logs.
 - **Commits.** The line and the disk are `189ca4c9`, the leases and the pace of retries `6bcb3c55` and `9ca36376`, and the simulator's processor time `7563545f`. Further visits went in `f7c17b29`, `2675c27f`, `7f4397d4` and `9b9b3e9c`.
 
 **The problem** is [a storm that fed itself](bugs/handover-storm.md). Each defense of a single log, such as a timeout, a retry or leaving a slow disk, made more work just when the cause was too much work.
@@ -71,11 +71,44 @@ which were added up every 50 ms for 5% of a node's time, and each node's sequenc
 
 The same queue may explain the kill that took 8.7 s on a real disk, but that was not shown. Three more such kills, before this change, took 0.7, 1.6 and 1.6 s.
 
+## Resting logs
+
+Profiles with 4,000 logs named three costs. Reviews were 32% of an idle node's time, encoding the extents was 20% under load, and the manifest was 42% while logs were being made.
+
+| Change | Commit | What it gained |
+|---|---|---|
+| The witness keeps the extents encoded, and patches those that change. Each record is still the same whole CBOR map, so older releases read it and rollback is judged as before | `f733a3d2` | A count of 6,000 copies takes 0.085 ms to encode, where it took 1.18 ms |
+| A beat reviews only the logs that are awake, and 128 others in turn. The manifest and the settling of extents skip a beat in which nothing has changed | `710e62b3`, `2aa1b43d` | The idle figure below. These were not measured apart |
+| A deduplication table's blocks of writers start at one, and not at 32 | `737a8178` | Those blocks were 14% of the heap with 4,000 logs |
+| The manifest is merged in order of ID, and a sync waits for a watch that is advancing | `fe2f2517` | The rate of creation below. These were not measured apart |
+
+These are single runs with 3,000 logs, on four cores and a tmpfs. The machine's load average was over 100, so only the processor time and the heap are worth much. `318b4d9e` is from before the data path was replaced, and its run was cut short before it read back.
+
+| | `318b4d9e` | `9baa83e7` | With these changes |
+|---|---|---|---|
+| An idle node, % of a core | 14.2 | 12.3 | 2.6 |
+| A node's live heap, MB | 68 | 81 | 66 |
+| Logs made in a second | 53 | 84 | 145 |
+| A node at 500 appends a second, % of a core | 65 | 56 | 43 |
+| A kill: all served | 5.2 s | 5.0 s | 3.3 s |
+
+With 10,000 logs at `2faddddf`, an idle node took 6.1% of a core, against a target of 5%. `status` and `/metrics` took 4 s each while all five nodes were asked for both, against 300 and 100 ms.
+**After a kill, only 5,969 logs had served within two minutes**, and that run was not read back. Handovers went on at 15 to 40 a second, and over the whole run half of them blamed a replica that had dropped out. No earlier build was run that way on that machine.
+
+What failed:
+
+- **Passing over the resting logs in the sweep** (`710e62b3`). Asking each whether it was in use cost cache misses worth 3.5% of a core with 10,000 logs. A list of the awake ones replaced that.
+- **Letting new logs share a save of the manifest** (`fe2f2517`, withdrawn in `13b58e40`). It made 10,000 logs at 151 a second. The guess was that a new log's copies say all that a restore needs.
+  But a restore that lacks a machine does not go on by itself with a log that no manifest names, and the delay stretched that window to 100 µs for each log in the cluster. The manifest has to become a file that is appended to.
+- **Saving only the changed extents** was not tried. It needs a new format, and a record would no longer stand alone. Copying and writing whole records was still 13% of a loaded node's time with 10,000 logs, on a tmpfs.
+
 ## What is left
 
 - **Overload still causes needless handovers.** That kill took 116 s to end, and 9,054 handovers. About 2,300 of them blamed a failed loglet, a lagging replica or a lack of progress, and not the lost node.
   The timeouts stretch with slow fsyncs, but not with a long wait for the loop or for a turn at the disk.
-- Each count still encodes every extent, away from the loop: 23% of a node's time with 2,000 logs.
+- Each count still writes every extent, and each new log has every node write its whole manifest.
+- A status report makes about seven passes over all logs, and `/metrics` waits for one. Neither has summaries or pages.
+- `Endpoint.Broken` visits every call that is out each time that a link fails: 7% of the nodes' time just after a kill with 10,000 logs.
 - A few steps of the loop still visit all of a node's logs. They list a gateway's failed reads, list the copies that are exposed by an absent node, and sort the manifest and the unsettled extents.
-- For each status report and each new log, etcd reads every chain.
+- An idle log still has its table and its standby's long poll, and each hands over by itself. [Dormant logs](dormant-logs.md) is the design for both.
 - Sequencers do not spread out again. After three faults one node had 819 of 2,000, so each fault enlarges the next.
