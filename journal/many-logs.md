@@ -104,7 +104,7 @@ What failed:
 
 ## What is left
 
-- **Overload still causes needless handovers.** That kill took 116 s to end, and 9,054 handovers. About 2,300 of them blamed a failed loglet, a lagging replica or a lack of progress, and not the lost node.
+- **Overload still causes needless handovers.** The kill under [Ten thousand logs](#ten-thousand-logs) took 116 s to end, and 9,054 handovers. About 2,300 of them blamed a failed loglet, a lagging replica or a lack of progress, and not the lost node.
   The timeouts stretch with slow fsyncs, but not with a long wait for the loop or for a turn at the disk.
 - Each count still writes every extent, and each new log has every node write its whole manifest.
 - A status report makes about seven passes over all logs, and `/metrics` waits for one. Neither has summaries or pages.
