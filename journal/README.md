@@ -268,6 +268,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A restore that loses a machine while it copies the last batches leaves the log stuck](bugs/false-commit-point.md) | CORE3, a wrong answer and a hang | Fixed |
 | [A restored log stays read-only, and nothing asks for the vouch that it waits for](bugs/restore-never-asks-for-vouch.md) | A hang, and wrong advice | Fixed |
 | [A slow follower of a light log crashes its sequencer's node](bugs/limping-follower-crashes-sequencer.md) | A crash, in no release | Fixed |
+| [An idle log blames a follower that has recovered, for ever](bugs/limp-never-forgiven.md) | A wrong penalty, in no release | Fixed |
 | [A batch that was in the log failed with an error that matched `ErrStopped`](bugs/landed-batch-reported-stopped.md) | CLT5, a wrong answer | Fixed |
 | [An HTTP request that was never served was answered `200 OK`](bugs/http-ok-for-unserved.md) | CLT6, a wrong answer | Fixed |
 | [Over HTTP/1.0, a read that was cut short looked whole](bugs/http-read-cut-short.md) | CLT7, a wrong answer | Fixed |

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
@@ -126,5 +127,18 @@ func TestALightLogLeavesAFollowerThatLimps(t *testing.T) {
 		s.trickle(s.n1, 3*time.Second)
 		open := s.chain().Open()
 		s.expect(open.Number == 1 && !slices.Contains(open.Placement.Nodes(), "n3"), "segment %d is on %q", open.Number, open.Placement.Nodes())
+	})
+}
+
+// The follower is alone in its zone, so the log stays on it. No later batch shows that it has recovered.
+func TestAFollowerThatLimpedIsNotBlamedAgainByALogThatHasGoneIdle(t *testing.T) {
+	tell(t, setting{nodes: 5, zones: 3, busy: true}, func(s *scenario) {
+		mend := s.mending(s.n3.slowDisk(limp))
+		s.trickle(s.n1, 2*time.Second)
+		mend()
+		placer := s.n1.node.engine.Placer
+		s.expect(placer.Penalty("n3").Fault == placement.Limped && s.chain().Open().Number == 0, "the log has moved, or n3 has not been blamed")
+		s.wait(2 * placement.MinBackoff)
+		s.expect(placer.Health("n3") == placement.Healthy, "n3 is still avoided")
 	})
 }

@@ -18,12 +18,18 @@ const (
 	// The answers that follow a pause come all at once, and so do not count.
 	limpAnswers = 8
 	limpFor     = 4 * timeouts.Silence
+	// That verdict lapses limpLasts after the last answer, since an idle log would never learn that the member has recovered.
+	limpLasts = time.Second
 )
 
 // A limp is a member's latest run of answers that lagged.
 type limp struct {
 	first, last time.Time
 	answers     int
+}
+
+func (l limp) proven(now time.Time) bool {
+	return l.answers >= limpAnswers && l.last.Sub(l.first) >= limpFor && now.Sub(l.last) < limpLasts
 }
 
 // noteLag compares a member's answer to a batch with the majority's. The member itself took so long over it.
@@ -49,7 +55,7 @@ func (a *appender) Limping() (nodes []string) {
 		return nil
 	}
 	for _, s := range a.streams {
-		if s.err == nil && !s.alone && s.limp.answers >= limpAnswers && s.limp.last.Sub(s.limp.first) >= limpFor && !a.congested(s) {
+		if s.err == nil && !s.alone && s.limp.proven(a.endpoint.Now()) && !a.congested(s) {
 			nodes = append(nodes, s.member.Node)
 		}
 	}
