@@ -25,6 +25,7 @@ It is replaced only by a node with no penalty, and never against a pin or the zo
 - **A wrong guess.** At first all time on the network counted. Readers that were behind then filled a follower's link, the follower was replaced, and the next one's link filled: two needless handovers in 3 s.
   Now only a member's own time over a batch counts while it says that its links are busy.
 - **A wrong measure.** Counting the requests for witnesses showed the slow follower as cured before any change. Latency is the measure now.
+- **Found later.** [An attack](runs/degraded-attacked.md) with a light load found a crash, and a verdict that never lapsed. Both are fixed.
 - **Not handled.** A slow link under more than 5 MiB/s, a link that was slow before the segment began, and a sequencer whose own disk limps. The earlier rules for dropouts and for slow disks still apply to those.
 
 ## Heartbeats
@@ -34,8 +35,8 @@ Such a node is lost after 26 ms and not 10. It takes the fast pace, and says so,
 
 | Design | Result |
 |---|---|
-| Each node chooses alone, by its work and its traffic | A quiet log no longer left a sequencer with a lossy link within 5 s, since fewer frames find fewer stalls. One scenario of a restore also failed, which was not explained |
-| **Any node with heavy traffic, a stall or a link that has just changed asks all to hurry** | Those pass. A cluster under heavy load behaves as before. It adds a field, so it waits for cluster version 2 |
+| Each node chooses alone, by its work and its traffic | A quiet log no longer left a sequencer with a lossy link within 5 s, since fewer frames find fewer stalls. One scenario of a restore also failed |
+| **Any node with heavy traffic, a stall or a link that has just changed asks all to hurry** | The first passes. The restore passed only by its three seeds, and still failed at seed 13, by [an older bug](bugs/restore-never-asks-for-vouch.md). A cluster under heavy load behaves as before. It adds a field, so it waits for cluster version 2 |
 | Also asking whenever `Queued` is read | Not kept: every replica of a log in use reads it |
 | Bystanders also stop their ticks of 4 ms | Not built. The estimator learns a delay only at a tick, so it would need another way to measure |
 
