@@ -524,6 +524,9 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A full deduplication table does not fit a frame between nodes](bugs/checkpoint-exceeds-frame.md) | Found later, a hang | Fixed |
 | [After a disk fails during a scrub, the node's next member never gets its vote](bugs/scrub-outlives-member.md) | Found later, a hang | Fixed |
 | [A node retires with the only intact copy of a segment](bugs/retirement-drops-the-only-copy.md) | Found in a review, a loss | Fixed |
+| [A restart retires a node that has the only intact copy of a segment](bugs/restart-ends-a-retirement.md) | Found by a tester, a loss | Fixed |
+| [A drain lets a node stop although that costs a majority, or the only intact copy](bugs/drain-costs-a-majority.md) | Found by a tester, an outage | Fixed |
+| [The balancer puts two copies in one zone if a holder is full or slow](bugs/balancer-forgets-a-zone.md) | Found by a tester, a broken promise | Fixed |
 | [Rolls in quick succession fail with "a handover was left half done"](bugs/standby-ends-a-rolls-successor.md) | Found with a chain of 20,000 segments, a pause | Fixed |
 | [A copy is deleted if its segment's loss is accepted while the collector runs](bugs/loss-accepted-during-collection.md) | Found in a review, a loss | Fixed |
 | [Accepting a loss on the etcd protocol takes most of a minute](bugs/etcd-reads-wait-for-dead-members.md) | Found by an end-to-end test, a slowdown | Fixed |

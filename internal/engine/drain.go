@@ -152,6 +152,9 @@ func (e *Engine) Drainage(t *loop.Task, name string) (p repair.Progress, _ error
 	if why := e.costOfStopping(t, name, e.Store.Drains()); why != "" {
 		p.Stuck = append(p.Stuck, name+" must keep running, because "+why)
 	}
+	if log := e.Repairer.LogWithHoles(t, name); log != "" {
+		p.Stuck = append(p.Stuck, fmt.Sprintf("a segment of log %q has yet to be repaired, and %s may have its only intact copy", log, name))
+	}
 	if e.needed(t, name) || e.leadsLog(t, name) {
 		p.Stuck = append(p.Stuck, "logs are still leaving "+name)
 	}

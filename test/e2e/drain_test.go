@@ -9,6 +9,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/partition"
 )
 
 func TestADrainedNodeIsKilledAndReturnsToItsCopies(t *testing.T) {
@@ -40,4 +41,20 @@ func TestADrainedNodeIsKilledAndReturnsToItsCopies(t *testing.T) {
 	cli.ok("status", "--wait", "--timeout", testTimeout.String())
 	require.Contains(t, chain(t, log)[0].Nodes, name)
 	c.requireAgreement(t, "orders", load.finish())
+}
+
+func TestASecondDrainCountsAVoterThatIsOutOfOrder(t *testing.T) {
+	t.Parallel()
+	c := startCuttable(t, 5, "--repair-after", "1h")
+	c.command(t).ok("status", "--wait", "--timeout", testTimeout.String())
+	leader := c.Node(c.status(t).MetadataLeader)
+	followers := slices.DeleteFunc(slices.Clone(c.Nodes()), func(p *localcluster.Process) bool { return p == leader })
+	admin := at(t, leader)
+	heal := c.network.Cut(slices.DeleteFunc(bothWays(followers[:1], c.Nodes()), func(l partition.Link) bool { return !l.Metadata }))
+	require.NoError(t, admin.DrainNode(bounded(t), followers[1].Name, time.Hour))
+	require.NoError(t, admin.DrainNode(bounded(t), followers[2].Name, time.Hour))
+	mayStop := func() bool { return must(admin.Drainage(bounded(t), followers[2].Name))(t).Done }
+	require.False(t, mayStop(), "two of five voters would be left")
+	heal(true)
+	await(t, "the node may be stopped", mayStop)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -88,5 +89,53 @@ func TestADrainCountsTheNodesThatAreDown(t *testing.T) {
 		s.expect(!s.mayStop(s.n1, s.n2), "the node may be stopped, though another has died since its drain")
 		err := s.drain(s.task, s.n1, s.n2, time.Hour)
 		s.expect(err != nil && strings.Contains(err.Error(), "bring back or undrain n3"), "the answer was %v", err)
+	})
+}
+
+func TestADrainCountsTheCopiesThatAMoveIsAboutToLeave(t *testing.T) {
+	tell(t, setting{nodes: 5, balance: quickBalance, large: true}, func(s *scenario) {
+		s.hold(func(m *message) bool { return m.method == "quorum.fill" && (m.to == "n4" || m.to == "n5") })
+		s.pileUp()
+		var moving *chain.Segment
+		s.soon(5*time.Second, "a copy is on its way", func() bool {
+			for segment := range s.chain().Segments.All() {
+				if repair.Shifting(segment) {
+					moving = segment
+				}
+			}
+			return moving != nil
+		})
+		var target, kept string
+		for _, m := range moving.Moving.Members {
+			if moving.Placement.Has(m) {
+				kept = m.Node
+			} else {
+				target = m.Node
+			}
+		}
+		s.succeed(s.drain(s.task, s.n1, s.machine(target), time.Second))
+		err := s.drain(s.task, s.n1, s.machine(kept), time.Second)
+		s.expect(err != nil && strings.Contains(err.Error(), "copies of a segment"), "the answer was %v", err)
+	})
+}
+
+func TestADrainWaitsWhileTheNodeMayHaveTheOnlyIntactCopy(t *testing.T) {
+	tell(t, setting{upkeep: repair.Options{ScrubEvery: time.Second}, large: true}, func(s *scenario) {
+		victim := s.writeBatch()
+		s.swapTo("quorum")
+		whole := func() bool { return s.chain().Segments.At(0).Whole }
+		s.soon(5*time.Second, "the segment is whole", whole)
+		mend := s.drop(func(m *message) bool { return m.method == "quorum.fill" })
+		for _, m := range []*machine{s.n2, s.n3} {
+			s.damage(m, victim)
+			s.wait(2 * time.Second)
+		}
+		s.soon(5*time.Second, "the damage is found", func() bool { return !whole() })
+		s.succeed(s.drain(s.task, s.n2, s.n1, time.Minute))
+		s.wait(time.Second)
+		s.expect(!s.mayStop(s.n2, s.n1), "n1 may be stopped, though no other node can read one of its batches")
+		mend()
+		s.soon(30*time.Second, "the damage is mended", whole)
+		s.soon(5*time.Second, "n1 may be stopped", func() bool { return s.mayStop(s.n2, s.n1) })
 	})
 }

@@ -164,6 +164,10 @@ func (s Stock) mayMove(from, to string, zones map[string]string) bool {
 	if s.Fixed || !slices.Contains(s.Holders, from) || slices.Contains(s.Holders, to) || len(s.Pin) > 0 && !slices.Contains(s.Pin, to) {
 		return false
 	}
+	// A holder that takes no part, for example because its disk is full, could be in any zone.
+	if zones[to] != zones[from] && slices.ContainsFunc(s.Holders, func(name string) bool { _, known := zones[name]; return !known }) {
+		return false
+	}
 	neighbours := func(name string) (n int) {
 		for _, other := range s.Holders {
 			if other != from && zones[name] != "" && zones[other] == zones[name] {

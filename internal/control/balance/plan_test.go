@@ -154,3 +154,13 @@ func TestANewNodeGetsItsShareAndLittleElseMoves(t *testing.T) {
 		require.InDelta(t, 120, held[n.Name], 24, n.Name)
 	}
 }
+
+// A node whose disk is full or slow takes no part, but it still has its copies and its zone.
+func TestNoCopyJoinsTheZoneOfAHolderThatTakesNoPart(t *testing.T) {
+	nodes := cluster(3)
+	nodes[0].Zone, nodes[1].Zone, nodes[2].Zone = "b", "c", "a"
+	stocks := []balance.Stock{{Holders: []string{"full, in zone a", "n0", "n1"}, Count: 10, Bytes: 10 * gib}}
+	require.Empty(t, balance.PlanMoves(nodes, stocks, 256<<20))
+	nodes[2].Zone = "b"
+	require.Equal(t, []balance.Move{{From: "n0", To: "n2", Bytes: gib}}, balance.PlanMoves(nodes, stocks, 256<<20))
+}

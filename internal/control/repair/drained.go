@@ -20,9 +20,11 @@ func (k *Repairer) unwantedIn(group []loglet.Member) func(loglet.Member) bool {
 }
 
 // LogThatNeeds names a log with a segment on a node, most of whose copies would be out of reach if only some nodes stayed. It may be empty.
+// A move that is under way may end before the node stops, so its target counts as well.
 func (k *Repairer) LogThatNeeds(t *loop.Task, node string, stays func(node string) bool) string {
 	for c, cohort := range k.Cohorts(t) {
-		if s := cohort.Sample; !s.Empty() && anyGroup(s.Placement, func(group []loglet.Member) bool {
+		s := cohort.Sample
+		outvoted := func(group []loglet.Member) bool {
 			holds, left := false, 0
 			for _, m := range group {
 				holds = holds || m.Node == node
@@ -31,7 +33,20 @@ func (k *Repairer) LogThatNeeds(t *loop.Task, node string, stays func(node strin
 				}
 			}
 			return holds && left <= len(group)/2
-		}) {
+		}
+		if slices.ContainsFunc(s.Placements(), func(p loglet.Placement) bool { return anyGroup(p, outvoted) }) {
+			return c.Name
+		}
+	}
+	return ""
+}
+
+// LogWithHoles names a log with a sealed segment on a node, whose copies all answer but are not all whole. It may be empty.
+// The chain does not say which copies lack a batch, so that node's may be the only one that has it.
+func (k *Repairer) LogWithHoles(t *loop.Task, node string) string {
+	absent := func(m loglet.Member) bool { return !k.present(m) }
+	for c, cohort := range k.Cohorts(t) {
+		if s := cohort.Sample; s.End != nil && slices.Contains(s.Placement.Nodes(), node) && !anyMember(s.Placement, absent) && k.UnderReplicated(s) {
 			return c.Name
 		}
 	}

@@ -160,3 +160,25 @@ func TestANodeDoesNotRetireWithTheOnlyIntactCopyInItsBin(t *testing.T) {
 		r.await("n4 has retired", func() bool { return retirement().Done })
 	})
 }
+
+func TestARestartDoesNotRetireANodeWithTheOnlyIntactCopyInItsBin(t *testing.T) {
+	scenario(t, repair.Options{RepairAfter: 15 * time.Second}, nodes(4), func(r *rig) {
+		r.archiveWithoutN4()
+		r.start("n4")
+		retired := func() bool {
+			p, err := r.home().Retirement(r.Task, "n4")
+			require.NoError(t, err)
+			return p.Done
+		}
+		require.NoError(t, r.home().Repairer.Retire(r.Task, "n4"))
+		r.Sleep(time.Minute)
+		r.kill("n4")
+		r.Sleep(5 * time.Second)
+		require.False(t, retired(), "the machine was said to be safe to remove")
+		r.start("n4")
+		r.Sleep(time.Minute)
+		require.False(t, retired())
+		r.kill("n4")
+		r.await("n4 has retired, since it stays down", retired)
+	})
+}

@@ -84,8 +84,11 @@ const binPoll = 500 * time.Millisecond
 
 // uncheckedCopies lists the garbage that a node has yet to check and delete. A copy that was replaced while the node was away may be
 // the only one that is intact (see earlier.go), so the machine is not yet safe to remove. A node or disk that is dead has none to offer.
+// A node that has only just gone down may be restarting, so its stale garbage is waited for a little longer.
 func (k *Repairer) uncheckedCopies(t *loop.Task, name string) ([]metastore.Garbage, error) {
-	if k.peers.Get(name).Down && len(k.peers.HeardBy(name)) == 0 || k.view.nodes[name].failed {
+	p := k.peers.Get(name)
+	down := p.Down && len(k.peers.HeardBy(name)) == 0
+	if down && t.Since(p.Since) >= min(k.options.RepairAfter, staleAfter) || k.view.nodes[name].failed {
 		return nil, nil
 	}
 	unsorted, err := k.logs.Store.Garbage(t, metastore.Unsorted) // Garbage passes through the bins in this order.
@@ -93,7 +96,8 @@ func (k *Repairer) uncheckedCopies(t *loop.Task, name string) ([]metastore.Garba
 		return nil, err
 	}
 	own, err := k.logs.Store.Garbage(t, metastore.NodeBin(name))
-	return append(own, slices.DeleteFunc(unsorted, func(g metastore.Garbage) bool { return !slices.Contains(g.Placement.Nodes(), name) })...), err
+	all := append(own, slices.DeleteFunc(unsorted, func(g metastore.Garbage) bool { return !slices.Contains(g.Placement.Nodes(), name) })...)
+	return slices.DeleteFunc(all, func(g metastore.Garbage) bool { return down && t.Since(g.Condemned()).Abs() <= staleAfter }), err
 }
 
 func (k *Repairer) mayRetire(t *loop.Task, name string) bool {
@@ -150,7 +154,7 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 		unchecked, _ := k.uncheckedCopies(t, name) // The line only explains a wait.
 		if slices.ContainsFunc(unchecked, func(g metastore.Garbage) bool { return t.Since(g.Condemned()).Abs() > staleAfter }) {
 			p.Stuck = append(p.Stuck, name+" keeps an earlier copy until it has read that segment elsewhere, in case its own is the only one intact: "+
-				"wait for that, or mend what 'switchyard status' names, or stop the node to retire it without that copy")
+				"wait for that, or mend what 'switchyard status' names, or leave the node stopped to retire it without that copy")
 		}
 	}
 	if n.Metadata && p.Segments == 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -16,7 +17,7 @@ func (k Kind) votingMethod() rpc.Method[rpc.Nothing, uint64] {
 }
 
 // CheckMargin fails, saying why, unless the cluster has finished changing its members and
-// would keep a majority without any one machine. It takes no node's silence for health:
+// would keep a majority without any one machine, or without all that are drained. It takes no node's silence for health:
 // a voter counts only if its member has passed a scrub, and has just served a linearizable read.
 func (h *Host) CheckMargin(t *loop.Task) error {
 	if h == nil {
@@ -49,6 +50,9 @@ func (h *Host) CheckMargin(t *loop.Task) error {
 			err = fmt.Errorf("%w; bring back %s, or run 'switchyard node retire %[2]s'", err, down[0])
 		}
 		return err
+	}
+	if staying := slices.DeleteFunc(sure, h.Store.Drained); len(staying) <= voters/2 {
+		return fmt.Errorf("%s cannot do without all its drained nodes: it has %d voters, and the others that work are %s", h.Kind.Cluster, voters, strings.Join(staying, ", "))
 	}
 	if next, _ := h.plan(h.listMemberships(memberships)); next != rest || voters < len(memberships) {
 		return fmt.Errorf("%s is still changing its members", h.Kind.Cluster)
