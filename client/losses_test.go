@@ -95,14 +95,21 @@ func TestAnAppendAfterALossDoesNotExpireThoughTheSpareIsSilentlyDead(t *testing.
 	})
 }
 
+// The shorter outage is under maxUnheard, so only the unanswered batch makes the writer ask.
 func TestAnAppendWaitsBehindOneThatMayBeCaughtInALoss(t *testing.T) {
+	for _, outage := range []time.Duration{leastLossOutage + time.Second, 10 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) { appendInAnOutageThatEndsInALoss(t, outage) })
+	}
+}
+
+func appendInAnOutageThatEndsInALoss(t *testing.T, outage time.Duration) {
 	withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {
 		l := newNumberedWriter(t, log.client, Independent())
 		l.send(2 * busySends) // A quiet writer would hold its next batch back anyway.
 		l.flush()
 		f.nodes[0].holding.shut()
 		l.send(1)
-		time.Sleep(10 * time.Second)
+		time.Sleep(outage)
 		l.send(1)
 		time.Sleep(time.Second)
 		f.acceptLoss()
