@@ -200,6 +200,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [What 0.1.0 admitted](runs/admitted.md) | Each limit that its documents listed, and whether it was a bug |
 | [An attack on restores that name their parent](runs/restore-parent-attack.md) | Rehearsals, wrong choices, earlier builds and kills, on real processes |
 | [An attack on the fast commit rule](runs/commit-rule-attack.md) | Older disks on real processes, the models, and fresh seeds |
+| [Faults in the middle of the balancer's moves](runs/moves-and-drains.md) | Kills, wipes, damage and restores on real processes, and what a drain overlooked |
 | [The headline after the losses were ended](runs/headline-after-the-losses.md) | Whether those fixes slowed 60,000 TLS clients |
 | [An attack on limping followers, slower heartbeats and resting logs](runs/degraded-attacked.md) | Whether handovers flap or faults go unnoticed, in the simulator and on real processes |
 
