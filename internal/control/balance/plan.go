@@ -73,8 +73,9 @@ func giveOne(nodes []Node, loads []Load, minWeight uint64) bool {
 	to := nodes[i].Name
 	for _, from := range slices.Backward(nodes[i+1:]) {
 		// No node can carry less than its heaviest log, so small logs beside a large one are not worth moving.
+		// The taker may be above the mean too, if the lighter nodes are suspect. Noise must not then send logs to and fro.
 		total := totals[from.Name]
-		if total < minWeight || !over(total, max(sum/uint64(len(nodes)), heaviest[from.Name])) {
+		if total < minWeight || !over(total, max(sum/uint64(len(nodes)), heaviest[from.Name], totals[to])) {
 			continue
 		}
 		// The best is the heaviest that leaves the giver the heavier, and failing that the lightest that helps at all.

@@ -69,6 +69,18 @@ func drawNodes(t *rapid.T) []balance.Node {
 	return nodes
 }
 
+func TestNodesThatAreAlikeSwapNothingThoughSuspectOnesAreIdle(t *testing.T) {
+	nodes := []balance.Node{{Name: "a"}, {Name: "b"}, {Name: "c", Suspect: true}}
+	loads := []balance.Load{
+		{Log: "1", Node: "a", Weight: 5100},
+		{Log: "2", Node: "a", Weight: 5100},
+		{Log: "3", Node: "a", Weight: 100},
+		{Log: "4", Node: "b", Weight: 5000},
+		{Log: "5", Node: "b", Weight: 5000},
+	}
+	require.Empty(t, planHandovers(nodes, loads))
+}
+
 func TestHandoversComeToRestAndStayThereThroughNoise(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodes, loads := drawNodes(t), on(rapid.SliceOfN(rapid.Uint64Range(100, 20_000), 0, 50).Draw(t, "weights")...)
