@@ -80,6 +80,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 
 | Many connections, and the clients | |
 |---|---|
+| [The headline's bottleneck](headline-bottleneck.md) | With the new data path the machine is still full, and the gap to a bare program is in user space |
 | [Measuring stages](measuring-stages.md) | Marks in sampled entries, run queues and a lean load say where an append waits |
 | [Many connections](many-connections.md) | What is harmless for twelve clients and ruins 60,000 |
 | [The direct transport](direct-transport.md) | The busiest calls skip HTTP/2, and a few epoll loops serve thousands of writers |

@@ -2,7 +2,7 @@
 
 Found by a benchmark, a slowdown. **Fixed.** Only the simulator has shown that. Nothing was lost. The first two fixes were each worse in another way.
 
-- **How it showed.** [With 60,000 clients, TLS and twelve readers](../../docs/performance.md#what-the-fixes-cost) on one machine, the backlog after a kill or a pause of 5 s had not gone within a minute in two runs of three.
+- **How it showed.** [With 60,000 clients, TLS and twelve readers](../runs/cost-of-the-fixes.md) on one machine, the backlog after a kill or a pause of 5 s had not gone within a minute in two runs of three.
   After the pause, 0.1.0 took 12 to 46 s, and its readers fell 44 to 90 s behind.
 - **Cause, in the simulator.** Since the fix of [reader-never-catches-up](reader-never-catches-up.md), a follower that is far behind has a claim to 1.5 times the log's rate.
   It no longer yields to the backlog, so each append of that must be sent to every follower too, from the little that is spare.

@@ -12,7 +12,7 @@ LIM2, a loss. **Fixed.** That is for `quorum` and `striped`. [Raft's half](raft-
 - **Tests.** `TestABusyReplicaOnItsDiskFromBeforeACutLosesNoEntry`, in `test/e2e`. `TestABusyReplicaThatGoesBack...`, `TestAReplicaWhoseLastWriteReadsAsZerosCutsNothingOff`,
   `TestAPartnersStaleCountVouchesForNoReplica` and `TestThreeNodesOutliveADeathJustAfterARestart`, in `test/sim`. `TestNoDiskThatLostItsLastWritesDecidesATailWithoutTheAbsent`,
   in `quorum`. The models break with `BUG_COUNT_BEFORE_SYNC` and `BUG_STALE_COUNT_VOUCHES`.
-- **Cost.** Speed, on five nodes or more: three fsyncs in series for one, and a round trip more. At 150,000 appends a second [the median went from 4 ms to 8](../../docs/performance.md#what-the-fixes-cost), and the nodes use a fifth more processor time. In the simulator an entry takes 4.6 round trips to reach a reader, where it took under 4.
+- **Cost.** Speed, on five nodes or more: three fsyncs in series for one, and a round trip more. At 150,000 appends a second [the median went from 4 ms to 8](../runs/cost-of-the-fixes.md), and the nodes use a fifth more processor time. In the simulator an entry takes 4.6 round trips to reach a reader, where it took under 4.
   Each node rewrites its counter all the time while it or a neighbour takes appends. Availability, without witnesses: a replica that dies between another's restart and
   the handover that follows leaves the log waiting for it or for `node vouch`. Each restart there costs a handover at once, which used to come after 2 s. A seal's report has one more kind of answer.
 - **Attack.** A busy replica of real clusters [went back by as little as milliseconds](../runs/sweep-after-older-disks.md), with and without witnesses, while its partner was dead. Nothing was lost.
