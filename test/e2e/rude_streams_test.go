@@ -39,12 +39,18 @@ func (e rudeEntry) bytes(size int) []byte {
 // rudeStreams is what the streams of one test were told.
 type rudeStreams struct {
 	*secureCluster
-	streams, bytes atomic.Uint64
+	streams atomic.Uint64
 
 	mu           sync.Mutex
 	acknowledged map[uint64]rudeEntry
 	// forbidden entries were sent after every node had confirmed that their token was revoked.
 	forbidden map[rudeEntry]bool
+}
+
+func (r *rudeStreams) answers() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.acknowledged)
 }
 
 // visit makes one append stream, and ends it in a random way.
@@ -79,7 +85,7 @@ func (r *rudeStreams) visit(t *testing.T, token accessToken, revoked *atomic.Boo
 			}
 		}
 		message, _ := proto.Marshal(request)
-		if r.bytes.Add(uint64(len(message))); rand.N(8) == 0 {
+		if rand.N(8) == 0 {
 			message = append(message, field(15, make([]byte, rand.N(1<<20)))...)
 		}
 		frame := directFrame(2, len(message), message)
@@ -146,7 +152,7 @@ func readRudeEntries(ctx context.Context, t *testing.T, log *client.Log, options
 }
 
 func TestStreamsThatEndRudelyOrAreRevokedHarmNoOther(t *testing.T) {
-	const visitors, rounds, roundBytes = 48, 4, 48 << 20
+	const visitors, rounds, stepEntries = 48, 4, 3000
 	r := &rudeStreams{secureCluster: startSecure(t, localcluster.Config{Nodes: 5}), acknowledged: map[uint64]rudeEntry{}, forbidden: map[rudeEntry]bool{}}
 	orders := r.createLog(t, "orders", &api.Layout{})
 
@@ -180,18 +186,18 @@ func TestStreamsThatEndRudelyOrAreRevokedHarmNoOther(t *testing.T) {
 					}
 				})
 			}
-			sendMore := func() {
-				goal := r.bytes.Load() + roundBytes/3
-				await(t, "the streams have sent more", func() bool { return r.bytes.Load() > goal })
+			appendMore := func() {
+				goal := r.answers() + stepEntries
+				await(t, "more entries are acknowledged", func() bool { return r.answers() > goal })
 			}
-			sendMore()
+			appendMore()
 			await(t, "every node confirms a revocation", func() bool { return len(r.revoke(t, doomed)) == 0 })
 			revoked.Store(true)
 			swap(t, orders, []string{"striped", "quorum"}[round%2])
-			sendMore()
+			appendMore()
 			sequencer := r.Node(openSegment(t, orders).Sequencer)
 			freeze(t, sequencer)
-			sendMore()
+			appendMore()
 			require.NoError(t, sequencer.Signal(syscall.SIGCONT))
 		}()
 	}
