@@ -326,3 +326,26 @@ func TestManyFollowersCatchUpInTurnOnAMachineThatIsVeryBusy(t *testing.T) {
 		require.Zero(t, behind)
 	})
 }
+
+// A busy machine's delays stop for long enough to pass for a queue that has drained, and then come back.
+func TestAReplicaMeetsOneClaimThoughDelaysComeInBursts(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		began := task.Now()
+		l := New(task.Loop, func() (time.Duration, bool) {
+			if task.Since(began)%(200*time.Millisecond) < 50*time.Millisecond {
+				return 100 * time.Millisecond, true
+			}
+			return 0, true
+		})
+		const seconds, eachSecond = 20, 200
+		claim, sent := Claim{Claimant{Name: "node"}, 12 * mb}, 0.0
+		for range seconds * eachSecond {
+			l.Appended((8<<20)/eachSecond, true, 0)
+			if bytes := l.PortionFor(claim, 1<<20); l.AllowFor(claim, loglet.History, bytes) {
+				sent += float64(bytes)
+			}
+			task.Sleep(time.Second / eachSecond)
+		}
+		require.Greater(t, sent/seconds, 0.95*claim.Rate)
+	})
+}
