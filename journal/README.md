@@ -203,6 +203,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [An attack on the fast commit rule](runs/commit-rule-attack.md) | Older disks on real processes, the models, and fresh seeds |
 | [Faults in the middle of the balancer's moves](runs/moves-and-drains.md) | Kills, wipes, damage and restores on real processes, and what a drain overlooked |
 | [The headline after the losses were ended](runs/headline-after-the-losses.md) | Whether those fixes slowed 60,000 TLS clients |
+| [The pooled data path, attacked](runs/pooled-path-attacked.md) | What a reading and the recorder found in the pollers, buffers, credit and shares, and what was not run |
 | [An attack on limping followers, slower heartbeats and resting logs](runs/degraded-attacked.md) | Whether handovers flap or faults go unnoticed, in the simulator and on real processes |
 
 ## The bugs
@@ -534,3 +535,4 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Accepting a loss on the etcd protocol takes most of a minute](bugs/etcd-reads-wait-for-dead-members.md) | Found by an end-to-end test, a slowdown | Fixed |
 | [Requests without batches use up a node's credit for good](bugs/reserved-credit-is-lost.md) | Found by a tester, an outage | Fixed |
 | [A connection that is evicted on its way to a poller stays open](bugs/eviction-before-adoption.md) | Found by a tester, a leak | Fixed |
+| [On starved machines, a follower that is behind gets less than the log's rate](bugs/claims-starve-on-busy-machines.md) | Found by the recorder, a broken promise | **Open** |

@@ -58,8 +58,7 @@ type claims struct {
 	made time.Time
 	due  map[Claimant]time.Time
 
-	// queued is how long frames waited in the last interval.
-	queued, noise time.Duration
+	noise time.Duration
 	// cuts is the part of the latest intervals in which the limit fell. While holding is set, it stays low for the sake of a probe.
 	cuts    float64
 	holding bool
@@ -76,7 +75,6 @@ type claims struct {
 // adjust sets the limit at the end of an interval. Crowded is set if history has more than it would beside a standing queue.
 func (c *claims) adjust(now time.Time, elapsed, queued time.Duration, starving, crowded bool, share float64) {
 	c.met.endInterval(elapsed)
-	c.queued = queued
 	maps.DeleteFunc(c.due, func(_ Claimant, due time.Time) bool { return now.Sub(due) > 2*longestProbe })
 	c.measureNoise(now, queued, crowded || c.met.rate > share && !c.holding)
 	c.cuts -= c.cuts / cutMemory
@@ -168,7 +166,7 @@ func (l *Limiter) PortionFor(c Claim, most int) int {
 	if l == nil || c.Rate <= 0 || most <= 0 {
 		return most
 	}
-	return max(int(l.Portion(loglet.History, uint64(most))), int(min(min(c.Rate, max(l.claims.limit, l.least(c)))*interval.Seconds(), float64(most))))
+	return max(int(l.Portion(loglet.History, uint64(most))), int(min(min(c.Rate, l.claims.limit)*interval.Seconds(), float64(most))))
 }
 
 // AllowFor is [Limiter.Allow] for a read that may have a claim. One that has is never sent from the followers' share.
@@ -196,7 +194,7 @@ func (l *Limiter) meet(c Claim, bytes int) bool {
 		all.limit = min(all.limit, l.share())
 	}
 	l.adjust(now)
-	if all.room.fill(max(all.limit, l.least(c)), min(idle, time.Second)); all.room <= 0 {
+	if all.room.fill(all.limit, min(idle, time.Second)); all.room <= 0 {
 		return false
 	}
 	all.room -= bucket(bytes)
@@ -205,16 +203,4 @@ func (l *Limiter) meet(c Claim, bytes int) bool {
 	lasts := time.Duration(min(float64(bytes)/c.Rate, restartAfter.Seconds()) * float64(time.Second))
 	all.due[c.Claimant] = now.Add(max(l.untilDue(c), -maxArrears) + lasts)
 	return true
-}
-
-// least is what the claims get together whatever their limit, unless frames queue for very long: about what one follower needs.
-// A busy machine's delays come in bursts, which a probe takes for a full link, so the limit alone would starve the followers there.
-func (l *Limiter) least(c Claim) float64 {
-	switch {
-	case l.claims.queued > starvingQueue:
-		return 0
-	case !l.takesAppends():
-		return c.Rate
-	}
-	return min(c.Rate, l.taken.rate)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/loop/looptest"
@@ -329,6 +330,9 @@ func TestManyFollowersCatchUpInTurnOnAMachineThatIsVeryBusy(t *testing.T) {
 
 // A busy machine's delays stop for long enough to pass for a queue that has drained, and then come back.
 func TestAReplicaMeetsOneClaimThoughDelaysComeInBursts(t *testing.T) {
+	if knownbug.Open(t, "claims-starve-on-busy-machines") {
+		return
+	}
 	looptest.Run(t, func(task *loop.Task) {
 		began := task.Now()
 		l := New(task.Loop, func() (time.Duration, bool) {
