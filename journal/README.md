@@ -469,6 +469,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A restore takes a rehearsal's archived segment for the end of the live log](bugs/rehearsal-replaces-live-log.md) | Found by a tester, a loss | Fixed |
 | [A restore of older disks leaves out what was archived since](bugs/older-disks-drop-archive.md) | Found in a review, a loss | Fixed |
 | [A restore of the live disks goes on from a clone's archive or backup](bugs/clone-passes-for-live.md) | Found later, a loss | Fixed |
+| [A restore goes on from a clone's archive if the live segment has lost its first stripe](bugs/clone-displaces-undescribed-segment.md) | Found by the suite, a loss | Fixed |
 | [A restore asks for an accepted loss because a segment with no entries is gone](bugs/restore-misses-idle-segment.md) | Found by the suite, a false refusal | Fixed |
 | [A restore without one machine gave up the entries of a log that had only just been made](bugs/new-log-needs-missing-machine.md) | Found in a review, a loss | Fixed |
 | [A restore deletes the archived segments of another past](bugs/restore-deletes-other-past.md) | Found later, a loss | Fixed |

@@ -46,7 +46,12 @@ func (e *evidence) furthestOnNodes(l *logEvidence, history uint64) (furthest *ch
 		}
 	}
 	for _, record := range l.ofHistory(history) {
-		consider(record.open(), record.Open.End.Offset)
+		// A record's commit point may be seconds old. A copy shows that the segment was written, even if the stripe with its description is gone.
+		batches := record.Open.End.Offset
+		if record.Open.ID != 0 && slices.ContainsFunc(e.segment(record.Open.ID).copies, func(c foundCopy) bool { return c.size() > 0 }) {
+			batches = max(batches, 1)
+		}
+		consider(record.open(), batches)
 	}
 	return furthest, length
 }
@@ -65,7 +70,12 @@ func (e *evidence) detachedSegments(l *logEvidence) []*traces {
 	})
 	slices.SortStableFunc(beyond, func(a, b *traces) int { return compareNumbers(&a.description.Segment, &b.description.Segment) })
 	for _, s := range beyond { // One stray segment puts them all in doubt, since two pasts may both go on from older disks.
-		if link := s.description.Previous; link == nil || link.ID != last.ID || link.End.Offset < length {
+		// One past never gives a number to two segments, even if the first was not written.
+		displaces := slices.ContainsFunc(l.ofHistory(history), func(record LogRecord) bool {
+			own := &s.description.Segment
+			return record.Open.ID != 0 && record.Open.ID != own.ID && compareNumbers(record.open(), own) == 0
+		})
+		if link := s.description.Previous; displaces || link == nil || link.ID != last.ID || link.End.Offset < length {
 			return beyond
 		}
 		last, length = &s.description.Segment, 0
