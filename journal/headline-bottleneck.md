@@ -3,7 +3,7 @@
 **The problem.** The data path was replaced in several pieces at once, each measured on a few busy cores. This page follows the whole at full size: 60,000 TLS clients, 150,000 appends a second and twelve readers on 32 virtual cores.
 [Performance](../docs/performance.md) has the final runs by turns, and [an earlier page](runs/cost-of-the-fixes.md) the figures from before.
 
-**The result.** The calm p99 is 40 to 93 ms, and the target of 25 is missed. The cause is processor time in user space, in the nodes and in the clients alike.
+**The result.** The calm p99 is 40 to 93 ms in five runs of six, and 258 in the first on a new machine. So the target of 25 is missed. The cause is processor time in user space, in the nodes and in the clients alike.
 
 ## Step by step
 
