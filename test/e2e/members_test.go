@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
 var hasty = localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "2s"}}
@@ -123,9 +124,10 @@ func TestARollingRestartUnderLoad(t *testing.T) {
 	require.True(t, slices.ContainsFunc(chain(t, log), func(s *api.Segment) bool { return strings.HasSuffix(s.Reason, "was stopping") }))
 }
 
+// A false failover would move the open segment to the nodes that the test is about to kill, so the detector is tolerant.
 func TestTheOpenSegmentServesWhileTheMetadataStoreIsDown(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 6})
+	c := start(t, localcluster.Config{Nodes: 6, NodeArgs: localtest.NoFalseFailovers})
 	c.awaitAllHealthy(t)
 	members, others := c.Nodes()[:3], c.Endpoints()[3:]
 	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n6"}})
