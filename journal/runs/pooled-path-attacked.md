@@ -33,3 +33,13 @@ Two experiments with `catch-up` are on the bug's page. The floor that lost is co
 - Every other scenario, and the recorder's self-test. They include `overload`, `disks`, `limping` and `restores`.
 - Shares across an accepted loss, and the limit of descriptors, were only read.
 - The recorder has no line for [the later promises](../../test/promises/README.md), P1 to P13, and never asks for the `witnessed` rule or a drain.
+
+## After the last fixes
+
+Seven scenarios ran once each at `e55556dd`, three at a time, beside one busy test. No promise of safety broke.
+
+| Scenario | Seed | Result |
+|---|---|---|
+| `catch-up` | 1502 | **Broke B15.** The followers read 5.0 and 6.6 MiB/s of a log that grew by 8.3 |
+| `overload` | 1511 | **Broke G20.** Appends were neither answered nor refused for up to 41 s. The backlog did go |
+| `blackout`, `calm` with TLS, `limping`, `disks`, `restores` | 1503, 1504, 1512 to 1514 | Held |
