@@ -49,6 +49,12 @@ func (r *incarnation) followNodes(transport *mesh.Mesh) {
 				changed.Wait(t)
 			}
 			latest, registered := maps.Clone(nodes), r.isReady()
+			// A machine that a move has left behind is refused only by a peer that has both the new address and a count from there.
+			for name, was := range r.dataDir.get().Nodes {
+				if now := latest[name]; now != "" && now != was && name != r.config.Name && r.witness != nil {
+					r.witness.SaveCountOf(t, name)
+				}
+			}
 			r.remember(t, func(m *memory) { m.Nodes = latest })
 			if address := latest[r.config.Name]; registered && address != "" && address != r.config.Advertise {
 				r.cancel(fmt.Errorf("the name %s has been taken by a process at %s", r.config.Name, address))

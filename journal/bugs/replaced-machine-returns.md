@@ -18,6 +18,8 @@ Found by a tester of the core, an outage that needs an operator. **Fixed.**
   A restart beside one frozen node of five took 1.07 s, where it had taken 0.08 s. A node now waits only while the silent voters and itself could be a majority, and that restart takes 0.11 s.
   Two nodes of three that restarted beside a third whose clients had taken every connection were not ready after 20 s. A node now speaks to a peer that has given no answer for 5 s, and they take 5.6 s. Before the second fix they took 0.14 s.
   Those 5 s count from a peer's last answer. At first they did not, so one lost answer passed a peer that had long disputed the name.
+- **Third fix.** In 3 runs of 20 on busy cores, a power cut just after the move left the old machine waiting and never refused. A peer saved the new address and the copy's count in either order, and the refusal needs both.
+  That is the cause by reasoning only, since 75 runs on idle cores passed. A peer now asks for the count and saves it before it saves the address.
 - **What remains, and loses nothing.** The replacement runs on a copy, neither it nor any peer that knows of the move answers, and a peer that has missed the move is up. To that peer and the old machine, this is exactly a restart.
   The two answer nothing, since nobody vouches for their disks, and the old machine ends once an informed peer is up. The copy then counts as a replaced disk, and is filled again from the other replicas.
   It keeps its files. If the other replicas have lost theirs, the log stops, and `accept-loss` keeps every entry that the copy holds.

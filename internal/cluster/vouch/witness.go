@@ -278,6 +278,18 @@ func (w *Witness) ask(name string) {
 	})
 }
 
+// SaveCountOf asks a node for its count, and returns once the disk has all that was heard, or has failed to take it.
+func (w *Witness) SaveCountOf(t *loop.Task, name string) {
+	for w.ask(name); w.asking[name]; {
+		w.Changed.Wait(t)
+	}
+	if w.saving { // That save may have begun before the answer.
+		w.saved.Wait(t)
+	}
+	w.save()
+	w.saved.Wait(t)
+}
+
 func (w *Witness) answer(from string, question *Message, reply func(*Message, error)) {
 	reply(w.state.Answer(from, question), nil)
 	if p := w.state.peers[from]; p != nil && !p.answered && !p.rival && !w.asking[from] {
