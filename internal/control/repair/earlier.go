@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -68,17 +69,8 @@ func (k *Repairer) checkReplaced(t *loop.Task, id uint64) error {
 	for c, s := range k.segments(t, func(c *chain.Chain, s *chain.Segment) bool {
 		return s.ID == id && s.End != nil && s.End.Position > c.Trim
 	}) {
-		// The batch that failed last time comes first, so that a retry which fails again is cheap.
-		for _, span := range []loglet.Span{{From: k.unreadable[id], To: s.End.Offset}, {To: min(k.unreadable[id], s.End.Offset)}} {
-			for at := span.From; at < span.To; {
-				batches, err := k.read(t, s, loglet.Range{From: at, To: span.To, Limit: chunkBytes}, c.ID)
-				if err != nil {
-					k.unreadable[id] = at
-					return fmt.Errorf("%w: segment %d of log %q: %v", errStillNeeded, s.Number, c.Name, err)
-				}
-				at += loglet.Offset(len(batches))
-				t.Sleep(k.spend(uint64(batch.Size(batches))))
-			}
+		if err := k.checkReadable(t, c, s); err != nil {
+			return err
 		}
 	}
 	delete(k.unreadable, id)
@@ -88,6 +80,38 @@ func (k *Repairer) checkReplaced(t *loop.Task, id uint64) error {
 		return errStillNeeded
 	}
 	return err
+}
+
+// checkReadable returns errStillNeeded if some batch of a sealed segment cannot be read.
+func (k *Repairer) checkReadable(t *loop.Task, c *chain.Chain, s *chain.Segment) error {
+	// The batch that failed last time comes first, so that a retry which fails again is cheap.
+	for _, span := range []loglet.Span{{From: k.unreadable[s.ID], To: s.End.Offset}, {To: min(k.unreadable[s.ID], s.End.Offset)}} {
+		for at := span.From; at < span.To; {
+			batches, err := k.read(t, s, loglet.Range{From: at, To: span.To, Limit: chunkBytes}, c.ID)
+			if err != nil {
+				k.unreadable[s.ID] = at
+				return fmt.Errorf("%w: segment %d of log %q: %v", errStillNeeded, s.Number, c.Name, err)
+			}
+			at += loglet.Offset(len(batches))
+			t.Sleep(k.spend(uint64(batch.Size(batches))))
+		}
+	}
+	delete(k.unreadable, s.ID)
+	return nil
+}
+
+// checkForAbsent stands in for the checks of a node that is down with stale garbage. Nobody else can tell which segments that garbage held,
+// so it returns errStillNeeded if any segment has no live copy, or has only one, in an archive, which cannot be read.
+func (k *Repairer) checkForAbsent(t *loop.Task) error {
+	for c, s := range k.segments(t, func(c *chain.Chain, s *chain.Segment) bool {
+		place := chain.DestinationOf(s.Placement)
+		return s.End != nil && !s.Empty() && s.End.Position > c.Trim && (k.outOfReach(s.Placement) || place.Protocol == api.ArchiveProtocol && place.Mirror == "")
+	}) {
+		if err := k.checkReadable(t, c, s); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkShared is [Repairer.checkCopy] for one location of garbage that is on no node. If that holds

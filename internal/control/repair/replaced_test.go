@@ -163,7 +163,7 @@ func TestANodeDoesNotRetireWithTheOnlyIntactCopyInItsBin(t *testing.T) {
 
 func TestARestartDoesNotRetireANodeWithTheOnlyIntactCopyInItsBin(t *testing.T) {
 	scenario(t, repair.Options{RepairAfter: 15 * time.Second}, nodes(4), func(r *rig) {
-		r.archiveWithoutN4()
+		_, mend := r.archiveWithoutN4()
 		r.start("n4")
 		retired := func() bool {
 			p, err := r.home().Retirement(r.Task, "n4")
@@ -179,6 +179,9 @@ func TestARestartDoesNotRetireANodeWithTheOnlyIntactCopyInItsBin(t *testing.T) {
 		r.Sleep(time.Minute)
 		require.False(t, retired())
 		r.kill("n4")
-		r.await("n4 has retired, since it stays down", retired)
+		r.Sleep(2 * time.Minute)
+		require.False(t, retired(), "the machine was said to be safe to remove, because it stayed down")
+		mend()
+		r.await("n4 has retired, though it stays down", retired)
 	})
 }

@@ -54,7 +54,7 @@ func (k *Repairer) finishRetirements(t *loop.Task) error {
 		}
 		if unchecked, err := k.uncheckedCopies(t, n.Name); err != nil {
 			return err
-		} else if len(unchecked) > 0 {
+		} else if len(unchecked) > 0 && !k.spareWithout(t, n.Name) {
 			k.retirement.TriggerIn(binPoll)
 			continue
 		}
@@ -82,13 +82,20 @@ func (k *Repairer) finishRetirements(t *loop.Task) error {
 // binPoll is how often the others look into the bin of a node that has nothing else left. Only that node hears of changes to it.
 const binPoll = 500 * time.Millisecond
 
+func (k *Repairer) unheard(name string) bool {
+	return k.peers.Get(name).Down && len(k.peers.HeardBy(name)) == 0
+}
+
+// spareWithout reports whether a node is down, and its unchecked copies are not needed. That takes reads, so only one node finds out.
+func (k *Repairer) spareWithout(t *loop.Task, name string) bool {
+	return k.unheard(name) && len(k.view.up) > 0 && slices.Min(k.view.up) == k.Name && k.checkForAbsent(t) == nil
+}
+
 // uncheckedCopies lists the garbage that a node has yet to check and delete. A copy that was replaced while the node was away may be
-// the only one that is intact (see earlier.go), so the machine is not yet safe to remove. A node or disk that is dead has none to offer.
-// A node that has only just gone down may be restarting, so its stale garbage is waited for a little longer.
+// the only one that is intact (see earlier.go), so the machine is not yet safe to remove. A disk that has failed has none to offer.
 func (k *Repairer) uncheckedCopies(t *loop.Task, name string) ([]metastore.Garbage, error) {
-	p := k.peers.Get(name)
-	down := p.Down && len(k.peers.HeardBy(name)) == 0
-	if down && t.Since(p.Since) >= min(k.options.RepairAfter, staleAfter) || k.view.nodes[name].failed {
+	down := k.unheard(name)
+	if k.view.nodes[name].failed {
 		return nil, nil
 	}
 	unsorted, err := k.logs.Store.Garbage(t, metastore.Unsorted) // Garbage passes through the bins in this order.
@@ -153,8 +160,8 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 	if p.Segments == 0 && n.State == metastore.Retiring {
 		unchecked, _ := k.uncheckedCopies(t, name) // The line only explains a wait.
 		if slices.ContainsFunc(unchecked, func(g metastore.Garbage) bool { return t.Since(g.Condemned()).Abs() > staleAfter }) {
-			p.Stuck = append(p.Stuck, name+" keeps an earlier copy until it has read that segment elsewhere, in case its own is the only one intact: "+
-				"wait for that, or mend what 'switchyard status' names, or leave the node stopped to retire it without that copy")
+			p.Stuck = append(p.Stuck, name+" keeps an earlier copy until that segment has been read elsewhere, in case its own is the only one intact: "+
+				"wait for that, or mend what 'switchyard status' names, or accept its loss")
 		}
 	}
 	if n.Metadata && p.Segments == 0 {
