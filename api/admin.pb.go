@@ -136,8 +136,10 @@ type CreateLogRequest struct {
 	// Any random number. A retry that repeats it is not told that the log exists.
 	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A log with one replica needs this. See Error.UNCONFIRMED.
-	Confirmed     bool     `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Confirmed bool     `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Attempt   *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Makes the log a standby of this one. It needs cluster version 2.
+	Source        *Source `protobuf:"bytes,40,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *CreateLogRequest) GetConfirmed() bool {
 func (x *CreateLogRequest) GetAttempt() *Attempt {
 	if x != nil {
 		return x.Attempt
+	}
+	return nil
+}
+
+func (x *CreateLogRequest) GetSource() *Source {
+	if x != nil {
+		return x.Source
 	}
 	return nil
 }
@@ -3480,7 +3489,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\rsegment_bytes\x18\x05 \x01(\x04R\fsegmentBytes\x12\x15\n" +
 	"\x03pin\x18\x06 \x01(\bH\x00R\x03pin\x88\x01\x01\x12\x16\n" +
 	"\x06commit\x18\a \x01(\tR\x06commitB\x06\n" +
-	"\x04_pin\"\xc2\x01\n" +
+	"\x04_pin\"\xf1\x01\n" +
 	"\x10CreateLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06layout\x18\x02 \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12\x1d\n" +
@@ -3488,7 +3497,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x1c\n" +
 	"\tconfirmed\x18\n" +
 	" \x01(\bR\tconfirmed\x120\n" +
-	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x13\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\x12-\n" +
+	"\x06source\x18( \x01(\v2\x15.switchyard.v1.SourceR\x06source\"\x13\n" +
 	"\x11CreateLogResponse\"\x93\x01\n" +
 	"\x10DeleteLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1d\n" +
@@ -3848,97 +3858,99 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*AcceptLossResponse)(nil),     // 50: switchyard.v1.AcceptLossResponse
 	nil,                            // 51: switchyard.v1.GetChainResponse.CursorsEntry
 	(*Attempt)(nil),                // 52: switchyard.v1.Attempt
-	(*durationpb.Duration)(nil),    // 53: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 54: google.protobuf.Timestamp
+	(*Source)(nil),                 // 53: switchyard.v1.Source
+	(*durationpb.Duration)(nil),    // 54: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 55: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
 	52, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	52, // 2: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	7,  // 3: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
-	8,  // 4: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	53, // 5: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	53, // 6: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
-	0,  // 7: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
-	52, // 8: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
-	13, // 9: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
-	13, // 10: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	51, // 11: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	33, // 12: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
-	13, // 13: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
-	0,  // 14: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
-	54, // 15: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	53, // 16: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
-	16, // 17: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
-	7,  // 18: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	53, // 19: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	54, // 20: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
-	52, // 21: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	53, // 22: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
-	52, // 23: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	52, // 24: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
-	29, // 25: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
-	29, // 26: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
-	53, // 27: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	53, // 28: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	53, // 29: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	53, // 30: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	33, // 31: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	52, // 32: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
-	52, // 33: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	52, // 34: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	52, // 35: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	42, // 36: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
-	52, // 37: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
-	1,  // 38: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 39: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 40: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 41: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 42: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	14, // 43: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	17, // 44: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
-	19, // 45: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	21, // 46: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	23, // 47: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	25, // 48: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
-	27, // 49: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	30, // 50: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	32, // 51: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	34, // 52: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	49, // 53: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	43, // 54: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
-	45, // 55: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
-	47, // 56: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
-	36, // 57: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	38, // 58: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	40, // 59: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
-	2,  // 60: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 61: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 62: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 63: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 64: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 65: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 66: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
-	20, // 67: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	22, // 68: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	24, // 69: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	26, // 70: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
-	28, // 71: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	31, // 72: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	31, // 73: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	35, // 74: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	50, // 75: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	44, // 76: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
-	46, // 77: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
-	48, // 78: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
-	37, // 79: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	39, // 80: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	41, // 81: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
-	60, // [60:82] is the sub-list for method output_type
-	38, // [38:60] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	53, // 2: switchyard.v1.CreateLogRequest.source:type_name -> switchyard.v1.Source
+	52, // 3: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	7,  // 4: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
+	8,  // 5: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
+	54, // 6: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	54, // 7: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	0,  // 8: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
+	52, // 9: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
+	13, // 10: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
+	13, // 11: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
+	51, // 12: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	33, // 13: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
+	13, // 14: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
+	0,  // 15: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
+	55, // 16: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	54, // 17: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	16, // 18: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
+	7,  // 19: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
+	54, // 20: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	55, // 21: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
+	52, // 22: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	54, // 23: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
+	52, // 24: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 25: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
+	29, // 26: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
+	29, // 27: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
+	54, // 28: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	54, // 29: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	54, // 30: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	54, // 31: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	33, // 32: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	52, // 33: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 34: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 35: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 36: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	42, // 37: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
+	52, // 38: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	1,  // 39: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 40: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 41: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 42: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 43: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	14, // 44: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	17, // 45: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
+	19, // 46: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	21, // 47: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	23, // 48: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	25, // 49: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
+	27, // 50: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	30, // 51: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	32, // 52: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	34, // 53: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	49, // 54: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	43, // 55: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
+	45, // 56: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
+	47, // 57: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
+	36, // 58: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	38, // 59: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	40, // 60: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
+	2,  // 61: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 62: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 63: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 64: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 65: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 66: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 67: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
+	20, // 68: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	22, // 69: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	24, // 70: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	26, // 71: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
+	28, // 72: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	31, // 73: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	31, // 74: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	35, // 75: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	50, // 76: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	44, // 77: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
+	46, // 78: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
+	48, // 79: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
+	37, // 80: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	39, // 81: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	41, // 82: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
+	61, // [61:83] is the sub-list for method output_type
+	39, // [39:61] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }

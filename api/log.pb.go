@@ -164,7 +164,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{30, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // A Writer is a source of appends whose retries land at most once. A token is a
@@ -1491,7 +1491,9 @@ type TailResponse struct {
 	// The end of the last gap that an accepted loss has left, as far as this node has heard.
 	LostTo uint64 `protobuf:"varint,21,opt,name=lost_to,json=lostTo,proto3" json:"lost_to,omitempty"`
 	// The clusters that those restores were told to leave out, such as rehearsals.
-	IgnoredIds    []string `protobuf:"bytes,30,rep,name=ignored_ids,json=ignoredIds,proto3" json:"ignored_ids,omitempty"`
+	IgnoredIds []string `protobuf:"bytes,30,rep,name=ignored_ids,json=ignoredIds,proto3" json:"ignored_ids,omitempty"`
+	// Set if the log was made as a copy of another.
+	Copy          *CopyState `protobuf:"bytes,40,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1603,6 +1605,633 @@ func (x *TailResponse) GetIgnoredIds() []string {
 	return nil
 }
 
+func (x *TailResponse) GetCopy() *CopyState {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+// A Source is the log of which another is a copy.
+type Source struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Log       string                 `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
+	LogId     uint64                 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// The copy's first position, which was the source's trim point.
+	Start uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	// The copy was made to follow its source, so no copier promotes it.
+	Follows       bool `protobuf:"varint,5,opt,name=follows,proto3" json:"follows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Source) Reset() {
+	*x = Source{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Source) ProtoMessage() {}
+
+func (x *Source) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Source.ProtoReflect.Descriptor instead.
+func (*Source) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Source) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Source) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *Source) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *Source) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Source) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
+// A CopyState says how far a copy has got. It is a standby until it is promoted: it takes imports, and appends get FORBIDDEN.
+type CopyState struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source *Source                `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// Set once the log has been promoted. Its entries before this position are the source's.
+	PromotedAt *uint64 `protobuf:"varint,2,opt,name=promoted_at,json=promotedAt,proto3,oneof" json:"promoted_at,omitempty"`
+	// The source's segment_id for the last entry that was copied. It is zero at the start and after a gap.
+	SegmentId uint64 `protobuf:"varint,3,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	// The highest values that any copier has reported.
+	Report        *SourceReport `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyState) Reset() {
+	*x = CopyState{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyState) ProtoMessage() {}
+
+func (x *CopyState) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyState.ProtoReflect.Descriptor instead.
+func (*CopyState) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CopyState) GetSource() *Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *CopyState) GetPromotedAt() uint64 {
+	if x != nil && x.PromotedAt != nil {
+		return *x.PromotedAt
+	}
+	return 0
+}
+
+func (x *CopyState) GetSegmentId() uint64 {
+	if x != nil {
+		return x.SegmentId
+	}
+	return 0
+}
+
+func (x *CopyState) GetReport() *SourceReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+// A SourceReport is what a copier has learned from a tail check of the source.
+type SourceReport struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Tail       uint64                 `protobuf:"varint,1,opt,name=tail,proto3" json:"tail,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The copy has every append that the source acknowledged before this time.
+	CompleteUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceReport) Reset() {
+	*x = SourceReport{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceReport) ProtoMessage() {}
+
+func (x *SourceReport) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceReport.ProtoReflect.Descriptor instead.
+func (*SourceReport) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SourceReport) GetTail() uint64 {
+	if x != nil {
+		return x.Tail
+	}
+	return 0
+}
+
+func (x *SourceReport) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SourceReport) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SourceReport) GetCompleteUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return nil
+}
+
+type ImportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are read from the first request only. The ID is the standby's, and is required.
+	Log   string `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	LogId uint64 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// Up to 1,024 runs, each of which begins where the one before it ends.
+	Runs []*Run `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	// A request with a gap has no runs.
+	Gap           *Gap          `protobuf:"bytes,4,opt,name=gap,proto3" json:"gap,omitempty"`
+	Report        *SourceReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRequest) Reset() {
+	*x = ImportRequest{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRequest) ProtoMessage() {}
+
+func (x *ImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
+func (*ImportRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ImportRequest) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *ImportRequest) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetGap() *Gap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetReport() *SourceReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+// A Run is consecutive entries of a source that one Span describes. It ends with an atomic batch.
+type Run struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The encoding of a Batch that has only entries, within the same limits.
+	Entries  []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// In microseconds since 1970.
+	Time       int64  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Fence      uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// As in Span. It is before the position only if the source was trimmed inside a batch.
+	BatchStart uint64 `protobuf:"varint,6,opt,name=batch_start,json=batchStart,proto3" json:"batch_start,omitempty"`
+	BatchSize  uint32 `protobuf:"varint,7,opt,name=batch_size,json=batchSize,proto3" json:"batch_size,omitempty"`
+	// The source's segment_id for these entries, and for the entry before them. The run is
+	// written only at the standby's tail, and only if the standby's last entry is from that segment.
+	SegmentId      uint64 `protobuf:"varint,8,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	AfterSegmentId uint64 `protobuf:"varint,9,opt,name=after_segment_id,json=afterSegmentId,proto3" json:"after_segment_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Run) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Run) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Run) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Run) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *Run) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Run) GetBatchStart() uint64 {
+	if x != nil {
+		return x.BatchStart
+	}
+	return 0
+}
+
+func (x *Run) GetBatchSize() uint32 {
+	if x != nil {
+		return x.BatchSize
+	}
+	return 0
+}
+
+func (x *Run) GetSegmentId() uint64 {
+	if x != nil {
+		return x.SegmentId
+	}
+	return 0
+}
+
+func (x *Run) GetAfterSegmentId() uint64 {
+	if x != nil {
+		return x.AfterSegmentId
+	}
+	return 0
+}
+
+// A Gap is positions whose loss was accepted in the source.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Gap) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Gap) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+type ImportResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request failed, and the caller should end the stream. WRONG_TAIL means that it did not
+	// fit the standby's tail, which is in value. FENCED means that the log has been promoted.
+	Error         *Error `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportResponse) Reset() {
+	*x = ImportResponse{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportResponse) ProtoMessage() {}
+
+func (x *ImportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
+func (*ImportResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ImportResponse) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type PromoteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// See Identify.
+	LogId uint64 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// Fail with WRONG_TAIL unless the log is promoted at this position.
+	ExpectTail    *uint64 `protobuf:"varint,3,opt,name=expect_tail,json=expectTail,proto3,oneof" json:"expect_tail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PromoteRequest) Reset() {
+	*x = PromoteRequest{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromoteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromoteRequest) ProtoMessage() {}
+
+func (x *PromoteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromoteRequest.ProtoReflect.Descriptor instead.
+func (*PromoteRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PromoteRequest) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *PromoteRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *PromoteRequest) GetExpectTail() uint64 {
+	if x != nil && x.ExpectTail != nil {
+		return *x.ExpectTail
+	}
+	return 0
+}
+
+type PromoteResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position of the log's first entry of its own.
+	PromotedAt    uint64 `protobuf:"varint,1,opt,name=promoted_at,json=promotedAt,proto3" json:"promoted_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PromoteResponse) Reset() {
+	*x = PromoteResponse{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromoteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromoteResponse) ProtoMessage() {}
+
+func (x *PromoteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromoteResponse.ProtoReflect.Descriptor instead.
+func (*PromoteResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PromoteResponse) GetPromotedAt() uint64 {
+	if x != nil {
+		return x.PromotedAt
+	}
+	return 0
+}
+
 type ResetFenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -1618,7 +2247,7 @@ type ResetFenceRequest struct {
 
 func (x *ResetFenceRequest) Reset() {
 	*x = ResetFenceRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +2259,7 @@ func (x *ResetFenceRequest) String() string {
 func (*ResetFenceRequest) ProtoMessage() {}
 
 func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +2272,7 @@ func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceRequest.ProtoReflect.Descriptor instead.
 func (*ResetFenceRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResetFenceRequest) GetLog() string {
@@ -1684,7 +2313,7 @@ type ResetFenceResponse struct {
 
 func (x *ResetFenceResponse) Reset() {
 	*x = ResetFenceResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +2325,7 @@ func (x *ResetFenceResponse) String() string {
 func (*ResetFenceResponse) ProtoMessage() {}
 
 func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +2338,7 @@ func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceResponse.ProtoReflect.Descriptor instead.
 func (*ResetFenceResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResetFenceResponse) GetGeneration() uint64 {
@@ -1728,7 +2357,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +2369,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +2382,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IdentifyRequest) GetLog() string {
@@ -1778,7 +2407,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2419,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2432,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IdentifyResponse) GetLogId() uint64 {
@@ -1835,7 +2464,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +2476,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,20 +2489,24 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{30}
 }
 
 type GetRevisionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The metadata store's revision. Give it to a change, and to each retry of that, so that an attempt which arrives late does nothing.
-	Revision      uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in TailResponse. It is empty from a node that is too old to hold a standby.
+	ClusterId string `protobuf:"bytes,40,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Who the caller is, if the cluster has access control.
+	Principal     string `protobuf:"bytes,41,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2518,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2531,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRevisionResponse) GetRevision() uint64 {
@@ -1906,6 +2539,20 @@ func (x *GetRevisionResponse) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *GetRevisionResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *GetRevisionResponse) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
 }
 
 // An Attempt keeps a change from being made late, as by a node that was paused with the request
@@ -1924,7 +2571,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2583,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2596,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Attempt) GetRevision() uint64 {
@@ -1981,7 +2628,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2640,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2653,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TrimRequest) GetLog() string {
@@ -2055,7 +2702,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	mi := &file_switchyard_v1_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2714,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	mi := &file_switchyard_v1_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2727,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TrimResponse) GetTrimPoint() uint64 {
@@ -2107,7 +2754,7 @@ type SetCursorRequest struct {
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[26]
+	mi := &file_switchyard_v1_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2766,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[26]
+	mi := &file_switchyard_v1_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2779,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{26}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -2185,7 +2832,7 @@ type SetCursorResponse struct {
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[27]
+	mi := &file_switchyard_v1_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2844,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[27]
+	mi := &file_switchyard_v1_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2857,7 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{27}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{36}
 }
 
 type DeleteCursorRequest struct {
@@ -2226,7 +2873,7 @@ type DeleteCursorRequest struct {
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[28]
+	mi := &file_switchyard_v1_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2885,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[28]
+	mi := &file_switchyard_v1_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2898,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -2290,7 +2937,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[29]
+	mi := &file_switchyard_v1_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2949,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[29]
+	mi := &file_switchyard_v1_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2962,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{29}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{38}
 }
 
 // An Error says what went wrong, in a form that a program can act on.
@@ -2341,7 +2988,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[30]
+	mi := &file_switchyard_v1_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +3000,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[30]
+	mi := &file_switchyard_v1_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +3013,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{30}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -2532,7 +3179,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"batch_size\x18\x06 \x01(\rR\tbatchSize\"\x1f\n" +
 	"\vTailRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"\xc8\x02\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\"\xf6\x02\n" +
 	"\fTailResponse\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x1d\n" +
 	"\n" +
@@ -2549,7 +3196,65 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\fancestor_ids\x18\x14 \x03(\tR\vancestorIds\x12\x17\n" +
 	"\alost_to\x18\x15 \x01(\x04R\x06lostTo\x12\x1f\n" +
 	"\vignored_ids\x18\x1e \x03(\tR\n" +
-	"ignoredIds\"r\n" +
+	"ignoredIds\x12,\n" +
+	"\x04copy\x18( \x01(\v2\x18.switchyard.v1.CopyStateR\x04copy\"\x80\x01\n" +
+	"\x06Source\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x10\n" +
+	"\x03log\x18\x02 \x01(\tR\x03log\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x18\n" +
+	"\afollows\x18\x05 \x01(\bR\afollows\"\xc4\x01\n" +
+	"\tCopyState\x12-\n" +
+	"\x06source\x18\x01 \x01(\v2\x15.switchyard.v1.SourceR\x06source\x12$\n" +
+	"\vpromoted_at\x18\x02 \x01(\x04H\x00R\n" +
+	"promotedAt\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"segment_id\x18\x03 \x01(\x04R\tsegmentId\x123\n" +
+	"\x06report\x18\x04 \x01(\v2\x1b.switchyard.v1.SourceReportR\x06reportB\x0e\n" +
+	"\f_promoted_at\"\x9b\x01\n" +
+	"\fSourceReport\x12\x12\n" +
+	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12A\n" +
+	"\x0ecomplete_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rcompleteUntil\"\xbb\x01\n" +
+	"\rImportRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12&\n" +
+	"\x04runs\x18\x03 \x03(\v2\x12.switchyard.v1.RunR\x04runs\x12$\n" +
+	"\x03gap\x18\x04 \x01(\v2\x12.switchyard.v1.GapR\x03gap\x123\n" +
+	"\x06report\x18\x05 \x01(\v2\x1b.switchyard.v1.SourceReportR\x06report\"\x8e\x02\n" +
+	"\x03Run\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x14\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\x12\x1f\n" +
+	"\vbatch_start\x18\x06 \x01(\x04R\n" +
+	"batchStart\x12\x1d\n" +
+	"\n" +
+	"batch_size\x18\a \x01(\rR\tbatchSize\x12\x1d\n" +
+	"\n" +
+	"segment_id\x18\b \x01(\x04R\tsegmentId\x12(\n" +
+	"\x10after_segment_id\x18\t \x01(\x04R\x0eafterSegmentId\")\n" +
+	"\x03Gap\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"<\n" +
+	"\x0eImportResponse\x12*\n" +
+	"\x05error\x18\x01 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"o\n" +
+	"\x0ePromoteRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12$\n" +
+	"\vexpect_tail\x18\x03 \x01(\x04H\x00R\n" +
+	"expectTail\x88\x01\x01B\x0e\n" +
+	"\f_expect_tail\"2\n" +
+	"\x0fPromoteResponse\x12\x1f\n" +
+	"\vpromoted_at\x18\x01 \x01(\x04R\n" +
+	"promotedAt\"r\n" +
 	"\x11ResetFenceRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1e\n" +
 	"\n" +
@@ -2568,9 +3273,12 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12'\n" +
 	"\x0fcluster_version\x18\n" +
 	" \x01(\rR\x0eclusterVersion\"\x14\n" +
-	"\x12GetRevisionRequest\"1\n" +
+	"\x12GetRevisionRequest\"n\n" +
 	"\x13GetRevisionResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\";\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18( \x01(\tR\tclusterId\x12\x1c\n" +
+	"\tprincipal\x18) \x01(\tR\tprincipal\";\n" +
 	"\aAttempt\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\"\x98\x01\n" +
@@ -2636,7 +3344,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\aSTOPPED\x10\x15\x12\t\n" +
 	"\x05STALE\x10\x16\x12\n" +
 	"\n" +
-	"\x06FORKED\x10(2\xe1\x06\n" +
+	"\x06FORKED\x10(2\xf6\a\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n" +
 	"\fAppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x010\x01\x12R\n" +
@@ -2649,7 +3357,9 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"ResetFence\x12 .switchyard.v1.ResetFenceRequest\x1a!.switchyard.v1.ResetFenceResponse\x12?\n" +
 	"\x04Trim\x12\x1a.switchyard.v1.TrimRequest\x1a\x1b.switchyard.v1.TrimResponse\x12N\n" +
 	"\tSetCursor\x12\x1f.switchyard.v1.SetCursorRequest\x1a .switchyard.v1.SetCursorResponse\x12W\n" +
-	"\fDeleteCursor\x12\".switchyard.v1.DeleteCursorRequest\x1a#.switchyard.v1.DeleteCursorResponseBR\n" +
+	"\fDeleteCursor\x12\".switchyard.v1.DeleteCursorRequest\x1a#.switchyard.v1.DeleteCursorResponse\x12I\n" +
+	"\x06Import\x12\x1c.switchyard.v1.ImportRequest\x1a\x1d.switchyard.v1.ImportResponse(\x010\x01\x12H\n" +
+	"\aPromote\x12\x1d.switchyard.v1.PromoteRequest\x1a\x1e.switchyard.v1.PromoteResponseBR\n" +
 	"\x1aio.github.switchyardlog.v1B\bLogProtoP\x01Z(github.com/switchyard-log/switchyard/apib\x06proto3"
 
 var (
@@ -2665,7 +3375,7 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_switchyard_v1_log_proto_goTypes = []any{
 	(Error_Code)(0),               // 0: switchyard.v1.Error.Code
 	(*Writer)(nil),                // 1: switchyard.v1.Writer
@@ -2685,21 +3395,30 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*Span)(nil),                  // 15: switchyard.v1.Span
 	(*TailRequest)(nil),           // 16: switchyard.v1.TailRequest
 	(*TailResponse)(nil),          // 17: switchyard.v1.TailResponse
-	(*ResetFenceRequest)(nil),     // 18: switchyard.v1.ResetFenceRequest
-	(*ResetFenceResponse)(nil),    // 19: switchyard.v1.ResetFenceResponse
-	(*IdentifyRequest)(nil),       // 20: switchyard.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),      // 21: switchyard.v1.IdentifyResponse
-	(*GetRevisionRequest)(nil),    // 22: switchyard.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),   // 23: switchyard.v1.GetRevisionResponse
-	(*Attempt)(nil),               // 24: switchyard.v1.Attempt
-	(*TrimRequest)(nil),           // 25: switchyard.v1.TrimRequest
-	(*TrimResponse)(nil),          // 26: switchyard.v1.TrimResponse
-	(*SetCursorRequest)(nil),      // 27: switchyard.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),     // 28: switchyard.v1.SetCursorResponse
-	(*DeleteCursorRequest)(nil),   // 29: switchyard.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil),  // 30: switchyard.v1.DeleteCursorResponse
-	(*Error)(nil),                 // 31: switchyard.v1.Error
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*Source)(nil),                // 18: switchyard.v1.Source
+	(*CopyState)(nil),             // 19: switchyard.v1.CopyState
+	(*SourceReport)(nil),          // 20: switchyard.v1.SourceReport
+	(*ImportRequest)(nil),         // 21: switchyard.v1.ImportRequest
+	(*Run)(nil),                   // 22: switchyard.v1.Run
+	(*Gap)(nil),                   // 23: switchyard.v1.Gap
+	(*ImportResponse)(nil),        // 24: switchyard.v1.ImportResponse
+	(*PromoteRequest)(nil),        // 25: switchyard.v1.PromoteRequest
+	(*PromoteResponse)(nil),       // 26: switchyard.v1.PromoteResponse
+	(*ResetFenceRequest)(nil),     // 27: switchyard.v1.ResetFenceRequest
+	(*ResetFenceResponse)(nil),    // 28: switchyard.v1.ResetFenceResponse
+	(*IdentifyRequest)(nil),       // 29: switchyard.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),      // 30: switchyard.v1.IdentifyResponse
+	(*GetRevisionRequest)(nil),    // 31: switchyard.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),   // 32: switchyard.v1.GetRevisionResponse
+	(*Attempt)(nil),               // 33: switchyard.v1.Attempt
+	(*TrimRequest)(nil),           // 34: switchyard.v1.TrimRequest
+	(*TrimResponse)(nil),          // 35: switchyard.v1.TrimResponse
+	(*SetCursorRequest)(nil),      // 36: switchyard.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),     // 37: switchyard.v1.SetCursorResponse
+	(*DeleteCursorRequest)(nil),   // 38: switchyard.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil),  // 39: switchyard.v1.DeleteCursorResponse
+	(*Error)(nil),                 // 40: switchyard.v1.Error
+	(*timestamppb.Timestamp)(nil), // 41: google.protobuf.Timestamp
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
@@ -2708,44 +3427,56 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	2,  // 3: switchyard.v1.AppendStreamRequest.batches:type_name -> switchyard.v1.Batch
 	10, // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
 	7,  // 5: switchyard.v1.AppendStreamResponse.routing:type_name -> switchyard.v1.Routing
-	31, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
-	32, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	40, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
+	41, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
 	14, // 8: switchyard.v1.ReadRequest.share:type_name -> switchyard.v1.Share
 	15, // 9: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
 	13, // 10: switchyard.v1.ReadResponse.stripes:type_name -> switchyard.v1.Stripes
 	7,  // 11: switchyard.v1.ReadResponse.routing:type_name -> switchyard.v1.Routing
-	32, // 12: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
-	24, // 13: switchyard.v1.TrimRequest.attempt:type_name -> switchyard.v1.Attempt
-	24, // 14: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
-	24, // 15: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
-	0,  // 16: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
-	3,  // 17: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
-	5,  // 18: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	8,  // 19: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
-	11, // 20: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
-	16, // 21: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	20, // 22: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	22, // 23: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
-	18, // 24: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
-	25, // 25: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	27, // 26: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	29, // 27: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	4,  // 28: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 29: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 30: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
-	12, // 31: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	17, // 32: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	21, // 33: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	23, // 34: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
-	19, // 35: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
-	26, // 36: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	28, // 37: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	30, // 38: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	28, // [28:39] is the sub-list for method output_type
-	17, // [17:28] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	41, // 12: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
+	19, // 13: switchyard.v1.TailResponse.copy:type_name -> switchyard.v1.CopyState
+	18, // 14: switchyard.v1.CopyState.source:type_name -> switchyard.v1.Source
+	20, // 15: switchyard.v1.CopyState.report:type_name -> switchyard.v1.SourceReport
+	41, // 16: switchyard.v1.SourceReport.complete_until:type_name -> google.protobuf.Timestamp
+	22, // 17: switchyard.v1.ImportRequest.runs:type_name -> switchyard.v1.Run
+	23, // 18: switchyard.v1.ImportRequest.gap:type_name -> switchyard.v1.Gap
+	20, // 19: switchyard.v1.ImportRequest.report:type_name -> switchyard.v1.SourceReport
+	40, // 20: switchyard.v1.ImportResponse.error:type_name -> switchyard.v1.Error
+	33, // 21: switchyard.v1.TrimRequest.attempt:type_name -> switchyard.v1.Attempt
+	33, // 22: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	33, // 23: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	0,  // 24: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
+	3,  // 25: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
+	5,  // 26: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
+	8,  // 27: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
+	11, // 28: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
+	16, // 29: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
+	29, // 30: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	31, // 31: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
+	27, // 32: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	34, // 33: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	36, // 34: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	38, // 35: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	21, // 36: switchyard.v1.Log.Import:input_type -> switchyard.v1.ImportRequest
+	25, // 37: switchyard.v1.Log.Promote:input_type -> switchyard.v1.PromoteRequest
+	4,  // 38: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 39: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	9,  // 40: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
+	12, // 41: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	17, // 42: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	30, // 43: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	32, // 44: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
+	28, // 45: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	35, // 46: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	37, // 47: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	39, // 48: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	24, // 49: switchyard.v1.Log.Import:output_type -> switchyard.v1.ImportResponse
+	26, // 50: switchyard.v1.Log.Promote:output_type -> switchyard.v1.PromoteResponse
+	38, // [38:51] is the sub-list for method output_type
+	25, // [25:38] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_log_proto_init() }
@@ -2758,13 +3489,15 @@ func file_switchyard_v1_log_proto_init() {
 	file_switchyard_v1_log_proto_msgTypes[2].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[10].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[11].OneofWrappers = []any{}
+	file_switchyard_v1_log_proto_msgTypes[18].OneofWrappers = []any{}
+	file_switchyard_v1_log_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

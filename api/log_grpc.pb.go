@@ -30,6 +30,8 @@ const (
 	Log_Trim_FullMethodName         = "/switchyard.v1.Log/Trim"
 	Log_SetCursor_FullMethodName    = "/switchyard.v1.Log/SetCursor"
 	Log_DeleteCursor_FullMethodName = "/switchyard.v1.Log/DeleteCursor"
+	Log_Import_FullMethodName       = "/switchyard.v1.Log/Import"
+	Log_Promote_FullMethodName      = "/switchyard.v1.Log/Promote"
 )
 
 // LogClient is the client API for Log service.
@@ -72,6 +74,11 @@ type LogClient interface {
 	SetCursor(ctx context.Context, in *SetCursorRequest, opts ...grpc.CallOption) (*SetCursorResponse, error)
 	// DeleteCursor removes a cursor, if it exists.
 	DeleteCursor(ctx context.Context, in *DeleteCursorRequest, opts ...grpc.CallOption) (*DeleteCursorResponse, error)
+	// Import writes another log's entries to a standby, with their positions, times and fences. The requests take effect
+	// in order, and each gets a response once it is durable. To send one again, to any node and at any time, is harmless.
+	Import(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ImportRequest, ImportResponse], error)
+	// Promote ends a standby's imports for good, and lets it take appends. To repeat it does nothing.
+	Promote(ctx context.Context, in *PromoteRequest, opts ...grpc.CallOption) (*PromoteResponse, error)
 }
 
 type logClient struct {
@@ -207,6 +214,29 @@ func (c *logClient) DeleteCursor(ctx context.Context, in *DeleteCursorRequest, o
 	return out, nil
 }
 
+func (c *logClient) Import(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ImportRequest, ImportResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Log_ServiceDesc.Streams[3], Log_Import_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ImportRequest, ImportResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Log_ImportClient = grpc.BidiStreamingClient[ImportRequest, ImportResponse]
+
+func (c *logClient) Promote(ctx context.Context, in *PromoteRequest, opts ...grpc.CallOption) (*PromoteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PromoteResponse)
+	err := c.cc.Invoke(ctx, Log_Promote_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LogServer is the server API for Log service.
 // All implementations must embed UnimplementedLogServer
 // for forward compatibility.
@@ -247,6 +277,11 @@ type LogServer interface {
 	SetCursor(context.Context, *SetCursorRequest) (*SetCursorResponse, error)
 	// DeleteCursor removes a cursor, if it exists.
 	DeleteCursor(context.Context, *DeleteCursorRequest) (*DeleteCursorResponse, error)
+	// Import writes another log's entries to a standby, with their positions, times and fences. The requests take effect
+	// in order, and each gets a response once it is durable. To send one again, to any node and at any time, is harmless.
+	Import(grpc.BidiStreamingServer[ImportRequest, ImportResponse]) error
+	// Promote ends a standby's imports for good, and lets it take appends. To repeat it does nothing.
+	Promote(context.Context, *PromoteRequest) (*PromoteResponse, error)
 	mustEmbedUnimplementedLogServer()
 }
 
@@ -289,6 +324,12 @@ func (UnimplementedLogServer) SetCursor(context.Context, *SetCursorRequest) (*Se
 }
 func (UnimplementedLogServer) DeleteCursor(context.Context, *DeleteCursorRequest) (*DeleteCursorResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteCursor not implemented")
+}
+func (UnimplementedLogServer) Import(grpc.BidiStreamingServer[ImportRequest, ImportResponse]) error {
+	return status.Error(codes.Unimplemented, "method Import not implemented")
+}
+func (UnimplementedLogServer) Promote(context.Context, *PromoteRequest) (*PromoteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Promote not implemented")
 }
 func (UnimplementedLogServer) mustEmbedUnimplementedLogServer() {}
 func (UnimplementedLogServer) testEmbeddedByValue()             {}
@@ -480,6 +521,31 @@ func _Log_DeleteCursor_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_Import_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(LogServer).Import(&grpc.GenericServerStream[ImportRequest, ImportResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Log_ImportServer = grpc.BidiStreamingServer[ImportRequest, ImportResponse]
+
+func _Log_Promote_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PromoteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).Promote(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_Promote_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).Promote(ctx, req.(*PromoteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Log_ServiceDesc is the grpc.ServiceDesc for Log service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -519,6 +585,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "DeleteCursor",
 			Handler:    _Log_DeleteCursor_Handler,
 		},
+		{
+			MethodName: "Promote",
+			Handler:    _Log_Promote_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -537,6 +607,12 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Read",
 			Handler:       _Log_Read_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "Import",
+			Handler:       _Log_Import_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "switchyard/v1/log.proto",

@@ -57,6 +57,9 @@ type description struct {
 	Fence      *uint64       `json:"fence"`
 	Generation *uint64       `json:"generation"`
 	Problem    string        `json:"problem"`
+	// Copy is the JSON form of copied, which only a copy of another log has.
+	Copy   any `json:"copy,omitempty"`
+	copied *api.CopyState
 
 	Bytes           uint64 `json:"bytes"`
 	ArchivedBytes   uint64 `json:"archived_bytes"`
@@ -78,6 +81,9 @@ func (d *description) askLog(ctx context.Context, log *client.Log) error {
 		return err
 	}
 	d.Tail, d.Fence, d.Generation = &bounds.Tail, &bounds.Fence, &bounds.Generation
+	if d.copied = bounds.Copy; d.copied != nil {
+		d.Copy = apijson.Message(d.copied)
+	}
 	timeOf := func(which client.ReadOption) (*apijson.Time, error) {
 		for entry, err := range log.Read(ctx, which, client.To(bounds.Tail)) {
 			if err != nil {
@@ -133,6 +139,9 @@ func (d *description) print(w io.Writer, chain *api.GetChainResponse) {
 	} else {
 		row(w, "entries:", fmt.Sprintf("%d, from position %d to before %d", *d.Entries, d.TrimPoint, *d.Tail))
 		row(w, "fence:", fmt.Sprintf("%d, in generation %d", *d.Fence, *d.Generation))
+	}
+	if d.copied != nil {
+		row(w, "source:", describeCopy(d.copied, *d.Tail))
 	}
 	if d.FirstTime != nil && d.LastTime != nil {
 		row(w, "times:", fmt.Sprintf("%s to %s", *d.FirstTime, *d.LastTime))

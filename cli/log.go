@@ -14,8 +14,9 @@ import (
 )
 
 func newLogCommand() *cobra.Command {
-	return newGroup("log", "Create, list, describe, configure and delete logs",
+	return newGroup("log", "Create, list, describe, configure, copy and delete logs",
 		newLogCreateCommand(), newLogListCommand(), newLogDescribeCommand(), newLogPolicyCommand(), newLogResetFenceCommand(),
+		newLogCopyCommand(), newLogPromoteCommand(), newLogBackupCommand(), newLogRestoreCommand(),
 		newLogDeleteCommand(), newAcceptLossCommand(), newConfirmLogCommand())
 }
 

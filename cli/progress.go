@@ -86,9 +86,7 @@ func (b *progressBar) show(p *api.Progress, now time.Time) bool {
 		}
 	}
 
-	filled := int(barWidth * b.moved / max(1, b.moved+p.BytesLeft))
-	line := fmt.Sprintf("[%s%s] %s left in %d segments", strings.Repeat("#", filled), strings.Repeat("-", barWidth-filled),
-		humanize.IBytes(p.BytesLeft), p.SegmentsLeft)
+	line := fmt.Sprintf("%s %s left in %d segments", gauge(b.moved, p.BytesLeft), humanize.IBytes(p.BytesLeft), p.SegmentsLeft)
 	if p.BytesLeft > 0 && b.sampled(p.BytesLeft, now) {
 		rate := float64(b.moved) / now.Sub(b.began).Seconds()
 		line += fmt.Sprintf(", %s/s, about %s to go", humanize.IBytes(uint64(rate)), time.Duration(float64(p.BytesLeft)/rate+1)*time.Second)
@@ -99,6 +97,12 @@ func (b *progressBar) show(p *api.Progress, now time.Time) bool {
 		fmt.Fprintln(b.w, line)
 	}
 	return p.SegmentsLeft < last.GetSegmentsLeft()
+}
+
+// gauge draws the bar itself.
+func gauge(done, left uint64) string {
+	filled := int(barWidth * done / max(1, done+left))
+	return "[" + strings.Repeat("#", filled) + strings.Repeat("-", barWidth-filled) + "]"
 }
 
 // sampled reports whether enough has moved to give a rate. Bytes count only as whole

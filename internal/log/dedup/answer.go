@@ -30,6 +30,9 @@ func (a Answer) Err() *api.Error {
 	case api.Error_FENCED:
 		return fail("the fence is now %d: another writer has raised it, or a reset or an accepted loss has begun a later generation", a.Value)
 	case api.Error_FORBIDDEN:
+		if a == refusedByStandby {
+			return api.Errorf(a.Code, "the log is a standby, and takes no appends until 'switchyard log promote'")
+		}
 		return fail("to raise the fence above %d takes an access token that grants fence on the log", a.Value)
 	case api.Error_STOPPED:
 		return fail("this batch was not appended, because an earlier one in its pipeline failed")

@@ -16,7 +16,7 @@ const MaxCheckpoint = api.MaxDedupBytes + maxSettled*answerBytes + maxFingerprin
 
 // Checkpoint encodes the table. Equal tables give equal bytes. Numbers are varints:
 //
-//	table:  limits (4 numbers), state (4 numbers), horizon, depth, commits (3 numbers), the named list, the unnamed list, fingerprints
+//	table:  any [Copy], limits (4 numbers), state (4 numbers), horizon, depth, commits (3 numbers), the named list, the unnamed list, fingerprints
 //	list:   count, then each writer, least recently used first
 //	writer: id (16 bytes), past epoch, idle milliseconds, first, settled, next sequence, stopped below, count, then each answer
 //	answer: digest (4 bytes), verdict, value less that of the answer before (signed)
@@ -34,6 +34,7 @@ func (t *Table) Checkpoint() []byte {
 			b = binary.AppendUvarint(b, v)
 		}
 	}
+	b = t.Copy.appendTo(b)
 	l := t.limits
 	put(uint64(l.Window), uint64(l.Bytes), uint64(l.Answers), uint64(l.Settled))
 	put(uint64(t.Tail), t.Fence, t.Generation, t.Age, t.horizon, uint64(t.depth))
@@ -63,8 +64,9 @@ var errCheckpoint = errors.New("malformed checkpoint")
 // Restore decodes a [Table.Checkpoint].
 func Restore(checkpoint []byte) (*Table, error) {
 	d := decoder{rest: checkpoint}
+	copied := decodeCopy(&d)
 	t := NewTable(Limits{time.Duration(d.number()), d.count(), d.count(), d.count()})
-	t.State = State{batch.Position(d.number()), d.number(), d.number(), d.number()}
+	t.State = State{batch.Position(d.number()), d.number(), d.number(), d.number(), copied}
 	t.horizon, t.depth = d.number(), d.count()
 	t.commits = recentMax{time.Duration(d.number()), time.Duration(d.number()), time.Duration(d.number())}
 	for _, named := range []bool{true, false} {

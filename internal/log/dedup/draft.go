@@ -23,6 +23,8 @@ type Draft struct {
 	Ceiling int
 	// OmitGenerations records digests without the fence's generation, which is all that a sequencer of cluster version 1 recognizes.
 	OmitGenerations bool
+	// IsCopy is set if the log was made as a copy of another. See copy.go.
+	IsCopy bool
 	// OnFull, if set, is called for each append that is refused because the table is short of room.
 	OnFull func()
 }
@@ -42,6 +44,11 @@ func (d *Draft) State() State { return d.state }
 // Decide answers an append. If fresh is set it has used up its token: the
 // record now carries its verdict, and must go into the log, in this order.
 func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
+	if r.FromCopier() {
+		return d.decideCopied(r)
+	} else if d.IsCopy && !d.table.Copy.Promoted { // The table expires the source's writers only once the promotion has committed.
+		return refusedByStandby, false
+	}
 	w := d.table.writers.get(r.Writer)
 	known := w != nil
 	p := d.pending.get(r.Writer)

@@ -71,6 +71,8 @@ type State struct {
 	// Age is what a new writer takes as its epoch. It is the tail, plus one for
 	// each record without entries, so it moves even while the tail stands still.
 	Age uint64
+	// Copy is zero unless the log was made as a copy of another.
+	Copy Copy
 }
 
 // advance moves the state past a record, and returns the record's answer.
@@ -124,6 +126,8 @@ func (t *Table) apply(b batch.Heads, applied func(*batch.Record)) {
 		for i := range t.group {
 			if r := &t.group[i]; r.Verdict == batch.Tick {
 				t.tick(r)
+			} else if r.FromCopier() {
+				t.applyCopied(r)
 			} else {
 				t.remember(r)
 				applied(r)
@@ -216,7 +220,7 @@ func (t *Table) shed() {
 // Skip moves the table past positions whose batches are lost. Any writer may have
 // appended there, so all are forgotten, and no name is known to be new. The fence is the last one known.
 func (t *Table) Skip(to batch.Position) {
-	state := State{Tail: to, Fence: t.Fence, Generation: t.Generation, Age: t.Age + uint64(to-t.Tail)}
+	state := State{Tail: to, Fence: t.Fence, Generation: t.Generation, Age: t.Age + uint64(to-t.Tail), Copy: t.Copy.skipped(to)}
 	*t = *NewTable(t.limits)
 	t.State, t.horizon, t.forgotten.lost = state, state.Age, true
 }

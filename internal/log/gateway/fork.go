@@ -35,6 +35,12 @@ func (g *Gateway) CheckPast(t *loop.Task, log *virtuallog.Log, p batch.Position,
 		}
 	}
 	actual, err := log.SegmentBefore(t, p, claimed)
+	if source := log.Chain.Open().Source; err == nil && actual != claimed && claimed != 0 && source != nil {
+		// The reader may have come from the source, whose segment each copied entry names.
+		if copied, err := log.SourceSegmentBefore(t, p); err != nil || copied == claimed {
+			return actual, err
+		}
+	}
 	switch {
 	case err != nil || actual == claimed || claimed == 0:
 		return actual, err
@@ -73,6 +79,10 @@ func forked(t *loop.Task, c *chain.Chain, p batch.Position, claimed uint64) erro
 		if t.Breathe(int(s.Number - c.First)); s.ID == claimed && s.End != nil && s.End.Position < p {
 			shared = s.End.Position
 		}
+	}
+	if source := c.Open().Source; source != nil && shared == 0 {
+		return api.Errorf(api.Error_FORKED, "log %q is a copy of %q, and does not have the entry that was read before position %d: "+
+			"'switchyard log describe' shows how far it follows its source; discard what was read beyond that", c.Name, source.Log, p)
 	}
 	return api.Errorf(api.Error_FORKED, "log %q does not have the entry that was read before position %d, so it has been restored without it: "+
 		"discard what was read from position %d on, and read from there again", c.Name, p, shared).With(uint64(shared))

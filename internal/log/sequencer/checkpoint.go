@@ -30,7 +30,7 @@ func (s *Sequencer) sendBegin(description []byte) {
 		body, s.unwritten = s.unwritten, nil
 	}
 	s.partOut = true
-	s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.host.peers.Time(), description, body, whole)}, 0)
+	s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.batchTime(), description, body, whole)}, 0)
 }
 
 // LargeCheckpoint is the size of the segment's checkpoint if that takes more than a block of a disk, and otherwise zero.
@@ -51,5 +51,5 @@ func (s *Sequencer) sendPart() {
 	if last {
 		s.unwritten = nil
 	}
-	s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.host.peers.Time(), nil, part, last)}, 0)
+	s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.batchTime(), nil, part, last)}, 0)
 }

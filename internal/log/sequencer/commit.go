@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -58,6 +59,8 @@ type Tail struct {
 	Fence, Generation, Epoch uint64
 	// Window is how long the log remembers an idle writer.
 	Window time.Duration
+	// Copy is set if the log was made as a copy of another.
+	Copy *dedup.Copy `cbor:",omitempty"`
 }
 
 // checkTail answers with the commit point, once a round that began after the question
@@ -106,7 +109,7 @@ func (s *Sequencer) advanceTailChecks() {
 func (s *Sequencer) answerTailChecks(checks []func(*Tail, error), err error) {
 	var tail *Tail
 	if err == nil {
-		tail = &Tail{s.commitPoint, s.committed.Fence, s.committed.Generation, s.committed.Age, s.limits().Window}
+		tail = &Tail{s.commitPoint, s.committed.Fence, s.committed.Generation, s.committed.Age, s.limits().Window, s.Copy()}
 	}
 	for _, reply := range checks {
 		reply(tail, err)

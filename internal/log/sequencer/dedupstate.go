@@ -211,12 +211,13 @@ func (l *dedupState) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*dedup
 	if last != nil && last.End.Position < open.Start { // The open segment records the generation, for every later replay.
 		l.table.EndLost()
 	}
+	l.recallPromotion(open.Source)
 	return l, nil
 }
 
 // reach checks that the table ends at a position, and takes it there across a gap that an operator has accepted.
 func (l *dedupState) reach(log *virtuallog.Log, p batch.Position) {
-	if p <= log.Chain.LostTo {
+	if p <= log.Chain.LostTo || p <= log.Chain.FirstPosition() {
 		l.skip(log.Chain, p)
 	}
 	if l.table.Tail != p {

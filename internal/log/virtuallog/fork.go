@@ -32,10 +32,7 @@ func (l *Log) SegmentBefore(t *loop.Task, p batch.Position, expected uint64) (ui
 	case s.Unplaced() && expected != s.ID:
 		return 0, nil
 	case s.Salvages > 0 && expected != 0 && expected != s.ID: // Its fillers may stand for the entries of other segments.
-		b, before, err := l.search(t, s.Number, byPosition, uint64(p-1), loglet.History)
-		if b == nil && err == nil {
-			b, err = l.fetchOne(t, ReadPosition{s.Number, before.Offset})
-		}
+		b, err := l.batchAt(t, s.Number, p-1)
 		if err != nil || b.Kind() == batch.Filler {
 			return 0, err
 		}
@@ -43,6 +40,33 @@ func (l *Log) SegmentBefore(t *loop.Task, p batch.Position, expected uint64) (ui
 	default:
 		return s.ID, nil
 	}
+}
+
+// SourceSegmentBefore is [Log.SegmentBefore] for the log from which that entry was copied. It returns zero for any other entry.
+func (l *Log) SourceSegmentBefore(t *loop.Task, p batch.Position) (uint64, error) {
+	s := l.Chain.Holding(max(p, 1) - 1)
+	if p <= s.Start || s.Unplaced() {
+		return 0, nil
+	}
+	b, err := l.batchAt(t, s.Number, p-1)
+	if err != nil {
+		return 0, err
+	}
+	for r := range b.Records() {
+		if run := r.Imported(); r.Verdict == batch.Import && run.Position < p && p <= run.Position+batch.Position(r.Count) {
+			return run.Segment, nil
+		}
+	}
+	return 0, nil
+}
+
+// batchAt reads the batch of a segment that holds a position.
+func (l *Log) batchAt(t *loop.Task, segment uint64, p batch.Position) (batch.Batch, error) {
+	b, before, err := l.search(t, segment, byPosition, uint64(p), loglet.History)
+	if b == nil && err == nil {
+		return l.fetchOne(t, ReadPosition{segment, before.Offset})
+	}
+	return b, err
 }
 
 func (l *Log) fetchOne(t *loop.Task, at ReadPosition) (batch.Batch, error) {

@@ -122,6 +122,10 @@ type SwapRequest struct {
 	By     string `json:"by,omitempty"`
 	// Reason is set if the request is not an operator's.
 	Reason string `json:"reason,omitempty"`
+	// Gap is set if a standby's next segment is to begin after a gap of its source. See source.go.
+	Gap *SourceGap `json:"gap,omitempty"`
+	// Source, in the request that creates a log, makes that a standby.
+	Source *Source `json:"-"`
 }
 
 // A Segment is a range of positions and the loglet that holds it.
@@ -191,6 +195,8 @@ type Segment struct {
 	Standby string `json:"standby,omitempty"`
 
 	Origin Origin `json:"origin"`
+	// Source is set in every segment of a log that was made as a copy of another.
+	Source *Source `json:"source,omitempty"`
 }
 
 // Open returns the open segment.

@@ -54,7 +54,11 @@ func (c *Chain) meet(a, b *Segment) bool {
 
 // Create is the change that makes a log.
 func Create(request SwapRequest, first Segment) *Change {
-	return &Change{Head: Head{ID: first.ID, Request: request.ID, Layout: request.Layout}, Segments: []*Segment{&first}}
+	head := Head{ID: first.ID, Request: request.ID, Layout: request.Layout}
+	if source := request.Source; source != nil {
+		first.Source, first.Start, head.Trim, head.TrimTarget = source, source.Start, source.Start, source.Start
+	}
+	return &Change{Head: head, Segments: []*Segment{&first}}
 }
 
 // Fulfilment returns the segment that a swap request led to, if that is among the last

@@ -90,6 +90,7 @@ func (c *Chain) HandOver(end batch.Boundary, next Successor) *Handover {
 	if open.AcceptedEnd != nil && *open.AcceptedEnd == end {
 		next.Start = c.Resumes()
 	}
+	c.passSource(&next.Segment, end.Position)
 	return &Handover{From: open.ID, End: end, Next: next}
 }
 

@@ -22,7 +22,11 @@ func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api
 		if err := warnOfReplicas(req.Log, req.Layout); err != nil && !req.Confirmed {
 			return nil, err
 		}
-		return &api.CreateLogResponse{}, s.Engine.CreateLog(t, req.Log, swapRequest(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
+		request := swapRequest(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout)
+		if req.Source != nil {
+			return &api.CreateLogResponse{}, s.Engine.CreateStandby(t, req.Log, request, sourceOf(req.Source))
+		}
+		return &api.CreateLogResponse{}, s.Engine.CreateLog(t, req.Log, request)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -12,7 +13,7 @@ import (
 func (s *Server) GetRevision(ctx context.Context, _ *api.GetRevisionRequest) (*api.GetRevisionResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.GetRevisionResponse, error) {
 		revision, err := s.Engine.Store.Revision(t)
-		return &api.GetRevisionResponse{Revision: s.Engine.Store.ForClient(revision)}, err
+		return &api.GetRevisionResponse{Revision: s.Engine.Store.ForClient(revision), ClusterId: s.Cluster, Principal: auth.From(ctx).Principal()}, err
 	})
 }
 

@@ -199,6 +199,7 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 				Tail: uint64(tail.CommitPoint.Position), TrimPoint: uint64(trim), Fence: tail.Fence, Generation: tail.Generation,
 				Epoch: tail.Epoch, LogId: log.Chain().ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
 				AncestorIds: s.Ancestors(), IgnoredIds: s.Engine.Store.Restoration().Descent.Ignored(), LostTo: uint64(log.Chain().LostTo),
+				Copy: copyState(log.Chain().Open().Source, tail),
 			}, nil
 		}
 	})

@@ -25,6 +25,8 @@ var Rules = map[string]auth.Need{
 	api.Log_Identify_FullMethodName:     auth.Look,
 	api.Log_GetRevision_FullMethodName:  auth.Known,
 	api.Log_ResetFence_FullMethodName:   auth.Admin,
+	api.Log_Import_FullMethodName:       auth.Admin,
+	api.Log_Promote_FullMethodName:      auth.Admin,
 	api.Log_Trim_FullMethodName:         auth.Admin,
 	api.Log_SetCursor_FullMethodName:    auth.Read, // and see ownCursor
 	api.Log_DeleteCursor_FullMethodName: auth.Read,
@@ -54,14 +56,14 @@ var Rules = map[string]auth.Need{
 func ClassOf(method string) admission.Class {
 	switch method {
 	case api.Log_Append_FullMethodName, api.Log_AppendStream_FullMethodName, api.Log_WatchNode_FullMethodName,
-		api.Log_Read_FullMethodName, api.Log_Tail_FullMethodName,
+		api.Log_Read_FullMethodName, api.Log_Tail_FullMethodName, api.Log_Import_FullMethodName,
 		grpc_health_v1.Health_Check_FullMethodName, grpc_health_v1.Health_Watch_FullMethodName,
 		api.Access_CreateAccessToken_FullMethodName: // Each client may need one, and only the cluster's admin can make them.
 		return admission.Data
 	case grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName, grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName:
 		return admission.Local
 	case api.Log_Identify_FullMethodName, api.Log_GetRevision_FullMethodName, api.Log_SetCursor_FullMethodName, api.Log_DeleteCursor_FullMethodName,
-		api.Log_Trim_FullMethodName, api.Log_ResetFence_FullMethodName,
+		api.Log_Trim_FullMethodName, api.Log_ResetFence_FullMethodName, api.Log_Promote_FullMethodName,
 		api.Admin_CreateLog_FullMethodName, api.Admin_DeleteLog_FullMethodName,
 		api.Access_MirrorAccessTokens_FullMethodName:
 		return admission.Metadata

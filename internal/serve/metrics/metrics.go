@@ -73,6 +73,8 @@ var (
 	logBacklog  = gauge("log_backlog_entries", "Entries that wait at all gateways for an answer.", "log")
 	logCopies   = gauge("log_copies", "The fewest copies that any segment has within reach.", "log")
 	cursorLag   = gauge("log_cursor_lag_entries", "How far the log's slowest cursor is behind its tail.", "log")
+	standbyLag  = gauge("log_standby_lag_entries", "How far a standby is behind the last tail of its source that a copier has reported.", "log")
+	standbyAge  = gauge("log_standby_lag_seconds", "The age of the oldest append to its source that a standby may lack. It grows while no copier runs.", "log")
 	// A node whose readers have stalled stops hearing of the tail, so it cannot tell their lag itself.
 	readerPosition = gauge("log_reader_position", "Where this node's slowest reader is. Its lag is switchyard_log_tail less this.", "log")
 )
@@ -251,6 +253,10 @@ func (m *Monitor) sampleLogs(t *loop.Task, report *engine.ClusterStatus) (s samp
 			if l.Copies != nil {
 				add(&s, logCopies, *l.Copies, c.Name)
 			}
+		}
+		if copied := own.Copy(); copied != nil && !copied.Promoted {
+			add(&s, standbyLag, max(copied.Source.Tail, tail)-tail, c.Name)
+			add(&s, standbyAge, max(t.Since(max(copied.Source.Complete, own.CommitPoint().Time).UTC()).Seconds(), 0), c.Name)
 		}
 		if slowest, held := e.Store.Cursors.Slowest(c.ID); held {
 			add(&s, cursorLag, tail-min(tail, slowest), c.Name)

@@ -41,6 +41,11 @@ const (
 	Forbidden
 	// Tick marks a record that is no append, but the sequencer's word on the time. Package writers reads it.
 	Tick
+	// These mark the records of a copier, which have no token. They need cluster version 2. See import.go.
+	Import
+	ImportGap
+	SourceReport
+	Promotion
 )
 
 // A Record is one atomic append: as a gateway submits it, and with its verdict
@@ -176,7 +181,7 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 		}
 		rest = rest[n:]
 	}
-	if v[7] > v[8] || v[8] > MaxBody-maxHead || v[9] > MaxBody || verdict > Tick {
+	if v[7] > v[8] || v[8] > MaxBody-maxHead || v[9] > MaxBody || verdict > Promotion {
 		return 0, nil, ErrMalformed
 	}
 	// To build a whole Record and copy it would take as long as all the rest.

@@ -16,6 +16,9 @@ type Attributes struct {
 
 // Attributes returns those of the record's entries, the first of which is at a position.
 func (r *Record) Attributes(first Position) Attributes {
+	if r.Verdict == Import {
+		first = r.Imported().BatchStart
+	}
 	return Attributes{r.Fence, r.Generation, first, cmp.Or(r.Each, r.Count)}
 }
 

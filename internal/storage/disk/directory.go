@@ -88,7 +88,8 @@ func (d directory) section(n int) (s batch.Section, crc uint32) {
 	return batch.Section{
 		First: first + batch.Position(field(0)), From: int(field(1)), To: int(field(2)), Rest: int(field(3)),
 		Attributes: batch.Attributes{
-			BatchStart: first + batch.Position(field(4)), BatchSize: int(field(5)), Fence: le.Uint64(row[24:]), Generation: le.Uint64(row[32:]),
+			// The first atomic batch of a copy of a trimmed log may start before the copy does.
+			BatchStart: first + batch.Position(int32(field(4))), BatchSize: int(field(5)), Fence: le.Uint64(row[24:]), Generation: le.Uint64(row[32:]),
 		},
 	}, le.Uint32(row[40:])
 }

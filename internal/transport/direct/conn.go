@@ -58,7 +58,7 @@ const (
 // of them. A named writer begins with an Append, and would otherwise keep a gRPC connection as well.
 func Carries(method string) bool {
 	switch method {
-	case api.Log_AppendStream_FullMethodName, api.Log_Read_FullMethodName, api.Log_Tail_FullMethodName,
+	case api.Log_AppendStream_FullMethodName, api.Log_Read_FullMethodName, api.Log_Tail_FullMethodName, api.Log_Import_FullMethodName,
 		api.Log_Append_FullMethodName, api.Log_WatchNode_FullMethodName, grpc_health_v1.Health_Check_FullMethodName:
 		return true
 	}
@@ -66,7 +66,9 @@ func Carries(method string) bool {
 }
 
 // reusable reports whether a connection takes another call after one that has succeeded.
-func reusable(method string) bool { return method != api.Log_AppendStream_FullMethodName }
+func reusable(method string) bool {
+	return method != api.Log_AppendStream_FullMethodName && method != api.Log_Import_FullMethodName
+}
 
 var errTooLarge = errors.New("a frame is over the limit")
 

@@ -88,6 +88,7 @@ class CreateLogRequest(_message.Message):
     REQUEST_ID_FIELD_NUMBER: _builtins.int
     CONFIRMED_FIELD_NUMBER: _builtins.int
     ATTEMPT_FIELD_NUMBER: _builtins.int
+    SOURCE_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     """Up to 128 letters, digits, dots, dashes and underscores."""
     request_id: _builtins.int
@@ -98,6 +99,10 @@ class CreateLogRequest(_message.Message):
     def layout(self) -> Global___Layout: ...
     @_builtins.property
     def attempt(self) -> _log_pb2.Attempt: ...
+    @_builtins.property
+    def source(self) -> _log_pb2.Source:
+        """Makes the log a standby of this one. It needs cluster version 2."""
+
     def __init__(
         self,
         *,
@@ -106,10 +111,11 @@ class CreateLogRequest(_message.Message):
         request_id: _builtins.int = ...,
         confirmed: _builtins.bool = ...,
         attempt: _log_pb2.Attempt | None = ...,
+        source: _log_pb2.Source | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "layout", b"layout"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "layout", b"layout", "source", b"source"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed", "layout", b"layout", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed", "layout", b"layout", "log", b"log", "request_id", b"request_id", "source", b"source"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -747,6 +747,7 @@ class TailResponse(_message.Message):
     ANCESTOR_IDS_FIELD_NUMBER: _builtins.int
     LOST_TO_FIELD_NUMBER: _builtins.int
     IGNORED_IDS_FIELD_NUMBER: _builtins.int
+    COPY_FIELD_NUMBER: _builtins.int
     tail: _builtins.int
     trim_point: _builtins.int
     """The first readable position, as far as this node has heard."""
@@ -773,6 +774,10 @@ class TailResponse(_message.Message):
     def ignored_ids(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The clusters that those restores were told to leave out, such as rehearsals."""
 
+    @_builtins.property
+    def copy(self) -> Global___CopyState:
+        """Set if the log was made as a copy of another."""
+
     def __init__(
         self,
         *,
@@ -787,14 +792,306 @@ class TailResponse(_message.Message):
         ancestor_ids: _abc.Iterable[_builtins.str] | None = ...,
         lost_to: _builtins.int = ...,
         ignored_ids: _abc.Iterable[_builtins.str] | None = ...,
+        copy: Global___CopyState | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["copy", b"copy"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ancestor_ids", b"ancestor_ids", "cluster_id", b"cluster_id", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "ignored_ids", b"ignored_ids", "log_id", b"log_id", "lost_to", b"lost_to", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ancestor_ids", b"ancestor_ids", "cluster_id", b"cluster_id", "copy", b"copy", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "ignored_ids", b"ignored_ids", "log_id", b"log_id", "lost_to", b"lost_to", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___TailResponse: _TypeAlias = TailResponse  # noqa: Y015
+
+@_typing.final
+class Source(_message.Message):
+    """A Source is the log of which another is a copy."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CLUSTER_ID_FIELD_NUMBER: _builtins.int
+    LOG_FIELD_NUMBER: _builtins.int
+    LOG_ID_FIELD_NUMBER: _builtins.int
+    START_FIELD_NUMBER: _builtins.int
+    FOLLOWS_FIELD_NUMBER: _builtins.int
+    cluster_id: _builtins.str
+    log: _builtins.str
+    log_id: _builtins.int
+    start: _builtins.int
+    """The copy's first position, which was the source's trim point."""
+    follows: _builtins.bool
+    """The copy was made to follow its source, so no copier promotes it."""
+    def __init__(
+        self,
+        *,
+        cluster_id: _builtins.str = ...,
+        log: _builtins.str = ...,
+        log_id: _builtins.int = ...,
+        start: _builtins.int = ...,
+        follows: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "follows", b"follows", "log", b"log", "log_id", b"log_id", "start", b"start"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Source: _TypeAlias = Source  # noqa: Y015
+
+@_typing.final
+class CopyState(_message.Message):
+    """A CopyState says how far a copy has got. It is a standby until it is promoted: it takes imports, and appends get FORBIDDEN."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SOURCE_FIELD_NUMBER: _builtins.int
+    PROMOTED_AT_FIELD_NUMBER: _builtins.int
+    SEGMENT_ID_FIELD_NUMBER: _builtins.int
+    REPORT_FIELD_NUMBER: _builtins.int
+    promoted_at: _builtins.int
+    """Set once the log has been promoted. Its entries before this position are the source's."""
+    segment_id: _builtins.int
+    """The source's segment_id for the last entry that was copied. It is zero at the start and after a gap."""
+    @_builtins.property
+    def source(self) -> Global___Source: ...
+    @_builtins.property
+    def report(self) -> Global___SourceReport:
+        """The highest values that any copier has reported."""
+
+    def __init__(
+        self,
+        *,
+        source: Global___Source | None = ...,
+        promoted_at: _builtins.int | None = ...,
+        segment_id: _builtins.int = ...,
+        report: Global___SourceReport | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_promoted_at", b"_promoted_at", "promoted_at", b"promoted_at", "report", b"report", "source", b"source"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_promoted_at", b"_promoted_at", "promoted_at", b"promoted_at", "report", b"report", "segment_id", b"segment_id", "source", b"source"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType__promoted_at: _TypeAlias = _typing.Literal["promoted_at"]  # noqa: Y015
+    _WhichOneofArgType__promoted_at: _TypeAlias = _typing.Literal["_promoted_at", b"_promoted_at"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__promoted_at) -> _WhichOneofReturnType__promoted_at | None: ...
+
+Global___CopyState: _TypeAlias = CopyState  # noqa: Y015
+
+@_typing.final
+class SourceReport(_message.Message):
+    """A SourceReport is what a copier has learned from a tail check of the source."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TAIL_FIELD_NUMBER: _builtins.int
+    GENERATION_FIELD_NUMBER: _builtins.int
+    EPOCH_FIELD_NUMBER: _builtins.int
+    COMPLETE_UNTIL_FIELD_NUMBER: _builtins.int
+    tail: _builtins.int
+    generation: _builtins.int
+    epoch: _builtins.int
+    @_builtins.property
+    def complete_until(self) -> _timestamp_pb2.Timestamp:
+        """The copy has every append that the source acknowledged before this time."""
+
+    def __init__(
+        self,
+        *,
+        tail: _builtins.int = ...,
+        generation: _builtins.int = ...,
+        epoch: _builtins.int = ...,
+        complete_until: _timestamp_pb2.Timestamp | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["complete_until", b"complete_until"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["complete_until", b"complete_until", "epoch", b"epoch", "generation", b"generation", "tail", b"tail"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SourceReport: _TypeAlias = SourceReport  # noqa: Y015
+
+@_typing.final
+class ImportRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LOG_FIELD_NUMBER: _builtins.int
+    LOG_ID_FIELD_NUMBER: _builtins.int
+    RUNS_FIELD_NUMBER: _builtins.int
+    GAP_FIELD_NUMBER: _builtins.int
+    REPORT_FIELD_NUMBER: _builtins.int
+    log: _builtins.str
+    """These are read from the first request only. The ID is the standby's, and is required."""
+    log_id: _builtins.int
+    @_builtins.property
+    def runs(self) -> _containers.RepeatedCompositeFieldContainer[Global___Run]:
+        """Up to 1,024 runs, each of which begins where the one before it ends."""
+
+    @_builtins.property
+    def gap(self) -> Global___Gap:
+        """A request with a gap has no runs."""
+
+    @_builtins.property
+    def report(self) -> Global___SourceReport: ...
+    def __init__(
+        self,
+        *,
+        log: _builtins.str = ...,
+        log_id: _builtins.int = ...,
+        runs: _abc.Iterable[Global___Run] | None = ...,
+        gap: Global___Gap | None = ...,
+        report: Global___SourceReport | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["gap", b"gap", "report", b"report"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["gap", b"gap", "log", b"log", "log_id", b"log_id", "report", b"report", "runs", b"runs"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ImportRequest: _TypeAlias = ImportRequest  # noqa: Y015
+
+@_typing.final
+class Run(_message.Message):
+    """A Run is consecutive entries of a source that one Span describes. It ends with an atomic batch."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    ENTRIES_FIELD_NUMBER: _builtins.int
+    POSITION_FIELD_NUMBER: _builtins.int
+    TIME_FIELD_NUMBER: _builtins.int
+    FENCE_FIELD_NUMBER: _builtins.int
+    GENERATION_FIELD_NUMBER: _builtins.int
+    BATCH_START_FIELD_NUMBER: _builtins.int
+    BATCH_SIZE_FIELD_NUMBER: _builtins.int
+    SEGMENT_ID_FIELD_NUMBER: _builtins.int
+    AFTER_SEGMENT_ID_FIELD_NUMBER: _builtins.int
+    entries: _builtins.bytes
+    """The encoding of a Batch that has only entries, within the same limits."""
+    position: _builtins.int
+    time: _builtins.int
+    """In microseconds since 1970."""
+    fence: _builtins.int
+    generation: _builtins.int
+    batch_start: _builtins.int
+    """As in Span. It is before the position only if the source was trimmed inside a batch."""
+    batch_size: _builtins.int
+    segment_id: _builtins.int
+    """The source's segment_id for these entries, and for the entry before them. The run is
+    written only at the standby's tail, and only if the standby's last entry is from that segment.
+    """
+    after_segment_id: _builtins.int
+    def __init__(
+        self,
+        *,
+        entries: _builtins.bytes = ...,
+        position: _builtins.int = ...,
+        time: _builtins.int = ...,
+        fence: _builtins.int = ...,
+        generation: _builtins.int = ...,
+        batch_start: _builtins.int = ...,
+        batch_size: _builtins.int = ...,
+        segment_id: _builtins.int = ...,
+        after_segment_id: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["after_segment_id", b"after_segment_id", "batch_size", b"batch_size", "batch_start", b"batch_start", "entries", b"entries", "fence", b"fence", "generation", b"generation", "position", b"position", "segment_id", b"segment_id", "time", b"time"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Run: _TypeAlias = Run  # noqa: Y015
+
+@_typing.final
+class Gap(_message.Message):
+    """A Gap is positions whose loss was accepted in the source."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    FROM_FIELD_NUMBER: _builtins.int
+    TO_FIELD_NUMBER: _builtins.int
+    to: _builtins.int
+    def __init__(
+        self,
+        *,
+        to: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["from", b"from", "to", b"to"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Gap: _TypeAlias = Gap  # noqa: Y015
+
+@_typing.final
+class ImportResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    ERROR_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def error(self) -> Global___Error:
+        """The request failed, and the caller should end the stream. WRONG_TAIL means that it did not
+        fit the standby's tail, which is in value. FENCED means that the log has been promoted.
+        """
+
+    def __init__(
+        self,
+        *,
+        error: Global___Error | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["error", b"error"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["error", b"error"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ImportResponse: _TypeAlias = ImportResponse  # noqa: Y015
+
+@_typing.final
+class PromoteRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LOG_FIELD_NUMBER: _builtins.int
+    LOG_ID_FIELD_NUMBER: _builtins.int
+    EXPECT_TAIL_FIELD_NUMBER: _builtins.int
+    log: _builtins.str
+    log_id: _builtins.int
+    """See Identify."""
+    expect_tail: _builtins.int
+    """Fail with WRONG_TAIL unless the log is promoted at this position."""
+    def __init__(
+        self,
+        *,
+        log: _builtins.str = ...,
+        log_id: _builtins.int = ...,
+        expect_tail: _builtins.int | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "expect_tail", b"expect_tail"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "expect_tail", b"expect_tail", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType__expect_tail: _TypeAlias = _typing.Literal["expect_tail"]  # noqa: Y015
+    _WhichOneofArgType__expect_tail: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__expect_tail) -> _WhichOneofReturnType__expect_tail | None: ...
+
+Global___PromoteRequest: _TypeAlias = PromoteRequest  # noqa: Y015
+
+@_typing.final
+class PromoteResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    PROMOTED_AT_FIELD_NUMBER: _builtins.int
+    promoted_at: _builtins.int
+    """The position of the log's first entry of its own."""
+    def __init__(
+        self,
+        *,
+        promoted_at: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["promoted_at", b"promoted_at"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___PromoteResponse: _TypeAlias = PromoteResponse  # noqa: Y015
 
 @_typing.final
 class ResetFenceRequest(_message.Message):
@@ -916,16 +1213,24 @@ class GetRevisionResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     REVISION_FIELD_NUMBER: _builtins.int
+    CLUSTER_ID_FIELD_NUMBER: _builtins.int
+    PRINCIPAL_FIELD_NUMBER: _builtins.int
     revision: _builtins.int
     """The metadata store's revision. Give it to a change, and to each retry of that, so that an attempt which arrives late does nothing."""
+    cluster_id: _builtins.str
+    """As in TailResponse. It is empty from a node that is too old to hold a standby."""
+    principal: _builtins.str
+    """Who the caller is, if the cluster has access control."""
     def __init__(
         self,
         *,
         revision: _builtins.int = ...,
+        cluster_id: _builtins.str = ...,
+        principal: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["revision", b"revision"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "principal", b"principal", "revision", b"revision"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -93,6 +93,16 @@ class LogStub:
                 request_serializer=switchyard_dot_v1_dot_log__pb2.DeleteCursorRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_log__pb2.DeleteCursorResponse.FromString,
                 _registered_method=True)
+        self.Import = channel.stream_stream(
+                '/switchyard.v1.Log/Import',
+                request_serializer=switchyard_dot_v1_dot_log__pb2.ImportRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_log__pb2.ImportResponse.FromString,
+                _registered_method=True)
+        self.Promote = channel.unary_unary(
+                '/switchyard.v1.Log/Promote',
+                request_serializer=switchyard_dot_v1_dot_log__pb2.PromoteRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_log__pb2.PromoteResponse.FromString,
+                _registered_method=True)
 
 
 class LogServicer:
@@ -188,6 +198,21 @@ class LogServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def Import(self, request_iterator, context):
+        """Import writes another log's entries to a standby, with their positions, times and fences. The requests take effect
+        in order, and each gets a response once it is durable. To send one again, to any node and at any time, is harmless.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def Promote(self, request, context):
+        """Promote ends a standby's imports for good, and lets it take appends. To repeat it does nothing.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_LogServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -245,6 +270,16 @@ def add_LogServicer_to_server(servicer, server):
                     servicer.DeleteCursor,
                     request_deserializer=switchyard_dot_v1_dot_log__pb2.DeleteCursorRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_log__pb2.DeleteCursorResponse.SerializeToString,
+            ),
+            'Import': grpc.stream_stream_rpc_method_handler(
+                    servicer.Import,
+                    request_deserializer=switchyard_dot_v1_dot_log__pb2.ImportRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_log__pb2.ImportResponse.SerializeToString,
+            ),
+            'Promote': grpc.unary_unary_rpc_method_handler(
+                    servicer.Promote,
+                    request_deserializer=switchyard_dot_v1_dot_log__pb2.PromoteRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_log__pb2.PromoteResponse.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -548,6 +583,60 @@ class Log:
             '/switchyard.v1.Log/DeleteCursor',
             switchyard_dot_v1_dot_log__pb2.DeleteCursorRequest.SerializeToString,
             switchyard_dot_v1_dot_log__pb2.DeleteCursorResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Import(request_iterator,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.stream_stream(
+            request_iterator,
+            target,
+            '/switchyard.v1.Log/Import',
+            switchyard_dot_v1_dot_log__pb2.ImportRequest.SerializeToString,
+            switchyard_dot_v1_dot_log__pb2.ImportResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Promote(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Log/Promote',
+            switchyard_dot_v1_dot_log__pb2.PromoteRequest.SerializeToString,
+            switchyard_dot_v1_dot_log__pb2.PromoteResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -74,6 +74,12 @@ class LogStub:
     """
     DeleteCursor: _grpc.UnaryUnaryMultiCallable[_log_pb2.DeleteCursorRequest, _log_pb2.DeleteCursorResponse]
     """DeleteCursor removes a cursor, if it exists."""
+    Import: _grpc.StreamStreamMultiCallable[_log_pb2.ImportRequest, _log_pb2.ImportResponse]
+    """Import writes another log's entries to a standby, with their positions, times and fences. The requests take effect
+    in order, and each gets a response once it is durable. To send one again, to any node and at any time, is harmless.
+    """
+    Promote: _grpc.UnaryUnaryMultiCallable[_log_pb2.PromoteRequest, _log_pb2.PromoteResponse]
+    """Promote ends a standby's imports for good, and lets it take appends. To repeat it does nothing."""
 
 @_typing.type_check_only
 class LogAsyncStub(LogStub):
@@ -121,6 +127,12 @@ class LogAsyncStub(LogStub):
     """
     DeleteCursor: _aio.UnaryUnaryMultiCallable[_log_pb2.DeleteCursorRequest, _log_pb2.DeleteCursorResponse]  # type: ignore[assignment]
     """DeleteCursor removes a cursor, if it exists."""
+    Import: _aio.StreamStreamMultiCallable[_log_pb2.ImportRequest, _log_pb2.ImportResponse]  # type: ignore[assignment]
+    """Import writes another log's entries to a standby, with their positions, times and fences. The requests take effect
+    in order, and each gets a response once it is durable. To send one again, to any node and at any time, is harmless.
+    """
+    Promote: _aio.UnaryUnaryMultiCallable[_log_pb2.PromoteRequest, _log_pb2.PromoteResponse]  # type: ignore[assignment]
+    """Promote ends a standby's imports for good, and lets it take appends. To repeat it does nothing."""
 
 class LogServicer(metaclass=_abc_1.ABCMeta):
     """Log is the data path. Every node serves it for every log.
@@ -231,5 +243,23 @@ class LogServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_log_pb2.DeleteCursorResponse, _abc.Awaitable[_log_pb2.DeleteCursorResponse]]:
         """DeleteCursor removes a cursor, if it exists."""
+
+    @_abc_1.abstractmethod
+    def Import(
+        self,
+        request_iterator: _MaybeAsyncIterator[_log_pb2.ImportRequest],
+        context: _ServicerContext,
+    ) -> _typing.Union[_abc.Iterator[_log_pb2.ImportResponse], _abc.AsyncIterator[_log_pb2.ImportResponse]]:
+        """Import writes another log's entries to a standby, with their positions, times and fences. The requests take effect
+        in order, and each gets a response once it is durable. To send one again, to any node and at any time, is harmless.
+        """
+
+    @_abc_1.abstractmethod
+    def Promote(
+        self,
+        request: _log_pb2.PromoteRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_log_pb2.PromoteResponse, _abc.Awaitable[_log_pb2.PromoteResponse]]:
+        """Promote ends a standby's imports for good, and lets it take appends. To repeat it does nothing."""
 
 def add_LogServicer_to_server(servicer: LogServicer, server: _typing.Union[_grpc.Server, _aio.Server]) -> None: ...

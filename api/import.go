@@ -1,0 +1,4 @@
+package api
+
+// MaxImportRuns bounds the runs of one [ImportRequest].
+const MaxImportRuns = 1024

@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// MaxCopied bounds the positions, generations and epochs that a copier gives, so that no log can count far enough to wrap around.
+const MaxCopied = 1 << 62
+
+const maxClusterID = 128
+
+// CreateStandby is [Engine.CreateLog] for a log that takes only imports from a source until it is promoted.
+func (e *Engine) CreateStandby(t *loop.Task, name string, request chain.SwapRequest, source *chain.Source) error {
+	if err := metastore.CheckName("source", source.Log); err != nil {
+		return err
+	} else if source.ID == 0 || source.Start > MaxCopied || len(source.Cluster) > maxClusterID {
+		return api.Errorf(api.Error_INVALID, "a source needs the log_id, cluster_id and trim point that a tail check of it gives")
+	}
+	if err := e.Store.Sync(t); err != nil {
+		return err
+	} else if e.Store.ClusterVersion() < version.V2 {
+		return api.Errorf(api.Error_INVALID, "a copy of a log needs cluster version %d: upgrade every node, and run 'switchyard upgrade confirm'", version.V2)
+	}
+	request.Source = source
+	return e.CreateLog(t, name, request)
+}
+
+// RequireCopy fails unless the log was made as a copy of another.
+func (l Log) RequireCopy() error {
+	if err := l.Chain().Refusal(); err != nil || l.Chain().Open().Source != nil {
+		return err
+	}
+	return api.Errorf(api.Error_INVALID, "log %q is no standby: it was not made as a copy of another", l.Name())
+}
+
+// ImportGap makes a standby skip the positions that its source has lost, if its tail is at the first of them. The answer is as for an import.
+func (l Log) ImportGap(t *loop.Task, from, to batch.Position) (dedup.Answer, error) {
+	answer, err := l.decide(t, batch.GapRecord(from, to))
+	if err != nil || answer.Code == api.Error_FENCED {
+		return answer, err
+	}
+	tail, err := l.finishGap(t)
+	return dedup.Answer{Value: uint64(tail)}, err
+}
+
+// finishGap has a handover make the gap that the sequencer has decided on, if there is one, and returns the tail.
+// The node that asked for the gap may have died, so whoever finds one unfinished does this.
+func (l Log) finishGap(t *loop.Task) (batch.Position, error) {
+	for {
+		tail, err := l.engine.Gateway.Tail(t, l.log)
+		if err != nil {
+			return 0, err
+		} else if tail.Copy == nil || tail.Copy.GapTo == 0 || tail.Copy.Promoted {
+			return tail.CommitPoint.Position, nil
+		}
+		gap := &chain.SourceGap{From: tail.CommitPoint.Position, To: tail.Copy.GapTo}
+		_, err = l.engine.Controller.Swap(t, l.log, chain.SwapRequest{ID: t.NewID(), By: l.engine.Name, Reason: "the source has a gap", Gap: gap})
+		if err != nil && api.AsError(err).Code != api.Error_SUPERSEDED {
+			return 0, err
+		}
+	}
+}
+
+// Promote lets a standby take appends, and returns the position of its first. It is no error if the log has been promoted already.
+func (l Log) Promote(t *loop.Task, expectTail *batch.Position) (batch.Position, error) {
+	if err := l.RequireCopy(); err != nil {
+		return 0, err
+	}
+	record := batch.Record{Verdict: batch.Promotion}
+	if expectTail != nil {
+		record.Conditional, record.ExpectTail = true, *expectTail
+	}
+	for {
+		if _, err := l.finishGap(t); err != nil {
+			return 0, err
+		}
+		answer, err := l.decide(t, record)
+		switch at := batch.Position(answer.Value); {
+		case err != nil:
+			return 0, err
+		case expectTail != nil && at != *expectTail:
+			return 0, api.Errorf(api.Error_WRONG_TAIL, "log %q has its source's entries up to position %d, not %d", l.Name(), at, *expectTail).With(answer.Value)
+		case answer.Code != api.Error_WRONG_TAIL: // Otherwise another gap has come in between.
+			return at, nil
+		}
+	}
+}
+
+func (l Log) decide(t *loop.Task, record batch.Record) (dedup.Answer, error) {
+	return loop.Await(t, func(done func(dedup.Answer, error)) {
+		l.Append([]batch.Record{record}, func(answers []dedup.Answer, err error) {
+			if err != nil {
+				done(dedup.Answer{}, err)
+			} else {
+				done(answers[0], nil)
+			}
+		})
+	})
+}

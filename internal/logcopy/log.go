@@ -1,0 +1,238 @@
+package logcopy
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// A Log is a log in a cluster, as a [Source] or a [Target]. It keeps to the first log that it finds under its name.
+type Log struct {
+	Client *client.Client
+	Name   string
+	// Where says in errors which cluster that is.
+	Where string
+	// Patience, unless it is zero, is how long the cluster may keep the copying waiting.
+	Patience time.Duration
+	// Layout and Options are for a target that has to be made.
+	Layout  *api.Layout
+	Options []client.ChangeOption
+
+	id     uint64
+	log    *client.Log
+	cursor string
+}
+
+func (l *Log) String() string { return fmt.Sprintf("log %q at %s", l.Name, l.Where) }
+
+// explain says which of a copy's two clusters an error came from.
+func (l *Log) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", l, err)
+}
+
+func (l *Log) bounds(ctx context.Context) (*api.TailResponse, error) {
+	bounds, err := l.Client.Log(l.Name).Bounds(ctx)
+	switch {
+	case err != nil:
+		return nil, l.explain(err)
+	case l.log == nil:
+		l.id, l.log = bounds.LogId, l.Client.Log(l.Name).Only(bounds.LogId)
+	case l.id != bounds.LogId:
+		return nil, refusal("%s has been deleted, and another has its name", l)
+	}
+	return bounds, nil
+}
+
+// introduce asks for the cluster's ID and the caller's principal.
+func (l *Log) introduce(ctx context.Context) (response *api.GetRevisionResponse, err error) {
+	err = l.Client.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		response, err = api.NewLogClient(conn).GetRevision(ctx, &api.GetRevisionRequest{})
+		return err
+	})
+	return response, l.explain(err)
+}
+
+func (l *Log) look(ctx context.Context) (*api.Source, *api.SourceReport, error) {
+	began := timestamppb.Now()
+	b, err := l.bounds(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	report := &api.SourceReport{Tail: b.Tail, Generation: b.Generation, Epoch: b.Epoch, CompleteUntil: began}
+	if c := b.Copy; c != nil && c.PromotedAt == nil { // The writers are at this standby's own source.
+		report.Generation, report.Epoch, report.CompleteUntil = max(b.Generation, c.Report.Generation), max(b.Epoch, c.Report.Epoch), c.Report.CompleteUntil
+	}
+	return &api.Source{ClusterId: b.ClusterId, Log: l.Name, LogId: b.LogId, Start: b.TrimPoint}, report, nil
+}
+
+func (l *Log) reaches(uint64) error { return nil }
+
+func (l *Log) seek(ctx context.Context, t time.Time) (uint64, error) {
+	for entry, err := range l.log.Read(ctx, client.Since(t), client.Limit(1)) {
+		if errors.Is(err, client.ErrLost) {
+			return api.AsError(err).Value, nil
+		}
+		return entry.Position, l.explain(err)
+	}
+	return endless, nil
+}
+
+func (l *Log) read(ctx context.Context, from Place, to uint64, emit func(*Piece) error) error {
+	for {
+		k := packer{at: from}
+		err := l.readEntries(ctx, &k, to, emit)
+		switch {
+		case errors.Is(err, client.ErrForked), errors.Is(err, client.ErrPastTail):
+			return refusal("%s no longer has the entry that was copied before position %d, so its history has changed; copy it to a new target", l, k.at.Position)
+		case errors.Is(err, client.ErrTrimmed):
+			return trimmedPast(l, api.AsError(err).Value, k.at.Position)
+		case !errors.Is(err, client.ErrLost):
+			return err
+		case k.at != from: // A read that begins there shows whether the gap does.
+			from = k.at
+			continue
+		}
+		if from.Segment != 0 {
+			for _, err := range l.log.Read(ctx, client.From(from.Position-1), client.Limit(1)) {
+				if errors.Is(err, client.ErrLost) {
+					return refusal("%s has given up entries before position %d that the target has, so its history has changed; copy it to a new target", l, from.Position)
+				} else if err != nil && !errors.Is(err, client.ErrTrimmed) {
+					return l.explain(err)
+				}
+			}
+		}
+		next := min(api.AsError(err).Value, to)
+		if err := emit(&Piece{Gap: &api.Gap{From: from.Position, To: next}}); err != nil || next == to {
+			return err
+		}
+		from = Place{Position: next}
+	}
+}
+
+func trimmedPast(source fmt.Stringer, start, needed uint64) error {
+	return api.Errorf(api.Error_TRIMMED, "%s was trimmed to position %d, and the target needs it from %d; copy it to a new target", source, start, needed)
+}
+
+// readEntries reads until a position or the first error.
+func (l *Log) readEntries(ctx context.Context, k *packer, to uint64, emit func(*Piece) error) error {
+	options := []client.ReadOption{client.From(k.at.Position), client.AfterSegment(k.at.Segment), client.To(to), client.Borrow()}
+	if to == endless {
+		options = append(options, client.Follow())
+	}
+	ctx, wait := withPatience(ctx, l.Patience)
+	defer wait.end()
+	wait.add(1)
+	for chunk, err := range l.log.ReadChunks(ctx, options...) {
+		if err != nil {
+			return l.explain(wait.explain(err))
+		}
+		wait.add(-1)
+		if err := k.pack(chunk, emit); err != nil {
+			return err
+		}
+		wait.add(1)
+	}
+	return nil
+}
+
+// cursorFor names the cursor of a target. The name begins with the caller's own, so that a grant to read is enough to move it.
+func (l *Log) cursorFor(ctx context.Context, key string) (string, error) {
+	if l.cursor == "" {
+		caller, err := l.introduce(ctx)
+		if err != nil {
+			return "", err
+		}
+		l.cursor = fmt.Sprintf("%s.copy-%.6x", cmp.Or(caller.Principal, "log"), sha256.Sum256([]byte(key)))
+	}
+	return l.cursor, nil
+}
+
+func (l *Log) hold(ctx context.Context, key string, position uint64) error {
+	name, err := l.cursorFor(ctx, key)
+	for again := err == nil; again; again = api.AsError(err).Retryable() && ctx.Err() == nil { // Another copier may be moving it too.
+		err = l.explain(l.log.SetCursor(ctx, name, position))
+	}
+	return err
+}
+
+func (l *Log) release(ctx context.Context, key string) error {
+	name, err := l.cursorFor(ctx, key)
+	if err == nil {
+		err = l.log.DeleteCursor(ctx, name)
+	}
+	if err != nil && !errors.Is(err, client.ErrNoSuchLog) {
+		return fmt.Errorf("cursor %s may still hold back the trims of %s, until 'switchyard cursor delete': %w", name, l, err)
+	}
+	return nil
+}
+
+func (l *Log) key(ctx context.Context) (string, error) {
+	cluster, err := l.introduce(ctx)
+	return cluster.GetClusterId() + "/" + l.Name, err
+}
+
+func (l *Log) find(ctx context.Context) (*api.Source, Place, error) {
+	b, err := l.bounds(ctx)
+	switch {
+	case errors.Is(err, client.ErrNoSuchLog):
+		return nil, Place{}, nil
+	case err != nil:
+		return nil, Place{}, err
+	case b.Copy == nil:
+		return nil, Place{}, refusal("%s exists, and is not a copy; name a log that does not exist yet", l)
+	case b.Copy.PromotedAt != nil:
+		at := *b.Copy.PromotedAt
+		return nil, Place{}, api.Errorf(api.Error_FENCED, "%s exists, and has had a history of its own since it was promoted at position %d; name a log that does not exist yet", l, at).With(at)
+	}
+	return b.Copy.Source, Place{b.Tail, b.Copy.SegmentId}, nil
+}
+
+func (l *Log) create(ctx context.Context, of *api.Source) error {
+	if err := l.Client.CreateStandby(ctx, l.Name, of, l.Layout, l.Options...); !errors.Is(err, client.ErrLogExists) {
+		return l.explain(err)
+	}
+	return nil
+}
+
+func (l *Log) write(ctx context.Context, pieces <-chan *Piece, stored func(*Piece)) error {
+	ctx, wait := withPatience(ctx, l.Patience)
+	defer wait.end()
+	counted := make(chan *Piece)
+	go func() { // The caller closes its channel when this call returns, if not before.
+		defer close(counted)
+		for p := range pieces {
+			wait.add(1)
+			select {
+			case counted <- p:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	err := l.log.Import(ctx, counted, func(p *Piece) {
+		wait.add(-1)
+		stored(p)
+	})
+	return l.explain(wait.explain(cmp.Or(err, ctx.Err())))
+}
+
+func (l *Log) finish(ctx context.Context, end uint64, exact bool) error {
+	var expected *uint64
+	if exact {
+		expected = &end
+	}
+	_, err := l.log.Promote(ctx, expected)
+	return l.explain(err)
+}
