@@ -103,7 +103,7 @@ client certificate instead: see --client-grant.`,
 	must(cmd.Flags().MarkHidden("json"))
 	refuseZero(cmd.Flags(), "history", "quota", "max-request", "check-every", "recovery-delay", "log-timeout")
 	takeSettings(cmd)
-	cmd.AddCommand(newDBSkipCommand(), newDBVouchCommand(), newDBRejudgeCommand(), newDBBumpCommand(), newDBUpgradeCommand(), newDBSnapshotsCommand(), newDBImportCommand())
+	cmd.AddCommand(newDBSkipCommand(), newDBVouchCommand(), newDBRejudgeCommand(), newDBBumpCommand(), newDBUpgradeCommand(), newDBSnapshotsCommand(), newDBImportCommand(), newDBForkCommand())
 	return cmd
 }
 

@@ -21,7 +21,7 @@ import (
 // A command is one of these bytes, and then etcd's own request, already validated.
 // That of opExpire is a list of terms: a lease and a position, 8 bytes each. For
 // opPart, opRun and opImport see large.go, for opTake and opStampedTake lockkeys.go, for opAttempt attempt.go,
-// for opUpgrade version.go, for opBump bump.go, and for what may come before a transaction or a compaction stamp.go.
+// for opUpgrade version.go, for opBump bump.go, for opFork fork.go, and for what may come before a transaction or a compaction stamp.go.
 type op byte
 
 const (
@@ -46,6 +46,7 @@ const (
 	opUpgrade
 	opStampedTake
 	opBump
+	opFork
 	// opUnknown and above come from a later version.
 	opUnknown
 )
@@ -178,6 +179,11 @@ func (m *machine) apply(c *replica.Command[result]) result {
 	case opBump:
 		if len(body) == 8 && numberAt(body, 0) <= LargestImport {
 			m.store.Bump(int64(numberAt(body, 0)), beyondPosition(c.Position))
+			return result{}
+		}
+	case opFork:
+		if len(body) == 8 {
+			m.fork(c, numberAt(body, 0))
 			return result{}
 		}
 	case opAttempt:

@@ -40,7 +40,7 @@ func requireSameRead(t *testing.T, here command, source string, there command, t
 	require.True(t, want == got, "%s has %d bytes, from %.300q\n%s has %d, from %.300q", source, len(want), want, target, len(got), got)
 }
 
-func entryAt(t *testing.T, log *client.Log, position uint64) client.Entry {
+func readOne(t *testing.T, log *client.Log, position uint64) client.Entry {
 	t.Helper()
 	return must(pull(t, log, client.From(position), client.Limit(1))())(t)
 }
@@ -64,7 +64,7 @@ func TestAForkHasItsSourcesEntriesAndAHistoryOfItsOwn(t *testing.T) {
 	requireSameRead(t, run, "orders", run, "whole")
 	require.Empty(t, must(log.Cursors(bounded(t), ""))(t))
 	require.EqualValues(t, 6, run.json("log", "copy", "orders", "fork", "--before", "8")["tail"], "a bound does not cut a batch")
-	require.EqualValues(t, 9, run.json("log", "copy", "orders", "timed", "--until", entryAt(t, log, 9).Time.Format(time.RFC3339Nano))["tail"])
+	require.EqualValues(t, 9, run.json("log", "copy", "orders", "timed", "--until", readOne(t, log, 9).Time.Format(time.RFC3339Nano))["tail"])
 	require.Contains(t, run.ok("log", "describe", "fork"), "left at position 6")
 
 	// The state of a promotion is the same in the segment that has its record, and in a later one.
@@ -73,13 +73,13 @@ func TestAForkHasItsSourcesEntriesAndAHistoryOfItsOwn(t *testing.T) {
 			_, err := api.NewLogClient(dialBare(t, c.Node("n1"))).Append(bounded(t), &api.AppendRequest{Log: "fork", Writer: writer, Batch: new(api.Batch)})
 			requireError(t, api.Error_EXPIRED, err)
 		}
-		_, err := api.NewLogClient(dialBare(t, c.Node("n1"))).Append(bounded(t), &api.AppendRequest{Log: "fork", Batch: &api.Batch{Fence: 9, Generation: source.Generation}})
+		_, err := api.NewLogClient(dialBare(t, c.Node("n1"))).Append(bounded(t), &api.AppendRequest{Log: "fork", Batch: &api.Batch{Fence: 9, Generation: &source.Generation}})
 		requireError(t, api.Error_FENCED, err)
 		requireAppend(t, fork, "own", int(6+i))
 		swap(t, fork, "striped")
 	}
 	after := func(position uint64) func() (client.Entry, error) {
-		return pull(t, fork, client.From(position+1), client.AfterSegment(entryAt(t, log, position).SegmentID))
+		return pull(t, fork, client.From(position+1), client.AfterSegment(readOne(t, log, position).SegmentID))
 	}
 	require.Equal(t, "own", string(must(after(5)())(t).Data), "a reader that has seen no more than the fork has goes on")
 	requireForked(t, 0, after(6))
@@ -159,11 +159,11 @@ func TestAnAcceptedLossIsCopiedAsTheSameGap(t *testing.T) {
 	on := func(node string) *api.Layout { return &api.Layout{Replicas: 1, Nodes: []string{node}} }
 	run, log := c.command(t), c.createLog(t, "orders", on("n1"), "before")
 	early, late := "file://"+t.TempDir(), "file://"+t.TempDir()
-	must(log.Swap(bounded(t), on("n5"), client.Confirmed()))(t)
+	must(log.Swap(bounded(t), on("n5"), client.Confirmed))(t)
 	requireAppend(t, log, "lost", 1)
 	run.ok("log", "backup", "orders", "--to", early)
 	requireAppend(t, log, "lost", 2)
-	must(log.Swap(bounded(t), on("n1"), client.Confirmed()))(t)
+	must(log.Swap(bounded(t), on("n1"), client.Confirmed))(t)
 	requireAppend(t, log, "after", 3)
 	c.Node("n5").Kill()
 	c.awaitProblem(t, "accept-loss orders --from 1 --to 3")

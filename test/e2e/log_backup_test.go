@@ -27,7 +27,7 @@ func TestABackupOutlivesItsLogAndRestoresToAnyPoint(t *testing.T) {
 	}
 
 	fillVaried(t, log)
-	tail, ninth := int(must(log.Tail(bounded(t)))(t)), entryAt(t, log, 9).Time.Format(time.RFC3339Nano)
+	tail, ninth := int(must(log.Tail(bounded(t)))(t)), readOne(t, log, 9).Time.Format(time.RFC3339Nano)
 	require.EqualValues(t, tail, run.json(backup...)["entries"])
 	must(log.ResetFence(bounded(t), 1, 0))(t)
 	requireAppend(t, log, "a secret", tail)

@@ -99,6 +99,19 @@ func (s *Store) Bump(imported, revision int64) {
 	s.Corrected()
 }
 
+// forkedRevisions is more than a database gives out in a month.
+const forkedRevisions = 1_000_000_000_000
+
+// Fork leaps beyond the revisions of another store that has gone on from this state, and has leapt at most to a
+// revision. As after an import, later corrections count from there. Keys keep their revisions, which both stores share.
+func (s *Store) Fork(leapt int64) {
+	s.mu.Lock()
+	s.imported, s.position = max(s.revision, leapt)+forkedRevisions, s.applying
+	s.mu.Unlock()
+	s.Leap(0, 0)
+	s.Corrected()
+}
+
 // CompactionFor reports whether history is over its budget in bytes, and to which
 // revision to compact it. That leaves a tenth free, so that it is not due again at once.
 func (s *Store) CompactionFor(budget int64) (revision int64, due bool) {

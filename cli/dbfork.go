@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/replica"
+)
+
+func newDBForkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "fork LOG",
+		Short: "Prepare the config database in a forked, restored or promoted log",
+		Long: `Prepare the config database in a log that 'switchyard log copy', 'log restore' or 'log
+promote' has made. Run it before any replica starts on that log.
+
+It copies the newest snapshot from at or below the fork into the new database's store.
+It then raises the revision beyond all that the old database can have given out, so that
+every watcher lists again, and does 'switchyard db upgrade'. A log that begins at
+position 0 needs no snapshot.`,
+		Example: "  switchyard db fork config --from-snapshots s3://east/config --snapshots s3://west/config",
+		Args:    takes("LOG"),
+	}
+	oldURL := cmd.Flags().String("from-snapshots", "", "the s3:// or file:// `URL` of the old database's snapshots, which are only read")
+	newURL := cmd.Flags().String("snapshots", "", "an empty s3:// or file:// `URL` for the new database's snapshots")
+	cmd.MarkFlagsRequiredTogether("from-snapshots", "snapshots")
+	flags := addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := flags.dial()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		log := c.Log(args[0])
+		err = flags.bounded(cmd, func(ctx context.Context) error {
+			bounds, err := log.Bounds(ctx)
+			if err == nil && bounds.TrimPoint > 0 && *newURL == "" {
+				return fmt.Errorf("log %q begins at position %d, so it needs a snapshot: give --from-snapshots and --snapshots", args[0], bounds.TrimPoint)
+			}
+			return err
+		})
+		var position uint64
+		if err == nil && *newURL != "" {
+			from, errFrom := blob.Open(cmd.Context(), *oldURL)
+			to, errTo := blob.Open(cmd.Context(), *newURL)
+			if err = cmp.Or(errFrom, errTo); err == nil { // A large snapshot takes longer than --timeout.
+				position, err = replica.Inherit(cmd.Context(), log, from, to)
+			}
+		}
+		if err == nil {
+			err = flags.bounded(cmd, func(ctx context.Context) error { return configdb.Fork(ctx, log) })
+		}
+		if err != nil {
+			return err
+		}
+		return flags.print(cmd, map[string]any{"forked": args[0], "snapshot": position}, func(w io.Writer) {
+			fmt.Fprintf(w, "the revision is raised; start the replicas, which replay the log from position %d\n", position)
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// Inherit gives the database in a forked, restored or promoted log a snapshot to start from. It copies the newest one
+// of the log's source that the log goes on from, into a store of the new database's own, and returns its position.
+// That is zero if there is none and the log is whole. It changes nothing in the source's store, and may be repeated.
+func Inherit(ctx context.Context, log *client.Log, from, to blob.Store) (position uint64, _ error) {
+	bounds, err := log.Bounds(ctx)
+	if err != nil {
+		return 0, err
+	} else if bounds.Copy == nil || bounds.Copy.PromotedAt == nil {
+		return 0, fmt.Errorf("log %q is neither a fork, a restored backup nor a promoted standby", log.Name())
+	}
+	own, held, err := takeStockOf(ctx, log, to)
+	if err = cmp.Or(err, held.failure); err != nil || held.settled() {
+		return held.newest(), err
+	}
+	old := snapshotStore{Store: from}
+	positions, err := old.snapshots(ctx)
+	if err != nil {
+		return 0, err
+	}
+	unfit := fmt.Errorf("%w: the log needs one from between positions %d and %d, and the source's store has %v", ErrNoSnapshot, bounds.TrimPoint, *bounds.Copy.PromotedAt, positions)
+	for _, position := range positions {
+		if position < bounds.TrimPoint || position > *bounds.Copy.PromotedAt {
+			continue
+		}
+		err := own.inherit(ctx, log, bounds, old, position)
+		if !errors.Is(err, errDamaged) && !errors.Is(err, ErrWrongSnapshot) {
+			return position, err
+		}
+		unfit = fmt.Errorf("%w; at %d, %v", unfit, position, err)
+	}
+	if bounds.TrimPoint == 0 && bounds.LostTo == 0 {
+		return 0, nil
+	}
+	return 0, unfit
+}
+
+// inherit copies one snapshot and its pieces from another store, under a header that names this store's log and cluster.
+func (s snapshotStore) inherit(ctx context.Context, log *client.Log, bounds *api.TailResponse, old snapshotStore, position uint64) error {
+	name := fmt.Sprintf(snapshotName, position)
+	h, source, err := old.open(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer source.body.Close()
+	if err := checkDescent(ctx, log, bounds.Copy.Source, h); err != nil {
+		return err
+	}
+	for _, f := range source.files {
+		for _, p := range f.Pieces {
+			var data bytes.Buffer
+			if err := source.copyPiece(ctx, &data, p); err != nil {
+				return err
+			} else if err := s.Put(ctx, p.name(), bytes.NewReader(data.Bytes())); err != nil {
+				return err
+			}
+		}
+	}
+	h.Cluster, h.Point.LogID = s.lineage.own, s.logID
+	snapshot := capture{header: h, image: Image{Write: func(w io.Writer) error {
+		_, err := io.Copy(w, source)
+		return err
+	}}}
+	r, w := io.Pipe()
+	written := make(chan error)
+	go func() {
+		frames := newFrameWriter(w)
+		err := snapshot.writeTo(frames, source.files)
+		if err == nil {
+			err = frames.Close()
+		}
+		w.CloseWithError(err)
+		written <- err
+	}()
+	err = s.Put(ctx, name, r)
+	r.CloseWithError(err)
+	return cmp.Or(<-written, err)
+}
+
+// checkDescent refuses a snapshot that is not of the history which a log has copied. A rehearsal of a restore has the
+// source's log ID too. The snapshot's last entry tells them apart or, where the copy lacks that entry, its cluster does.
+func checkDescent(ctx context.Context, log *client.Log, source *api.Source, h header) error {
+	fits := h.Cluster == xxhash.Sum64String(source.ClusterId)
+	for e, err := range log.Read(ctx, client.From(max(h.Point.Position, 1)-1), client.To(h.Point.Position)) {
+		if err == nil {
+			fits = xxhash.Sum64(e.Data) == h.Point.LastEntry
+		} else if !errors.Is(err, client.ErrTrimmed) && !errors.Is(err, client.ErrLost) {
+			return err
+		}
+	}
+	if !fits || h.Point.LogID != source.LogId {
+		return fmt.Errorf("%w: it is not of the log that was copied", ErrWrongSnapshot)
+	}
+	return nil
+}
