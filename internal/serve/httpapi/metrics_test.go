@@ -80,7 +80,8 @@ func load(t *testing.T, path string, unmarshal func([]byte, any, ...yaml.JSONOpt
 }
 
 func TestTheAlertsGrafanaAndTheDocumentNameMetricsThatExist(t *testing.T) {
-	_, sites := start(t)
+	cluster, sites := start(t)
+	require.NoError(t, cluster.Client().CreateStandby(t.Context(), "spare", &api.Source{Log: "a", LogId: 1}, &api.Layout{Nodes: []string{"n1"}}))
 	s := sites["n1"]
 	s.ok(t, "PUT /v1/logs/a", `{"nodes": ["n1"]}`)
 	s.ok(t, "PUT /v1/logs/a/cursors/c", "")
