@@ -51,7 +51,7 @@ var bugs = []bug{
 
 	// What a reader is told of an entry.
 	{"entries-go-by-own-clock", "", []edit{
-		{sequencer, "s.host.peers.Time(), description, s.records", "s.host.Now(), description, s.records"},
+		{sequencer, "s.batchTime(), description, s.records", "s.host.Now(), description, s.records"},
 	}},
 	{"time-by-the-fastest-clock", "", []edit{
 		{"internal/cluster/health/time.go", "lows[len(lows)-majority]", "lows[len(lows)-1]"},
