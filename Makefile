@@ -88,7 +88,7 @@ lint: ## Check the format of the code, vet it, and check the .proto files agains
 	$(TOOL) buf breaking api --against api/released.binpb
 
 unit: ## Test the packages, with the race detector.
-	@status=0; for module in . $(MODULES); do go -C $$module $(RACE) ./... || status=1; done; exit $$status
+	@status=0; for module in . $(MODULES); do go -C $$module $(RACE) ./... || status=1; done; go -C tools/squeezefs test . || status=1; exit $$status
 
 FLOODS := ^($(shell sed -n 's/^func \(Test[A-Za-z0-9_]*\).*/\1/p' test/e2e/flood_test.go test/e2e/greed_test.go | paste -s -d '|' -))$$
 
@@ -166,7 +166,7 @@ s3-tests: ## Run the tests that use a bucket against SeaweedFS, whose weed must 
 ##@ Measuring
 
 rigs: ## Build the programs of test/ into bin, among them sizing, which measures separate machines.
-	CGO_ENABLED=0 go -C test build -o ../bin/ ./benchmarks ./lean ./dbload ./manylogs ./sizing ./sim/planted
+	CGO_ENABLED=0 go -C test build -o ../bin/ ./benchmarks ./lean ./dbload ./largelog ./manylogs ./sizing ./sim/planted
 
 headline: build rigs ## Run Kestrel's scenario with 60,000 clients, and plot it in out/. Try ARGS='-size 0.1' on a small machine.
 	bin/benchmarks -out out $(ARGS) headline
@@ -174,6 +174,10 @@ headline: build rigs ## Run Kestrel's scenario with 60,000 clients, and plot it 
 bench: build rigs ## Measure every case, into out/ with plots and a table. Try ARGS='-scale 0.25 swaps'.
 	go build -C tools/diskrig -o ../../bin/diskrig .
 	bin/benchmarks -out out $(ARGS)
+
+large-log: build rigs ## Hold 2 TB in memory on seven nodes, through a loss, a retirement, a join and restarts. It needs FUSE; try ARGS='-size 20GB'.
+	CGO_ENABLED=0 go build -C tools/squeezefs -o ../../bin/squeezefs .
+	bin/largelog $(ARGS)
 
 kestrel: build rigs ## Run the config database through swaps and failures at full load. Try ARGS='--scale 0.1'.
 	bin/dbload scenario $(ARGS)

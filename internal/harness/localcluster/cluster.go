@@ -54,6 +54,8 @@ type Config struct {
 	Zones []string
 	// DiskRig, if set, is the path of tools/diskrig. Each of the first nodes then has a [Process.Disk].
 	DiskRig string
+	// Prepare, if set, is called for each of the first nodes before any starts.
+	Prepare func(*Process) error
 	// NodeArgs are added to each node's command.
 	NodeArgs []string
 	// Advertise, if set, returns the base port at which the others reach the node
@@ -106,6 +108,13 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 	if config.DiskRig != "" {
 		for _, p := range c.nodes {
 			if p.Disk, err = MountDisk(config.DiskRig, filepath.Dir(p.Dir)); err != nil {
+				return err
+			}
+		}
+	}
+	if config.Prepare != nil {
+		for _, p := range c.nodes {
+			if err := config.Prepare(p); err != nil {
 				return err
 			}
 		}

@@ -23,11 +23,11 @@ type Disk struct {
 }
 
 // MountDisk mounts a disk over a directory, which it makes if need be. The caller must call Unmount.
-func MountDisk(rig, dir string) (*Disk, error) {
+func MountDisk(rig, dir string, flags ...string) (*Disk, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	d := &Disk{rig: exec.Command(rig, dir)}
+	d := &Disk{rig: exec.Command(rig, append(flags, dir)...)}
 	answers, err := d.rig.StdoutPipe()
 	if err != nil {
 		return nil, err
