@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// The log is filled by fillWriters, in appends of fillEntries. Afterwards each append has steadyEntries.
+	// The log is filled by fillWriters, in appends of up to fillEntries. Afterwards each append has steadyEntries.
 	fillWriters, fillEntries, steadyEntries = 4, 1000, 20
 	// busyRate is the appends a second of each of the other logs.
 	busyRate = 20
@@ -41,15 +41,17 @@ func (r *run) steps() {
 	r.judge(r.peakMemory > 0 && r.peakMemory <= 2e9, "No node passes 2 GB of memory", "%s", gigabytes(r.peakMemory))
 }
 
-// fill writes the log. A small one gets small segments, so that there are still enough to share out.
+// fill writes the log. A small one gets small segments and appends, so that there are still enough segments to share out.
 func (r *run) fill() {
 	r.large = &log{name: "large"}
-	r.must(r.admin.CreateLog(r.ctx, r.large.name, &api.Layout{SegmentBytes: min(max(r.size/200, 2<<20), 512<<20)}))
+	segmentBytes := min(max(r.size/400, 512<<10), 512<<20)
+	entries := min(max(segmentBytes/entrySize/200, 4), fillEntries)
+	r.must(r.admin.CreateLog(r.ctx, r.large.name, &api.Layout{SegmentBytes: segmentBytes}))
 	var claimed atomic.Uint64
 	stop := r.track("filling", &r.large.acknowledged)
 	r.together(fillWriters, func(int) {
-		w := r.newWriter(r.dial(), r.large, fillEntries)
-		for (claimed.Add(1)-1)*fillEntries*entrySize < r.size {
+		w := r.newWriter(r.dial(), r.large, int(entries))
+		for (claimed.Add(1)-1)*entries*entrySize < r.size {
 			w.send(func() {})
 		}
 		w.finish()
