@@ -21,6 +21,8 @@ type Report struct {
 	FailedFor, Fsync time.Duration
 	// MemberSync is how long its embedded etcd members wait for the disk just now, or zero if it runs none.
 	MemberSync time.Duration `cbor:",omitempty"`
+	// AppendP99 is the latency of its clients' appends in the last second, or zero if there were none. Repair is paced by it.
+	AppendP99 time.Duration `cbor:",omitempty"`
 	// Crowded says why its member of a protocol that keeps its own copies should take no more entries.
 	Crowded string `cbor:",omitempty"`
 	// Swamped is set while that member holds too many entries in memory.

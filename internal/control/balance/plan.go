@@ -3,6 +3,8 @@ package balance
 import (
 	"cmp"
 	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
 // The plans in this file are pure functions. Each step of one takes something from a node to another that is lighter by
@@ -11,8 +13,10 @@ import (
 const (
 	// A node within a fifth of the mean has its fair share.
 	tolerance = 5
-	// roundBytes is how much one node gives to another at a time, unless a segment is larger.
-	roundBytes = 256 << 20
+	// moveBytes is how much one move takes, unless a segment is larger.
+	moveBytes = 256 << 20
+	// A round has at most so many moves for each node. A hash deals them to the repairers, and with fewer, most would wait for the unluckiest.
+	movesPerNode = 16
 )
 
 func over(total, mean uint64) bool  { return total > mean+mean/tolerance }
@@ -117,48 +121,63 @@ type Move struct {
 	Bytes    uint64
 }
 
-// PlanMoves returns one round of moves, in which each node and each stock has a part at most once.
+// PlanMoves returns one round of moves, in which each segment moves at most once.
 // It moves nothing between two nodes that differ by less than minBytes.
 func PlanMoves(nodes []Node, stocks []Stock, minBytes uint64) (plan []Move) {
-	totals, zones := map[string]uint64{}, map[string]string{}
+	totals := map[string]uint64{}
 	for _, s := range stocks {
 		for _, name := range s.Holders {
 			totals[name] += s.Bytes
 		}
 	}
-	var mean uint64
-	for _, n := range nodes {
-		zones[n.Name], mean = n.Zone, mean+totals[n.Name]/uint64(len(nodes))
-	}
-	nodes = lightestFirst(nodes, totals)
-	taken := func(name string) bool {
-		return slices.ContainsFunc(plan, func(m Move) bool { return m.From == name || m.To == name })
-	}
-	for i, from := range slices.Backward(nodes) {
-		for _, to := range nodes[:i] {
-			gap := totals[from.Name] - totals[to.Name]
-			if gap < max(minBytes, mean/tolerance) || !over(totals[from.Name], mean) && !under(totals[to.Name], mean) || taken(from.Name) || taken(to.Name) {
-				continue
-			}
-			best := Move{Stock: -1}
-			for j, s := range stocks {
-				if !s.mayMove(from.Name, to.Name, zones) || slices.ContainsFunc(plan, func(m Move) bool { return m.Stock == j }) {
-					continue
-				}
-				typical := (s.Bytes + uint64(s.Count) - 1) / uint64(s.Count)
-				bytes := min(s.Bytes, max(typical, min(gap/2, roundBytes)))
-				// A small disk is not filled for the sake of a larger one.
-				if 3*bytes <= 2*gap && bytes > best.Bytes && to.Free > bytes+from.Free/2 {
-					best = Move{j, from.Name, to.Name, bytes}
-				}
-			}
-			if best.Stock >= 0 {
-				plan = append(plan, best)
-			}
+	for stocks = slices.Clone(stocks); len(plan) < movesPerNode*len(nodes); {
+		nodes = lightestFirst(nodes, totals)
+		m, found := moveOne(nodes, stocks, totals, minBytes)
+		if !found {
+			break
 		}
+		plan = append(plan, m)
 	}
 	return plan
 }
+
+// moveOne finds the best move among nodes that are lightest first. It brings the nodes and their totals up to date, and takes the segments out of their stock.
+func moveOne(nodes []Node, stocks []Stock, totals map[string]uint64, minBytes uint64) (best Move, found bool) {
+	var mean uint64
+	zones := map[string]string{}
+	for _, n := range nodes {
+		zones[n.Name], mean = n.Zone, mean+totals[n.Name]/uint64(len(nodes))
+	}
+	for i, from := range slices.Backward(nodes) {
+		for j, to := range nodes[:i] {
+			gap := totals[from.Name] - totals[to.Name]
+			if gap < max(minBytes, mean/tolerance) || !over(totals[from.Name], mean) && !under(totals[to.Name], mean) {
+				continue
+			}
+			for index, s := range stocks {
+				if s.Count == 0 || s.Bytes == 0 || !s.mayMove(from.Name, to.Name, zones) {
+					continue
+				}
+				bytes := min(s.Bytes, max(1, min(gap/2, moveBytes)/s.typical())*s.typical(), chain.MaxRevised*s.typical())
+				// A small disk is not filled for the sake of a larger one.
+				if 3*bytes <= 2*gap && bytes > best.Bytes && to.Free > bytes+from.Free/2 {
+					best, found = Move{index, from.Name, to.Name, bytes}, true
+				}
+			}
+			if found {
+				s := &stocks[best.Stock]
+				s.Count, s.Bytes = s.Count-int((best.Bytes+s.typical()-1)/s.typical()), s.Bytes-best.Bytes
+				totals[from.Name], totals[to.Name] = totals[from.Name]-best.Bytes, totals[to.Name]+best.Bytes
+				nodes[i].Free, nodes[j].Free = from.Free+best.Bytes, to.Free-best.Bytes
+				return best, true
+			}
+		}
+	}
+	return best, false
+}
+
+// typical is the mean size of the segments, rounded up.
+func (s Stock) typical() uint64 { return (s.Bytes + uint64(s.Count) - 1) / uint64(s.Count) }
 
 // mayMove reports whether a copy may go from one node to another. It never leaves the copies less spread over the zones.
 func (s Stock) mayMove(from, to string, zones map[string]string) bool {

@@ -174,5 +174,5 @@ func TestNoCopyJoinsTheZoneOfAHolderThatTakesNoPart(t *testing.T) {
 	stocks := []balance.Stock{{Holders: []string{"full, in zone a", "n0", "n1"}, Count: 10, Bytes: 10 * gib}}
 	require.Empty(t, balance.PlanMoves(nodes, stocks, 256<<20))
 	nodes[2].Zone = "b"
-	require.Equal(t, []balance.Move{{From: "n0", To: "n2", Bytes: gib}}, balance.PlanMoves(nodes, stocks, 256<<20))
+	require.Equal(t, slices.Repeat([]balance.Move{{From: "n0", To: "n2", Bytes: gib}}, 5), balance.PlanMoves(nodes, stocks, 256<<20))
 }

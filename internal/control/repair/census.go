@@ -76,9 +76,11 @@ func (k *Repairer) recount(w *logState) {
 	}
 	for s := range c.seen.ChangedSince(now) {
 		c.count(key(s), s, -1)
+		k.countArrival(s, -1)
 	}
 	for s := range now.ChangedSince(c.seen) {
 		c.count(key(s), s, +1)
+		k.countArrival(s, +1)
 	}
 	c.seen = now
 }

@@ -19,19 +19,9 @@ const (
 	// Where the queues are so long that this could not keep the rate, it is up to maxChunkBytes.
 	chunkBytes    = 1 << 20
 	maxChunkBytes = 4 << 20
-	// After each chunk a copy rests restFactor times as long as that took, up to maxRest.
-	// So it slows down by itself when appends keep the disks and links busy, but
-	// resting never makes it more than maxSlowdown times as slow as the node's rate.
-	restFactor  = 4
-	maxRest     = 100 * time.Millisecond
-	maxSlowdown = 2
+	// maxRest is how long a read that the disk has refused waits to ask again.
+	maxRest = 100 * time.Millisecond
 )
-
-// restAfter returns how long to rest after a chunk that took some time.
-func restAfter(bytes uint64, took time.Duration, rate uint64) time.Duration {
-	slowest := time.Duration(maxSlowdown * bytes * uint64(time.Second) / rate)
-	return max(0, min(restFactor*took, maxRest, slowest-took))
-}
 
 // chunkAfter returns the size of a chunk that keeps the rate if it takes as long as the last.
 func chunkAfter(took time.Duration, rate uint64) int {
@@ -117,7 +107,7 @@ func (k *Repairer) source(w *logState, s *chain.Segment) loglet.Source {
 		last = batches[len(batches)-1]
 		bytes, took := uint64(batch.Size(batches)), t.Since(resumed)
 		k.Copied += bytes
-		t.Sleep(max(restAfter(bytes, took, k.options.Rate), k.spend(bytes)))
+		t.Sleep(k.spend(bytes))
 		resumed, chunk = t.Now(), chunkAfter(took, k.options.Rate)
 		return raw(batches), nil
 	}
@@ -140,14 +130,6 @@ func raw(batches []batch.Batch) [][]byte {
 		all[i] = b
 	}
 	return all
-}
-
-// spend returns how long this node must wait to copy or scrub some more bytes. Idle time earns
-// no credit, because it is the bursts that appends feel.
-func (k *Repairer) spend(bytes uint64) time.Duration {
-	wait := max(0, -k.Since(k.paidUntil))
-	k.paidUntil = k.Now().Add(wait + time.Duration(bytes*uint64(time.Second)/k.options.Rate))
-	return wait
 }
 
 // verify reads all of a segment from a placement in another protocol, before every

@@ -16,9 +16,18 @@ const (
 	// gatherFor lets changes share a look at a chain, and the last writes of a
 	// segment reach its slowest member before anyone asks what that lacks.
 	gatherFor = 100 * time.Millisecond
-	// A round takes segments until they have this many bytes.
+	// A round takes as many segments as it copies at once, and more until they have this many bytes.
 	roundBytes = 64 << 20
 )
+
+// width is how many segments a round copies at once. Each copy waits in turn for a read and for a sync, so one alone cannot keep the rate.
+// A move to another protocol may take minutes, and a repair would wait for all that had begun.
+func (a action) width() int {
+	if a == relocate {
+		return 1
+	}
+	return 4
+}
 
 // A lane is a queue of logs that may have work for this node. Each gets one round
 // and goes to the back, so that a long chain keeps no other log waiting.
@@ -116,7 +125,7 @@ func (l *lane) pick(t *loop.Task, log *ticket) (jobs []job) {
 	for _, number := range stale {
 		log.list(look(number))
 	}
-	for bytes := uint64(0); len(jobs) < chain.MaxRevised && bytes < roundBytes; {
+	for bytes := uint64(0); len(jobs) < chain.MaxRevised && (bytes < roundBytes || len(jobs) < jobs[0].action.width()); {
 		action := log.mostUrgent()
 		if action == rest || len(jobs) > 0 && action != jobs[0].action {
 			break

@@ -73,8 +73,8 @@ type Repairer struct {
 	view      view
 	// Filling a fresh segment's holes takes a moment, and must not queue behind moves.
 	fills, moves lane
-	// paidUntil is when the bytes copied so far will have been within the rate.
-	paidUntil time.Time
+	arrivals     arrivals
+	pace         pace
 	// strikes counts the failures in a row to fill each copy.
 	strikes map[uint64]int
 	// suspects are this node's copies that may lack something.
@@ -160,6 +160,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	unopenedMethod.Handle(e, k.serveUnopened)
 	lacksMethod.Handle(e, k.takeLack)
 	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) { reply(new(k.problems(*about)), nil) })
+	e.Go(k.watchPeers)
 	e.Go(k.scrub)
 	e.Go(k.settleExtents)
 	e.Go(k.scrubArchives)
@@ -179,6 +180,9 @@ func (k *Repairer) chainChanged(log *virtuallog.Log) {
 			w.forget(log.Chain.Open().Number)
 			k.review(w) // so that the lanes let go of it
 			delete(k.retrying, w)
+			for _, cohort := range w.census.cohorts {
+				k.countArrival(cohort.Sample, -1)
+			}
 		}
 		delete(k.logStates, log)
 	} else {

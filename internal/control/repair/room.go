@@ -30,9 +30,31 @@ func (k *Repairer) tooLittle(free, used, bytes uint64) bool {
 // crampedMethod asks the node itself, since many segments can be copied to it between two of its reports.
 var crampedMethod = rpc.Method[uint64, bool]{Name: "repair.cramped"}
 
+// arrivals counts the bytes of the segments that are moving to this node. Several nodes copy several segments to it at once,
+// so the room that it has promised to one is not offered to the next.
+type arrivals struct {
+	// recorded is what the chains show, and promised is the part of that which has been told to go ahead.
+	recorded, promised uint64
+}
+
+// countArrival adds a version of a segment to the arrivals if it is one, or with a negative sign takes it away.
+func (k *Repairer) countArrival(s *chain.Segment, sign int) {
+	if s.Moving == nil || s.End == nil || !anyMember(*s.Moving, func(m loglet.Member) bool { return m.Node == k.Name && !s.Placement.Has(m) }) {
+		return
+	}
+	if k.arrivals.recorded += uint64(sign) * s.End.Bytes; sign < 0 {
+		k.arrivals.promised -= min(k.arrivals.promised, s.End.Bytes)
+	}
+}
+
 func (k *Repairer) serveCramped(_ string, bytes *uint64, reply func(*bool, error)) {
-	h := k.disk.Health()
-	reply(new(k.tooLittle(h.Free, h.Used, *bytes)), nil)
+	h, a := k.disk.Health(), &k.arrivals
+	a.promised = min(a.promised, a.recorded-min(a.recorded, *bytes)) // A copy that failed asks again.
+	cramped := k.tooLittle(h.Free, h.Used, a.promised+*bytes)
+	if !cramped {
+		a.promised += *bytes
+	}
+	reply(&cramped, nil)
 }
 
 // checkRoom fails if a segment's move would cramp a node. If another has room, that counts against the new copy, which is then placed anew.

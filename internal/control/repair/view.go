@@ -4,8 +4,10 @@ import (
 	"hash/fnv"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -21,8 +23,10 @@ type view struct {
 	nodes map[string]nodeView
 	// up and targets name the nodes that answer, and those of them that take new copies.
 	up, targets []string
-	retiring    bool // some node is
-	zoned       bool // some node has a zone
+	// couriers name the targets that also copy segments which they do not hold.
+	couriers []string
+	retiring bool // some node is
+	zoned    bool // some node has a zone
 	// cutOff is set if this node hears too few others to judge them. It would call off every move that they make.
 	cutOff  bool
 	changes int
@@ -70,8 +74,9 @@ func (k *Repairer) refreshView(t *loop.Task) error {
 		}
 		v.nodes[n.Name], v.retiring = s, v.retiring || n.State == metastore.Retiring
 	}
+	v.couriers = k.couriers(v)
 	v.cutOff = k.hearsTooFew(len(v.up))
-	changed := !maps.Equal(v.nodes, k.view.nodes) || v.cutOff != k.view.cutOff
+	changed := !maps.Equal(v.nodes, k.view.nodes) || v.cutOff != k.view.cutOff || !slices.Equal(v.couriers, k.view.couriers)
 	k.view = v
 	if v.retiring {
 		k.retirement.Trigger()
@@ -86,6 +91,27 @@ func (k *Repairer) refreshView(t *loop.Task) error {
 		}
 	}
 	return nil
+}
+
+// couriers names the targets that, by their own word, reach every node that is up.
+func (k *Repairer) couriers(v view) []string {
+	if k.logs.Store.ClusterVersion() < version.V2 {
+		return nil // An older build would not know that it had been picked.
+	}
+	return slices.DeleteFunc(slices.Clone(v.targets), func(name string) bool {
+		p := k.peers.Get(name)
+		return slices.ContainsFunc(v.up, func(other string) bool { return !p.Reaches(other) })
+	})
+}
+
+// watchPeers follows what the nodes say of their links and their appends, for which the table of peers calls nobody back.
+func (k *Repairer) watchPeers(t *loop.Task) {
+	for {
+		t.Sleep(t.UntilBeat(time.Second))
+		if k.adjustPace(); !slices.Equal(k.couriers(k.view), k.view.couriers) {
+			k.viewRefresh.Trigger()
+		}
+	}
 }
 
 // hearsTooFew reports whether this node, which hears so many, is likelier cut off than the others are down. Most nodes may be
@@ -139,8 +165,10 @@ func (k *Repairer) unwanted(m loglet.Member) bool {
 	return s.leaving || s.up && s.disk != m.Disk || k.broken(m)
 }
 
-// caretaker names the node that works on a segment: of those that hold it, if any
-// is up, the one that a hash picks. That spreads the work as evenly as the data.
+// caretaker names the node that works on a segment, which a hash picks.
+//
+// Any sound node may look after a whole segment. The sequencer's node holds a copy of every segment and a new node holds none,
+// so holders alone would share a repair as unevenly. A segment that may have holes stays with its holders, if any is up.
 func (k *Repairer) caretaker(s *chain.Segment) string {
 	var holders []string
 	for _, m := range s.Placement.AllMembers() {
@@ -150,6 +178,8 @@ func (k *Repairer) caretaker(s *chain.Segment) string {
 	}
 	if len(holders) == 0 {
 		holders = k.view.up
+	} else if s.Whole {
+		holders = append(holders, k.view.couriers...)
 	}
 	var (
 		best string

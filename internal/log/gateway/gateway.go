@@ -44,6 +44,10 @@ import (
 
 // A Gateway is one node's way in to every log.
 type Gateway struct {
+	// P99 is the latency of all logs' appends in the last second, or zero if there were none. thisSecond gathers the next.
+	P99        time.Duration
+	thisSecond Load
+
 	// StripeBytes is about the size of a stripe. A simulation lowers it, so that little data makes a read heavy.
 	StripeBytes int
 	// Credit bounds the appends that the node holds.
@@ -108,6 +112,7 @@ func (g *Gateway) reviewLogs(t *loop.Task) {
 				g.reviewRoom(log)
 			}
 		}
+		g.P99, g.thisSecond = g.thisSecond.Latency(0.99), Load{}
 	}
 }
 

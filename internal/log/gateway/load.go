@@ -76,7 +76,22 @@ func (g *Gateway) look(log *virtuallog.Log, d *logState) look {
 
 // sampleLoad is called once a second.
 func (g *Gateway) sampleLoad(log *virtuallog.Log, d *logState) {
+	if n := len(d.looks); n > 0 && d.looks[n-1].traffic.Waits != d.traffic.Waits {
+		g.thisSecond.Add(Load{Waits: waitsBetween(&d.looks[n-1].traffic, &d.traffic)})
+	}
 	d.looks = append(d.looks[:copy(d.looks, d.looks[max(0, len(d.looks)+1-loadSeconds):])], g.look(log, d))
+}
+
+func waitsBetween(before, after *Traffic) (waits map[int]uint64) {
+	for i, n := range after.Waits {
+		if n > before.Waits[i] {
+			if waits == nil {
+				waits = map[int]uint64{}
+			}
+			waits[i] = n - before.Waits[i]
+		}
+	}
+	return waits
 }
 
 // LoadOf returns a log's load at this gateway.
@@ -88,11 +103,7 @@ func (g *Gateway) LoadOf(log *virtuallog.Log) (load Load) {
 	now := g.look(log, d)
 	first := d.looks[0]
 	load.Rate = float64(now.traffic.Entries-first.traffic.Entries) / max(now.at.Sub(first.at).Seconds(), 1)
-	for i, n := range now.traffic.Waits {
-		if n > first.traffic.Waits[i] {
-			load.Add(Load{Waits: map[int]uint64{i: n - first.traffic.Waits[i]}})
-		}
-	}
+	load.Waits = waitsBetween(&first.traffic, &now.traffic)
 	for _, r := range d.outbox.queue.Items() {
 		for i := range r.Records {
 			load.Backlog += uint64(r.Records[i].Count)
