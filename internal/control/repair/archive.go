@@ -18,7 +18,8 @@ import (
 
 // scrubArchives reads this node's share of the archived segments once in every period.
 func (k *Repairer) scrubArchives(t *loop.Task) {
-	inSlots(t, k.options.ScrubArchiveEvery, func(due func(id uint64) bool) {
+	round := rota{period: k.options.ScrubArchiveEvery, done: t.Now()}
+	round.run(t, func(due func(id uint64) bool) {
 		for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool {
 			return s.Whole && k.isArchive(s.Placement.Protocol) && due(s.Placement.ID) && k.caretaker(s) == k.Name
 		}) {

@@ -82,6 +82,7 @@ type Repairer struct {
 	// unscrubbed says why the last scrub of a copy failed, and checked is set once all have been compared with the chains.
 	unscrubbed map[uint64]error
 	checked    bool
+	scrubRound rota
 	// obstacles has, for a retiring node, a segment that needed it at the last look.
 	obstacles map[string]address
 	// probed is the latest proof that every node sees each archive which has been written to lately.
@@ -142,6 +143,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 		logStates: map[*virtuallog.Log]*logState{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
 		probed: map[string]proof{}, waits: map[waitKey]wait{}, unreadable: map[uint64]loglet.Offset{},
 	}
+	k.scrubRound = rota{period: k.options.ScrubEvery, done: e.Now()}
 	k.fills, k.moves = newLane(k, true), newLane(k, false)
 	k.viewRefresh = k.newJob("refreshing the view of the nodes", background.After(0), k.refreshView)
 	k.audit = k.newJob("checking copies", background.After(auditDelay), k.auditSuspects)

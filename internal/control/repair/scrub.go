@@ -21,8 +21,6 @@ const (
 	auditAgain = 10 * time.Second
 	// settleEvery bounds the extents that a node saves with each count to a few seconds' copies.
 	settleEvery = 5 * time.Second
-	// A scrub's period has at least minSlots, none longer than maxSlot.
-	minSlots, maxSlot = 4, 5 * time.Minute
 )
 
 // A holding is one of this node's copies.
@@ -53,13 +51,15 @@ func (k *Repairer) holdings(t *loop.Task, keep func(copy uint64) bool) []holding
 	return found
 }
 
-// scrub reads each of this node's copies once in every period.
+// scrub reads each of this node's copies once in every period. It reads fast enough to get round in half of that, so it also makes up for lost time.
 func (k *Repairer) scrub(t *loop.Task) {
 	k.takeStock(t)
-	inSlots(t, k.options.ScrubEvery, func(due func(id uint64) bool) {
+	k.resumeScrub(t)
+	k.scrubRound.run(t, func(due func(id uint64) bool) {
 		failed := map[uint64]error{}
 		for _, h := range k.holdings(t, func(copy uint64) bool { return due(copy) || k.unscrubbed[copy] != nil }) {
-			_, err := loop.Await(t, func(done func(disk.Contents, error)) { k.disk.Scrub(h.copy, done) }) // The audit sees what it found.
+			rate := 2 * float64(k.disk.Health().Used) / k.options.ScrubEvery.Seconds()
+			_, err := loop.Await(t, func(done func(disk.Contents, error)) { k.disk.Scrub(h.copy, rate, done) }) // The audit sees what it found.
 			if err != nil && !errors.Is(err, disk.ErrDeleted) && !errors.Is(err, loglet.ErrOverloaded) {
 				failed[h.copy] = err
 			}
@@ -85,17 +85,6 @@ func (k *Repairer) Unchecked() string {
 		return ""
 	}
 	return fmt.Sprintf("node %s has not yet checked that it still has its copies: wait for that", k.Name)
-}
-
-// inSlots calls visit for ever, such that each ID is due once in every period, at a time that
-// the ID picks. So a scrub needs no memory, and restarts do not keep it from getting round.
-func inSlots(t *loop.Task, period time.Duration, visit func(due func(id uint64) bool)) {
-	for done := t.Now(); ; {
-		t.Sleep(min(period/minSlots, maxSlot))
-		from, length := time.Duration(done.UnixNano())%period, t.Since(done)
-		done = t.Now()
-		visit(func(id uint64) bool { return (time.Duration(id%uint64(period))-from+period)%period < length })
-	}
 }
 
 // takeStock compares the disk with the chains, once after each start.

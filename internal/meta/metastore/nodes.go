@@ -31,6 +31,8 @@ type Node struct {
 	// Swept is the last identity under which the directory was cleared of copies that no chain names.
 	// It is zero until the node has joined this store, which cannot answer for what came before.
 	Swept uint64 `json:"swept,omitempty"`
+	// Scrubbed is the time, in seconds since 1970, before which its scrub has read every copy that was due.
+	Scrubbed int64 `json:"scrubbed,omitempty"`
 	// Counts names the nodes, with spaces between, of which it must hear half in order to take access tokens without the store. See hearsay.go.
 	Counts string `json:"counts,omitempty"`
 

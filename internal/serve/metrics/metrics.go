@@ -52,6 +52,7 @@ var (
 	metadataQuota    = gauge("metadata_quota_bytes", "Size beyond which that member refuses writes.")
 	scrubbedBytes    = counter("scrub_bytes_total", "Bytes of this node's copies that the scrub has read.")
 	scrubbedCopies   = counter("scrub_copies_total", "Copies that the scrub has read to the end.")
+	oldestCheck      = gauge("scrub_oldest_check_seconds", "How long ago the copy that is next in turn was last due for the scrub. It is about --scrub-every while the scrub keeps up.")
 	damage           = counter("disk_damage_total", "Times that the scrub or a read has found damage in a copy.")
 	peerCount        = gauge("peers", "Nodes, this one included, as this one sees them.", "state")
 	metadataMembers  = gauge("metadata_members", "Nodes that embed the metadata store, as this one sees them.", "state")
@@ -210,6 +211,7 @@ func (m *Monitor) sampleNodes() (s sample) {
 	meter := e.DiskMeter()
 	add(&s, scrubbedBytes, meter.ScrubbedBytes)
 	add(&s, scrubbedCopies, meter.ScrubbedCopies)
+	add(&s, oldestCheck, e.Repairer.OldestCheck().Seconds())
 	add(&s, damage, meter.Damaged)
 
 	usage, leads := m.metadata.Usage(), 0

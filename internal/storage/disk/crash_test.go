@@ -83,7 +83,7 @@ func (l oracle) churn(r *rig, steps int) {
 		case n == 2:
 			r.pass(time.Duration(r.rand.Int64N(int64(2 * r.opts.SpareFor))))
 		case n == 3:
-			r.store.Scrub(id, func(disk.Contents, error) {})
+			r.store.Scrub(id, 0, func(disk.Contents, error) {})
 		case n < 10:
 			r.pass(time.Duration(r.rand.Int64N(int64(4 * time.Millisecond))))
 		default:

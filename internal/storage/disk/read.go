@@ -13,7 +13,7 @@ import (
 const (
 	// maxRead bounds the answer to one read.
 	maxRead = 4 << 20
-	// A scrub reads at most 100 MiB a second, and a quarter of that beside writes.
+	// Unless it must hurry, a scrub reads at most 100 MiB a second, and a quarter of that beside writes.
 	// On a device that is slow to answer it rests scrubRest times as long as it waited.
 	scrubBytes = 256 << 10
 	scrubPause = 2500 * time.Microsecond
@@ -120,7 +120,8 @@ func (c *copyFile) miss() error {
 
 // Scrub is [Store.Inspect] after reading every batch from the disk, slowly and
 // one copy at a time, so that damage is found before the batches are needed.
-func (s *Store) Scrub(id uint64, done func(Contents, error)) {
+// Resting never makes it slower than leastRate, in bytes a second, which may be zero.
+func (s *Store) Scrub(id uint64, leastRate float64, done func(Contents, error)) {
 	c := s.copies[id]
 	if c == nil || !c.made || c.deleted {
 		done(Contents{}, nil)
@@ -131,16 +132,21 @@ func (s *Store) Scrub(id uint64, done func(Contents, error)) {
 		var (
 			rest = Range{0, math.MaxUint64}
 			took time.Duration
+			read uint64 // in the last step
 			err  error
 		)
 		for rest.From < rest.To && err == nil {
-			t.Sleep(max(scrubPause, scrubRest*took))
+			pause := max(scrubPause, scrubRest*took)
 			if s.beingWritten() {
-				t.Sleep(3 * scrubPause)
+				pause += 3 * scrubPause
 			}
-			began := t.Now()
+			if allowed := float64(read) / leastRate; leastRate > 0 && allowed < (took+pause).Seconds() {
+				pause = max(0, time.Duration(allowed*float64(time.Second))-took)
+			}
+			t.Sleep(pause)
+			began, before := t.Now(), s.Meter.ScrubbedBytes
 			rest, err = c.scrubSome(t, rest)
-			took = t.Since(began)
+			took, read = t.Since(began), s.Meter.ScrubbedBytes-before
 		}
 		s.scrubs.leave()
 		if err != nil {

@@ -210,7 +210,7 @@ func (r *rig) inspect(id uint64) disk.Contents {
 
 func (r *rig) scrub(id uint64) disk.Contents {
 	r.t.Helper()
-	contents, err := await(r, func(done func(disk.Contents, error)) { r.store.Scrub(id, done) })
+	contents, err := await(r, func(done func(disk.Contents, error)) { r.store.Scrub(id, 0, done) })
 	r.must(err)
 	return contents
 }
