@@ -18,7 +18,10 @@ func newSwapCommand() *cobra.Command {
 		Short: "Move a log to another protocol or other nodes, while it takes writes",
 		Long: `Seal a log's open segment and open the next, and return once that takes appends.
 Whatever the flags leave out stays as it is. Appends wait through the swap, and
-none is lost. The cluster finishes a swap even if this command is interrupted.`,
+none is lost. The cluster finishes a swap even if this command is interrupted.
+
+With more --replicas, the older segments get more copies too, in the background. With
+fewer they keep theirs, unless --yes is given.`,
 		Example: `  switchyard swap orders --to quorum
   switchyard swap orders --to striped --stripes 4
   switchyard swap orders --commit witnessed
@@ -27,7 +30,7 @@ none is lost. The cluster finishes a swap even if this command is interrupted.`,
 		Args: takes("LOG"),
 	}
 	layout := addLayoutFlags(cmd, "to")
-	confirm := addConfirmation(cmd, "accept the risk of a protocol that cannot carry the load")
+	confirm := addConfirmation(cmd, "accept the risk of a protocol that cannot carry the load; with --replicas 3, delete the older segments' other copies")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
@@ -41,6 +44,9 @@ none is lost. The cluster finishes a swap even if this command is interrupted.`,
 					fmt.Fprint(w, " and nodes ", strings.Join(nodes, ","))
 				}
 				fmt.Fprintln(w)
+				if layout.Replicas == 3 && !confirm.yes {
+					fmt.Fprintln(cmd.ErrOrStderr(), "Any older segments with five copies keep them. To delete two of each, repeat the command with --yes.")
+				}
 			})
 		})
 	}

@@ -50,7 +50,7 @@ type writer struct {
 
 func (r *run) newWriter(c *client.Client, l *log, entries int) *writer {
 	return &writer{
-		Writer: c.Log(l.name).NewWriter(client.BufferBytes(16*entries*entrySize)), run: r, log: l, nextID: writers.Add(1) << 40,
+		Writer: c.Log(l.name).NewWriter(client.BufferBytes(16 * entries * entrySize)), run: r, log: l, nextID: writers.Add(1) << 40,
 		entries: slices.Collect(slices.Chunk(make([]byte, entries*entrySize), entrySize)),
 	}
 }

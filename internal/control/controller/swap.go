@@ -144,6 +144,7 @@ func (c *Controller) completeRequest(request *chain.SwapRequest, base chain.Layo
 	l.Protocol, l.Replicas = cmp.Or(l.Protocol, base.Protocol), cmp.Or(l.Replicas, base.Replicas)
 	l.Stripes, l.SegmentBytes = cmp.Or(l.Stripes, base.Stripes), cmp.Or(l.SegmentBytes, base.SegmentBytes)
 	l.FastCommit = request.Commit == api.CommitFast || request.Commit == "" && base.FastCommit
+	l.Thin = l.Thin && c.logs.Store.ClusterVersion() >= version.V2 || base.Thin && l.Replicas == base.Replicas
 	switch {
 	case request.Commit != "" && request.Commit != api.CommitFast && request.Commit != api.CommitWitnessed:
 		return nil, api.Errorf(api.Error_INVALID, "the commit rule is %s or %s, not %.40q", api.CommitFast, api.CommitWitnessed, request.Commit)

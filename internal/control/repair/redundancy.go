@@ -39,11 +39,18 @@ func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 		say("the loss of zone %s would stop the metadata store: bring back the nodes of the other zones, and its members move there", zone)
 	}
 
-	var single []string
+	var single, short []string
+	fewer := map[string]int{} // how many of a log's segments have yet to get its number of replicas
 	concentrated, fatal := 0, ""
 	for c, cohort := range k.Cohorts(t) {
 		if cohort.Sample.Empty() {
 			continue
+		}
+		if s := cohort.Sample; s.End != nil && anyGroup(s.Placement, func(g []loglet.Member) bool { return len(g) > 1 && len(g) < c.Layout.Replicas }) {
+			if fewer[c.Name] == 0 {
+				short = append(short, c.Name)
+			}
+			fewer[c.Name] += cohort.Count
 		}
 		exposed := false
 		for _, group := range k.groups(cohort.Sample) {
@@ -64,6 +71,9 @@ func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 	for _, name := range single {
 		r.SingleCopies = append(r.SingleCopies, fmt.Sprintf(
 			"log %q has entries with only one copy, which one lost disk destroys: run 'switchyard swap %[1]s --replicas 3', and wait for the copies", name))
+	}
+	for _, name := range short[:min(len(short), maxProblems)] {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d older segments of log %q have fewer copies than it has replicas: wait for the copies, which need five nodes to be up", fewer[name], name))
 	}
 	if concentrated > 0 {
 		say("%d segments have most of their copies in one zone, such as %s: bring back or add nodes in the other zones, and wait for the copies to move", concentrated, fatal)

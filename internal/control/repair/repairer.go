@@ -202,7 +202,8 @@ func (k *Repairer) chainChanged(log *virtuallog.Log) {
 		if now.Migration.Destination != was.Migration.Destination || now.Policy.Archive != was.Policy.Archive {
 			w.retryStates = nil
 		}
-		if now.Migration != was.Migration || now.Policy != was.Policy || now.Layout.Replicas != was.Layout.Replicas || now.Recovery == nil && was.Recovery != nil {
+		if now.Migration != was.Migration || now.Policy != was.Policy || now.Layout.Replicas != was.Layout.Replicas ||
+			now.Layout.Thin != was.Layout.Thin || now.TrimPaused != was.TrimPaused || now.Recovery == nil && was.Recovery != nil {
 			k.reviewAll(w)
 		}
 		w.forget(now.First)

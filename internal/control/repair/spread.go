@@ -29,18 +29,13 @@ func (k *Repairer) concentrated(group []loglet.Member) int {
 	return zones.Concentrated(own, spares)
 }
 
-// single reports whether a group is the one copy of a log that now wants more, and there are nodes for them.
-func (k *Repairer) single(c *chain.Chain, group []loglet.Member) bool {
-	return len(group) == 1 && c.Layout.Replicas > 1 && k.present(group[0]) && !k.unwanted(group[0]) && len(k.view.targets) >= 3
-}
-
 func (k *Repairer) spreadable(c *chain.Chain, s *chain.Segment) bool {
-	return anyGroup(s.Placement, func(group []loglet.Member) bool {
-		return k.single(c, group) || k.view.zoned && k.concentrated(group) >= 0
+	return k.thinnable(c, s) || anyGroup(s.Placement, func(group []loglet.Member) bool {
+		return k.short(c, group) || k.view.zoned && k.concentrated(group) >= 0
 	})
 }
 
-// spread moves one copy of each concentrated group to the zone that has the fewest, and makes three of a single one.
+// spread moves one copy of each concentrated group to the zone that has the fewest, and adds two to one that is short.
 func (k *Repairer) spread(c *chain.Chain, p loglet.Placement) loglet.Placement {
 	p.Members, p.Children = slices.Clone(p.Members), slices.Clone(p.Children)
 	for i, child := range p.Children {
@@ -50,7 +45,7 @@ func (k *Repairer) spread(c *chain.Chain, p loglet.Placement) loglet.Placement {
 	spare := func(i int) loglet.Member {
 		return loglet.Member{Node: spares[i].Node, Disk: spares[i].Disk, Copy: k.NewID()}
 	}
-	if k.single(c, p.Members) && len(spares) >= 2 {
+	if k.short(c, p.Members) && len(spares) >= 2 {
 		p.Members = append(p.Members, spare(0), spare(1))
 	} else if i := k.concentrated(p.Members); i >= 0 && len(spares) > 0 {
 		p.Members[i] = spare(0)

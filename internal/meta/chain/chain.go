@@ -86,6 +86,8 @@ type Layout struct {
 	Pin          Pin    `json:"pin,omitempty"`
 	// FastCommit is set for the commit rule [api.CommitFast], and unset for [api.CommitWitnessed]. It needs cluster version 2.
 	FastCommit bool `json:"fast_commit,omitempty"`
+	// Thin is set once an operator has confirmed that sealed segments, too, are to have no more copies than Replicas. It needs cluster version 2.
+	Thin bool `json:"thin,omitempty"`
 }
 
 // CommitRule names the layout's commit rule, as the API does.

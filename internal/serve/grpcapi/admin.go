@@ -59,7 +59,9 @@ func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapRespo
 				return nil, err
 			}
 		}
-		segment, err := s.Engine.Swap(t, req.Log, swapRequest(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
+		request := swapRequest(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout)
+		request.Layout.Thin = req.Confirmed && request.Layout.Replicas == safeReplicas
+		segment, err := s.Engine.Swap(t, req.Log, request)
 		if err != nil {
 			return nil, err
 		}
