@@ -498,7 +498,7 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 	if old.Open.ID == open.ID && old.Open.End.Offset > record.Open.End.Offset {
 		record.Open = old.Open // An earlier incarnation had heard more.
 	}
-	if was := b.recorded[c.Name]; was == c {
+	if was := b.recorded[c.Name]; was == c || sameHistory(was, c, old) {
 		record.Archives, record.Relinks, record.Salvages = old.Archives, old.Relinks, old.Salvages
 	} else {
 		record.Archives, record.Relinks, record.Salvages = archivesOf(t, c), relinksOf(t, c), withSalvages(t, nil, c)
