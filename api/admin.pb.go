@@ -657,6 +657,7 @@ type SwapRequest struct {
 	// Any random number. A retry that repeats it waits for the same swap.
 	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A protocol that cannot carry the load needs this. See Error.UNCONFIRMED.
+	// If the layout names three replicas, it also has the older segments' other copies deleted.
 	Confirmed     bool     `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -780,7 +781,10 @@ type GetChainRequest struct {
 	CursorPrefix string `protobuf:"bytes,2,opt,name=cursor_prefix,json=cursorPrefix,proto3" json:"cursor_prefix,omitempty"`
 	// If this is present, the answer has only a page of the segments, since a long chain does not fit in one
 	// message. It is empty for the first page, and otherwise the last answer's next_page_token.
-	PageToken     *string `protobuf:"bytes,40,opt,name=page_token,json=pageToken,proto3,oneof" json:"page_token,omitempty"`
+	PageToken *string `protobuf:"bytes,40,opt,name=page_token,json=pageToken,proto3,oneof" json:"page_token,omitempty"`
+	// If this is from 1 to 1,000, the answer lists only so many of the newest segments, and counts the others in older.
+	// It still lists them all while the log has lost positions, or is recovering.
+	Newest        uint32 `protobuf:"varint,41,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +840,13 @@ func (x *GetChainRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *GetChainRequest) GetNewest() uint32 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
 type GetChainResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -855,6 +866,8 @@ type GetChainResponse struct {
 	// Present if more segments follow. If a page does not begin with the segment after the last page's, then
 	// the log has been trimmed, restored or made anew meanwhile, and the earlier pages are to be dropped.
 	NextPageToken *string `protobuf:"bytes,40,opt,name=next_page_token,json=nextPageToken,proto3,oneof" json:"next_page_token,omitempty"`
+	// Present if the request's newest has left some segments out.
+	Older         *SegmentTotals `protobuf:"bytes,41,opt,name=older,proto3" json:"older,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +979,82 @@ func (x *GetChainResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *GetChainResponse) GetOlder() *SegmentTotals {
+	if x != nil {
+		return x.Older
+	}
+	return nil
+}
+
+type SegmentTotals struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Segments                uint64                 `protobuf:"varint,1,opt,name=segments,proto3" json:"segments,omitempty"`
+	UnderReplicatedSegments uint64                 `protobuf:"varint,2,opt,name=under_replicated_segments,json=underReplicatedSegments,proto3" json:"under_replicated_segments,omitempty"`
+	// The size of one copy of each, and the part of that which is in archives.
+	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	ArchivedBytes uint64 `protobuf:"varint,4,opt,name=archived_bytes,json=archivedBytes,proto3" json:"archived_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentTotals) Reset() {
+	*x = SegmentTotals{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentTotals) ProtoMessage() {}
+
+func (x *SegmentTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentTotals.ProtoReflect.Descriptor instead.
+func (*SegmentTotals) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SegmentTotals) GetSegments() uint64 {
+	if x != nil {
+		return x.Segments
+	}
+	return 0
+}
+
+func (x *SegmentTotals) GetUnderReplicatedSegments() uint64 {
+	if x != nil {
+		return x.UnderReplicatedSegments
+	}
+	return 0
+}
+
+func (x *SegmentTotals) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *SegmentTotals) GetArchivedBytes() uint64 {
+	if x != nil {
+		return x.ArchivedBytes
+	}
+	return 0
+}
+
 type Segment struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1003,7 +1092,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[13]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1104,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[13]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1117,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Segment) GetNumber() uint64 {
@@ -1158,7 +1247,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[14]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1259,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[14]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1272,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type StatusResponse struct {
@@ -1213,7 +1302,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[15]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1314,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[15]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1327,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatusResponse) GetHealthy() bool {
@@ -1342,7 +1431,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[16]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1443,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[16]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1456,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1457,7 +1546,7 @@ type ConfirmUpgradeRequest struct {
 
 func (x *ConfirmUpgradeRequest) Reset() {
 	*x = ConfirmUpgradeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1558,7 @@ func (x *ConfirmUpgradeRequest) String() string {
 func (*ConfirmUpgradeRequest) ProtoMessage() {}
 
 func (x *ConfirmUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1571,7 @@ func (x *ConfirmUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmUpgradeRequest) GetConfirmed() bool {
@@ -1501,7 +1590,7 @@ type ConfirmUpgradeResponse struct {
 
 func (x *ConfirmUpgradeResponse) Reset() {
 	*x = ConfirmUpgradeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1602,7 @@ func (x *ConfirmUpgradeResponse) String() string {
 func (*ConfirmUpgradeResponse) ProtoMessage() {}
 
 func (x *ConfirmUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1615,7 @@ func (x *ConfirmUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfirmUpgradeResponse) GetClusterVersion() uint32 {
@@ -1548,7 +1637,7 @@ type VouchNodeRequest struct {
 
 func (x *VouchNodeRequest) Reset() {
 	*x = VouchNodeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1649,7 @@ func (x *VouchNodeRequest) String() string {
 func (*VouchNodeRequest) ProtoMessage() {}
 
 func (x *VouchNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1662,7 @@ func (x *VouchNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchNodeRequest.ProtoReflect.Descriptor instead.
 func (*VouchNodeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VouchNodeRequest) GetNode() string {
@@ -1600,7 +1689,7 @@ type VouchNodeResponse struct {
 
 func (x *VouchNodeResponse) Reset() {
 	*x = VouchNodeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1701,7 @@ func (x *VouchNodeResponse) String() string {
 func (*VouchNodeResponse) ProtoMessage() {}
 
 func (x *VouchNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1714,7 @@ func (x *VouchNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchNodeResponse.ProtoReflect.Descriptor instead.
 func (*VouchNodeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VouchNodeResponse) GetRun() uint64 {
@@ -1645,7 +1734,7 @@ type BackupMetadataRequest struct {
 
 func (x *BackupMetadataRequest) Reset() {
 	*x = BackupMetadataRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1746,7 @@ func (x *BackupMetadataRequest) String() string {
 func (*BackupMetadataRequest) ProtoMessage() {}
 
 func (x *BackupMetadataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1759,7 @@ func (x *BackupMetadataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupMetadataRequest.ProtoReflect.Descriptor instead.
 func (*BackupMetadataRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupMetadataRequest) GetStoreLost() bool {
@@ -1689,7 +1778,7 @@ type BackupMetadataResponse struct {
 
 func (x *BackupMetadataResponse) Reset() {
 	*x = BackupMetadataResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1790,7 @@ func (x *BackupMetadataResponse) String() string {
 func (*BackupMetadataResponse) ProtoMessage() {}
 
 func (x *BackupMetadataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1803,7 @@ func (x *BackupMetadataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupMetadataResponse.ProtoReflect.Descriptor instead.
 func (*BackupMetadataResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupMetadataResponse) GetPart() []byte {
@@ -1736,7 +1825,7 @@ type RetireNodeRequest struct {
 
 func (x *RetireNodeRequest) Reset() {
 	*x = RetireNodeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1837,7 @@ func (x *RetireNodeRequest) String() string {
 func (*RetireNodeRequest) ProtoMessage() {}
 
 func (x *RetireNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1850,7 @@ func (x *RetireNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodeRequest.ProtoReflect.Descriptor instead.
 func (*RetireNodeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetireNodeRequest) GetNode() string {
@@ -1793,7 +1882,7 @@ type RetireNodeResponse struct {
 
 func (x *RetireNodeResponse) Reset() {
 	*x = RetireNodeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1894,7 @@ func (x *RetireNodeResponse) String() string {
 func (*RetireNodeResponse) ProtoMessage() {}
 
 func (x *RetireNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1907,7 @@ func (x *RetireNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodeResponse.ProtoReflect.Descriptor instead.
 func (*RetireNodeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type DrainNodeRequest struct {
@@ -1837,7 +1926,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1938,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1951,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -1908,7 +1997,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2009,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2022,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type MoveSegmentsRequest struct {
@@ -1957,7 +2046,7 @@ type MoveSegmentsRequest struct {
 
 func (x *MoveSegmentsRequest) Reset() {
 	*x = MoveSegmentsRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2058,7 @@ func (x *MoveSegmentsRequest) String() string {
 func (*MoveSegmentsRequest) ProtoMessage() {}
 
 func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2071,7 @@ func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MoveSegmentsRequest) GetLog() string {
@@ -2046,7 +2135,7 @@ type MoveSegmentsResponse struct {
 
 func (x *MoveSegmentsResponse) Reset() {
 	*x = MoveSegmentsResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2147,7 @@ func (x *MoveSegmentsResponse) String() string {
 func (*MoveSegmentsResponse) ProtoMessage() {}
 
 func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2160,7 @@ func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MoveSegmentsResponse) GetBefore() uint64 {
@@ -2105,7 +2194,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2206,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2219,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Move) GetLogId() uint64 {
@@ -2192,7 +2281,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2293,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2306,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetProgressRequest) GetOf() isGetProgressRequest_Of {
@@ -2298,7 +2387,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2399,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2412,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Progress) GetDone() bool {
@@ -2369,7 +2458,7 @@ type GetRedundancyRequest struct {
 
 func (x *GetRedundancyRequest) Reset() {
 	*x = GetRedundancyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2470,7 @@ func (x *GetRedundancyRequest) String() string {
 func (*GetRedundancyRequest) ProtoMessage() {}
 
 func (x *GetRedundancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2483,7 @@ func (x *GetRedundancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRedundancyRequest.ProtoReflect.Descriptor instead.
 func (*GetRedundancyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 // A Policy says what becomes of a log's history. It acts on whole segments, so a
@@ -2423,7 +2512,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2524,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2537,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Policy) GetRetainBytes() uint64 {
@@ -2529,7 +2618,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2630,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2643,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetPolicyRequest) GetLog() string {
@@ -2600,7 +2689,7 @@ type SetPolicyResponse struct {
 
 func (x *SetPolicyResponse) Reset() {
 	*x = SetPolicyResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2701,7 @@ func (x *SetPolicyResponse) String() string {
 func (*SetPolicyResponse) ProtoMessage() {}
 
 func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2714,7 @@ func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type ConfirmLogRequest struct {
@@ -2640,7 +2729,7 @@ type ConfirmLogRequest struct {
 
 func (x *ConfirmLogRequest) Reset() {
 	*x = ConfirmLogRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2741,7 @@ func (x *ConfirmLogRequest) String() string {
 func (*ConfirmLogRequest) ProtoMessage() {}
 
 func (x *ConfirmLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2754,7 @@ func (x *ConfirmLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLogRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLogRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ConfirmLogRequest) GetLog() string {
@@ -2697,7 +2786,7 @@ type ConfirmLogResponse struct {
 
 func (x *ConfirmLogResponse) Reset() {
 	*x = ConfirmLogResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2798,7 @@ func (x *ConfirmLogResponse) String() string {
 func (*ConfirmLogResponse) ProtoMessage() {}
 
 func (x *ConfirmLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2811,7 @@ func (x *ConfirmLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLogResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLogResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 type TakeArchivesRequest struct {
@@ -2738,7 +2827,7 @@ type TakeArchivesRequest struct {
 
 func (x *TakeArchivesRequest) Reset() {
 	*x = TakeArchivesRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2839,7 @@ func (x *TakeArchivesRequest) String() string {
 func (*TakeArchivesRequest) ProtoMessage() {}
 
 func (x *TakeArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2852,7 @@ func (x *TakeArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeArchivesRequest.ProtoReflect.Descriptor instead.
 func (*TakeArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TakeArchivesRequest) GetFrom() string {
@@ -2795,7 +2884,7 @@ type TakeArchivesResponse struct {
 
 func (x *TakeArchivesResponse) Reset() {
 	*x = TakeArchivesResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2896,7 @@ func (x *TakeArchivesResponse) String() string {
 func (*TakeArchivesResponse) ProtoMessage() {}
 
 func (x *TakeArchivesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2909,7 @@ func (x *TakeArchivesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeArchivesResponse.ProtoReflect.Descriptor instead.
 func (*TakeArchivesResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type PurgeArchivesRequest struct {
@@ -2834,7 +2923,7 @@ type PurgeArchivesRequest struct {
 
 func (x *PurgeArchivesRequest) Reset() {
 	*x = PurgeArchivesRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2935,7 @@ func (x *PurgeArchivesRequest) String() string {
 func (*PurgeArchivesRequest) ProtoMessage() {}
 
 func (x *PurgeArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2948,7 @@ func (x *PurgeArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeArchivesRequest.ProtoReflect.Descriptor instead.
 func (*PurgeArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PurgeArchivesRequest) GetConfirmed() bool {
@@ -2884,7 +2973,7 @@ type PurgeArchivesResponse struct {
 
 func (x *PurgeArchivesResponse) Reset() {
 	*x = PurgeArchivesResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2985,7 @@ func (x *PurgeArchivesResponse) String() string {
 func (*PurgeArchivesResponse) ProtoMessage() {}
 
 func (x *PurgeArchivesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +2998,7 @@ func (x *PurgeArchivesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeArchivesResponse.ProtoReflect.Descriptor instead.
 func (*PurgeArchivesResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 // A GivenUp is a directory under given-up/ on a node, or stands for the copies of a
@@ -2931,7 +3020,7 @@ type GivenUp struct {
 
 func (x *GivenUp) Reset() {
 	*x = GivenUp{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3032,7 @@ func (x *GivenUp) String() string {
 func (*GivenUp) ProtoMessage() {}
 
 func (x *GivenUp) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3045,7 @@ func (x *GivenUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
 func (*GivenUp) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GivenUp) GetName() string {
@@ -3002,7 +3091,7 @@ type ListGivenUpRequest struct {
 
 func (x *ListGivenUpRequest) Reset() {
 	*x = ListGivenUpRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3103,7 @@ func (x *ListGivenUpRequest) String() string {
 func (*ListGivenUpRequest) ProtoMessage() {}
 
 func (x *ListGivenUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3116,7 @@ func (x *ListGivenUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGivenUpRequest.ProtoReflect.Descriptor instead.
 func (*ListGivenUpRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type ListGivenUpResponse struct {
@@ -3041,7 +3130,7 @@ type ListGivenUpResponse struct {
 
 func (x *ListGivenUpResponse) Reset() {
 	*x = ListGivenUpResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3142,7 @@ func (x *ListGivenUpResponse) String() string {
 func (*ListGivenUpResponse) ProtoMessage() {}
 
 func (x *ListGivenUpResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3155,7 @@ func (x *ListGivenUpResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGivenUpResponse.ProtoReflect.Descriptor instead.
 func (*ListGivenUpResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListGivenUpResponse) GetItems() []*GivenUp {
@@ -3092,7 +3181,7 @@ type SaveGivenUpRequest struct {
 
 func (x *SaveGivenUpRequest) Reset() {
 	*x = SaveGivenUpRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3193,7 @@ func (x *SaveGivenUpRequest) String() string {
 func (*SaveGivenUpRequest) ProtoMessage() {}
 
 func (x *SaveGivenUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3206,7 @@ func (x *SaveGivenUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveGivenUpRequest.ProtoReflect.Descriptor instead.
 func (*SaveGivenUpRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SaveGivenUpRequest) GetName() string {
@@ -3138,7 +3227,7 @@ type SaveGivenUpResponse struct {
 
 func (x *SaveGivenUpResponse) Reset() {
 	*x = SaveGivenUpResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3239,7 @@ func (x *SaveGivenUpResponse) String() string {
 func (*SaveGivenUpResponse) ProtoMessage() {}
 
 func (x *SaveGivenUpResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3252,7 @@ func (x *SaveGivenUpResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveGivenUpResponse.ProtoReflect.Descriptor instead.
 func (*SaveGivenUpResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SaveGivenUpResponse) GetEntries() uint64 {
@@ -3191,7 +3280,7 @@ type PurgeGivenUpRequest struct {
 
 func (x *PurgeGivenUpRequest) Reset() {
 	*x = PurgeGivenUpRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3292,7 @@ func (x *PurgeGivenUpRequest) String() string {
 func (*PurgeGivenUpRequest) ProtoMessage() {}
 
 func (x *PurgeGivenUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3305,7 @@ func (x *PurgeGivenUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeGivenUpRequest.ProtoReflect.Descriptor instead.
 func (*PurgeGivenUpRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PurgeGivenUpRequest) GetName() string {
@@ -3241,7 +3330,7 @@ type PurgeGivenUpResponse struct {
 
 func (x *PurgeGivenUpResponse) Reset() {
 	*x = PurgeGivenUpResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3342,7 @@ func (x *PurgeGivenUpResponse) String() string {
 func (*PurgeGivenUpResponse) ProtoMessage() {}
 
 func (x *PurgeGivenUpResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3355,7 @@ func (x *PurgeGivenUpResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeGivenUpResponse.ProtoReflect.Descriptor instead.
 func (*PurgeGivenUpResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type AcceptLossRequest struct {
@@ -3288,7 +3377,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[49]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3389,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[49]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3402,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -3385,7 +3474,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[50]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3486,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[50]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3499,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -3544,13 +3633,14 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	" \x01(\bR\tconfirmed\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"@\n" +
 	"\fSwapResponse\x120\n" +
-	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"{\n" +
+	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"\x93\x01\n" +
 	"\x0fGetChainRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12#\n" +
 	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\x12\"\n" +
 	"\n" +
-	"page_token\x18( \x01(\tH\x00R\tpageToken\x88\x01\x01B\r\n" +
-	"\v_page_token\"\xb4\x04\n" +
+	"page_token\x18( \x01(\tH\x00R\tpageToken\x88\x01\x01\x12\x16\n" +
+	"\x06newest\x18) \x01(\rR\x06newestB\r\n" +
+	"\v_page_token\"\xe8\x04\n" +
 	"\x10GetChainResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -3564,11 +3654,17 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\fpending_trim\x18\x14 \x01(\x04R\vpendingTrim\x12\x16\n" +
 	"\x06pinned\x18\x15 \x03(\tR\x06pinned\x12-\n" +
 	"\x06layout\x18\x1e \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12+\n" +
-	"\x0fnext_page_token\x18( \x01(\tH\x00R\rnextPageToken\x88\x01\x01\x1a:\n" +
+	"\x0fnext_page_token\x18( \x01(\tH\x00R\rnextPageToken\x88\x01\x01\x122\n" +
+	"\x05older\x18) \x01(\v2\x1c.switchyard.v1.SegmentTotalsR\x05older\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x12\n" +
-	"\x10_next_page_token\"\x84\x04\n" +
+	"\x10_next_page_token\"\xa4\x01\n" +
+	"\rSegmentTotals\x12\x1a\n" +
+	"\bsegments\x18\x01 \x01(\x04R\bsegments\x12:\n" +
+	"\x19under_replicated_segments\x18\x02 \x01(\x04R\x17underReplicatedSegments\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12%\n" +
+	"\x0earchived_bytes\x18\x04 \x01(\x04R\rarchivedBytes\"\x84\x04\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x15\n" +
@@ -3803,7 +3899,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -3818,139 +3914,141 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*SwapResponse)(nil),           // 10: switchyard.v1.SwapResponse
 	(*GetChainRequest)(nil),        // 11: switchyard.v1.GetChainRequest
 	(*GetChainResponse)(nil),       // 12: switchyard.v1.GetChainResponse
-	(*Segment)(nil),                // 13: switchyard.v1.Segment
-	(*StatusRequest)(nil),          // 14: switchyard.v1.StatusRequest
-	(*StatusResponse)(nil),         // 15: switchyard.v1.StatusResponse
-	(*NodeStatus)(nil),             // 16: switchyard.v1.NodeStatus
-	(*ConfirmUpgradeRequest)(nil),  // 17: switchyard.v1.ConfirmUpgradeRequest
-	(*ConfirmUpgradeResponse)(nil), // 18: switchyard.v1.ConfirmUpgradeResponse
-	(*VouchNodeRequest)(nil),       // 19: switchyard.v1.VouchNodeRequest
-	(*VouchNodeResponse)(nil),      // 20: switchyard.v1.VouchNodeResponse
-	(*BackupMetadataRequest)(nil),  // 21: switchyard.v1.BackupMetadataRequest
-	(*BackupMetadataResponse)(nil), // 22: switchyard.v1.BackupMetadataResponse
-	(*RetireNodeRequest)(nil),      // 23: switchyard.v1.RetireNodeRequest
-	(*RetireNodeResponse)(nil),     // 24: switchyard.v1.RetireNodeResponse
-	(*DrainNodeRequest)(nil),       // 25: switchyard.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 26: switchyard.v1.DrainNodeResponse
-	(*MoveSegmentsRequest)(nil),    // 27: switchyard.v1.MoveSegmentsRequest
-	(*MoveSegmentsResponse)(nil),   // 28: switchyard.v1.MoveSegmentsResponse
-	(*Move)(nil),                   // 29: switchyard.v1.Move
-	(*GetProgressRequest)(nil),     // 30: switchyard.v1.GetProgressRequest
-	(*Progress)(nil),               // 31: switchyard.v1.Progress
-	(*GetRedundancyRequest)(nil),   // 32: switchyard.v1.GetRedundancyRequest
-	(*Policy)(nil),                 // 33: switchyard.v1.Policy
-	(*SetPolicyRequest)(nil),       // 34: switchyard.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),      // 35: switchyard.v1.SetPolicyResponse
-	(*ConfirmLogRequest)(nil),      // 36: switchyard.v1.ConfirmLogRequest
-	(*ConfirmLogResponse)(nil),     // 37: switchyard.v1.ConfirmLogResponse
-	(*TakeArchivesRequest)(nil),    // 38: switchyard.v1.TakeArchivesRequest
-	(*TakeArchivesResponse)(nil),   // 39: switchyard.v1.TakeArchivesResponse
-	(*PurgeArchivesRequest)(nil),   // 40: switchyard.v1.PurgeArchivesRequest
-	(*PurgeArchivesResponse)(nil),  // 41: switchyard.v1.PurgeArchivesResponse
-	(*GivenUp)(nil),                // 42: switchyard.v1.GivenUp
-	(*ListGivenUpRequest)(nil),     // 43: switchyard.v1.ListGivenUpRequest
-	(*ListGivenUpResponse)(nil),    // 44: switchyard.v1.ListGivenUpResponse
-	(*SaveGivenUpRequest)(nil),     // 45: switchyard.v1.SaveGivenUpRequest
-	(*SaveGivenUpResponse)(nil),    // 46: switchyard.v1.SaveGivenUpResponse
-	(*PurgeGivenUpRequest)(nil),    // 47: switchyard.v1.PurgeGivenUpRequest
-	(*PurgeGivenUpResponse)(nil),   // 48: switchyard.v1.PurgeGivenUpResponse
-	(*AcceptLossRequest)(nil),      // 49: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 50: switchyard.v1.AcceptLossResponse
-	nil,                            // 51: switchyard.v1.GetChainResponse.CursorsEntry
-	(*Attempt)(nil),                // 52: switchyard.v1.Attempt
-	(*Source)(nil),                 // 53: switchyard.v1.Source
-	(*durationpb.Duration)(nil),    // 54: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 55: google.protobuf.Timestamp
+	(*SegmentTotals)(nil),          // 13: switchyard.v1.SegmentTotals
+	(*Segment)(nil),                // 14: switchyard.v1.Segment
+	(*StatusRequest)(nil),          // 15: switchyard.v1.StatusRequest
+	(*StatusResponse)(nil),         // 16: switchyard.v1.StatusResponse
+	(*NodeStatus)(nil),             // 17: switchyard.v1.NodeStatus
+	(*ConfirmUpgradeRequest)(nil),  // 18: switchyard.v1.ConfirmUpgradeRequest
+	(*ConfirmUpgradeResponse)(nil), // 19: switchyard.v1.ConfirmUpgradeResponse
+	(*VouchNodeRequest)(nil),       // 20: switchyard.v1.VouchNodeRequest
+	(*VouchNodeResponse)(nil),      // 21: switchyard.v1.VouchNodeResponse
+	(*BackupMetadataRequest)(nil),  // 22: switchyard.v1.BackupMetadataRequest
+	(*BackupMetadataResponse)(nil), // 23: switchyard.v1.BackupMetadataResponse
+	(*RetireNodeRequest)(nil),      // 24: switchyard.v1.RetireNodeRequest
+	(*RetireNodeResponse)(nil),     // 25: switchyard.v1.RetireNodeResponse
+	(*DrainNodeRequest)(nil),       // 26: switchyard.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 27: switchyard.v1.DrainNodeResponse
+	(*MoveSegmentsRequest)(nil),    // 28: switchyard.v1.MoveSegmentsRequest
+	(*MoveSegmentsResponse)(nil),   // 29: switchyard.v1.MoveSegmentsResponse
+	(*Move)(nil),                   // 30: switchyard.v1.Move
+	(*GetProgressRequest)(nil),     // 31: switchyard.v1.GetProgressRequest
+	(*Progress)(nil),               // 32: switchyard.v1.Progress
+	(*GetRedundancyRequest)(nil),   // 33: switchyard.v1.GetRedundancyRequest
+	(*Policy)(nil),                 // 34: switchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 35: switchyard.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),      // 36: switchyard.v1.SetPolicyResponse
+	(*ConfirmLogRequest)(nil),      // 37: switchyard.v1.ConfirmLogRequest
+	(*ConfirmLogResponse)(nil),     // 38: switchyard.v1.ConfirmLogResponse
+	(*TakeArchivesRequest)(nil),    // 39: switchyard.v1.TakeArchivesRequest
+	(*TakeArchivesResponse)(nil),   // 40: switchyard.v1.TakeArchivesResponse
+	(*PurgeArchivesRequest)(nil),   // 41: switchyard.v1.PurgeArchivesRequest
+	(*PurgeArchivesResponse)(nil),  // 42: switchyard.v1.PurgeArchivesResponse
+	(*GivenUp)(nil),                // 43: switchyard.v1.GivenUp
+	(*ListGivenUpRequest)(nil),     // 44: switchyard.v1.ListGivenUpRequest
+	(*ListGivenUpResponse)(nil),    // 45: switchyard.v1.ListGivenUpResponse
+	(*SaveGivenUpRequest)(nil),     // 46: switchyard.v1.SaveGivenUpRequest
+	(*SaveGivenUpResponse)(nil),    // 47: switchyard.v1.SaveGivenUpResponse
+	(*PurgeGivenUpRequest)(nil),    // 48: switchyard.v1.PurgeGivenUpRequest
+	(*PurgeGivenUpResponse)(nil),   // 49: switchyard.v1.PurgeGivenUpResponse
+	(*AcceptLossRequest)(nil),      // 50: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 51: switchyard.v1.AcceptLossResponse
+	nil,                            // 52: switchyard.v1.GetChainResponse.CursorsEntry
+	(*Attempt)(nil),                // 53: switchyard.v1.Attempt
+	(*Source)(nil),                 // 54: switchyard.v1.Source
+	(*durationpb.Duration)(nil),    // 55: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 56: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
-	52, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	53, // 2: switchyard.v1.CreateLogRequest.source:type_name -> switchyard.v1.Source
-	52, // 3: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	54, // 2: switchyard.v1.CreateLogRequest.source:type_name -> switchyard.v1.Source
+	53, // 3: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
 	7,  // 4: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
 	8,  // 5: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	54, // 6: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	54, // 7: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	55, // 6: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	55, // 7: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
 	0,  // 8: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
-	52, // 9: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
-	13, // 10: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
-	13, // 11: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	51, // 12: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	33, // 13: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
-	13, // 14: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
+	53, // 9: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
+	14, // 10: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
+	14, // 11: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
+	52, // 12: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	34, // 13: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
+	14, // 14: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
 	0,  // 15: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
-	55, // 16: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	54, // 17: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
-	16, // 18: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
-	7,  // 19: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	54, // 20: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	55, // 21: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
-	52, // 22: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	54, // 23: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
-	52, // 24: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	52, // 25: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
-	29, // 26: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
-	29, // 27: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
-	54, // 28: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	54, // 29: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	54, // 30: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	54, // 31: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	33, // 32: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	52, // 33: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
-	52, // 34: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	52, // 35: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	52, // 36: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	42, // 37: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
-	52, // 38: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
-	1,  // 39: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 40: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 41: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 42: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 43: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	14, // 44: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	17, // 45: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
-	19, // 46: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	21, // 47: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	23, // 48: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	25, // 49: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
-	27, // 50: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	30, // 51: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	32, // 52: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	34, // 53: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	49, // 54: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	43, // 55: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
-	45, // 56: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
-	47, // 57: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
-	36, // 58: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	38, // 59: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	40, // 60: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
-	2,  // 61: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 62: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 63: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 64: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 65: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 66: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 67: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
-	20, // 68: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	22, // 69: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	24, // 70: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	26, // 71: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
-	28, // 72: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	31, // 73: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	31, // 74: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	35, // 75: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	50, // 76: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	44, // 77: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
-	46, // 78: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
-	48, // 79: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
-	37, // 80: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	39, // 81: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	41, // 82: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
-	61, // [61:83] is the sub-list for method output_type
-	39, // [39:61] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	13, // 16: switchyard.v1.GetChainResponse.older:type_name -> switchyard.v1.SegmentTotals
+	56, // 17: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	55, // 18: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	17, // 19: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
+	7,  // 20: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
+	55, // 21: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	56, // 22: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
+	53, // 23: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	55, // 24: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
+	53, // 25: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 26: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
+	30, // 27: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
+	30, // 28: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
+	55, // 29: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	55, // 30: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	55, // 31: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	55, // 32: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	34, // 33: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	53, // 34: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 35: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 36: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 37: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	43, // 38: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
+	53, // 39: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	1,  // 40: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 41: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 42: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 43: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 44: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	15, // 45: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	18, // 46: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
+	20, // 47: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	22, // 48: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	24, // 49: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	26, // 50: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
+	28, // 51: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	31, // 52: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	33, // 53: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	35, // 54: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	50, // 55: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	44, // 56: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
+	46, // 57: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
+	48, // 58: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
+	37, // 59: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	39, // 60: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	41, // 61: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
+	2,  // 62: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 63: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 64: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 65: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 66: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	16, // 67: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	19, // 68: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
+	21, // 69: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	23, // 70: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	25, // 71: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	27, // 72: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
+	29, // 73: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	32, // 74: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	32, // 75: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	36, // 76: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	51, // 77: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	45, // 78: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
+	47, // 79: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
+	49, // 80: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
+	38, // 81: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	40, // 82: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	42, // 83: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
+	62, // [62:84] is the sub-list for method output_type
+	40, // [40:62] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }
@@ -3963,23 +4061,23 @@ func file_switchyard_v1_admin_proto_init() {
 	file_switchyard_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[27].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[30].OneofWrappers = []any{
+	file_switchyard_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[20].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[28].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[31].OneofWrappers = []any{
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
 		(*GetProgressRequest_DrainedNode)(nil),
 	}
-	file_switchyard_v1_admin_proto_msgTypes[42].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[49].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[43].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

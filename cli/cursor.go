@@ -37,7 +37,7 @@ tail.`,
 			brief, cancel := context.WithTimeout(ctx, flags.timeout/3)
 			defer cancel()
 			tail, noTail := c.Log(args[0]).Tail(brief)
-			chain, err := c.Log(args[0]).Chain(ctx)
+			chain, err := c.Log(args[0]).Outline(ctx)
 			if err != nil {
 				return err
 			}

@@ -35,7 +35,7 @@ within a third of --timeout, the command says why, and shows what the chain has.
 			if err := d.askLog(brief, log); err != nil {
 				d.Problem = api.AsError(err).Message
 			}
-			chain, err := log.Chain(ctx)
+			chain, err := log.Outline(ctx)
 			if err != nil {
 				return err
 			}
@@ -105,6 +105,10 @@ func (d *description) addChain(chain *api.GetChainResponse) {
 	d.Layout, d.Policy = apijson.Message(chain.Layout), apijson.Message(chain.Policy)
 	d.SwappingTo, d.Sequencer, d.Nodes = chain.SwappingTo, open.Sequencer, append([]string{}, open.Nodes...)
 	d.Pinned = append([]string{}, chain.Pinned...)
+	if older := chain.Older; older != nil {
+		d.Segments, d.UnderReplicated = d.Segments+int(older.Segments), int(older.UnderReplicatedSegments)
+		d.Bytes, d.ArchivedBytes = older.Bytes, older.ArchivedBytes
+	}
 	for _, s := range chain.Segments {
 		d.Bytes += s.Bytes
 		if s.Location != "" {
@@ -121,6 +125,9 @@ func (d *description) addChain(chain *api.GetChainResponse) {
 
 // entriesBetween leaves out the positions that were lost, of which one accepted loss makes a million million.
 func entriesBetween(chain *api.GetChainResponse, from, to uint64) (n uint64) {
+	if end := min(chain.Segments[0].Start, to); chain.Older != nil && from < end {
+		n = end - from // The segments that are not listed have lost nothing.
+	}
 	for _, s := range chain.Segments {
 		if start, end := max(s.Start, from), min(*cmp.Or(s.End, &to), to); start < end {
 			n += end - start

@@ -88,7 +88,7 @@ has held back meanwhile.`,
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
 			log := c.Log(args[0])
-			chain, err := log.Chain(ctx)
+			chain, err := log.Outline(ctx)
 			if err != nil {
 				return err
 			}

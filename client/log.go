@@ -98,7 +98,7 @@ func (l *Log) DeleteCursor(ctx context.Context, name string) error {
 // Cursors returns the positions of the cursors whose names have a prefix.
 func (l *Log) Cursors(ctx context.Context, prefix string) (map[string]uint64, error) {
 	response, err := query(ctx, l.client, func(ctx context.Context, to *conn) (*api.GetChainResponse, error) {
-		return api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, CursorPrefix: prefix, PageToken: new("")})
+		return api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, CursorPrefix: prefix, PageToken: new(""), Newest: 1})
 	})
 	return response.GetCursors(), err
 }
@@ -107,6 +107,7 @@ func (l *Log) Cursors(ctx context.Context, prefix string) (map[string]uint64, er
 // once it takes appends. The cluster finishes a swap that it has heard of even
 // if ctx ends.
 // A log cannot go down to one replica. Going to a protocol that cannot carry the present load, must be [Confirmed].
+// The older segments gain copies with the log. They lose copies only if a swap that names three replicas is [Confirmed].
 func (l *Log) Swap(ctx context.Context, layout *api.Layout, options ...ChangeOption) (*api.Segment, error) {
 	request := &api.SwapRequest{Log: l.name, Layout: layout, RequestId: rand.Uint64() | 1, Confirmed: confirmed(options)}
 	response, err := changeCluster(ctx, l.client, func(ctx context.Context, to *conn, a *api.Attempt) (*api.SwapResponse, error) {
@@ -118,16 +119,22 @@ func (l *Log) Swap(ctx context.Context, layout *api.Layout, options ...ChangeOpt
 
 // Chain returns the log's chain of segments, as the metadata store has it now.
 // A long one comes in pages, and its older segments are then as they were a moment earlier.
-func (l *Log) Chain(ctx context.Context) (*api.GetChainResponse, error) {
+func (l *Log) Chain(ctx context.Context) (*api.GetChainResponse, error) { return l.chain(ctx, 0) }
+
+// Outline is [Log.Chain] at a cost that does not grow with the chain. If its Older is set,
+// it lists only the open segment, and Older adds up the others.
+func (l *Log) Outline(ctx context.Context) (*api.GetChainResponse, error) { return l.chain(ctx, 1) }
+
+func (l *Log) chain(ctx context.Context, newest uint32) (*api.GetChainResponse, error) {
 	var earlier []*api.Segment
 	for token := new(""); ; {
 		page, err := query(ctx, l.client, func(ctx context.Context, to *conn) (*api.GetChainResponse, error) {
-			return api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, PageToken: token})
+			return api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, PageToken: token, Newest: newest})
 		})
 		if err != nil {
 			return nil, err
 		}
-		if n := len(earlier); n > 0 && len(page.Segments) > 0 && page.Segments[0].Number == earlier[n-1].Number+1 {
+		if n := len(earlier); n > 0 && page.Older == nil && len(page.Segments) > 0 && page.Segments[0].Number == earlier[n-1].Number+1 {
 			page.Segments = append(earlier, page.Segments...)
 		}
 		if page.NextPageToken == nil {

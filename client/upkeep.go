@@ -135,7 +135,7 @@ func (l *Log) SetPolicy(ctx context.Context, policy *api.Policy, options ...Chan
 func (l *Log) EditPolicy(ctx context.Context, edit func(*api.Policy), options ...ChangeOption) (*api.Policy, error) {
 	return changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.Policy, error) {
 		// This read follows the attempt's revision, so any change that it misses makes the attempt stale.
-		chain, err := api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, PageToken: new("")})
+		chain, err := api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, PageToken: new(""), Newest: 1})
 		if err != nil {
 			return nil, err
 		}

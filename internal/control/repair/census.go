@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -68,21 +69,37 @@ func (c *census) count(key string, s *chain.Segment, sign int) {
 // recount brings a log's census up to its chain. It runs at every change, so no caller meets a backlog.
 func (k *Repairer) recount(w *logState) {
 	c, now := &w.census, w.Chain.Segments
-	key := func(s *chain.Segment) string {
-		if _, selfRepairing := k.logs.Protocols[s.Placement.Protocol].(loglet.SelfRepairing); selfRepairing && !s.Empty() {
-			return cohortKey(s) + s.Placement.Location + s.Placement.Private // These say which of the protocol's clusters has it.
-		}
-		return cohortKey(s)
-	}
 	for s := range c.seen.ChangedSince(now) {
-		c.count(key(s), s, -1)
+		c.count(k.censusKey(s), s, -1)
 		k.countArrival(s, -1)
 	}
 	for s := range now.ChangedSince(c.seen) {
-		c.count(key(s), s, +1)
+		c.count(k.censusKey(s), s, +1)
 		k.countArrival(s, +1)
 	}
 	c.seen = now
+}
+
+func (k *Repairer) censusKey(s *chain.Segment) string {
+	if _, selfRepairing := k.logs.Protocols[s.Placement.Protocol].(loglet.SelfRepairing); selfRepairing && !s.Empty() {
+		return cohortKey(s) + s.Placement.Location + s.Placement.Private // These say which of the protocol's clusters has it.
+	}
+	return cohortKey(s)
+}
+
+// CohortsBefore returns those of a log's segments below a number.
+func (k *Repairer) CohortsBefore(log *virtuallog.Log, number uint64) []Cohort {
+	w, older := k.logStates[log], census{cohorts: map[string]*Cohort{}}
+	if w == nil {
+		return nil // The log has been deleted.
+	}
+	for key, cohort := range w.census.cohorts {
+		older.cohorts[key] = new(*cohort)
+	}
+	for s := log.Chain.Segment(number); s != nil; s = log.Chain.Segment(s.Number + 1) {
+		older.count(k.censusKey(s), s, -1)
+	}
+	return older.list()
 }
 
 // Cohorts yields those of every log, and lets the loop get on between them.

@@ -82,7 +82,7 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 		c := log.Chain
 		response := &api.GetChainResponse{
 			Version: uint64(c.Version), TrimPoint: uint64(c.Trim), SwappingTo: swappingTo(c), PendingTrim: pendingTrim(c),
-			Pinned: c.Layout.Pin.Nodes(),
+			Pinned: c.Layout.Pin.Nodes(), Older: s.olderThan(log, req.Newest),
 			Policy: describePolicy(c.Policy), Layout: &api.Layout{
 				Protocol: c.Layout.Protocol, Replicas: uint32(c.Layout.Replicas), Stripes: uint32(c.Layout.Stripes), SegmentBytes: c.Layout.SegmentBytes,
 				Commit: c.Layout.CommitRule(),
@@ -90,7 +90,7 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 		}
 		openBytes := log.CommitPoint().Bytes
 		s.Engine.Store.Aside(t, func() { s.listCursors(c.ID, req.CursorPrefix, response) })
-		if err := s.listSegments(t, c, req.PageToken, response); err != nil {
+		if err := s.listSegments(t, c, req, response); err != nil {
 			return nil, err
 		}
 		if open := response.Segments[len(response.Segments)-1]; open.End == nil {

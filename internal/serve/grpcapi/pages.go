@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -17,8 +18,11 @@ const pageBytes = api.MaxMessageBytes / 4
 const pageTokenFormat = "%x.%x.%d"
 
 // listSegments adds a page of a chain's segments to a response, or all of them if there is no token.
-func (s *Server) listSegments(t *loop.Task, c *chain.Chain, token *string, response *api.GetChainResponse) error {
-	next := c.First
+func (s *Server) listSegments(t *loop.Task, c *chain.Chain, req *api.GetChainRequest, response *api.GetChainResponse) error {
+	next, token := c.First, req.PageToken
+	if response.Older != nil {
+		next += response.Older.Segments
+	}
 	if token != nil && *token != "" {
 		var id, rebuild, number uint64
 		if _, err := fmt.Sscanf(*token, pageTokenFormat, &id, &rebuild, &number); err != nil {
@@ -39,4 +43,26 @@ func (s *Server) listSegments(t *loop.Task, c *chain.Chain, token *string, respo
 		response.Segments, size = append(response.Segments, segment), size+proto.Size(segment)
 	}
 	return nil
+}
+
+// olderThan adds up all but so many of a log's newest segments, or returns nil if they must all be listed.
+// It works from the repairer's census and does not yield, so the result is of the chain as it is now.
+func (s *Server) olderThan(log *virtuallog.Log, newest uint32) *api.SegmentTotals {
+	const maxNewest = 1000
+	c := log.Chain
+	if newest == 0 || newest > maxNewest || c.Segments.Len() <= int(newest) || c.LostTo > c.Trim || c.Recovery != nil {
+		return nil
+	}
+	totals := new(api.SegmentTotals)
+	for _, cohort := range s.Engine.Repairer.CohortsBefore(log, c.Open().Number+1-uint64(newest)) {
+		totals.Segments, totals.Bytes = totals.Segments+uint64(cohort.Count), totals.Bytes+cohort.Bytes
+		described := s.describe(cohort.Sample)
+		if described.UnderReplicated {
+			totals.UnderReplicatedSegments += uint64(cohort.Count)
+		}
+		if described.Location != "" {
+			totals.ArchivedBytes += cohort.Bytes
+		}
+	}
+	return totals
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"math"
 	"net/http"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -35,7 +36,9 @@ func deleteLog(c *call) (any, error) {
 	return c.DeleteLog(c.ctx, &api.DeleteLogRequest{Log: c.log(), Attempt: c.attempt(), Confirmed: c.confirmed()})
 }
 
-func chain(c *call) (any, error) { return c.GetChain(c.ctx, &api.GetChainRequest{Log: c.log()}) }
+func chain(c *call) (any, error) {
+	return c.GetChain(c.ctx, &api.GetChainRequest{Log: c.log(), Newest: uint32(min(c.number("newest"), math.MaxUint32))})
+}
 
 func swap(c *call) (any, error) {
 	req := &api.SwapRequest{Log: c.log(), Attempt: c.attempt(), Confirmed: c.confirmed(), Layout: new(api.Layout)}

@@ -76,6 +76,7 @@ func operations(s apijson.Schemas) []operation {
 	confirmed := []object{change[0], parameter("query", "confirmed", object{"type": "boolean", "description": "Go ahead with what would otherwise fail as UNCONFIRMED."})}
 	key := []object{parameter("header", "Idempotency-Key", object{"type": "string", "description": "A retry with the same key gets the first answer, or EXPIRED if that is forgotten, and never lands a second time."})}
 	logID := []object{change[0], parameter("query", "log_id", s.Field(new(api.DeleteCursorRequest).ProtoReflect().Descriptor(), "log_id"))}
+	newest := []object{parameter("query", "newest", s.Field(new(api.GetChainRequest).ProtoReflect().Descriptor(), "newest"))}
 	var read []object
 	for _, name := range []protoreflect.Name{"from", "since", "last", "to", "limit", "follow", "log_id", "after_segment_id"} {
 		read = append(read, parameter("query", string(name), s.Field(new(api.ReadRequest).ProtoReflect().Descriptor(), name)))
@@ -86,7 +87,7 @@ func operations(s apijson.Schemas) []operation {
 		{"GET /v1/revision", "getRevision", "Get the revision that keeps a change from being made late", nil, nil, answer(&api.GetRevisionResponse{})},
 		{"PUT /v1/logs/{log}", "createLog", "Create a log", confirmed, apijson.Ref("LayoutRequest"), answer(&api.CreateLogResponse{})},
 		{"DELETE /v1/logs/{log}", "deleteLog", "Delete a log and all its entries", confirmed, nil, answer(&api.DeleteLogResponse{})},
-		{"GET /v1/logs/{log}/chain", "getChain", "Show a log's segments, layout, cursors and policy", nil, nil, answer(&api.GetChainResponse{})},
+		{"GET /v1/logs/{log}/chain", "getChain", "Show a log's segments, layout, cursors and policy", newest, nil, answer(&api.GetChainResponse{})},
 		{"POST /v1/logs/{log}/swap", "swap", "Open a segment with another protocol or on other nodes", confirmed, apijson.Ref("LayoutRequest"), answer(&api.SwapResponse{})},
 		{"POST /v1/logs/{log}/entries", "append", "Append one atomic batch, and answer once it is durable", key, apijson.Ref("Append"), answer(&api.AppendResponse{})},
 		{"GET /v1/logs/{log}/entries", "read", "Read entries, one to a line", read, nil, nil},

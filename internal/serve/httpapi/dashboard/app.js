@@ -82,7 +82,7 @@ async function pollChain(polled) {
   const current = polled.chain?.version >= polled.activity.chain_version && Date.now() - polled.fetched < chainMaxAge;
   if (current || polled.fetching) return;
   polled.fetching = true;
-  polled.chain = await api.get(api.logPath(polled.name, "chain")).catch(note(polled)) ?? polled.chain;
+  polled.chain = await api.get(api.logPath(polled.name, "chain") + "?newest=500").catch(note(polled)) ?? polled.chain;
   Object.assign(polled, { fetching: false, fetched: Date.now() });
   draw();
 }

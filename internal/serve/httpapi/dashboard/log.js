@@ -16,7 +16,7 @@ export function drawLog({ name, chain, tail, activity, samples }) {
     "Latency, p99": duration(latest?.p99),
     "Tail": count(tail),
     "Trim point": count(chain.trim_point),
-    "Size": size(chain.segments.reduce((bytes, s) => bytes + s.bytes, 0)),
+    "Size": size(chain.segments.reduce((bytes, s) => bytes + s.bytes, chain.older?.bytes ?? 0)),
     "Sequencer": open.sequencer,
   }).map(([label, value]) => html("div", {}, html("dt", {}, label), html("dd", {}, value))));
   $("policy").textContent = describePolicy(chain.policy);

@@ -339,7 +339,9 @@ class SwapRequest(_message.Message):
     request_id: _builtins.int
     """Any random number. A retry that repeats it waits for the same swap."""
     confirmed: _builtins.bool
-    """A protocol that cannot carry the load needs this. See Error.UNCONFIRMED."""
+    """A protocol that cannot carry the load needs this. See Error.UNCONFIRMED.
+    If the layout names three replicas, it also has the older segments' other copies deleted.
+    """
     @_builtins.property
     def layout(self) -> Global___Layout: ...
     @_builtins.property
@@ -390,6 +392,7 @@ class GetChainRequest(_message.Message):
     LOG_FIELD_NUMBER: _builtins.int
     CURSOR_PREFIX_FIELD_NUMBER: _builtins.int
     PAGE_TOKEN_FIELD_NUMBER: _builtins.int
+    NEWEST_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     cursor_prefix: _builtins.str
     """Only cursors whose names begin with this are listed."""
@@ -397,16 +400,21 @@ class GetChainRequest(_message.Message):
     """If this is present, the answer has only a page of the segments, since a long chain does not fit in one
     message. It is empty for the first page, and otherwise the last answer's next_page_token.
     """
+    newest: _builtins.int
+    """If this is from 1 to 1,000, the answer lists only so many of the newest segments, and counts the others in older.
+    It still lists them all while the log has lost positions, or is recovering.
+    """
     def __init__(
         self,
         *,
         log: _builtins.str = ...,
         cursor_prefix: _builtins.str = ...,
         page_token: _builtins.str | None = ...,
+        newest: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_page_token", b"_page_token", "page_token", b"page_token"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_page_token", b"_page_token", "cursor_prefix", b"cursor_prefix", "log", b"log", "page_token", b"page_token"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_page_token", b"_page_token", "cursor_prefix", b"cursor_prefix", "log", b"log", "newest", b"newest", "page_token", b"page_token"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__page_token: _TypeAlias = _typing.Literal["page_token"]  # noqa: Y015
     _WhichOneofArgType__page_token: _TypeAlias = _typing.Literal["_page_token", b"_page_token"]  # noqa: Y015
@@ -449,6 +457,7 @@ class GetChainResponse(_message.Message):
     PINNED_FIELD_NUMBER: _builtins.int
     LAYOUT_FIELD_NUMBER: _builtins.int
     NEXT_PAGE_TOKEN_FIELD_NUMBER: _builtins.int
+    OLDER_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     trim_point: _builtins.int
     swapping_to: _builtins.str
@@ -476,6 +485,10 @@ class GetChainResponse(_message.Message):
     def layout(self) -> Global___Layout:
         """What kind of segment the log opens. It names no nodes."""
 
+    @_builtins.property
+    def older(self) -> Global___SegmentTotals:
+        """Present if the request's newest has left some segments out."""
+
     def __init__(
         self,
         *,
@@ -490,16 +503,46 @@ class GetChainResponse(_message.Message):
         pinned: _abc.Iterable[_builtins.str] | None = ...,
         layout: Global___Layout | None = ...,
         next_page_token: _builtins.str | None = ...,
+        older: Global___SegmentTotals | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token", "layout", b"layout", "next_page_token", b"next_page_token", "policy", b"policy", "successor", b"successor"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token", "layout", b"layout", "next_page_token", b"next_page_token", "older", b"older", "policy", b"policy", "successor", b"successor"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token", "cursors", b"cursors", "layout", b"layout", "next_page_token", b"next_page_token", "pending_trim", b"pending_trim", "pinned", b"pinned", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token", "cursors", b"cursors", "layout", b"layout", "next_page_token", b"next_page_token", "older", b"older", "pending_trim", b"pending_trim", "pinned", b"pinned", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__next_page_token: _TypeAlias = _typing.Literal["next_page_token"]  # noqa: Y015
     _WhichOneofArgType__next_page_token: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType__next_page_token) -> _WhichOneofReturnType__next_page_token | None: ...
 
 Global___GetChainResponse: _TypeAlias = GetChainResponse  # noqa: Y015
+
+@_typing.final
+class SegmentTotals(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SEGMENTS_FIELD_NUMBER: _builtins.int
+    UNDER_REPLICATED_SEGMENTS_FIELD_NUMBER: _builtins.int
+    BYTES_FIELD_NUMBER: _builtins.int
+    ARCHIVED_BYTES_FIELD_NUMBER: _builtins.int
+    segments: _builtins.int
+    under_replicated_segments: _builtins.int
+    bytes: _builtins.int
+    """The size of one copy of each, and the part of that which is in archives."""
+    archived_bytes: _builtins.int
+    def __init__(
+        self,
+        *,
+        segments: _builtins.int = ...,
+        under_replicated_segments: _builtins.int = ...,
+        bytes: _builtins.int = ...,
+        archived_bytes: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived_bytes", b"archived_bytes", "bytes", b"bytes", "segments", b"segments", "under_replicated_segments", b"under_replicated_segments"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SegmentTotals: _TypeAlias = SegmentTotals  # noqa: Y015
 
 @_typing.final
 class Segment(_message.Message):
