@@ -122,6 +122,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 
 | Repair and retention | |
 |---|---|
+| [Holding 2 TB](two-terabytes.md) | A file system that squeezes, and a repair in which every node takes part, paced by the appends |
 | [Repair](repair.md) | One kind of move, with its state in the chain and nobody in charge |
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed, and a limit counts blocks on the disk |
 | [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |

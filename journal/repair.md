@@ -2,7 +2,7 @@
 
 - **Question.** Who copies sealed segments after a loss, a retirement or a change of protocol?
 - **Answer.** Every node derives the next step from the chain, which holds all the state. All of these are one kind of move.
-- **Status.** It stands. The *repairer* of this page is package `control/repair`.
+- **Status.** It stands, but for [who copies and at what pace](two-terabytes.md). The *repairer* of this page is package `control/repair`.
 - **Commits.** `f1c2cd8`. Resting came with `3c8e45c`, and the faster default with `d1ab25d`.
 
 **The problem.** A lost machine, a retirement, leaving a protocol and archiving all need sealed segments copied, for minutes
