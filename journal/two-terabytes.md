@@ -36,5 +36,5 @@ Refusing an unconfirmed swap to three would have broken programs that make one. 
 
 ## What still grows with a chain
 
-Each trim and each new cursor had every node walk the chain three times for its manifest, if the log had rolled since. `log describe`, `log policy`, `cursor list` and the dashboard fetched all of it. Those no longer do.
-The progress of a retirement or a migration still walks the chain, as do a swap's check of capacity, the scrub, and everything for a log with lost positions.
+Each trim and each new cursor had every node walk the chain three times for its manifest, if the log had rolled since. `log describe`, `log policy`, `cursor list` and the dashboard fetched all of it, and a retirement walked it after each round. Those no longer do.
+The progress of a migration still walks the chain, as do a swap's check of capacity, the scrub, and everything for a log with lost positions.

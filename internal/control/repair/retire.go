@@ -120,12 +120,12 @@ func (k *Repairer) mayRetire(t *loop.Task, name string) bool {
 			return false
 		}
 	}
-	// Older segments move first, so the newest spares the most looks at the rest.
-	empty := true
+	// Newer segments move first, so the oldest spares the most looks at the rest.
 	for c, s := range k.segments(t, about.covers) {
-		empty, k.obstacles[name] = false, address{c.Name, s.Number}
+		k.obstacles[name] = address{c.Name, s.Number}
+		return false
 	}
-	return empty
+	return true
 }
 
 // Retirement says how far a node's retirement has got.
@@ -144,14 +144,23 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 		p     Progress
 		short int
 	)
-	for c, s := range k.segments(t, topic{Node: name}.covers) {
-		p.add(s)
-		if anyGroup(s.Placement, func(group []loglet.Member) bool {
-			return slices.ContainsFunc(group, func(m loglet.Member) bool { return m.Node == name }) && !k.improvable(group)
-		}) {
-			short++
-		} else if k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {
-			p.Stuck = append(p.Stuck, k.describeMissing(c, s, s))
+	about, outOfReach := topic{Node: name}, false
+	stranded := func(group []loglet.Member) bool {
+		return slices.ContainsFunc(group, func(m loglet.Member) bool { return m.Node == name }) && !k.improvable(group)
+	}
+	for c, cohort := range k.Cohorts(t) {
+		if s := cohort.Sample; about.covers(c, s) || k.heldBy(name)(c, s) {
+			p.Segments, p.Bytes, outOfReach = p.Segments+cohort.Count, p.Bytes+cohort.Bytes, outOfReach || k.outOfReach(s.Placement)
+			if anyGroup(s.Placement, stranded) {
+				short += cohort.Count
+			}
+		}
+	}
+	if outOfReach { // Only the chain itself says which positions are.
+		for c, s := range k.segments(t, about.covers) {
+			if !anyGroup(s.Placement, stranded) && k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {
+				p.Stuck = append(p.Stuck, k.describeMissing(c, s, s))
+			}
 		}
 	}
 	if short > 0 {
@@ -166,11 +175,6 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 	}
 	if n.Metadata && p.Segments == 0 {
 		p.Stuck = append(p.Stuck, name+" is still a member of the metadata store, until another node has taken its place")
-	}
-	for c, s := range k.segments(t, k.heldBy(name)) {
-		if !(topic{Node: name}).covers(c, s) {
-			p.add(s)
-		}
 	}
 	if n.EtcdMember {
 		p.Stuck = append(p.Stuck, name+" is still a member of the etcd protocol, until another node has taken its place and its entries")

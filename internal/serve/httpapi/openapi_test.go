@@ -106,6 +106,7 @@ func TestTheOpenAPIDescriptionFitsARunningNode(t *testing.T) {
 	call(200, "PUT /v1/logs/a/cursors/c?"+revision(), `{"after_segment_id": "0", "position": 1`+logID)
 	call(200, "POST /v1/logs/a/trim?"+revision(), `{"before": 2`+logID)
 	call(200, "GET /v1/logs/a/chain", "")
+	call(200, "GET /v1/logs/a/chain?newest=1", "")
 	call(200, "DELETE /v1/logs/a/cursors/c?"+revision()+"&log_id="+tail.LogID.String(), "")
 	call(200, "GET /v1/logs", "")
 	call(200, "GET /v1/status", "")
