@@ -93,7 +93,7 @@ func (r *run) each(what string, f func(context.Context, *log) error) (durations,
 }
 
 // appendToAll appends to every log at once, and says how long after a moment they answered. If some never do, the run ends.
-func (r *run) appendToAll(since time.Time) {
+func (r *run) appendToAll(since time.Time) (seconds float64) {
 	var took samples
 	for _, l := range r.logs {
 		r.send(l, since, took.add)
@@ -103,17 +103,30 @@ func (r *run) appendToAll(since time.Time) {
 	}
 	d := took.take()
 	r.say("  half_served_ms=%.0f all_served_ms=%.0f", d.ms(.5), d.ms(1))
+	return d.ms(1) / 1000
 }
 
-// load sends Zipf traffic in an open loop, until stop is called.
-func (r *run) load() (stop func()) {
+// some returns up to n logs, evenly spread from the oldest to the newest. Neighbours differ in their clients.
+func (r *run) some(n int) (logs []*log) {
+	n = min(n, len(r.logs))
+	for i := range n {
+		logs = append(logs, r.logs[i*len(r.logs)/n+i%(len(r.logs)/n)])
+	}
+	return logs
+}
+
+// load keeps the busy logs so, until stop is called.
+func (r *run) load() (stop func()) { return r.loadOn(r.some(*busyCount), *rate) }
+
+// loadOn sends Zipf traffic in an open loop, until stop is called.
+func (r *run) loadOn(logs []*log, perSecond int) (stop func()) {
 	var stopped atomic.Bool
 	var group sync.WaitGroup
 	group.Go(func() {
-		zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.01, 1, uint64(len(r.logs)-1))
-		for due := time.Now(); !stopped.Load(); due = due.Add(time.Second / time.Duration(*rate)) {
+		zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.01, 1, uint64(len(logs)-1))
+		for due := time.Now(); !stopped.Load(); due = due.Add(time.Second / time.Duration(perSecond)) {
 			time.Sleep(time.Until(due))
-			r.send(r.logs[zipf.Uint64()], time.Now(), r.appends.add)
+			r.send(logs[zipf.Uint64()], time.Now(), r.appends.add)
 		}
 	})
 	return func() { stopped.Store(true); group.Wait() }
@@ -135,14 +148,19 @@ func (r *run) create() {
 		return all[l.index%len(all)].CreateLog(ctx, l.Name(), nil)
 	})
 	r.say("create_per_s=%.0f create_p99_ms=%.0f", float64(len(d))/took.Seconds(), d.ms(.99))
+	r.table.atLeast("logs created a second", float64(len(d))/took.Seconds(), 500)
 	r.appendToAll(time.Now())
+}
+
+func (r *run) awaitAnswers() {
+	if !eventually(10*time.Millisecond, func() bool { return r.unanswered.Load() == 0 }) {
+		r.must(fmt.Errorf("%d appends have no answer", r.unanswered.Load()))
+	}
 }
 
 // verify reads every log, and compares it with what its writer was told.
 func (r *run) verify() {
-	if !eventually(10*time.Millisecond, func() bool { return r.unanswered.Load() == 0 }) {
-		r.must(fmt.Errorf("%d appends have no answer", r.unanswered.Load()))
-	}
+	r.awaitAnswers()
 	var acked atomic.Int64
 	_, took := r.each("read", func(ctx context.Context, l *log) error {
 		var ids []uint64

@@ -5,6 +5,10 @@
 // got stuck or the run could not finish.
 //
 //	make build rigs && bin/manylogs -logs 1000 -steps kill,freeze
+//
+// It ends with a table of the figures that have a target. This fills the whole table, on a machine with 32 cores:
+//
+//	bin/manylogs -logs 10000 -rate 5000 -node-flags '--cores 5' -patience 5m -steps targets
 package main
 
 import (
@@ -30,20 +34,24 @@ var (
 	program   = flag.String("binary", "bin/switchyard", "the switchyard binary")
 	parentDir = flag.String("dir", os.TempDir(), "where to make the cluster's directory, which is removed afterwards")
 	logCount  = flag.Int("logs", 1000, "how many logs")
-	rate      = flag.Int("rate", 500, "appends a second, over all logs")
-	stepList  = flag.String("steps", "calm,scrape,kill,freeze,restart,restart-all", "any of idle, calm, scrape, kill, freeze, restart, restart-all, kill-all and swap, with commas")
+	rate      = flag.Int("rate", 500, "appends a second, over all the busy logs")
+	busyCount = flag.Int("busy", 1000, "how many of the logs, at most, share that load")
+	heavyRate = flag.Int("heavy-rate", 20000, "appends a second in the step spread")
+	stepList  = flag.String("steps", "calm,scrape,kill,freeze,restart,restart-all", "any of idle, wake, calm, spread, scrape, kill, freeze, restart, restart-all, kill-all and swap, with commas; or targets, for all that have one")
 	nodeCount = flag.Int("nodes", 5, "how many nodes")
 	nodeFlags = flag.String("node-flags", "--cores 2", "more flags for each node")
 	clients   = flag.Int("clients", 20, "how many clients share the logs")
 	size      = flag.Int("size", 1000, "bytes in an entry, at least 16")
 	phase     = flag.Duration("phase", 5*time.Second, "how long the steps idle, calm and scrape last")
+	rest      = flag.Duration("rest", 45*time.Second, "how long no log has been used before the steps idle and wake")
 	outage    = flag.Duration("outage", 3*time.Second, "the least time for which a killed or frozen node stays away")
 	patience  = flag.Duration("patience", 2*time.Minute, "how long any one wait may take")
 	keep      = flag.String("keep", "", "a directory in which to keep the nodes' output, and a profile of each step")
 )
 
 var steps = map[string]func(r *run, name string){
-	"idle": (*run).idle, "calm": (*run).calm, "scrape": fault((*run).scrape), "swap": fault((*run).swap),
+	"idle": (*run).idle, "wake": (*run).wake, "spread": (*run).spread,
+	"calm": (*run).calm, "scrape": fault((*run).scrape), "swap": fault((*run).swap),
 	"kill": fault((*run).kill), "freeze": fault((*run).freeze), "restart": fault((*run).restart),
 	"restart-all": fault(restartAll((*localcluster.Process).Stop)), "kill-all": fault(restartAll((*localcluster.Process).Kill)),
 }
@@ -55,6 +63,10 @@ type run struct {
 	cluster *localcluster.Cluster
 	admin   *client.Client
 	logs    []*log
+	// step is the one under way, and used is when the last ended that used any log.
+	step  string
+	used  time.Time
+	table table
 
 	nextID, unanswered, failed, wrong atomic.Int64
 	appends                           samples
@@ -63,9 +75,9 @@ type run struct {
 
 func main() {
 	flag.Parse()
-	names := strings.Split(*stepList, ",")
+	names := strings.Split(strings.ReplaceAll(*stepList, "targets", "idle,wake,scrape,spread,kill,freeze,restart,kill-all"), ",")
 	unknown := slices.ContainsFunc(names, func(name string) bool { return steps[name] == nil })
-	if unknown || *size < 16 || *logCount < 1 || *nodeCount < 3 || *rate < 1 || *clients < 1 {
+	if unknown || *size < 16 || *logCount < 1 || *nodeCount < 3 || *rate < 1 || *busyCount < 1 || *heavyRate < 1 || *clients < 1 {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -77,6 +89,10 @@ func main() {
 	context.AfterFunc(interrupted, func() { r.exit(2, "interrupted") })
 	r.create()
 	for _, name := range names {
+		if r.step != "idle" {
+			r.used = time.Now()
+		}
+		r.step = name
 		steps[name](r, name)
 	}
 	r.verify()
@@ -120,6 +136,7 @@ func (r *run) exit(code int, result string) {
 		if err := os.RemoveAll(r.dir); err != nil {
 			r.say("%v", err)
 		}
+		r.table.print()
 		r.say("failed=%d wrong=%d result=%q", r.failed.Load(), r.wrong.Load(), result)
 		os.Exit(code)
 	})
