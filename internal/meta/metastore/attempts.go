@@ -127,7 +127,9 @@ var errStale = api.Errorf(api.Error_STALE, "this has been changed since the requ
 	"see how it stands before you send the change with a new revision")
 
 // Revision returns the store's revision, in one attempt.
-func (s *Store) Revision(t *loop.Task) (Revision, error) {
+func (s *Store) Revision(t *loop.Task) (Revision, error) { return s.revisions.call(t, Txn{}) }
+
+func (s *Store) readRevision(t *loop.Task, _ Txn) (Revision, error) {
 	_, revision, err := s.kv.Range(t, ProbeKey, 0)
 	if err != nil {
 		return 0, unreachable(err)
@@ -300,7 +302,7 @@ func (s *Store) commitUnmarked(t *loop.Task, txn Txn, conditions []Pair) (Revisi
 	if marks {
 		txn.Then = append(txn.Then, a.marks()...)
 	}
-	revision, err := s.kv.Commit(t, txn)
+	revision, err := s.commitInConvoy(t, txn)
 	if marks && err != nil {
 		a.unheard = true
 	} else if marks && revision != 0 {

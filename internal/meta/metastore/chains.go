@@ -126,7 +126,7 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn,
 			continue
 		}
 		if !recorded { // Recording a handover is no part of the task's attempt.
-			commit = s.kv.Commit
+			commit = s.commitInConvoy
 		}
 		revision, err := commit(t, Txn{If: append(txn.If, Pair{Key: headKey(name), Revision: version}), Then: txn.Then})
 		if errors.Is(err, errStale) { // The change that was quicker may have left nothing to do.

@@ -59,6 +59,8 @@ const (
 	timePerKey = 5 * time.Microsecond
 	// Up to fewSegments, reading all their keys is as quick as asking for the revision and waiting for the watch.
 	fewSegments = 200
+	// Beyond fewRefreshes at once, the logs share one wait for the watch, in place of a read for each.
+	fewRefreshes = 4
 	// watchPatience is how long a sound watch may bring nothing on a busy machine.
 	watchPatience = 25 * time.Millisecond
 )
@@ -96,6 +98,7 @@ type Store struct {
 	unrecorded map[string]unrecorded
 	admitted   []string
 	nodes      map[string]Node
+	present    []Node // for [Store.Nodes]
 	drains     Drains
 	drainsAt   Revision
 	// seen is a revision up to which the mirror has everything.
@@ -125,6 +128,10 @@ type Store struct {
 	attempts map[*loop.Task]*Attempt
 	lastRead Revision
 
+	// See convoy.go. Refreshing counts the calls of [Store.Refresh] that are under way.
+	changes, probes, revisions, catchUps convoyLine
+	refreshing                           int
+
 	// These are from [Store.Guard].
 	marks  Marks
 	groups func() [][]string
@@ -140,6 +147,10 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 		Cursors: new(Cursors), AccessTokens: new(AccessTokens), tombstones: map[string]tombstone{}, staged: map[string][]Pair{},
 		unrecorded: map[string]unrecorded{}, floorQueues: map[uint64]*floorQueue{}, attempts: map[*loop.Task]*Attempt{}, heardSums: map[string]uint64{},
 	}
+	s.changes = convoyLine{loop: e.Loop, send: func(t *loop.Task, txn Txn) (Revision, error) { return s.kv.Commit(t, txn) }}
+	s.probes = convoyLine{loop: e.Loop, send: s.writeProbe}
+	s.revisions = convoyLine{loop: e.Loop, send: s.readRevision}
+	s.catchUps = convoyLine{loop: e.Loop, send: s.awaitWatch}
 	hintMethod.Handle(e, s.takeHint)
 	syncMethod.Serve(e, s.serveSync)
 	revokedMethod.Serve(e, s.serveRevoked)
@@ -178,7 +189,7 @@ func (s *Store) AwaitLoaded(t *loop.Task) {
 // Sync brings the whole mirror up to date, in one attempt.
 func (s *Store) Sync(t *loop.Task) error {
 	if s.loaded && !s.doubtStaged && s.segments > fewSegments {
-		if caughtUp, err := s.awaitWatch(t); caughtUp || err != nil {
+		if reached, err := s.catchUps.call(t, Txn{}); reached != 0 || err != nil {
 			return err
 		}
 	}
@@ -201,13 +212,13 @@ func (s *Store) Sync(t *loop.Task) error {
 	return nil
 }
 
-// awaitWatch reports whether the watch brings the mirror up to the store's present revision. It does not if the watch is broken,
+// awaitWatch returns the store's present revision if the watch brings the mirror up to it, and otherwise zero. It does not if the watch is broken,
 // or another program wrote last. A watch that is only behind is waited for while it advances: callers who gave up on it
 // would each have etcd read every segment's key, which sets the watch back further.
-func (s *Store) awaitWatch(t *loop.Task) (caughtUp bool, _ error) {
-	revision, err := s.Revision(t)
+func (s *Store) awaitWatch(t *loop.Task, _ Txn) (Revision, error) {
+	revision, err := s.readRevision(t, Txn{})
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	patience := watchPatience + time.Duration(s.segments)*timePerKey
 	for end := t.Now().Add(patience); s.seen < revision && t.Now().Before(end); {
@@ -216,7 +227,10 @@ func (s *Store) awaitWatch(t *loop.Task) (caughtUp bool, _ error) {
 			end = t.Now().Add(patience)
 		}
 	}
-	return s.seen >= revision, nil
+	if s.seen < revision {
+		return 0, nil
+	}
+	return revision, nil
 }
 
 // Refresh returns a log's chain as the store has it now, or nil, in one attempt.
@@ -226,6 +240,16 @@ func (s *Store) awaitWatch(t *loop.Task) (caughtUp bool, _ error) {
 func (s *Store) Refresh(t *loop.Task, name string) (*chain.Chain, error) {
 	if err := CheckName("log", name); err != nil {
 		return nil, err
+	}
+	s.refreshing++
+	defer func() { s.refreshing-- }()
+	if s.refreshing > fewRefreshes && s.loaded && !s.doubtStaged {
+		if reached, err := s.catchUps.call(t, Txn{}); err != nil {
+			return nil, err
+		} else if reached != 0 {
+			s.lastRead = max(s.lastRead, reached)
+			return s.chains[name], nil
+		}
 	}
 	if c := s.chains[name]; c != nil {
 		head, revision, err := s.kv.Range(t, headKey(name), s.versions[name])

@@ -54,8 +54,7 @@ func (s *Store) OnNodes(f func()) { s.onNodes = append(s.onNodes, f) }
 
 // Nodes returns the nodes that are not retired, in order of name.
 func (s *Store) Nodes() []Node {
-	nodes := slices.SortedFunc(maps.Values(s.nodes), func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
-	return slices.DeleteFunc(nodes, func(n Node) bool { return n.State == Retired })
+	return slices.Clone(s.present)
 }
 
 // Retired names the other nodes, in order.
@@ -93,6 +92,8 @@ func (s *Store) absorbNode(pair Pair) error {
 		return err
 	}
 	s.nodes[n.Name] = n
+	all := slices.SortedFunc(maps.Values(s.nodes), func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
+	s.present = slices.DeleteFunc(all, func(n Node) bool { return n.State == Retired })
 	for _, f := range s.onNodes {
 		f()
 	}
