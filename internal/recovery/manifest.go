@@ -177,13 +177,39 @@ func ReadManifest(saved []byte) (n Manifest, _ error) {
 	return n, nil
 }
 
-func (n Manifest) encode() []byte {
-	n.Format = manifestFormat
-	text, err := json.Marshal(n)
+func (n Manifest) encode() []byte { return n.encodeWith(make([][]byte, len(n.Logs))) }
+
+// encodeWith is given the encoding of each log's record, and fills in those that are nil.
+func (n Manifest) encodeWith(logs [][]byte) []byte {
+	const beforeLogs, afterLogs = `,"logs":[`, `]}`
+	size := sumSize + len(beforeLogs+afterLogs)
+	for i := range logs {
+		if logs[i] == nil {
+			logs[i] = marshal(&n.Logs[i])
+		}
+		size += len(logs[i]) + 1
+	}
+	n.Format, n.Logs = manifestFormat, nil
+	rest := marshal(n)
+	text := append(make([]byte, sumSize, size+len(rest)), rest[1:len(rest)-1]...)
+	text = append(text, beforeLogs...)
+	for i, record := range logs {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		text = append(text, record...)
+	}
+	text = append(text, afterLogs...)
+	copy(text, sumOf(text[sumSize:]))
+	return text
+}
+
+func marshal(value any) []byte {
+	text, err := json.Marshal(value)
 	if err != nil {
 		panic(err)
 	}
-	return append([]byte(sumOf(text[1:])), text[1:]...)
+	return text
 }
 
 // A saved manifest begins with a field that has the checksum of the rest, since a restore believes any one manifest's

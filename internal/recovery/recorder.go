@@ -79,6 +79,9 @@ type Recorder struct {
 	// recorded are the chains that the manifest was made from, by name.
 	recorded map[string]*chain.Chain
 	cursors  mirroredCursors
+	// encodedLogs has the encoding of each of the manifest's logs, or nil until it is saved. Created names the logs that it lacks: see created.go.
+	encodedLogs [][]byte
+	created     []string
 	// recording is the round that the callers of [Recorder.Record] wait for, and nextRecording the one after it.
 	recording, nextRecording *recording
 	recordingTook            time.Duration // the last round
@@ -101,15 +104,12 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 	if b.manifest, err = ReadManifest(file.Found); err != nil {
 		logger.Warn("this node's recovery manifest is damaged, and is being made again", "error", err)
 	}
+	b.encodedLogs = make([][]byte, len(b.manifest.Logs))
 	logs.Store.AccessTokens.Learn(b.manifest.Revoked)
 	logs.Store.SaveRevocations = func(t *loop.Task) error { b.Flush(t); return b.err }
 	logs.Store.OnNodes(b.ask)
 	logs.Store.OnRestoration(b.ask)
-	logs.Store.OnChain(func(name string) {
-		if urgent(b.recorded[name], logs.Store.Chain(name)) {
-			b.ask()
-		}
-	})
+	logs.Store.OnChain(b.noteChain)
 	deletionMethod.Serve(e, func(t *loop.Task, _ string, d *Deletion) (*rpc.Nothing, error) {
 		b.manifest.Deletions = withDeletion(b.manifest.Deletions, *d)
 		b.rollIfAbandoned(*d)
@@ -309,11 +309,8 @@ func (b *Recorder) rollIfAbandoned(d Deletion) {
 func (b *Recorder) keep(t *loop.Task) {
 	var changes uint64 // as of the last save
 	for {
-		if b.served == b.asked {
-			b.wanted.WaitFor(t, t.UntilBeat(saveEvery))
-		}
-		settled := b.err == nil && !b.cursors.behind && b.manifest.Disk == b.disk && !b.logs.Store.Restoring()
-		if b.served == b.asked && len(b.recorded) > fewLogs && settled && changes == b.logs.Changes() {
+		b.saveCreatedUntil(t, t.Now().Add(t.UntilBeat(saveEvery)))
+		if b.served == b.asked && len(b.recorded) > fewLogs && b.settled() && changes == b.logs.Changes() {
 			continue // The same manifest would come of it.
 		}
 		serving := b.asked
@@ -328,16 +325,21 @@ func (b *Recorder) keep(t *loop.Task) {
 	}
 }
 
+// settled reports whether the manifest waits for nothing but changes to the logs.
+func (b *Recorder) settled() bool {
+	return b.err == nil && !b.cursors.behind && b.manifest.Disk == b.disk && !b.logs.Store.Restoring()
+}
+
 func (b *Recorder) save(t *loop.Task) {
 	if b.file.Save == nil {
 		return
 	}
-	manifest, revoked, saved := b.manifest, b.logs.Store.AccessTokens.Revocations(), b.saved
+	manifest, encodedLogs, revoked, saved := b.manifest, b.encodedLogs, b.logs.Store.AccessTokens.Revocations(), b.saved
 	b.saved, b.err = loop.Await(t, func(done func([]byte, error)) {
 		var err error
 		t.Offload(func(context.Context) {
 			manifest.Revoked = revoked.Encode()
-			if text := manifest.encode(); !bytes.Equal(text, saved) {
+			if text := manifest.encodeWith(encodedLogs); !bytes.Equal(text, saved) {
 				if saved, err = text, b.file.Save(text); err != nil {
 					saved = nil
 				}
@@ -451,6 +453,7 @@ func (b *Recorder) recordLogs(t *loop.Task) {
 	slices.SortFunc(logs, func(a, b LogRecord) int { return cmp.Compare(a.ID, b.ID) })
 	b.manifest.Served = b.manifest.served()
 	b.manifest.Logs, b.manifest.Deletions, b.recorded = logs, deletions, recorded
+	b.encodedLogs = make([][]byte, len(logs))
 }
 
 // withLosses adds to a record the losses that a recovering chain has had accepted. Those are no guesses.
