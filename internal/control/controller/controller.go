@@ -45,6 +45,8 @@ type Controller struct {
 	byLog     map[*virtuallog.Log]*logState
 	// load has the number of logs whose chains name each node as their sequencer.
 	load map[string]int
+	// tookOver is when each node last took over a log whose sequencer was lost.
+	tookOver map[string]time.Time
 	// checking counts the checks of successors that are under way.
 	checking int
 	// swapQueues has the swap requests that this node has yet to store, oldest first.
@@ -108,7 +110,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *pl
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
 		swapQueues: map[*virtuallog.Log][]*loop.Signal{}, byLog: map[*virtuallog.Log]*logState{}, placer: placer,
-		slots: slots{loop: e.Loop}, load: map[string]int{},
+		slots: slots{loop: e.Loop}, load: map[string]int{}, tookOver: map[string]time.Time{},
 	}
 	c.Handovers = handover.New(e, logs, peers, sequencers, func() int { return c.Witnesses() }, logger)
 	logs.OnChange(c.chainChanged)
@@ -135,6 +137,9 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 		s.releaseSlot()
 		s.ticket.withdraw()
 		s.noteHandover(open)
+		if s.segment != 0 && open.Origin.Kind == chain.ForTakeover && !log.Deleted {
+			c.tookOver[open.Sequencer] = c.Now()
+		}
 		if s.sequencer != "" {
 			c.load[s.sequencer]--
 		}
@@ -179,12 +184,13 @@ func (s *logState) review() {
 
 func (s *logState) urgencyOf(cause *cause) urgency {
 	stopped := !cause.Since.IsZero()
+	stopping := s.stuck == nil && s.peers.Get(s.Name).Draining // The log stops if it is still here when this node does.
 	switch {
 	case cause.Reason == noProgress:
 		return pressing // This is only a suspicion, and an overloaded node has it about all of its logs.
-	case stopped && s.log.InUse():
+	case stopped && s.log.InUse(), (stopped || stopping) && s.log.Busy():
 		return awaited
-	case s.stuck == nil && (stopped || cause.Kind == chain.ForSwap || cause.Kind == chain.ForFull):
+	case s.stuck == nil && (stopped || stopping || s.log.Busy() || cause.Kind == chain.ForSwap || cause.Kind == chain.ForFull):
 		return pressing
 	}
 	return routine

@@ -16,9 +16,9 @@ import (
 type urgency int
 
 const (
-	// awaited is a handover of a log that has stopped while it is in use.
+	// awaited is a handover of a log that has stopped while it is in use, or of a busy one whose node is stopping.
 	awaited urgency = iota
-	// pressing is the first attempt for an idle log that has stopped, for a swap, or for a full segment.
+	// pressing is the first attempt for an idle log that has stopped or is about to, for any other busy log, for a swap, or for a full segment.
 	pressing
 	// routine is everything else, such as replacing a replica or preparing a standby.
 	routine

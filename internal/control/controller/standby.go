@@ -43,10 +43,14 @@ func (s *logState) reviewStandby() {
 	} else {
 		return
 	}
-	if !s.slots.admit(s.ticket, routine) {
+	u := routine
+	if s.log.Busy() {
+		u = pressing
+	}
+	if !s.slots.admit(s.ticket, u) {
 		return
 	}
-	release := s.takeSlot(routine)
+	release := s.takeSlot(u)
 	s.upkeep = s.Go(func(t *loop.Task) {
 		err := work(t)
 		release()

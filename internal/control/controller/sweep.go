@@ -1,8 +1,11 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 )
 
@@ -11,6 +14,8 @@ import (
 // and restingPerBeat of the others in turn. Every rule still applies to a resting log, only later.
 const (
 	restingPerBeat = 128
+	// unsettledFor outlasts the rules that count from a change in a node, of which the longest is its probation.
+	unsettledFor = placement.Probation + 4*reviewEvery
 
 	// A sweep reviews sweepSlice logs at a time, and leaves the loop to other work for sweepPause in between.
 	sweepSlice = 64
@@ -19,17 +24,25 @@ const (
 
 // A sweep is the reviews that are due.
 type sweep struct {
-	// It goes round [Controller.logStates] from next, for so many as are left, and then through the awake logs.
-	next, left int
-	awake      []*virtuallog.Log
-	paused     bool
+	// It goes through the busy logs, then round [Controller.logStates] from next for so many as are left, and then through the awake logs.
+	next, left  int
+	busy, awake []*virtuallog.Log
+	paused      bool
 	// stirred is the last time that something happened which may bear on every log.
 	stirred time.Time
 }
 
+func (w *sweep) due() int { return len(w.busy) + w.left + len(w.awake) }
+
 // reviewAll has every log reviewed, now and at the next beats.
+//
+// A round of 10,000 logs takes a third of a second. So the busy logs whose sequencers may be gone or going come first, and get the first places in line.
 func (c *Controller) reviewAll() {
 	c.sweep.stirred = c.Now()
+	going := func(p *health.Peer) bool { return p.Down || p.Doubted() || p.Draining }
+	if len(c.logStates) > sweepSlice && slices.ContainsFunc(c.peers.All(), going) {
+		c.sweep.busy = slices.DeleteFunc(c.logs.Busiest(), func(log *virtuallog.Log) bool { return !going(c.peers.Get(log.Chain.Open().Sequencer)) })
+	}
 	c.reviewDue()
 }
 
@@ -37,7 +50,7 @@ func (c *Controller) reviewAll() {
 func (c *Controller) reviewDue() {
 	c.placer.NotePeers()
 	w, awake := &c.sweep, c.logs.Awake()
-	if len(c.logStates) <= restingPerBeat || c.Since(w.stirred) < virtuallog.RestAfter {
+	if len(c.logStates) <= restingPerBeat || c.Since(w.stirred) < unsettledFor {
 		if w.left, w.awake = len(c.logStates), nil; !w.paused {
 			w.next = 0
 		}
@@ -52,9 +65,11 @@ func (c *Controller) reviewDue() {
 func (c *Controller) reviewSlice() {
 	w := &c.sweep
 	w.left = min(w.left, len(c.logStates))
-	for range min(w.left+len(w.awake), sweepSlice) {
+	for range min(w.due(), sweepSlice) {
 		var s *logState
-		if w.left > 0 {
+		if len(w.busy) > 0 {
+			s, w.busy = c.byLog[w.busy[0]], w.busy[1:]
+		} else if w.left > 0 {
 			i := w.next % len(c.logStates)
 			s, w.next, w.left = c.logStates[i], i+1, w.left-1
 		} else {
@@ -67,7 +82,7 @@ func (c *Controller) reviewSlice() {
 			s.log.Stir()
 		}
 	}
-	if w.paused = w.left+len(w.awake) > 0; w.paused {
+	if w.paused = w.due() > 0; w.paused {
 		c.After(sweepPause, c.reviewSlice)
 	}
 }

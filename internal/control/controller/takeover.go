@@ -14,6 +14,9 @@ import (
 
 // Package health says whether a sequencer is lost. This file says which node then takes over, and when.
 
+// longestTurn bounds the wait for a node that takes over other logs, and never this one.
+const longestTurn = 20 * timeouts.Turn
+
 // assessOther says whether this node should take the log from a sequencer on another.
 func (s *logState) assessOther() *cause {
 	open := s.log.Chain.Open()
@@ -44,6 +47,9 @@ func (s *logState) assessOther() *cause {
 
 // turn is how long this node leaves a takeover to those that are before it in line and could serve:
 // the standby, the replicas, and then anyone.
+//
+// The first of those may have thousands of logs in its own line. Its turn goes on while it is taking those over,
+// since a node that joined in would begin with the very logs that the first is about to reach, and each would end the other's successors.
 func (s *logState) turn(quorum health.Quorum) (wait time.Duration) {
 	open := s.log.Chain.Open()
 	line := append([]string{open.Standby}, quorum.Replicas...)
@@ -55,6 +61,9 @@ func (s *logState) turn(quorum health.Quorum) (wait time.Duration) {
 		// A sequencer that answers may have restarted, and can then succeed itself.
 		passed := name == open.Sequencer && (!p.Up || p.Incarnation == open.Incarnation)
 		if slices.Index(line, name) == i && !passed && !p.Absent() && s.peers.CanServe(p, quorum) {
+			if wait == 0 && len(s.logStates) > sweepSlice {
+				wait = min(max(s.tookOver[name].Sub(s.lostSince), 0), longestTurn)
+			}
 			wait += timeouts.Turn
 		}
 	}
