@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 )
 
@@ -69,8 +70,11 @@ func (t *Table) concurs(p *Peer) bool {
 }
 
 // votesAgainst counts only the vote of a node that is heard now.
+//
+// A late heartbeat takes back no vote against a node to which both links are down. Busy nodes are often
+// late, and the verdict on a dead one would otherwise come and go while they take over its logs.
 func (t *Table) votesAgainst(voter, p *Peer) bool {
-	return voter.Up && !t.overdue(voter) && slices.Contains(voter.said.Suspects, p.Name)
+	return voter.Up && (!t.overdue(voter) || p.Down && !voter.Reaches(p.Name)) && slices.Contains(voter.said.Suspects, p.Name)
 }
 
 func (t *Table) abstains() bool { return t.endpoint.Now().Before(t.abstainUntil) }
@@ -182,7 +186,11 @@ func (t *Table) CanServe(p *Peer, q Quorum) bool {
 	if len(p.said.Down) == 0 {
 		return true
 	}
-	voters, witnesses := t.voters(q), q.Witnesses()
+	voters := t.voters(q)
+	if len(p.said.Dependants) == 0 && t.reach(p, t.peers) > vouch.Holders { // It has as many witnesses as any node needs.
+		return 2*t.reach(p, voters) > len(voters)
+	}
+	witnesses := q.Witnesses()
 	useful := slices.DeleteFunc(slices.Clone(voters), func(voter *Peer) bool {
 		// A replica that reaches only this node has too few witnesses to acknowledge anything.
 		return witnesses > 1 && slices.Contains(p.said.Dependants, voter.Name)
@@ -192,7 +200,11 @@ func (t *Table) CanServe(p *Peer, q Quorum) bool {
 
 // Unwitnessed reports whether this node reaches fewer others than it needs as witnesses.
 func (t *Table) Unwitnessed(witnesses func() int) bool {
-	return len(t.self.said.Down) > 0 && t.reach(t.self, t.peers) <= witnesses()
+	if len(t.self.said.Down) == 0 {
+		return false
+	}
+	reached := t.reach(t.self, t.peers)
+	return reached <= vouch.Holders && reached <= witnesses()
 }
 
 // A Verdict says whether a sequencer should be replaced.
