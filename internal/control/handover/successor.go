@@ -44,7 +44,7 @@ func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor
 			d.Go(func(t *loop.Task) { _ = protocol.Delete(t, next.Placement) }) // It is empty, so a failure costs little.
 		}
 	}()
-	if err := protocol.Prepare(t, next.Placement); err != nil {
+	if err := d.prepareSegment(t, log, protocol, next); err != nil {
 		return fmt.Errorf("preparing a %s segment: %w", next.Layout.Protocol, err)
 	}
 	if !broken() && !d.peers.Lost(open.Sequencer, open.Incarnation, log.Opened) {
@@ -80,6 +80,20 @@ func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor
 		}
 	}
 	return ErrRival
+}
+
+// fewLogs is how many logs may all have files for their standbys' successors.
+const fewLogs = 64
+
+// prepareSegment spares the standbys of thousands of quiet logs the making of files, which would only be removed again unused.
+func (d *Driver) prepareSegment(t *loop.Task, log *virtuallog.Log, protocol loglet.Loglet, next *chain.Successor) error {
+	lazy, ok := protocol.(interface {
+		PrepareForLater(*loop.Task, loglet.Placement) error
+	})
+	if logs, _ := d.logs.Store.Counts(); ok && logs > fewLogs && next.Origin.Kind == "" && !log.Busy() {
+		return lazy.PrepareForLater(t, next.Placement)
+	}
+	return protocol.Prepare(t, next.Placement)
 }
 
 // outOfTouch reports whether a successor's node cannot reach its quorum, while this node can.
