@@ -23,7 +23,7 @@ type Report struct {
 // Check lists the copies in dir, and verifies every batch of each as its report
 // is asked for. It changes nothing. No node may be using the directory.
 func Check(dir string, o CheckOptions) (iter.Seq[Report], error) {
-	return CheckFS(osFS{dir: dir, flags: os.O_RDONLY | directFlag}, o)
+	return CheckFS(newOSFS(dir, os.O_RDONLY|directFlag), o)
 }
 
 // CheckOptions may all be left out.

@@ -1,4 +1,4 @@
-package disk
+package files
 
 import (
 	"errors"
@@ -15,7 +15,7 @@ func (syncedUpTo) Error() string { return "synced" }
 
 func TestASharedSyncBeginsAfterEachOfItsCallersChanges(t *testing.T) {
 	var changes atomic.Int64
-	s := &sharedSync{sync: func() error {
+	s := &SharedSync{Sync: func() error {
 		defer runtime.Gosched()
 		return syncedUpTo(changes.Load())
 	}}
@@ -24,7 +24,7 @@ func TestASharedSyncBeginsAfterEachOfItsCallersChanges(t *testing.T) {
 		group.Go(func() {
 			for range 200 {
 				own := changes.Add(1)
-				if synced, _ := errors.AsType[syncedUpTo](s.do()); int64(synced) < own {
+				if synced, _ := errors.AsType[syncedUpTo](s.Do()); int64(synced) < own {
 					t.Errorf("change %d was answered by a sync that had only %d", own, synced)
 					return
 				}

@@ -1,20 +1,22 @@
-package disk
+package files
 
 import "sync"
 
-// A sharedSync lets the callers that come during one sync of a directory share the next. The handovers of a thousand
+// A SharedSync lets the callers that come during one sync of a directory share the next. The handovers of a thousand
 // logs make their files at once, and a filesystem syncs a directory for one caller at a time.
 //
 // A caller is answered only by a sync that began after it came, since an earlier one may lack its change.
-type sharedSync struct {
-	sync func() error
+type SharedSync struct {
+	// Sync syncs the directory.
+	Sync func() error
 
 	running sync.Mutex // held during a sync
 	mu      sync.Mutex
 	next    func() error // the sync that has callers and has not begun, if any
 }
 
-func (s *sharedSync) do() error {
+// Do returns the outcome of a sync that began during the call.
+func (s *SharedSync) Do() error {
 	s.mu.Lock()
 	if s.next == nil {
 		s.next = sync.OnceValue(func() error {
@@ -23,7 +25,7 @@ func (s *sharedSync) do() error {
 			s.mu.Lock()
 			s.next = nil
 			s.mu.Unlock()
-			return s.sync()
+			return s.Sync()
 		})
 	}
 	own := s.next
