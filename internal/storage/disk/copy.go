@@ -21,6 +21,7 @@ type copyFile struct {
 
 	refusal   error // why it takes no writes for now
 	refusedAt time.Time
+	synced    time.Time // when its last group was
 
 	// While the file is open.
 	file  File
@@ -42,6 +43,14 @@ type copyFile struct {
 	written  time.Time // or opened
 
 	deleting []func(error)
+}
+
+// steadyFor is how long a copy counts as in steady use after a write.
+const steadyFor = 10 * time.Second
+
+// steady reports whether the copy is in steady use, or its next write is a handover's, of which only a few are under way.
+func (c *copyFile) steady() bool {
+	return c.store.loop.Since(c.synced) < steadyFor || c.settled < c.queue.Len() && c.queue.Items()[c.settled].urgent
 }
 
 // withFile opens the file if need be and calls f, during which it stays open.
@@ -155,7 +164,7 @@ func (c *copyFile) load(t *loop.Task) error {
 	if c.size-c.savedEnd <= scanBytes {
 		queue, block = &s.reopens, s.blockTimed
 	}
-	queue.wait(t)
+	queue.waitAs(c.steady(), t)
 	defer queue.leave()
 	if c.deleted {
 		return ErrDeleted
