@@ -285,6 +285,15 @@ func (s *Store) unmarked(t *loop.Task, a *Attempt) ([]Pair, error) {
 	return conditions, nil
 }
 
+// neverMarked guesses what [Store.unmarked] would return, if the attempt makes a log with a name that none has had.
+// That spares two reads. If a mark exists after all, the commit fails, and the next reads it.
+func (s *Store) neverMarked(a *Attempt) []Pair {
+	if a == nil || a.Kind != Creation || a.Since == 0 || a.Since > s.seen || s.versions[a.Name] != 0 {
+		return nil
+	}
+	return []Pair{{Key: refusalKey(a.Name)}, {Key: a.prefix() + string(Creation)}}
+}
+
 // commit is [KV.Commit] as a part of the task's attempt, if it has one.
 func (s *Store) commit(t *loop.Task, txn Txn) (Revision, error) {
 	conditions, err := s.unmarked(t, s.attempts[t])

@@ -101,6 +101,8 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn,
 			if conditions, err := s.unmarked(t, s.attempts[t]); err == nil {
 				commit = func(t *loop.Task, txn Txn) (Revision, error) { return s.commitUnmarked(t, txn, conditions) }
 			}
+		} else if conditions := s.neverMarked(s.attempts[t]); conditions != nil {
+			commit = func(t *loop.Task, txn Txn) (Revision, error) { return s.commitUnmarked(t, txn, conditions) }
 		}
 		var (
 			version, recorded = s.versions[name], s.Recorded(name)
