@@ -80,7 +80,7 @@ func (r *run) measureCPU() float64 {
 func fault(apply func(r *run, victim *localcluster.Process)) func(*run, string) {
 	return func(r *run, name string) {
 		defer r.load()()
-		time.Sleep(time.Second)
+		time.Sleep(2 * *phase) // The least busy logs take that long to get a few appends.
 		before := r.awaitHealth()
 		victim := slices.MaxFunc(r.cluster.Nodes(), func(a, b *localcluster.Process) int {
 			return before.sequencers[a.Name] - before.sequencers[b.Name]

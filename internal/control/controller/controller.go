@@ -92,6 +92,8 @@ type logState struct {
 	neededSince time.Time
 	// lostSince is when its sequencer was first found to be gone.
 	lostSince time.Time
+	// calmAt is when a sweep last found that it could pass over the log for a while.
+	calmAt time.Time
 	// readiness is the latest check of this node's successor for it.
 	readiness *readiness
 	// blamed are the members that have dropped out of it.
@@ -165,6 +167,7 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 func (c *Controller) review(log *virtuallog.Log) {
 	if s := c.byLog[log]; s != nil {
 		log.Stir()
+		s.calmAt = time.Time{}
 		s.review()
 	}
 }

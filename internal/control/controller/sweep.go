@@ -17,6 +17,11 @@ const (
 	// unsettledFor outlasts the rules that count from a change in a node, of which the longest is its probation.
 	unsettledFor = placement.Probation + 4*reviewEvery
 
+	// A storm wakes thousands of logs. Among more than a crowd, a log that is not busy and has no work, or is in the
+	// first line already, is passed over for calmFor after each review, unless a node changes.
+	crowd   = 512
+	calmFor = 3*reviewEvery + reviewEvery/2
+
 	// A sweep reviews sweepSlice logs at a time, and leaves the loop to other work for sweepPause in between.
 	sweepSlice = 64
 	sweepPause = 2 * time.Millisecond
@@ -63,7 +68,7 @@ func (c *Controller) reviewDue() {
 }
 
 func (c *Controller) reviewSlice() {
-	w := &c.sweep
+	w, now := &c.sweep, c.Now()
 	w.left = min(w.left, len(c.logStates))
 	for range min(w.due(), sweepSlice) {
 		var s *logState
@@ -78,8 +83,16 @@ func (c *Controller) reviewSlice() {
 		if s == nil {
 			continue // It has been deleted.
 		}
-		if s.review(); s.hasWork() {
+		if len(c.logStates) > crowd && s.calmAt.After(w.stirred) && now.Sub(s.calmAt) < calmFor {
+			continue
+		}
+		s.review()
+		work := s.hasWork()
+		if work {
 			s.log.Stir()
+		}
+		if s.calmAt = now; (work || s.log.Busy()) && s.ticket.line != &c.slots.lines[awaited] {
+			s.calmAt = time.Time{}
 		}
 	}
 	if w.paused = w.due() > 0; w.paused {

@@ -24,9 +24,9 @@ func (ls *Logs) Changes() uint64 { return ls.stirs + ls.Store.Changes() }
 
 // Busiest lists the logs that are [Log.Busy], beginning with those whose next append is likely to come soonest.
 func (ls *Logs) Busiest() (busy []*Log) {
-	since := ls.Now().Add(-RestAfter)
+	now := ls.Now()
 	for _, l := range ls.awake {
-		if l.grew[1].After(since) {
+		if l.busyAt(now) {
 			busy = append(busy, l)
 		}
 	}

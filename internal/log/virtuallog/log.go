@@ -126,7 +126,11 @@ func (l *Log) NoteUse() {
 func (l *Log) InUse() bool { return l.logs.Since(l.used) < timeouts.Read }
 
 // Busy reports whether the log has lately grown more than once, as far as this node knows, so that another append is likely soon.
-func (l *Log) Busy() bool { return l.logs.Since(l.grew[1]) < RestAfter }
+func (l *Log) Busy() bool { return l.busyAt(l.logs.Now()) }
+
+func (l *Log) busyAt(now time.Time) bool {
+	return !l.grew[1].IsZero() && now.Sub(l.grew[0]) < RestAfter && now.Sub(l.grew[1]) < 2*RestAfter
+}
 
 // Progress notes that the sequencer has served this node.
 func (l *Log) Progress() { l.troubleFrom = time.Time{} }
