@@ -77,7 +77,9 @@ type Table struct {
 	due time.Time
 	// cutOffAt is when this node lost touch with the majority, or zero. Until abstainUntil it casts no new vote.
 	cutOffAt, abstainUntil time.Time
-	resumed                time.Time
+	// awayUntil is abstainUntil without the hiccups: see [Table.abstainsOn].
+	awayUntil time.Time
+	resumed   time.Time
 
 	// typicalFsync is as of typicalAt. See [Table.Stretch].
 	typicalFsync time.Duration

@@ -56,7 +56,7 @@ func (t *Table) review() {
 }
 
 func (t *Table) suspects(p *Peer) bool {
-	return (p.Down || t.overdue(p) || t.concurs(p)) && (p.Lost || !t.abstains())
+	return (p.Down || t.overdue(p) || t.concurs(p)) && (p.Lost || !t.abstainsOn(p))
 }
 
 // Doubted reports whether this node and another have voted against a node that is not yet down.
@@ -79,16 +79,37 @@ func (t *Table) votesAgainst(voter, p *Peer) bool {
 
 func (t *Table) abstains() bool { return t.endpoint.Now().Before(t.abstainUntil) }
 
-func (t *Table) abstainFor(away time.Duration) {
-	if until := t.endpoint.Now().Add(min(away, maxAbstention)); until.After(t.abstainUntil) {
-		t.abstainUntil = until
+// abstainsOn is [Table.abstains] for the vote on one node.
+//
+// A loop that is taking over thousands of logs runs late again and again. If each such hiccup withdrew its vote, no majority would form.
+// So a short pause casts no doubt on a connection that has closed, nor on a link that was down before it.
+func (t *Table) abstainsOn(p *Peer) bool {
+	now := t.endpoint.Now()
+	return now.Before(t.awayUntil) || !p.Disconnected && now.Before(p.unjudgedUntil)
+}
+
+// abstainFor is called after an absence, which is a hiccup if it was a short pause.
+func (t *Table) abstainFor(away time.Duration, hiccup bool) {
+	until := t.endpoint.Now().Add(min(away, maxAbstention))
+	extend := func(end *time.Time) {
+		if until.After(*end) {
+			*end = until
+		}
+	}
+	if extend(&t.abstainUntil); !hiccup {
+		extend(&t.awayUntil)
+	}
+	for _, p := range t.peers {
+		if !p.Down {
+			extend(&p.unjudgedUntil)
+		}
 	}
 }
 
 // notePause has this node abstain if its own tick is later than it would allow another's heartbeat to be.
 func (t *Table) notePause() {
 	if late := t.endpoint.Since(t.due); !t.due.IsZero() && late > minOverdue {
-		t.abstainFor(late)
+		t.abstainFor(late, late <= timeouts.ReplicaLag)
 		if late > timeouts.ReplicaLag {
 			t.resumed = t.endpoint.Now()
 		}
@@ -109,7 +130,7 @@ func (t *Table) RunningSince() time.Time {
 // noteReturn is called when a link that was down comes up.
 func (t *Table) noteReturn() {
 	if !t.cutOffAt.IsZero() {
-		t.abstainFor(t.endpoint.Since(t.cutOffAt))
+		t.abstainFor(t.endpoint.Since(t.cutOffAt), false)
 	}
 }
 

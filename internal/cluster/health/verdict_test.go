@@ -247,3 +247,34 @@ func TestNobodyIsLostWithinTheLeastSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestNodesWhoseLoopsAreAlwaysLateStillAgreeOnADeadOne(t *testing.T) {
+	for _, killed := range []bool{true, false} {
+		inCluster(t, func(c *cluster) {
+			c.Every(idleEvery/5, c.nodes["b"].Quicken)
+			runLate := func(turns int) {
+				for range turns {
+					looptest.Pause(c.Task, 5*minOverdue)
+					c.Sleep(beatEvery)
+				}
+			}
+			runLate(10)
+			c.Isolate("a")
+			for _, name := range five[1:] {
+				if killed {
+					c.nodes[name].Broken("a")
+				}
+			}
+			runLate(2 * int(minTimeout/beatEvery))
+			for range 20 {
+				if runLate(1); c.verdictAt("d") != Replace {
+					t.Errorf("killed: %v; the verdict is %v", killed, c.verdictAt("d"))
+					return
+				}
+			}
+			if len(c.alarms) != 1 || c.alarms["a"] != 1 {
+				t.Errorf("killed: %v; there were alarms %v", killed, c.alarms)
+			}
+		})
+	}
+}

@@ -12,11 +12,15 @@ import (
 // attempt replaces the open segment, or has the next sequencer do so.
 func (s *logState) attempt(t *loop.Task, assess func() *cause) error {
 	lost := func(c *cause) bool { return c != nil && c.Kind == chain.ForTakeover && !c.Unconfirmed }
-	if lost(assess()) && s.standbyIsReady(t) {
-		if cause := assess(); lost(cause) { // The sequencer may have been heard during that round trip.
+	takeOver := func() error {
+		if cause := assess(); lost(cause) { // The sequencer may have been heard while the successor was checked.
 			return s.Handovers.Run(t, s.log, s.planFor(cause)) // The chain names this node's successor already.
 		}
 		return nil
+	}
+	wasLost := lost(assess())
+	if wasLost && s.standbyIsReady(t) {
+		return takeOver()
 	}
 	if _, err := s.logs.Store.Refresh(t, s.log.Name()); err != nil || !t.Running() {
 		if cause := assess(); err != nil && t.Running() && cause != nil && s.stuck != nil {
@@ -27,6 +31,9 @@ func (s *logState) attempt(t *loop.Task, assess func() *cause) error {
 	cause := s.corroborate(t, assess)
 	if cause == nil {
 		return nil
+	}
+	if !wasLost && lost(cause) && s.standbyIsReady(t) { // The votes have come in meanwhile.
+		return takeOver()
 	}
 	if next := s.nextSequencer(cause); next != s.Name {
 		return s.delegate(t, next, cause)

@@ -60,8 +60,10 @@ func (s *logState) turn(quorum health.Quorum) (wait time.Duration) {
 		p := s.peers.Get(name)
 		// A sequencer that answers may have restarted, and can then succeed itself.
 		passed := name == open.Sequencer && (!p.Up || p.Incarnation == open.Incarnation)
-		if slices.Index(line, name) == i && !passed && !p.Absent() && s.peers.CanServe(p, quorum) {
-			if wait == 0 && len(s.logStates) > sweepSlice {
+		// Among many logs, a node that is late with its heartbeats is most likely busy with its own takeovers.
+		many := len(s.logStates) > sweepSlice
+		if slices.Index(line, name) == i && !passed && (!p.Absent() || many && p.Up) && s.peers.CanServe(p, quorum) {
+			if wait == 0 && many {
 				wait = min(max(s.tookOver[name].Sub(s.lostSince), 0), longestTurn)
 			}
 			wait += timeouts.Turn
