@@ -229,9 +229,40 @@ func (l *Log) seal(t *loop.Task, s *chain.Segment) (batch.Boundary, error) {
 	if err != nil {
 		return batch.Boundary{}, err
 	}
-	tail, err := protocol.Seal(t, s.Placement)
-	if err != nil || tail == 0 {
+	var (
+		tail  loglet.Offset
+		early *loop.Future[batch.Boundary]
+	)
+	if teller, ok := protocol.(tailTeller); ok {
+		tail, err = teller.SealAndTell(t, s.Placement, func(tail loglet.Offset) {
+			early = loop.Spawn(t, func(t *loop.Task) (batch.Boundary, error) { return l.boundaryAt(t, s, tail) })
+		})
+	} else {
+		tail, err = protocol.Seal(t, s.Placement)
+	}
+	if err != nil {
 		return s.Beginning(), err
+	}
+	if early != nil {
+		if end, err := early.Wait(t); err == nil {
+			return end, nil
+		}
+	}
+	return l.boundaryAt(t, s, tail)
+}
+
+// A tailTeller is a loglet that knows a seal's tail before that is durable. Appends wait for the seal, so the last batch is read meanwhile.
+type tailTeller interface {
+	SealAndTell(t *loop.Task, p loglet.Placement, tell func(tail loglet.Offset)) (loglet.Offset, error)
+}
+
+// boundaryAt returns the boundary after so many batches of a segment. The standby of a quiet log has it already.
+func (l *Log) boundaryAt(t *loop.Task, s *chain.Segment, tail loglet.Offset) (batch.Boundary, error) {
+	switch {
+	case tail == 0:
+		return s.Beginning(), nil
+	case s.ID == l.Chain.Open().ID && tail == l.commitPoint.Offset:
+		return l.commitPoint, nil
 	}
 	last, err := l.logs.ReadSegment(t, s, loglet.Range{From: tail - 1, To: tail, Limit: 1})
 	if err != nil {

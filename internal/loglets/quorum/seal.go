@@ -14,6 +14,11 @@ import (
 // the window that was in flight to a majority. It waits for no member that it
 // can do without.
 func (q *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+	return q.SealAndTell(t, p, func(loglet.Offset) {})
+}
+
+// SealAndTell is [Loglet.Seal] that tells of the tail before it copies the window. The tail counts only if the seal then succeeds.
+func (q *Loglet) SealAndTell(t *loop.Task, p loglet.Placement, tell func(tail loglet.Offset)) (loglet.Offset, error) {
 	reports, err := loop.Await(t, func(done func(tally, error)) {
 		reports, out := make(tally, len(p.Members)), len(p.Members)
 		for i, m := range p.Members {
@@ -35,6 +40,7 @@ func (q *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 		return 0, err
 	}
 	floor, tail, _ := reports.decide()
+	tell(tail)
 	if err := q.repair(t, p, reports, floor, tail); err != nil {
 		return 0, fmt.Errorf("repairing offsets %d to %d: %w", floor, tail, err)
 	}
