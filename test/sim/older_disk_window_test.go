@@ -79,8 +79,9 @@ func TestABusyReplicaThatGoesBackToACutCutsNothingOff(t *testing.T) {
 		}
 		mend := s.drop(across("n1", "n2"))
 		earlier := s.n2.backUp()
-		for a := s.send(s.n1); a.answered(); a = s.send(s.n1) {
-			last = a
+		held := s.send(s.n1)
+		for ; held.answered(); held = s.send(s.n1) {
+			last = held
 		}
 		s.wait(time.Minute)
 		s.n1.kill()
@@ -89,6 +90,7 @@ func TestABusyReplicaThatGoesBackToACutCutsNothingOff(t *testing.T) {
 		mend()
 		s.n2.start()
 		s.keepsEntryOnceAllAreBack(last)
+		s.awaitAnswer(held) // Otherwise it could land after the final read has begun.
 	})
 }
 
