@@ -46,6 +46,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Health checks on a long chain](long-chains.md) | A census of where segments are stored, and a sync that waits for the watch |
 | [The balancer, and drains](balancer.md) | The least movement that is fair, by pure plans that come to rest |
 | [Many logs](many-logs.md) | Handovers wait in line, so that a storm of them does not feed itself |
+| [Convoys](convoys.md) | In a storm, busy nodes keep their votes, busy logs go first, and calls to the metadata store share requests |
 | [Dormant logs](dormant-logs.md) | Modelled and not built: an idle log keeps only a stub, and handovers travel in convoys |
 | [Zones](zones.md) | Zones rank above penalties, and copies that have gathered in one are spread again |
 | [Pins](pins.md) | A log's nodes can be pinned, as a preference and never a condition |

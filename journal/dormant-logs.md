@@ -97,6 +97,8 @@ Each has a mistake in [checks.txt](../spec/checks.txt) or [long.txt](../spec/lon
 
 ## Convoys
 
+[What was built](convoys.md) is simpler than this section.
+
 A handover's steps stay as they are, each with its own task and its own outcome. Only the calls beneath them are gathered. A *convoy* has what was asked of one node, one disk or
 the store while the last convoy was out, up to 32 logs. A lone handover therefore waits for nothing. A convoy takes one slot, and never mixes logs that have callers with those of the background.
 
