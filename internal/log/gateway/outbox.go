@@ -14,6 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
+	"github.com/switchyard-log/switchyard/internal/process/prefetch"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -71,6 +72,8 @@ type Request struct {
 	// Buffer holds the records' entries, if those are in pooled memory. The caller keeps its reference until the answer.
 	Buffer *buffer.Buffer
 	Caller Caller
+	// Footprint is the memory that the caller touches when it is answered. By then that has left the cache.
+	Footprint [4]prefetch.Span
 
 	progress
 }
@@ -278,7 +281,9 @@ func (o *outbox) retry(err error) {
 // deliver takes the answers to a submission of count requests, and hands out those that have no unanswered append before them.
 func (o *outbox) deliver(from *chain.Segment, start mark, count int, answers []dedup.Answer) {
 	gone := o.added.requests - o.queue.Len() - start.requests // They were answered on another stream, or given up.
-	for _, r := range o.queue.Items()[max(-gone, 0):max(count-gone, 0)] {
+	answered := o.queue.Items()[max(-gone, 0):max(count-gone, 0)]
+	prefetchRequests(answered)
+	for _, r := range answered {
 		if r.sends == 0 || from.Attempt > r.latestAttempt {
 			panic("gateway: an append was answered by a segment that it was not sent to")
 		}
@@ -310,6 +315,17 @@ func (o *outbox) deliver(from *chain.Segment, start mark, count int, answers []d
 		}
 	}
 	o.sendSoon()
+}
+
+func prefetchRequests(requests []*Request) {
+	for _, r := range requests {
+		prefetch.Of(r).Fetch()
+	}
+	for _, r := range requests {
+		prefetch.All(r.Footprint[:])
+		prefetch.Slice(r.Records).Fetch()
+		prefetch.Of(r.Buffer).Fetch()
+	}
 }
 
 // runWatchdog acts on appends that get no answer. In turn it has the chain reread, sends them again, and gives them up.

@@ -1,7 +1,10 @@
 package grpcapi
 
 import (
+	"slices"
 	"sync"
+
+	"github.com/switchyard-log/switchyard/internal/process/prefetch"
 )
 
 const (
@@ -48,8 +51,20 @@ func (a *appendStream) dequeued(req *appendRequest) {
 }
 
 func (r *round) takeIn() {
-	for _, req := range r.requests {
-		req.stream.add(req)
+	for group := range slices.Chunk(r.requests, prefetch.Group) {
+		for _, req := range group {
+			prefetch.Of(req).Fetch()
+		}
+		for _, req := range group {
+			prefetch.Of(req.stream).Fetch()
+		}
+		for _, req := range group {
+			prefetch.Of(req.stream.account).Fetch()
+			prefetch.Of(req.stream.writer).Fetch()
+		}
+		for _, req := range group {
+			req.stream.add(req)
+		}
 	}
 	clear(r.requests)
 	r.requests = r.requests[:0]

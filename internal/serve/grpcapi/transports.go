@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/process/prefetch"
 	"github.com/switchyard-log/switchyard/internal/process/stamps"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
@@ -52,6 +53,7 @@ type polledStream struct {
 func (s *Server) servePolled(call context.Context, conn *direct.PolledConn, first *appendRequest) {
 	p := &polledStream{conn: conn, valid: auth.From(call).Validity(), finished: first.last != nil}
 	p.Server, p.carrier, p.caller, p.logName = s, p, auth.From(call), first.Log
+	p.carrierSpan = prefetch.Of(conn).First()
 	served := make(chan struct{})
 	p.stopWatching = p.caller.OnLapse(func() {
 		<-served
@@ -82,6 +84,11 @@ func (p *pollersRounds) End() {
 func (p *polledStream) take(req *appendRequest) (readOn bool) {
 	p.finished = req.last != nil
 	return p.conn.Round().(*pollersRounds).current.add(&p.appendStream, req)
+}
+
+// AppendFootprint implements [direct.Footprinter].
+func (p *polledStream) AppendFootprint(spans []prefetch.Span) []prefetch.Span {
+	return prefetch.Path(spans, p, "valid")
 }
 
 // Expect implements [direct.Session].

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/switchyard-log/switchyard/internal/process/prefetch"
 )
 
 // To wake a thread costs more than to serve a small message. So a poller that is busy with thousands of
@@ -157,12 +159,7 @@ func (p *poller) run() {
 		last := began
 		began = time.Now()
 		stopped := p.obey(&due)
-		for _, fd := range ready {
-			// An order may have closed the descriptor since, and another given its number to a new connection. That one is only read in vain.
-			if conn := p.conns[fd]; conn != nil {
-				conn.ready()
-			}
-		}
+		p.serveReady(ready)
 		if stopped {
 			for _, conn := range p.conns {
 				conn.hangUp()
@@ -197,12 +194,15 @@ func (p *poller) obey(due *orders) (stopped bool) {
 	p.mu.Unlock()
 
 	frames := due.frames
-	for _, o := range due.list {
-		var own []byte
-		if o.verb >= send {
-			own, frames = frames[:o.size], frames[o.size:]
+	for group := range slices.Chunk(due.list, prefetch.Group) {
+		prefetchOrders(group)
+		for _, o := range group {
+			var own []byte
+			if o.verb >= send {
+				own, frames = frames[:o.size], frames[o.size:]
+			}
+			o.conn.obey(o, own)
 		}
-		o.conn.obey(o, own)
 	}
 	due.reset()
 	if sweep {
