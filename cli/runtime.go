@@ -39,6 +39,9 @@ func availableMemory() uint64 {
 // With more, it only wakes more threads, and its collector crowds out its neighbours.
 const maxProcs = 8
 
+// With manyFiles open, the connections lie on more small pages than a processor keeps track of.
+const manyFiles = 4096
+
 // limitProcs keeps the runtime to n cores, unless the environment has chosen.
 func limitProcs(n int) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > n {
@@ -51,6 +54,7 @@ func limitProcs(n int) {
 func tuneRuntime(ctx context.Context, memory uint64, cores int) {
 	limitProcs(cores)
 	files.Reserve()
+	go heap.KeepHuge(ctx, func() bool { return files.Open() > manyFiles })
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(memory - min(max(unmanagedBytes, memory/10), memory/2)))
 	}

@@ -34,3 +34,11 @@ func Reserve() {
 		unix.Close(fd)
 	}
 }
+
+// Open is how many files the process has open. It is zero unless the system is Linux 6.2 or later.
+func Open() int {
+	if table, err := os.Stat("/proc/self/fd"); err == nil {
+		return int(table.Size())
+	}
+	return 0
+}
