@@ -14,10 +14,10 @@ import (
 // To wake a thread costs more than to serve a small message. So a poller that is busy with thousands of
 // connections starts its rounds a little apart, and serves several messages in each, as a network card
 // coalesces its interrupts. With few connections, or after a quiet spell, it never makes a message wait.
-// Orders never wait: they begin a round at once.
+// Orders wait for the end of a rest too, so that one wake-up serves both the requests and the answers.
 const (
-	gapPerConn     = 250 * time.Nanosecond
-	minGap, maxGap = 75 * time.Microsecond, 500 * time.Microsecond
+	gapPerConn     = 500 * time.Nanosecond
+	minGap, maxGap = 150 * time.Microsecond, time.Millisecond
 )
 
 // The first few connections may be heavy writers, so they are spread over the cores. Thousands
@@ -67,6 +67,8 @@ type poller struct {
 	sweepDue bool
 	// woken is set unless the poller may be waiting, and has yet to be told of what is posted.
 	woken, stopped bool
+	// resting is set during a wait that will soon end by itself, and so is not interrupted.
+	resting bool
 }
 
 // choosePoller returns the poller for a connection, and starts each with its first. It returns nil if it cannot.
@@ -139,11 +141,23 @@ func (p *poller) deliver(change func()) bool {
 		return false
 	}
 	change()
-	if !p.woken {
-		p.woken = true
+	if !p.woken && !p.resting {
 		p.sockets.interrupt()
 	}
+	p.woken = true
 	return true
+}
+
+// await returns the sockets that are ready after a rest. Without a rest it waits for a socket or an order.
+func (p *poller) await(rest time.Duration) []int {
+	p.mu.Lock()
+	if p.resting = rest > 0; p.woken && p.resting {
+		p.sockets.rearm()
+	} else if p.woken {
+		p.sockets.interrupt()
+	}
+	p.mu.Unlock()
+	return p.sockets.wait(rest)
 }
 
 func (p *poller) run() {
@@ -155,10 +169,10 @@ func (p *poller) run() {
 		rest  time.Duration
 	)
 	for {
-		ready := p.sockets.wait(rest)
+		ready := p.await(rest)
 		last := began
 		began = time.Now()
-		stopped := p.obey(&due)
+		obeyed, stopped := p.obey(&due)
 		p.serveReady(ready)
 		if stopped {
 			for _, conn := range p.conns {
@@ -173,19 +187,20 @@ func (p *poller) run() {
 			return
 		}
 		gap := min(time.Duration(len(p.conns))*gapPerConn, maxGap)
-		busy := len(ready) > 1 || len(ready) == 1 && began.Sub(last) < gap
+		served := len(ready) + obeyed
+		busy := served > 1 || served == 1 && began.Sub(last) < 2*gap
 		if rest = gap - time.Since(began); p.quiet || !busy || rest < minGap || len(ready) == maxReady {
 			rest = 0
 		}
 	}
 }
 
-// obey carries out what has been posted, and reports whether nothing more will be. It swaps due, which is empty, for that.
-func (p *poller) obey(due *orders) (stopped bool) {
+// obey carries out what has been posted, and reports how many orders that was and whether no more will come. It swaps due, which is empty, for that.
+func (p *poller) obey(due *orders) (count int, stopped bool) {
 	p.mu.Lock()
 	if !p.woken {
 		p.mu.Unlock()
-		return false
+		return 0, false
 	}
 	p.sockets.rearm()
 	*due, p.posted = p.posted, *due
@@ -204,11 +219,12 @@ func (p *poller) obey(due *orders) (stopped bool) {
 			o.conn.obey(o, own)
 		}
 	}
+	count = len(due.list)
 	due.reset()
 	if sweep {
 		p.sweep()
 	}
-	return stopped
+	return count, stopped
 }
 
 func (p *poller) scheduleSweep() {

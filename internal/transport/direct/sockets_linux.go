@@ -23,8 +23,9 @@ type socketSet struct {
 	// look is [socketSet.lookOrRest], which would be allocated for each wait.
 	look func(uintptr) bool
 
-	// rest is what the timer is yet to be set to.
+	// rest is what the timer is yet to be set to, and timed is set if the wait ends with that.
 	rest   time.Duration
+	timed  bool
 	shut   bool
 	events [maxReady]unix.EpollEvent
 	fds    []int
@@ -69,9 +70,9 @@ func (s *socketSet) change(fd int, from, to interest) error {
 	return unix.EpollCtl(s.set, op, fd, &event)
 }
 
-// wait lets messages gather for a rest, and then waits for sockets that are ready. An interruption cuts either short.
+// wait lets messages gather for a rest or, without one, waits for a socket to be ready. An interruption cuts either short.
 func (s *socketSet) wait(rest time.Duration) []int {
-	if s.rest = rest; s.outerReady.Read(s.look) != nil {
+	if s.rest, s.timed = rest, rest > 0; s.outerReady.Read(s.look) != nil {
 		s.poll()
 	}
 	return s.fds
@@ -87,10 +88,11 @@ func (s *socketSet) lookOrRest(uintptr) bool {
 			return false
 		}
 	}
-	if s.poll(); len(s.fds) == 0 {
-		s.armOuter(false) // That notices whatever has arrived since the poll.
+	if s.poll(); s.timed || len(s.fds) > 0 {
+		return true
 	}
-	return len(s.fds) > 0
+	s.armOuter(false) // That notices whatever has arrived since the poll.
+	return false
 }
 
 func (s *socketSet) poll() {
