@@ -132,7 +132,7 @@ func (m *Mesh) refusesBuild(p *peer, h hello) bool {
 	return supports < required
 }
 
-// Send queues a frame. All that a link is given in one round of the loop leaves in one write.
+// Send queues a frame. The small frames that a link is given in one round of the loop leave in one write.
 func (m *Mesh) Send(to string, f rpc.Frame) {
 	p := m.peer(to)
 	if p.unanswered.Load() == 0 {
