@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,7 @@ func (w *Writer) Close() error {
 	earlier := w.accepted
 	for _, b := range w.queue.batches {
 		if len(b.sends) > 0 {
-			failed = append(failed, &batch{sends: b.sends, err: unknownOutcome(ErrClosed)})
+			failed = append(failed, &batch{sends: slices.Clone(b.sends), err: unknownOutcome(ErrClosed)})
 			earlier -= uint64(len(b.sends))
 			b.sends = nil
 		}
@@ -40,6 +41,7 @@ func (w *Writer) Close() error {
 		w.log.closed.byName.LoadOrStore(w.name, w)
 		time.AfterFunc(maxRunOn, w.hangUp)
 	}
+	w.closed = true
 	w.cancel()
 	for ; w.finished < earlier; w.mu.Lock() { // The calls of done come in order.
 		progress := w.nextProgress()

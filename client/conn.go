@@ -47,6 +47,8 @@ type conn struct {
 	tellsOfLosses, outOfTouch bool
 	// awaited counts the writers that wait for the node to start. Meanwhile the router makes no spare.
 	awaited atomic.Int32
+	// trusted is set while the router is settled here and knows of no outage. An ordinary response then tells it nothing.
+	trusted atomic.Bool
 
 	mu     sync.Mutex
 	shared []*sharedConn
@@ -216,7 +218,7 @@ func (c *conn) hear(routing *api.Routing) {
 	c.heard, c.silentTo = c.heard+1, time.Time{}
 	c.outage.end()
 	c.mu.Unlock()
-	if c.router != nil {
+	if c.router != nil && (routing != nil || !c.trusted.Load()) {
 		c.router.heard(c, routing)
 	}
 }

@@ -162,6 +162,7 @@ func (r *router) heard(c *conn, routing *api.Routing) {
 	}
 	if r.state == settled {
 		r.outage.end()
+		c.trusted.Store(true)
 	}
 	switch {
 	case routing == nil:
@@ -180,6 +181,7 @@ func (r *router) suspect(c *conn, why error, among []string) {
 	if c != r.active {
 		return
 	}
+	c.trusted.Store(false)
 	now := time.Now()
 	r.suspicion.last = now
 	if r.state == searching && why == errSilent {

@@ -11,10 +11,8 @@ import (
 
 // sendIfReady has the next request sent, if one is ready. The lock is held, and may be released meanwhile.
 func (w *Writer) sendIfReady() {
-	if s := w.stream; s != nil && !s.sending && w.queue.ready() && w.queue.inline() {
-		if own, ok := s.stream.(*direct.Stream); ok && own.CanTrySend() && !s.sendNow(own) {
-			return
-		}
+	if s := w.stream; s != nil && s.sender != nil && !s.sending && w.queue.ready() && w.queue.inline() && !s.sendNow() {
+		return
 	}
 	w.wakeIfReady()
 }
@@ -57,7 +55,7 @@ func (w *Writer) wakeAfter(delay time.Duration) {
 // kernel has no room for. It reports whether there was a request. The writer's lock is held, and is released meanwhile.
 //
 // To start a goroutine for every request would cost more than the write, and on a busy machine that goroutine may wait long for a core.
-func (s *appendStream) sendNow(stream *direct.Stream) bool {
+func (s *appendStream) sendNow() bool {
 	request, ok := s.next()
 	if !ok {
 		return false
@@ -68,12 +66,12 @@ func (s *appendStream) sendNow(stream *direct.Stream) bool {
 	defer s.helpers.Done()
 
 	s.w.mu.Unlock()
-	sent := stream.TrySend(*encoded)
+	sent := s.sender.TrySend(*encoded)
 	direct.Buffers.Put(encoded)
 	s.w.mu.Lock()
 
 	if s.sending = !sent; !sent {
-		s.helpers.Go(func() { s.sendAll(stream.Flush()) })
+		s.helpers.Go(func() { s.sendAll(s.sender.Flush()) })
 	}
 	return true
 }
@@ -110,7 +108,7 @@ func (s *appendStream) next() (request appendRequest, ok bool) {
 	w, q := s.w, &s.w.queue
 	mayBegin := s.mayBegin()
 	switch {
-	case s.ctx.Err() != nil || w.ctx.Err() != nil || !q.ready() || s.asking() || q.mustWait(mayBegin) && q.unresolved():
+	case s.canceled.Load() || w.closed || !q.ready() || s.asking() || q.mustWait(mayBegin) && q.unresolved():
 		return request, false
 	case (s.greeting == nil || !s.renewed) && w.stale():
 		// An identity's first request goes in any case, or a round trip of half the window would stop the writer for good.

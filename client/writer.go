@@ -59,7 +59,9 @@ type Writer struct {
 	identity *api.Writer
 	logID    uint64
 
-	mu     sync.Mutex
+	mu sync.Mutex
+	// closed is set by Close, and soon after the client is closed. An append looks here and not at ctx, which lies elsewhere in memory.
+	closed bool
 	queue  queue
 	stream *appendStream // the one that is open, if any
 	router *router       // nil until the writer is heavy enough to have its own
@@ -156,10 +158,11 @@ func (l *Log) NewWriter(opts ...WriterOption) *Writer {
 	if !w.named {
 		w.epoch = nil
 	}
-	w.queue.chain = !w.independent
+	w.queue.chain, w.queue.batches = !w.independent, w.queue.few[:0]
 	w.calls, w.hangUp = context.WithCancel(l.client.ctx)
 	w.ctx, w.cancel = context.WithCancel(w.calls)
 	if !l.client.spawn(w.run) {
+		w.closed = true
 		close(w.exited)
 	}
 	return w
@@ -221,7 +224,7 @@ func (b Batch) checkSize() error {
 func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{}, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.ctx.Err() != nil {
+	if w.closed {
 		return nil, ErrClosed
 	}
 	if w.stopped != nil {
@@ -319,6 +322,9 @@ func (w *Writer) run() {
 	defer w.makeWay()
 	defer w.failAll(unknownOutcome(ErrClosed))
 	defer func() {
+		w.mu.Lock()
+		w.closed = true
+		w.mu.Unlock()
 		if w.router != nil {
 			w.router.close()
 		}

@@ -64,8 +64,10 @@ type Window struct {
 	MaxLatency func() time.Duration
 
 	flights []flight // oldest first
-	bytes   int      // of the flights
-	opened  int      // beyond its first size; it may be negative
+	// few is where flights lies until it is longer, so a window must not be copied once it is in use.
+	few    [4]flight
+	bytes  int // of the flights
+	opened int // beyond its first size; it may be negative
 	// unqueued is the latency of the last message that had little ahead of it, or of a later one that was quicker.
 	unqueued time.Duration
 	// recent is the bytes answered, each counting less with its age as of lastAnswer.
@@ -126,6 +128,9 @@ func (w *Window) overshoot(queued int) int {
 
 // Sent takes note of a message.
 func (w *Window) Sent(now time.Time, bytes int) {
+	if w.flights == nil {
+		w.flights = w.few[:0]
+	}
 	w.flights, w.bytes = append(w.flights, flight{now, bytes, w.bytes}), w.bytes+bytes
 }
 

@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -66,7 +67,10 @@ type news struct {
 type clientConn struct {
 	framedConn
 	client *Client
-	outlet *outlet
+	// The parts that each message passes through lie side by side. Among thousands of connections, every other object costs a cache miss.
+	reader bufio.Reader // behind in
+	outlet outlet
+	sender Sender
 	secure bool // whether TLS lies between the frames and the outlet
 	// yielded is the call that has given up the connection and may not have had its status yet. See [Stream.Yield].
 	yielded *Stream
@@ -227,7 +231,8 @@ func (c *Client) connect(ctx context.Context) (*clientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &clientConn{client: c, outlet: newOutlet(raw), secure: c.Transport.Info().SecurityProtocol != "insecure"}
+	l := &clientConn{client: c, secure: c.Transport.Info().SecurityProtocol != "insecure"}
+	l.outlet.open(raw)
 	inTime := context.AfterFunc(ctx, l.close)
 	if err = l.greet(ctx, raw); !inTime() {
 		err = ctx.Err()
@@ -241,15 +246,16 @@ func (c *Client) connect(ctx context.Context) (*clientConn, error) {
 
 func (l *clientConn) greet(ctx context.Context, raw net.Conn) error {
 	if l.secure {
-		raw = l.outlet
+		raw = &l.outlet
 	}
 	conn, _, err := l.client.Transport.ClientHandshake(ctx, l.client.Endpoint, raw)
 	if err != nil {
 		return err
 	}
 	if l.framedConn = newFramedConn(conn, l.client.Codec); !l.secure {
-		l.in.Reset(l.outlet) // Writes keep to the socket itself, which can gather them.
+		l.in.Reset(&l.outlet) // Writes keep to the socket itself, which can gather them.
 	}
+	l.reader, l.in = *l.in, &l.reader
 	answered := false
 	if _, err = io.WriteString(conn, preface); err == nil {
 		answered, err = l.readPreface()

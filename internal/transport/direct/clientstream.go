@@ -52,14 +52,31 @@ func (s *Stream) SendMsg(message any) error {
 	return s.write(f)
 }
 
-// CanTrySend reports whether the connection is of a kind that can be written without waiting.
-func (s *Stream) CanTrySend() bool { return s.conn.outlet.socket != nil }
+// A Sender writes an append stream's messages without waiting. It is part of the connection, whose last call such a stream is.
+type Sender struct {
+	conn *clientConn
+	// opening is the stream, until the first TrySend has made sure that its call is sent.
+	opening *Stream
+}
+
+// Sender returns nil unless the call is an append stream, and its connection can be written without waiting.
+// The Sender's methods and SendMsg may be called by one goroutine at a time.
+func (s *Stream) Sender() *Sender {
+	if s.reusable || s.conn.outlet.socket == nil {
+		return nil
+	}
+	s.conn.sender = Sender{s.conn, s}
+	return &s.conn.sender
+}
 
 // TrySend sends an encoded message with one system call, and never waits. It does not keep the message.
-// If the kernel has not taken all of it, TrySend returns false, and [Stream.Flush] must be the next call of a sender.
-func (s *Stream) TrySend(message []byte) (sent bool) {
-	l, before := s.conn, mem.BufferSlice(s.unsent)
-	s.unsent = nil
+// If the kernel has not taken all of it, TrySend returns false, and [Sender.Flush] must come before any other send.
+func (s *Sender) TrySend(message []byte) (sent bool) {
+	var before mem.BufferSlice
+	if stream := s.opening; stream != nil {
+		before, stream.unsent, s.opening = mem.BufferSlice(stream.unsent), nil, nil
+	}
+	l := s.conn
 	start := before.Len()
 	whole := Buffers.Get(start + headerSize + len(message))
 	defer Buffers.Put(whole)
@@ -68,7 +85,7 @@ func (s *Stream) TrySend(message []byte) (sent bool) {
 	copy((*whole)[start+headerSize:], message)
 
 	l.outlet.hold(len(*whole))
-	to := io.Writer(l.outlet)
+	to := io.Writer(&l.outlet)
 	if l.secure {
 		to = l.conn
 	}
@@ -78,8 +95,13 @@ func (s *Stream) TrySend(message []byte) (sent bool) {
 	return l.outlet.tryFlush()
 }
 
-// Flush waits until the kernel has taken what [Stream.TrySend] has left. It fails as SendMsg does.
-func (s *Stream) Flush() error { return s.sendError(s.conn.outlet.flush()) }
+// Flush waits until the kernel has taken what [Sender.TrySend] has left. It fails as [Stream.SendMsg] does.
+func (s *Sender) Flush() error {
+	if s.conn.outlet.flush() != nil {
+		return io.EOF
+	}
+	return nil
+}
 
 // CloseSend says that the call has no more messages.
 func (s *Stream) CloseSend() error {

@@ -15,20 +15,21 @@ type outlet struct {
 	// socket is nil unless the connection is plain TCP. A dialer's own kind of connection must see every Write.
 	socket syscall.RawConn
 	// offerOnce is [outlet.offer], bound once so that a write allocates nothing.
-	offerOnce func(fd uintptr) bool
+	offerOnce func(fd uintptr)
 
 	// TLS may also write while it reads, as when it answers a key update.
 	mu   sync.Mutex
 	held *[]byte // nil unless writes are held back
+
+	raw tcp.RawConn // behind Conn, if that is plain TCP
 }
 
-func newOutlet(conn net.Conn) *outlet {
-	o := &outlet{Conn: tcp.Raw(conn)}
+func (o *outlet) open(conn net.Conn) {
+	o.Conn = o.raw.Wrap(conn)
 	if plain, ok := conn.(*net.TCPConn); ok {
 		o.socket, _ = plain.SyscallConn() // If that fails, every write is one that may wait.
 		o.offerOnce = o.offer
 	}
-	return o
 }
 
 // hold keeps what is written from now on, which is about so many bytes, until a flush has sent it all.
@@ -62,7 +63,7 @@ func (o *outlet) Write(b []byte) (int, error) {
 func (o *outlet) tryFlush() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.socket.Write(o.offerOnce) != nil || len(*o.held) > 0 {
+	if o.socket.Control(o.offerOnce) != nil || len(*o.held) > 0 {
 		return false
 	}
 	Buffers.Put(o.held)
@@ -71,11 +72,10 @@ func (o *outlet) tryFlush() bool {
 }
 
 // offer makes one system call, which does not block. It leaves any error for flush to meet again.
-func (o *outlet) offer(fd uintptr) (done bool) {
+func (o *outlet) offer(fd uintptr) {
 	if n, _ := tcp.WriteNow(fd, *o.held); n > 0 {
 		*o.held = (*o.held)[:copy(*o.held, (*o.held)[n:])]
 	}
-	return true
 }
 
 // flush waits until the kernel has taken all that is held.

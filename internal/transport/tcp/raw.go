@@ -13,7 +13,10 @@ import (
 
 // Raw returns a connection like conn whose reads and writes are raw system calls, or conn itself if it is not plain TCP.
 // The result allows one read and one write at a time.
-func Raw(conn net.Conn) net.Conn {
+func Raw(conn net.Conn) net.Conn { return new(RawConn).Wrap(conn) }
+
+// Wrap is [Raw] in memory that the caller provides.
+func (c *RawConn) Wrap(conn net.Conn) net.Conn {
 	socket, ok := conn.(*net.TCPConn)
 	if !ok {
 		return conn
@@ -22,7 +25,7 @@ func Raw(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn // It is closed, as its first use will show.
 	}
-	c := &rawConn{TCPConn: socket, raw: raw}
+	c.TCPConn, c.raw = socket, raw
 	c.reading.try, c.writing.try = c.tryRead, c.tryWrite
 	return c
 }
@@ -37,7 +40,8 @@ func (l rawListener) Accept() (net.Conn, error) {
 	return Raw(conn), err
 }
 
-type rawConn struct {
+// A RawConn is what [Raw] makes of a plain TCP connection.
+type RawConn struct {
 	*net.TCPConn
 	raw              syscall.RawConn
 	reading, writing transfer
@@ -54,7 +58,7 @@ type transfer struct {
 // maxRawCall bounds one system call, during which the collector cannot stop the world.
 const maxRawCall = 256 << 10
 
-func (c *rawConn) Read(p []byte) (int, error) {
+func (c *RawConn) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
@@ -66,20 +70,20 @@ func (c *rawConn) Read(p []byte) (int, error) {
 	return 0, io.EOF
 }
 
-func (c *rawConn) tryRead(fd uintptr) (done bool) {
+func (c *RawConn) tryRead(fd uintptr) (done bool) {
 	r := &c.reading
 	r.n, r.err = readNow(fd, r.bytes)
 	return r.err != syscall.EAGAIN
 }
 
-func (c *rawConn) Write(p []byte) (int, error) {
+func (c *RawConn) Write(p []byte) (int, error) {
 	w := &c.writing
 	w.bytes, w.n, w.err = p, 0, nil
 	err := c.end(w, "write", c.raw.Write(w.try))
 	return w.n, err
 }
 
-func (c *rawConn) tryWrite(fd uintptr) (done bool) {
+func (c *RawConn) tryWrite(fd uintptr) (done bool) {
 	w := &c.writing
 	for w.err = nil; w.n < len(w.bytes) && w.err == nil; {
 		var n int
@@ -90,7 +94,7 @@ func (c *rawConn) tryWrite(fd uintptr) (done bool) {
 }
 
 // end returns the error of a transfer, as package net would.
-func (c *rawConn) end(t *transfer, op string, err error) error {
+func (c *RawConn) end(t *transfer, op string, err error) error {
 	if t.bytes = nil; err != nil || t.err == nil {
 		return err
 	}
