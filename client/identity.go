@@ -63,8 +63,8 @@ func (w *Writer) ensureEpoch() error {
 const leastLossOutage = 2 * time.Second
 
 // A watch whose node has lost power looks open and says nothing. So its silence stands in for the writer's
-// question only until maxUnheard after the log last knew the writer, which is too soon for an operator to have accepted a loss.
-const maxUnheard = 5 * time.Second
+// question only until maxUnheard after the log last knew the writer, and [Log.AcceptLoss] does not return so soon after the log has stopped.
+const maxUnheard = 4 * time.Second
 
 // wasAway reports whether a loss may have been accepted since the log last knew the writer, which should then ask before it sends
 // a new batch. If that had to be sent twice, it would be EXPIRED like one that may have landed before the loss. The lock is held.
@@ -76,7 +76,7 @@ func (w *Writer) wasAway() bool {
 	switch q := &w.queue; {
 	case w.named || time.Since(known) <= leastLossOutage:
 		return false
-	case time.Since(known) > maxUnheard:
+	case time.Since(known) >= maxUnheard:
 		return true
 	case q.unresolved() && time.Since(q.batches[0].firstSent) > leastLossOutage: // This may be the outage that ends in a loss.
 		return true

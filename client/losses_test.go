@@ -1,10 +1,13 @@
 package client
 
 import (
+	"context"
 	"math"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/switchyard-log/switchyard/api"
 )
 
 // withLossMarks is [virtually] with nodes that tell of losses.
@@ -91,6 +94,31 @@ func TestAnAppendAfterALossDoesNotExpireThoughTheSpareIsSilentlyDead(t *testing.
 		time.Sleep(3 * time.Second)
 		f.forgetWriters()
 		f.locked(func() { f.lossMark++ })
+		appendOne(t, log)
+	})
+}
+
+func (*fakeNode) Identify(context.Context, *api.IdentifyRequest) (*api.IdentifyResponse, error) {
+	return &api.IdentifyResponse{}, nil
+}
+
+// AcceptLoss is as quick as a real node's can be.
+func (n *fakeNode) AcceptLoss(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
+	time.Sleep(leastLossOutage)
+	n.cluster.forgetWriters()
+	return &api.AcceptLossResponse{From: 2, To: 100}, nil
+}
+
+func TestAnAppendJustAfterTheQuickestLossDoesNotExpire(t *testing.T) {
+	withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {
+		operator, err := Dial([]string{f.nodes[2].endpoint}, WithDialer(f.dialInMemory))
+		must(t, err)
+		defer operator.Close()
+		appendOne(t, log)
+		f.nodes[0].frozen.shut()
+		f.nodes[1].frozen.shut()
+		_, err = operator.Log("log").AcceptLoss(t.Context(), 0, 0)
+		must(t, err)
 		appendOne(t, log)
 	})
 }

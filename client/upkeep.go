@@ -174,12 +174,19 @@ func (l *Log) Confirm(ctx context.Context) error {
 
 func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64, keep uint64) (*api.AcceptLossResponse, error) {
 	request := &api.AcceptLossRequest{Log: l.name, Segment: segment, GiveUpFrom: giveUpFrom, KeepEntries: keep}
-	return repeatable(ctx, l.client, func() (*api.AcceptLossResponse, error) {
+	began := time.Now()
+	response, err := repeatable(ctx, l.client, func() (*api.AcceptLossResponse, error) {
 		return changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.AcceptLossResponse, error) {
 			request.LogId, request.Attempt = cmp.Or(request.LogId, id), a
 			return api.NewAdminClient(to).AcceptLoss(ctx, request)
 		})
 	})
+	// A node watches a log fail for leastLossOutage before it gives up the log's end, so a quicker answer is of a log that has not
+	// just stopped. After a slow answer, wait until every writer that the log has forgotten will ask before it appends.
+	if took := time.Since(began); giveUpFrom != nil && response.GetTo() > response.GetFrom() && took >= leastLossOutage {
+		sleep(ctx, maxUnheard-took)
+	}
+	return response, err
 }
 
 // TakeArchives makes a restored cluster the owner of its logs' segments in every archive, so that it can add to
