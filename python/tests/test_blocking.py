@@ -1,6 +1,7 @@
 """The blocking writer's sends, which do not wait for the event loop."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import threading
 from collections.abc import Iterator
@@ -61,3 +62,19 @@ def test_the_inbox_counts_against_the_buffer(cluster: Cluster) -> None:
         with pytest.raises(errors.Refused):
             writer.send(bytes(1000))
     assert all(isinstance(answer.exception(0), errors.Unknown) for answer in answers)
+
+
+def test_a_position_is_an_ordinary_future_whenever_it_is_first_looked_at(log: switchyard.Log) -> None:
+    seen: list[int] = []
+    with log.writer() as writer:
+        with loop_held():
+            early, late = writer.send(b"early"), writer.send(b"late")
+            early.add_done_callback(lambda done: seen.append(done.result()))
+            assert not early.cancel()
+            with pytest.raises(TimeoutError):
+                early.result(0)
+        racing = [writer.send(b"racing") for _ in range(5000)]
+        assert {done.result() for done in concurrent.futures.as_completed(racing, 60)} == set(range(2, 5002))
+    late.add_done_callback(lambda done: seen.append(done.result()))
+    assert seen == [0, 1]
+    assert (late.done(), late.exception()) == (True, None)

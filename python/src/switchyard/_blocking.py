@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import datetime
+import os
 import threading
 from collections.abc import Coroutine, Generator, Sequence
 from types import TracebackType
@@ -12,6 +13,7 @@ from typing import Any, Self, TypeVar
 from switchyard import aio, errors
 from switchyard._client import BUFFER_BYTES, Term
 from switchyard._credentials import StrPath
+from switchyard._position import Position
 from switchyard._queue import Pipeline, memory_of
 from switchyard._read import Entry
 from switchyard._writer import Send, checked
@@ -25,16 +27,23 @@ class _Background:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._running: tuple[asyncio.AbstractEventLoop, threading.Thread] | None = None
+        self._running: tuple[asyncio.AbstractEventLoop, int | None] | None = None  # with its thread's identifier
+        self._forked = False
 
-    def loop(self) -> asyncio.AbstractEventLoop:
+    def _start(self) -> tuple[asyncio.AbstractEventLoop, int | None]:
         with self._lock:
             if self._running is None:
                 loop = asyncio.new_event_loop()
-                self._running = loop, threading.Thread(target=loop.run_forever, name="switchyard", daemon=True)
-                self._running[1].start()
-        loop, thread = self._running
-        if threading.get_ident() == thread.ident or not thread.is_alive():
+                thread = threading.Thread(target=loop.run_forever, name="switchyard", daemon=True)
+                thread.start()
+                if hasattr(os, "fork"):
+                    os.register_at_fork(after_in_child=lambda: setattr(self, "_forked", True))
+                self._running = loop, thread.ident
+            return self._running
+
+    def loop(self) -> asyncio.AbstractEventLoop:
+        loop, thread = self._running or self._start()
+        if threading.get_ident() == thread or self._forked:
             raise RuntimeError("the blocking client cannot be called from a future's callback, or after a fork")
         return loop
 
@@ -233,8 +242,7 @@ class Writer:
     ) -> concurrent.futures.Future[int]:
         """The future's callbacks run on the client's thread, so they must not block."""
         loop, send = _background.loop(), checked(entries, expect_tail, fence, generation)
-        position: concurrent.futures.Future[int] = concurrent.futures.Future()
-        position.set_running_or_notify_cancel()
+        position = Position()
         with self._lock:
             if (pipeline := self._writer._pipeline_with_room(self._inbox_bytes)) is not None:
                 if not self._inbox:
