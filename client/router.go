@@ -446,4 +446,9 @@ func (r *router) drop(c **conn) {
 	}
 }
 
-func (r *router) randomSpread() time.Duration { return rand.N(r.nodes.currentSpread() + 1) }
+// randomSpread is how long to put off what thousands of clients must do when a node is lost, and no call waits for. A handshake
+// costs as much as ten appends, so the first eighth of the spread is left to the appends that the failover has held up.
+func (r *router) randomSpread() time.Duration {
+	spread := r.nodes.currentSpread()
+	return spread - rand.N(spread-spread/8+1)
+}

@@ -28,7 +28,7 @@ func (w *Writer) wakeIfReady() {
 		case w.wake <- struct{}{}:
 		default:
 		}
-	case !s.sending:
+	case !s.sending && s.canceled.Load() == nil:
 		s.sending = true
 		s.helpers.Go(func() { s.sendAll(nil) })
 	}
@@ -108,7 +108,7 @@ func (s *appendStream) next() (request appendRequest, ok bool) {
 	w, q := s.w, &s.w.queue
 	mayBegin := s.mayBegin()
 	switch {
-	case s.canceled.Load() || w.closed || !q.ready() || s.asking() || q.mustWait(mayBegin) && q.unresolved():
+	case s.canceled.Load() != nil || w.closed || !q.ready() || s.asking() || q.mustWait(mayBegin) && q.unresolved():
 		return request, false
 	case (s.greeting == nil || !s.renewed) && w.stale():
 		// An identity's first request goes in any case, or a round trip of half the window would stop the writer for good.

@@ -30,9 +30,20 @@ const (
 // watchers are the calls of WatchNode, by the node that each watches.
 type watchers struct {
 	count atomic.Int64
+	// announced is the count when all were last told the spread, or the least since.
+	announced atomic.Int64
 
 	mu     sync.Mutex
 	byNode map[string]map[*watcher]struct{}
+}
+
+// add counts a call, and reports whether the spread that the others know is now too short. A client whose spare dies
+// hears nothing more from it. If the early clients of a large fleet still took it to be small, they would all connect at once.
+func (ws *watchers) add() (outgrown bool) {
+	const leastGrowth = 500
+	count, announced := ws.count.Add(1), ws.announced.Load()
+	outgrown = count >= announced+max(announced/4, leastGrowth)
+	return (outgrown || count < announced) && ws.announced.CompareAndSwap(announced, count) && outgrown
 }
 
 // A watcher is one call. It has either a polled connection or, by gRPC, a stream.
@@ -74,7 +85,9 @@ func (s *Server) WatchNode(stream api.Log_WatchNodeServer) error {
 			return api.Errorf(api.Error_REFUSED, "this node is short of file descriptors, and takes no spare connections")
 		}
 	}
-	s.watchers.count.Add(1)
+	if s.watchers.add() {
+		go s.tellAll()
+	}
 	if w.conn = direct.Poll(stream.Context()); w.conn != nil {
 		w.servePolled(auth.From(stream.Context()), req.Node)
 		return nil

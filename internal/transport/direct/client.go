@@ -93,13 +93,13 @@ func (l *clientConn) hangUp() {
 	}
 }
 
-// setAside is hangUp for a connection that the server has closed. It is closed here with the client, or by the next attempt to connect.
+// setAside is hangUp for a connection whose server has closed it, or is lost. It is closed here with the client, or by the next attempt to connect.
 //
 // When a node dies, thousands of connections may break in one process at once, and a close costs more than an append. Most of
 // them have nothing in flight, and should not delay those that have.
 func (l *clientConn) setAside() {
 	l.broken.Store(true)
-	_ = l.outlet.SetWriteDeadline(time.Unix(1, 0)) // That wakes a writer. It fails only if the connection is closed.
+	_ = l.outlet.SetDeadline(time.Unix(1, 0)) // That wakes the reader and the writer. It fails only if the connection is closed.
 }
 
 // isHungUp reports whether a read or a write has failed because the other end has closed the connection.

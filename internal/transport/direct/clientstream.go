@@ -103,6 +103,14 @@ func (s *Sender) Flush() error {
 	return nil
 }
 
+// SetAside breaks the call at once, and leaves its connection to be closed with the client. Any goroutine may call it.
+// It is for a server that is lost: unlike the end of the call's context, it takes no goroutine and no system call.
+func (s *Stream) SetAside() {
+	if s.release() {
+		s.conn.setAside()
+	}
+}
+
 // CloseSend says that the call has no more messages.
 func (s *Stream) CloseSend() error {
 	if s.streaming {
