@@ -45,7 +45,7 @@ func (w *Writer) ensureEpoch() error {
 		identity.Epoch = w.epoch
 	}
 	if w.logID == 0 && !w.independent {
-		w.queue.generation = &bounds.Generation
+		w.queue.generation = generation{bounds.Generation, true}
 	}
 	w.identity, w.logID = identity, bounds.LogId
 	w.lastUse, w.window = began, time.Duration(bounds.DedupWindowMs)*time.Millisecond

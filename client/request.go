@@ -30,7 +30,7 @@ type appendRequest struct {
 	sequence uint64 // of the first batch
 
 	settled, pipelineStart uint64
-	generation             *uint64
+	generation             generation
 	independent            bool
 }
 
@@ -72,8 +72,8 @@ func (r *appendRequest) encode(glue []byte, putEntries func(glue []byte, b *batc
 		}
 		if b.fence != 0 || b.generation != 0 {
 			fields = appendNumber(fields, batchGeneration, b.generation)
-		} else if r.generation != nil {
-			fields = appendNumber(fields, batchGeneration, *r.generation)
+		} else if r.generation.set {
+			fields = appendNumber(fields, batchGeneration, r.generation.number)
 		}
 		if b.each < b.entries {
 			fields = appendNumber(fields, batchEntriesEach, uint64(b.each))

@@ -420,7 +420,8 @@ func (r *router) watchFailed(c *conn, why error) {
 
 func (r *router) loseSpare(why error) {
 	r.nodes.blame(r.spare.node, why)
-	r.drop(&r.spare)
+	r.spare.leave(why, linger+r.randomSpread())
+	r.spare = nil
 	switch r.state {
 	case settled:
 		r.sparePause = 0

@@ -99,7 +99,9 @@ func (l *clientConn) hangUp() {
 // them have nothing in flight, and should not delay those that have.
 func (l *clientConn) setAside() {
 	l.broken.Store(true)
-	_ = l.outlet.SetDeadline(time.Unix(1, 0)) // That wakes the reader and the writer. It fails only if the connection is closed.
+	if l.outlet.SetDeadline(time.Unix(1, 0)) != nil { // That wakes the reader and the writer, but a dialer's own connection may have no deadlines.
+		l.hangUp()
+	}
 }
 
 // isHungUp reports whether a read or a write has failed because the other end has closed the connection.
