@@ -9,6 +9,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/flow/window"
+	"github.com/switchyard-log/switchyard/internal/process/prefetch"
 )
 
 // A Batch is entries that get consecutive positions, all of them or none.
@@ -61,10 +62,11 @@ type Writer struct {
 
 	mu sync.Mutex
 	// closed is set by Close, and soon after the client is closed. An append looks here and not at ctx, which lies elsewhere in memory.
-	closed bool
-	queue  queue
-	stream *appendStream // the one that is open, if any
-	router *router       // nil until the writer is heavy enough to have its own
+	closed    bool
+	footprint [8]prefetch.Span // of a send: see [appendStream.noteFootprint]
+	queue     queue
+	stream    *appendStream // the one that is open, if any
+	router    *router       // nil until the writer is heavy enough to have its own
 	// Sends accepted, and those whose done has returned.
 	accepted, finished uint64
 	activity           activity
@@ -224,6 +226,10 @@ func (b Batch) checkSize() error {
 func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{}, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.queue.quiet {
+		prefetch.Of(w).Fetch()
+		prefetch.All(w.footprint[:])
+	}
 	if w.closed {
 		return nil, ErrClosed
 	}

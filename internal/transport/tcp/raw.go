@@ -5,6 +5,8 @@ import (
 	"net"
 	"os"
 	"syscall"
+
+	"github.com/switchyard-log/switchyard/internal/process/prefetch"
 )
 
 // Go tells its scheduler of every read and write, in case the call blocks. In a process that was idle a moment
@@ -45,6 +47,8 @@ type RawConn struct {
 	*net.TCPConn
 	raw              syscall.RawConn
 	reading, writing transfer
+	// OnArrival is fetched when a read that has had to wait is woken. It belongs to the reader.
+	OnArrival [12]prefetch.Span
 }
 
 // A transfer is the state of a read or a write, which a closure would otherwise allocate.
@@ -72,6 +76,9 @@ func (c *RawConn) Read(p []byte) (int, error) {
 
 func (c *RawConn) tryRead(fd uintptr) (done bool) {
 	r := &c.reading
+	if r.err != nil {
+		prefetch.All(c.OnArrival[:])
+	}
 	r.n, r.err = readNow(fd, r.bytes)
 	return r.err != syscall.EAGAIN
 }
