@@ -43,11 +43,11 @@ attempt goes unanswered, so does its question, and the client cannot tell whethe
 | A loss is accepted only after a much longer outage | It slows the operator, and a writer that was idle for longer would still ask |
 | **The spare's watch carries a mark that changes with each accepted loss** | Chosen. It costs nothing until there is a loss, and no answer depends on it |
 
-The writer asks as before if it has been idle for 5 s, [since a spare may be silently dead](bugs/silent-spare-hides-loss.md), if it has no spare, if the node is older, if the mark has changed, if a log has lost a majority of its open segment's nodes, or if a batch of its own has been unanswered for 2 s.
+The writer asks as before if it has been idle for 4 s, [since a spare may be silently dead](bugs/silent-spare-hides-loss.md), if it has no spare, if the node is older, if the mark has changed, if a log has lost a majority of its open segment's nodes, or if a batch of its own has been unanswered for 2 s.
 An answer to a batch that was sent again also counts as the log's word, which saves every writer a round trip after an outage, with older nodes too.
 
 **What it gives up.** An append gets `EXPIRED`, with its outcome unknown, where the question would have saved it, in two cases. One is that the spare's node is silently dead or cut off during the loss, the append's first attempt
-goes unanswered as well, and the outage, the loss and the append all come within 5 s of the writer's last answer. The other is that an idle writer begins an append during the outage, and the nodes have not withdrawn the mark: in its first second or so, if the replicas are up on empty disks, or if most of the cluster is lost. A busy writer always got `EXPIRED` in that case.
+goes unanswered as well, and the outage, the loss and the append all come within 4 s of the writer's last answer, which neither the command nor the Go client's `AcceptLoss` allows. The other is that an idle writer begins an append during the outage, and the nodes have not withdrawn the mark: in its first second or so, if the replicas are up on empty disks, or if most of the cluster is lost. A busy writer always got `EXPIRED` in that case.
 
 ## After a restart of all nodes
 
@@ -63,8 +63,45 @@ Both broke the promise that a crowd is served within 10 s: the first by stalls o
 Each process of 5,000 clients took 11 to 16 s before its load began. Part of that is the benchmark, which first touches its whole heap. The client's part is CPU: 3.8 ms for a client and its spare on the busy machine, of which the two
 TLS handshakes are over half, and the kernel a sixth. So 5,000 clients on two threads need several seconds, whatever the network. Nothing was changed for it: a weaker key exchange is not worth a quicker start.
 
+## At full size: cache misses
+
+In the headline the load processes took 69 µs for an append, and the bare program's 35. `perf` on 32 virtual cores gave these µs:
+
+| | Kernel | User space | Of which |
+|---|--:|--:|---|
+| Sending | 16 | 16 | The kernel's part is one `sendto`, as in the bare program |
+| Receiving answers | 4 | 13 | |
+| Twelve readers | 3 | 9 | 4 decrypt, 1.3 copy out of TLS, 1.3 are the benchmark's check, and 0.4 decode. So the readers were left alone |
+| Go's scheduler and timers | 5 | 4.5 | |
+
+The writers' user time had no hot function. It was about 55 first touches of some object, at 0.2 to 0.9 µs each: a quiet writer's memory is in no cache, and a miss in a virtual machine also walks two sets of page tables.
+
+| One run each, by turns on one host | Load's µs | Calm p50; p99 | Kill: worst append; readers' lag |
+|---|--:|---|---|
+| Before, at `e03b14a1` | 68.1 | 32; 92 | 774; 1,966 |
+| About twenty objects folded into their owners or no longer looked at, and the failover changes below | 65.4 | 29; 88 | 542; 584 |
+| The rest fetched together as well | 65.5 | 22; 52 | 341; 366 |
+| The same, as the machine's first run, with 1.3 cores stolen | 64.7 | 80; 195 | 815; 2,910 |
+
+These differences are within the spread of such runs. The machine is full, so a saving shows as smaller rounds and more wake-ups rather than as less CPU.
+The prefetch was kept for another measurement: of two loads of 2,000 TLS clients that ran at the same time on a busy machine, the one that had it took 15% less user time, and as much in the kernel.
+**The floor of 35 µs is far off.** What is left above it is a goroutine's wake-up for each answer, Go's network poller, and the objects of `crypto/tls` and `net`.
+
+## The client's share of a failover
+
+Counts of the clients' events, with nine nodes, showed that a killed node's 6,650 clients have all moved within 30 ms of the first. No stream was refused, and no call waited for a dial: both had been guesses.
+But from 100 ms on, dials and closes took about five cores in the load processes, just while the backlog needed them. There were three causes, whose gains were not measured apart:
+
+- **Clients knew a stale spread.** A client heard it only when it made its spare, so the fleet's early clients took it to be nearly zero. A node now tells its watchers whenever their number has grown by a quarter.
+- **Redials began at once.** The first eighth of the spread is now left free. The dials then come evenly, at 2,200 a second.
+- **Connections to the lost node were closed at once**, if they had a stream or were spares. They are now set aside, and closed within the spread.
+
+That puts work off and removes none, but the worst append while the node returned was no worse: 456 to 703 ms against 737. A client is without a spare for longer, up to the whole spread of about 7 s.
+If its node freezes in that time, it leaves only once it has a new spare or after 1.5 s of silence. A freeze alone still cost 1.3 and 1.8 s in two runs, with handovers of 284 and 486 ms and a slow backlog behind them.
+
 ## Not built
 
 - **One poller for all of a process's clients.** It would save a goroutine, a wake and a read for each, but a service with one client would pay a hand-off for it.
+  The profile above puts its gain at about 8 µs, and half of that if the socket stays in Go's poller too, as one from a caller's dialer must. One writer's slow callback would also hold up all the others.
 - **Leaving out the read that finds nothing**, before a goroutine parks. Go clears a socket's readiness as a read begins, so an answer that had just come would be missed.
 - **Opening the append stream on the spare beforehand.** The node would hold twice the streams, to save no round trip.

@@ -95,7 +95,9 @@ The problem: give Python the Go client's tokens, order and failover, both blocki
   badly overloaded machine, one writer made 198,000 sends a second from asyncio and 3,200 from a thread.
   Writing the logic once more for threads was not tried. Later, `send` stopped waiting for the hop: it leaves the batch in an inbox, and the queue answers its `concurrent.futures.Future` directly.
   In three alternating runs on a busy machine, with entries of 100 B, a thread went from 830 to 2,500 sends a second (285 to 416 µs of CPU each) to 11,000 to 27,000 (33 to 41 µs).
-  That is 0.24 to 0.35 of asyncio's rate, and short of the half that was wanted. The rest was not profiled. The blocking reader was left alone, since it had 0.7 to 1.5 of asyncio's rate in those runs.
+  That is 0.24 to 0.35 of asyncio's rate, and short of the half that was wanted. The rest was the future itself, with its condition and three queues. It is now built when somebody first looks into it.
+  On a busy machine that alone raised the ratio from 0.27 to between 0.44 and 0.61, and a send that no longer asks whether the loop's thread is alive has 0.55 to 0.70 (11 µs against 7). A caller that adds a callback to every future still pays for each.
+  Nothing else was changed: lone appends had 0.65 to 1.0 of asyncio's rate, reads 0.8 or more, and pipelined sends of 64 KiB 0.9 to 1.0.
 - **Probes beside a call, not hedging.** The Go client asks a second node when a query is slow. Here queries and changes share one loop, which leaves a node
   when a probe goes unanswered. A node that is alive but cut off therefore costs a query two seconds instead of a tenth.
 - **The watchdog counts ticks**, as in Go, so an event loop that a caller blocks is not taken for a frozen node. In that same run an append to a frozen node took 146 ms.

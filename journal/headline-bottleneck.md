@@ -64,7 +64,7 @@ For the same reason a third of the load costs 161 µs in the nodes and 117 in th
 
 ## What is left to try
 
-- Fewer objects for each connection, side by side in memory, in the client above all. Its 70 µs have not moved, although it now allocates next to nothing.
+- Fewer objects for each connection, side by side in memory, in the client above all. That has since [gained it about 3 of its 70 µs](client-append-path.md#at-full-size-cache-misses).
 - One cadence for a gateway's round: read, submit and answer together, in place of a wake-up for each.
 - Less work on the sequencer's loop. When the p99 is in the hundreds, each of the hops through that loop takes 17 ms.
 - A failover's backlog goes only as fast as there are cores to spare, so it should follow the first two. The pause itself is 80 to 130 ms after a kill, and 200 after a freeze.

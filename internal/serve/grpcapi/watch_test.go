@@ -54,6 +54,21 @@ func TestAWatchSaysWhenItsNodeIsLostOrStopping(t *testing.T) {
 	}
 }
 
+func TestAnEarlyWatchLearnsThatTheFleetHasGrown(t *testing.T) {
+	d := start(t)
+	early := d.watch("n3")
+	response, err := early.Recv()
+	require.NoError(t, err)
+	require.Zero(t, response.SpreadMs)
+	for range 600 {
+		d.watch("n2")
+	}
+	for response.SpreadMs < 100 {
+		response, err = early.Recv()
+		require.NoError(t, err)
+	}
+}
+
 func TestANodeThatIsCutOffTellsNobodyToLeave(t *testing.T) {
 	byEither(t, func(t *testing.T, d *bareConn) {
 		d.cluster.Kill("n2", "n3")
