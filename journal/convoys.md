@@ -38,10 +38,10 @@ These are single runs of `bin/manylogs -logs 2000 -busy 100 -rate 300 -steps kil
 | | `e03b14a1` | With these changes |
 |---|---|---|
 | All had served after | 22.5 s | 7.7 s |
-| A busy log's worst append | Not known: the run was cut short | **4.2 s** |
-| Takeovers by way of the store | 321 of 603, in an earlier run with 3,000 logs | 7 of 402 |
+| A busy log's worst append | 19.7 s | **4.2 s** |
+| Takeovers by way of the store | 404 of 404 | 7 of 402 |
 
-The second read every acknowledged entry back. After all nodes were killed, 3,000 logs served in 22.8 s at `e03b14a1`, and in **26.9 and 27.1 s** with the convoys. The other load on the machine differed, so that shows no gain, and may hide a loss.
+Both read every acknowledged entry back. After all nodes were killed, 3,000 logs served in 22.8 s at `e03b14a1`, and in **26.9 and 27.1 s** with the convoys. The other load on the machine differed, so that shows no gain, and may hide a loss. In the simulator, 300 logs served 0.56 s after such a restart with either build.
 
 ## Busy logs do not share syncs
 

@@ -1,8 +1,14 @@
 package sim
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/recovery"
 )
 
 // The busy logs are the youngest, which a sweep reaches last, and their appends come after all the others'.
@@ -42,6 +48,26 @@ func TestInAStormBusyLogsServeFirst(t *testing.T) {
 		}
 		for _, c := range clients {
 			c.finish(s.task, []*machine{s.n2}, nil)
+		}
+	})
+}
+
+// Beyond 200 logs, a new one's record is added without a whole save.
+func TestAmongManyLogsEachNewOneIsSoonInEveryManifest(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{large: true, timed: true}, func(s *scenario) {
+		s.crowd(210, 0)
+		for i := range 10 {
+			c := s.newClient(fmt.Sprint("late-", i))
+			s.succeed(c.create(s.task, s.n2, chain.SwapRequest{ID: uint64(1000 + i)}))
+			for _, m := range s.machines {
+				s.soon(50*time.Millisecond, m.name+" has recorded "+c.name, func() bool {
+					manifest, err := recovery.ReadManifest(m.manifest)
+					s.succeed(err)
+					s.expect(slices.IsSortedFunc(manifest.Logs, func(a, b recovery.LogRecord) int { return cmp.Compare(a.ID, b.ID) }), "the records are out of order")
+					return len(manifest.Logs) == 212+i && slices.ContainsFunc(manifest.Logs, func(r recovery.LogRecord) bool { return r.Name == c.name })
+				})
+			}
 		}
 	})
 }
