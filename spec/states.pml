@@ -3,6 +3,7 @@
  *
  * invitation.pml changes a state only through this table. The simulator reads
  * it too, and fails a run in which the code makes a transition that is not here.
+ * A dormant sequencer stays Open. What it does between Sleep and Wake is in dormant.pml.
  */
 
 mtype = { Prepared, Invited, Replaying, Beginning, Open, Draining, Failed, Closed };
@@ -13,6 +14,8 @@ mtype = { Prepared, Invited, Replaying, Beginning, Open, Draining, Failed, Close
 #define Replay(s)   transition(s, is(s, Prepared) || is(s, Invited), Replaying)
 #define Begin(s)    transition(s, is(s, Replaying), Beginning)
 #define Decide(s)   transition(s, is(s, Beginning), Open)
+#define Sleep(s)    transition(s, is(s, Open), Open)
+#define Wake(s)     transition(s, is(s, Open), Open)
 #define Drain(s)    transition(s, is(s, Open), Draining)
 #define Fail(s)     transition(s, is(s, Beginning) || is(s, Open) || is(s, Draining), Failed)
 #define Close(s)    transition(s, is(s, Prepared) || is(s, Invited) || is(s, Replaying) || is(s, Beginning) || is(s, Open) || is(s, Draining) || is(s, Failed), Closed)

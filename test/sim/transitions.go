@@ -12,6 +12,8 @@ var (
 	transitionRareEvents = map[string]RareEvent{
 		"Withdraw": rareEvent("a successor withdrew its invitation"),
 		"Drain":    rareEvent("a sequencer drained"),
+		"Sleep":    rareEvent("a log went dormant"),
+		"Wake":     rareEvent("an append woke a dormant log"),
 		"Fail":     rareEvent("a sequencer's append failed"),
 	}
 )

@@ -68,28 +68,34 @@ func lessCheckpoint(space uint64, to batch.Boundary, checkpoint uint64) uint64 {
 	return max(space-min(space, checkpoint+checkpoint/16), to.Bytes-min(to.Bytes, checkpoint))
 }
 
-// measure asks about the segments whose padding decides how far the policy trims.
-func (k *Repairer) measure(t *loop.Task, w *logState) {
+// measure asks about the segments whose padding decides how far the policy trims, and reports whether it has all the answers.
+func (k *Repairer) measure(t *loop.Task, w *logState) (complete bool) {
 	c, began, now, commitPoint := w.Chain, t.Now(), k.peers.Reached(), w.CommitPoint()
 	if c.Policy.Retain.Bytes == 0 && c.Policy.Cursors.Bytes == 0 {
-		return
+		return true
 	}
 	counted := k.counted(w)
 	most, least := c.Retain(now, commitPoint, (*chain.Segment).Footprint), c.Retain(now, commitPoint, counted)
 	if most == nil || least != nil && least.Head.TrimTarget == most.Head.TrimTarget && least.Head.Overrule == most.Head.Overrule {
-		return
+		return true
 	}
 	if len(w.measurements) > 2*c.Segments.Len() {
 		maps.DeleteFunc(w.measurements, func(number uint64, _ measurement) bool { return number < c.First })
 	}
+	complete = true
 	c.Retain(now, commitPoint, func(s *chain.Segment, to batch.Boundary) uint64 {
-		if m := w.measurements[s.Number]; (m.id != s.ID || m.to != to.Offset) && s.Footprint(to) > to.Bytes && t.Since(began) < measureTimeout {
-			if space, answered := k.spaceOf(t, s.Placement); answered {
+		if m := w.measurements[s.Number]; (m.id != s.ID || m.to != to.Offset) && s.Footprint(to) > to.Bytes {
+			if t.Since(began) >= measureTimeout {
+				complete = false
+			} else if space, answered := k.spaceOf(t, s.Placement); answered {
 				w.measurements[s.Number] = measurement{s.ID, to.Offset, space}
+			} else {
+				complete = false
 			}
 		}
 		return counted(s, to)
 	})
+	return complete
 }
 
 // spaceOf adds up the largest copy of each stripe, of those whose nodes answer.

@@ -95,6 +95,9 @@ type Repairer struct {
 	givenUp    givenUpListing
 	// unreadable has a batch that could not be read, by the ID of each segment whose earlier copies stay for that reason.
 	unreadable map[uint64]loglet.Offset
+	// held are the dormant logs whose trims wait for cursors.
+	held            []*logState
+	watchingCursors *loop.Task
 
 	viewRefresh, audit, retirement, sharedGarbage *background.Job
 }
@@ -106,6 +109,7 @@ type logState struct {
 	trimming *background.Job
 	dating   *background.Job
 	followed time.Time // when the trim point was last brought up to the cursors
+	held     bool      // is among [Repairer.held]
 	// measurements are by their segments' numbers.
 	measurements map[uint64]measurement
 	// retryStates are the segments on which this node's last action did not finish the work, by number.
@@ -151,6 +155,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	k.collectGarbage()
 
 	logs.OnChange(k.chainChanged)
+	sequencers.OnWake = k.logWoke
 	logs.Store.OnNodes(k.viewRefresh.Trigger)
 	peers.OnChange(k.viewRefresh.Trigger)
 	disk.OnMiss(k.suspect)

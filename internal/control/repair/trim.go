@@ -47,7 +47,8 @@ func (k *Repairer) watchful(w *logState) bool {
 }
 
 func (k *Repairer) trim(t *loop.Task, w *logState) error {
-	k.measure(t, w)
+	reached, age := k.peers.Reached(), k.Since(w.Opened)
+	measured := k.measure(t, w)
 	store, keptBelow := k.logs.Store, uint64(0)
 	if change := k.drop(w, w.Chain); change != nil {
 		keptBelow = change.Head.First
@@ -80,7 +81,9 @@ func (k *Repairer) trim(t *loop.Task, w *logState) error {
 	}
 	// A sequencer that is starting will soon be able to drop one more.
 	own := k.sequencers.Sequencer(w.Log)
-	if k.trims(w) && k.watchful(w) || own != nil && own.Err == nil && !own.CommitPoint().Checkpointed() {
+	if own != nil && own.Dormant() && measured && k.watchful(w) && k.drop(w, w.Chain) == nil {
+		k.awaitDeadline(w, own, reached, age)
+	} else if k.trims(w) && k.watchful(w) || own != nil && own.Err == nil && !own.CommitPoint().Checkpointed() {
 		w.trimming.TriggerIn(retainEvery)
 	}
 	return err
@@ -90,7 +93,7 @@ func (k *Repairer) trim(t *loop.Task, w *logState) error {
 // first, so that a trim which a cursor holds back for days costs the store nothing.
 func (k *Repairer) followCursors(t *loop.Task, w *logState) error {
 	c := w.Chain
-	if c.TrimTarget <= c.Trim || c.TrimPaused || k.logs.Store.Cursors.Reach(c) <= c.Trim {
+	if !k.cursorsMoved(w) {
 		return nil
 	}
 	floor, err := k.logs.Store.RaiseFloor(t, c)
@@ -98,6 +101,12 @@ func (k *Repairer) followCursors(t *loop.Task, w *logState) error {
 		return err
 	}
 	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.TrimBefore(min(floor, c.TrimTarget)) }) // The policy may have changed meanwhile.
+}
+
+// cursorsMoved reports whether the cursors allow more of a pending trim.
+func (k *Repairer) cursorsMoved(w *logState) bool {
+	c := w.Chain
+	return c.TrimTarget > c.Trim && !c.TrimPaused && k.logs.Store.Cursors.Reach(c) > c.Trim
 }
 
 var errNoDate = errors.New("no majority of the nodes' clocks agrees")

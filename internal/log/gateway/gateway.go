@@ -58,7 +58,7 @@ type Gateway struct {
 	logs      *virtuallog.Logs
 	headroom  *headroom.Limiter
 	logStates map[*virtuallog.Log]*logState
-	used      []*virtuallog.Log // those that have a logState, oldest first
+	used      []*virtuallog.Log // those whose logState has looks
 	traffic   Traffic
 	submitter sequencer.Submitter // serves all the outboxes
 	readers   list.List           // of *Reader
@@ -77,7 +77,7 @@ type logState struct {
 	tails           tails
 
 	traffic     Traffic
-	looks       []look // oldest first, and never none
+	looks       []look // oldest first, and none while the log is idle here
 	readFailure readFailure
 }
 
@@ -100,11 +100,11 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, headroom *
 	return g
 }
 
-// reviewLogs looks once a second at each log that this node's clients have used.
+// reviewLogs looks once a second at each log that this node's clients are using.
 func (g *Gateway) reviewLogs(t *loop.Task) {
 	for {
 		t.Sleep(t.UntilBeat(time.Second))
-		g.used = slices.DeleteFunc(g.used, func(log *virtuallog.Log) bool { return log.Deleted })
+		g.used = slices.DeleteFunc(g.used, g.forgetLooks)
 		for i, log := range g.used {
 			t.Breathe(i)
 			if d := g.logStates[log]; d != nil {
@@ -117,15 +117,15 @@ func (g *Gateway) reviewLogs(t *loop.Task) {
 }
 
 func (g *Gateway) logState(log *virtuallog.Log) *logState {
-	if g.logStates[log] == nil {
-		g.used = append(g.used, log)
-		g.logStates[log] = &logState{
-			outbox: newOutbox(g, log),
-			tails:  tails{Gateway: g, log: log},
-			looks:  []look{{at: g.endpoint.Now()}},
-		}
+	d := g.logStates[log]
+	if d == nil {
+		d = &logState{outbox: newOutbox(g, log), tails: tails{Gateway: g, log: log}}
+		g.logStates[log] = d
 	}
-	return g.logStates[log]
+	if d.looks == nil {
+		g.used, d.looks = append(g.used, log), []look{{at: g.endpoint.Now(), traffic: d.traffic}}
+	}
+	return d
 }
 
 // Submit has a request's appends decided, and may tell its caller before it returns. Requests for a log are

@@ -94,10 +94,19 @@ func waitsBetween(before, after *Traffic) (waits map[int]uint64) {
 	return waits
 }
 
+// forgetLooks reports whether a log has had no appends here since its oldest look, and if so drops the looks until it is next used.
+func (g *Gateway) forgetLooks(log *virtuallog.Log) bool {
+	d := g.logStates[log]
+	if d != nil && d.outbox.queue.Len() == 0 && d.traffic.Waits == d.looks[0].traffic.Waits {
+		d.looks = nil
+	}
+	return d == nil || d.looks == nil
+}
+
 // LoadOf returns a log's load at this gateway.
 func (g *Gateway) LoadOf(log *virtuallog.Log) (load Load) {
 	d := g.logStates[log]
-	if d == nil {
+	if d == nil || d.looks == nil {
 		return load
 	}
 	now := g.look(log, d)

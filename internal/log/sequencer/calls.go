@@ -122,8 +122,9 @@ func CheckTail(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) (*Tail, error
 
 // A Source is how a node's readers and gateways follow sequencers.
 type Source struct {
-	Endpoint *rpc.Endpoint
-	Peers    *health.Table
+	Endpoint  *rpc.Endpoint
+	Peers     *health.Table
+	Listeners *Listeners
 }
 
 // AskSuccessor implements [virtuallog.Source].

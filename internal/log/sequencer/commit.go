@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -20,9 +21,9 @@ type commitWaiter struct {
 	stop  func()
 }
 
-// awaitCommit replies when the commit point is beyond an offset, or after a long poll with the one that there is.
+// awaitCommit replies when the commit point is beyond an offset, or after a long poll with the one that there is. A dormant sequencer holds no call.
 func (s *Sequencer) awaitCommit(after loglet.Offset, reply func(*batch.Boundary, error)) {
-	if s.commitPoint.Offset > after {
+	if s.commitPoint.Offset > after || s.dormant {
 		commitPoint := s.commitPoint
 		reply(&commitPoint, nil)
 		return
@@ -109,7 +110,7 @@ func (s *Sequencer) advanceTailChecks() {
 func (s *Sequencer) answerTailChecks(checks []func(*Tail, error), err error) {
 	var tail *Tail
 	if err == nil {
-		tail = &Tail{s.commitPoint, s.committed.Fence, s.committed.Generation, s.committed.Age, s.limits().Window, s.Copy()}
+		tail = &Tail{s.commitPoint, s.committed.Fence, s.committed.Generation, s.committed.Age, cmp.Or(s.log.Chain.Policy.DedupWindow, s.host.limits.Window), s.Copy()}
 	}
 	for _, reply := range checks {
 		reply(tail, err)

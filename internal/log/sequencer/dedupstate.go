@@ -30,6 +30,9 @@ const (
 type dedupState struct {
 	table *dedup.Table
 	at    virtuallog.ReadPosition
+	// stowed takes the table's place while its log is dormant, and stowing is the task that puts it there. See spill.go.
+	stowed  *stowedTable
+	stowing *loop.Task
 	// counted is the table's part in total, which is one of [Host.tables] while a role has this state.
 	counted tableSize
 	total   *tableSize
@@ -118,7 +121,7 @@ func (l *dedupState) thaw(on *loop.Loop) {
 
 // since returns the batches after a place, if the deduplication state still has them all.
 func (l *dedupState) since(place virtuallog.ReadPosition) (_ []keptUpdate, ok bool) {
-	if l.table == nil || l.undecided || place.Compare(l.recentFrom) < 0 || place.Compare(l.at) > 0 {
+	if l.cold() || l.undecided || place.Compare(l.recentFrom) < 0 || place.Compare(l.at) > 0 {
 		return nil, false
 	}
 	i, found := slices.BinarySearchFunc(l.recent.Items(), place, func(u keptUpdate, b virtuallog.ReadPosition) int { return u.end.Compare(b) })
@@ -157,6 +160,7 @@ func (l *dedupState) encode(on *loop.Loop, done func(checkpoint []byte, at virtu
 
 // catchUp returns a deduplication state at the end of the last sealed segment: l itself, unless that is cold or of no use.
 func (l *dedupState) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*dedupState, error) {
+	l.awaitTable(t, h)
 	for l.encoders > 0 {
 		l.thawed.Wait(t)
 	}

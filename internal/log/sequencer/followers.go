@@ -31,6 +31,8 @@ type commitPointRequest struct {
 // The reply to a request with slots has none.
 type commitPointReply struct {
 	CommitPoint batch.Boundary
+	// Parking is set by a dormant sequencer.
+	Parking *parking `cbor:",omitempty"`
 	rpc.Payload
 }
 
@@ -71,12 +73,12 @@ type watch struct {
 // serveCommitPoint answers a node with readers.
 func (s *Sequencer) serveCommitPoint(from string, req *commitPointRequest, reply func(*commitPointReply, error)) {
 	s.followed = true
-	if req.Slots == 0 || s.is(Closed) {
+	if req.Slots == 0 || s.is(Closed) || s.dormant {
 		s.awaitCommit(req.After, func(commitPoint *batch.Boundary, err error) {
 			if err != nil {
 				reply(nil, err)
 			} else {
-				reply(&commitPointReply{*commitPoint, rpc.Payload{Blobs: s.batchesFrom(req.After)}}, nil)
+				reply(&commitPointReply{*commitPoint, s.parkingFor(from), rpc.Payload{Blobs: s.batchesFrom(req.After)}}, nil)
 			}
 		})
 		return
@@ -158,6 +160,9 @@ func (s Source) CommitPoint(t *loop.Task, log *virtuallog.Log, after loglet.Offs
 	defer reply.Refs.Release()
 	if reply.CommitPoint.Offset > after {
 		s.Peers.Quicken()
+	} else if reply.Parking != nil {
+		log.Progress()
+		return reply.CommitPoint, s.Listeners.wait(t, open, reply.Parking)
 	}
 	if batches, err := virtuallog.CheckBatches(open, after, reply.Blobs); err == nil {
 		log.Keep(open.ID, batches...)

@@ -133,7 +133,7 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 				s.close(ErrClosed)
 			}
 			if undecided {
-				r.setDedupState(new(dedupState))
+				h.setDedupState(r, new(dedupState))
 			}
 			h.arrange(log)
 		}

@@ -27,9 +27,20 @@ type Host struct {
 	roles       map[*virtuallog.Log]*role
 	onChange    func(*virtuallog.Log)
 	tables      tableCount
+	listeners   *Listeners
+	mailboxes   map[string]*mailbox // by node
+	// spills counts the files that have been written to Spills. While one is being written, spilling is set.
+	spills   uint64
+	spilling bool
+	spilled  loop.Signal
 
 	// TableBytes, if set, is about the most that the deduplication tables on this node may take together.
 	TableBytes int
+	// Spills, if set, takes the tables of dormant logs whose checkpoints are larger than InlineBytes.
+	Spills      Spills
+	InlineBytes int
+	// OnWake is called when a dormant sequencer wakes or closes.
+	OnWake func(*virtuallog.Log)
 	// OnTransition, if set, is told of each change of a sequencer's state.
 	OnTransition func(Transition)
 }
@@ -52,12 +63,17 @@ type role struct {
 	following  *loop.Task
 	warmed     loop.Signal
 	takeovers  int // handovers to this node that are under way
+	// stopWaiting is set while the log is parked, and no task follows its sequencer.
+	stopWaiting func()
 }
 
 // NewHost starts to serve. New logs get the given limits.
-func NewHost(e *rpc.Endpoint, incarnation uint64, logs *virtuallog.Logs, peers *health.Table, limits dedup.Limits) *Host {
+func NewHost(e *rpc.Endpoint, incarnation uint64, logs *virtuallog.Logs, peers *health.Table, listeners *Listeners, limits dedup.Limits) *Host {
 	h := &Host{Endpoint: e, incarnation: incarnation, logs: logs, peers: peers, limits: limits, roles: map[*virtuallog.Log]*role{}}
+	h.listeners, h.mailboxes, h.InlineBytes, h.OnWake = listeners, map[string]*mailbox{}, InlineBytes, func(*virtuallog.Log) {}
 	logs.OnChange(h.arrange)
+	logs.OnIdle(h.sleepIfIdle)
+	noticesMethod.Serve(e, h.serveNotices)
 	h.serve()
 	h.serveStandbys()
 	h.serveHandovers()
@@ -121,6 +137,7 @@ func (h *Host) arrange(log *virtuallog.Log) {
 func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 	c, open := log.Chain, log.Chain.Open()
 	r.segment, r.lateBegins, r.lastWindow = open.ID, 0, 0
+	r.unpark()
 	r.following.Cancel()
 	if r.open != nil {
 		r.open.retire()
@@ -144,8 +161,8 @@ func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 	}
 	// A node that was cut off may have followed a successor that an operator has given up since, and
 	// the segment that replaced it has the same number. So no follower takes its table across a gap.
-	if r.open == nil && r.dedupState.table != nil && r.dedupState.table.Tail < c.LostTo {
-		r.setDedupState(new(dedupState))
+	if r.open == nil && !r.dedupState.cold() && r.dedupState.tail() < c.LostTo {
+		h.setDedupState(r, new(dedupState))
 	}
 }
 
@@ -180,11 +197,13 @@ func (h *Host) arrangeFollowing(log *virtuallog.Log, r *role) {
 		}
 	case log.Deleted || !wanted && r.successor == nil:
 		r.following.Cancel()
-		r.dedupState.countIn(nil)
+		r.unpark()
+		r.dedupState.discard(h)
 		delete(h.roles, log)
 	case !wanted || r.beginning:
 		r.following.Cancel()
-	case !r.following.Running():
+		r.unpark()
+	case !r.following.Running() && r.stopWaiting == nil:
 		r.following = h.Go(func(t *loop.Task) { h.follow(t, log, r) })
 	}
 }

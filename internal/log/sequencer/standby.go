@@ -47,6 +47,8 @@ type delta struct {
 	Ends     []virtuallog.ReadPosition
 	// Window is the size of the sequencer's, if its commits are slow.
 	Window int `cbor:",omitempty"`
+	// Parking is set by a dormant sequencer.
+	Parking *parking `cbor:",omitempty"`
 	rpc.Payload
 }
 
@@ -109,8 +111,11 @@ func (r *role) takeInParts(t *loop.Task, f *delta) error {
 	return r.dedupState.take(&rest, t.Now())
 }
 
-// follow keeps a role's deduplication state close behind the sequencer of the open segment, until it is cancelled.
+// follow keeps a role's deduplication state close behind the sequencer of the open segment, until it is cancelled or the log is parked.
 func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
+	if r.dedupState.awaitTable(t, h); r.dedupState.table != nil {
+		r.warmed.Broadcast()
+	}
 	for {
 		open, to := log.Chain.Open(), addressOf(log)
 		request := &deltaRequest{*to, r.dedupState.at}
@@ -120,11 +125,17 @@ func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 			err = r.takeInParts(t, f)
 			f.Refs.Release()
 		}
-		if errors.Is(err, errFarBehind) {
+		var parking *parking
+		if err == nil {
+			parking = f.Parking
+		} else if errors.Is(err, errFarBehind) {
 			err = h.fetchTable(t, open.Sequencer, to, r)
 		}
 		r.warmed.Broadcast()
-		if err != nil {
+		if parking != nil {
+			h.park(log, r, parking)
+			return
+		} else if err != nil {
 			t.Sleep(log.Pace(100 * time.Millisecond)) // Whatever fails is the controller's to notice.
 		} else {
 			t.Sleep(standbyPace)
@@ -141,7 +152,7 @@ func (h *Host) fetchTable(t *loop.Task, from string, to *address, r *role) error
 	}
 	table, err := decode(t, reply.Blobs[0])
 	if err == nil {
-		r.setDedupState(newDedupState(table, reply.At))
+		h.setDedupState(r, newDedupState(table, reply.At))
 	}
 	return err
 }
@@ -151,9 +162,11 @@ func (h *Host) fetchTable(t *loop.Task, from string, to *address, r *role) error
 func (h *Host) TakeOver(log *virtuallog.Log) (release func()) {
 	r := h.role(log)
 	r.takeovers++
+	r.unpark()
 	h.arrange(log)
 	return func() {
 		r.takeovers--
+		r.unpark()
 		h.arrange(log)
 	}
 }
@@ -166,8 +179,9 @@ func (h *Host) Warm(t *loop.Task, log *virtuallog.Log) {
 }
 
 func (h *Host) serveStandbys() {
-	deltaMethod.Handle(h.Endpoint, func(_ string, req *deltaRequest, reply func(*delta, error)) {
+	deltaMethod.Handle(h.Endpoint, func(from string, req *deltaRequest, reply func(*delta, error)) {
 		withSequencer(h, &req.To, reply, func(s *Sequencer) {
+			h.sleepIfIdle(s.log) // The log may have become idle when it could not sleep, as before an upgrade.
 			after := req.After.Offset
 			if req.After.Segment != s.Segment.Number {
 				after = 0
@@ -176,7 +190,9 @@ func (h *Host) serveStandbys() {
 				if err != nil {
 					reply(nil, err)
 				} else {
-					reply(s.deltaAfter(req.After), nil)
+					f := s.deltaAfter(req.After)
+					f.Parking = s.parkingFor(from)
+					reply(f, nil)
 				}
 			})
 		})
@@ -185,6 +201,16 @@ func (h *Host) serveStandbys() {
 		withSequencer(h, req, reply, func(s *Sequencer) {
 			if !s.is(Open, Draining) {
 				reply(nil, errNotHere)
+				return
+			}
+			if stowed, at := s.dedupState.stowed, s.dedupState.at; stowed != nil { // A new standby does not wake the log.
+				h.Go(func(t *loop.Task) {
+					checkpoint, err := h.checkpointOf(t, stowed)
+					if err != nil {
+						s.wake() // If the spill is lost, the log hands over. The standby would otherwise ask for ever.
+					}
+					reply(&tableReply{at, rpc.Payload{Blobs: [][]byte{checkpoint}}}, err)
+				})
 				return
 			}
 			s.dedupState.encode(h.Loop, func(checkpoint []byte, at virtuallog.ReadPosition) {

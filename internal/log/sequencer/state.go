@@ -205,6 +205,7 @@ func (s *Sequencer) close(err error) {
 	}
 	s.transition("Close", Closed, Prepared, Invited, Replaying, Beginning, Open, Draining, Failed)
 	s.closeErr = err
+	s.endDormancy()
 	if s.Err == nil {
 		s.endAppends(err)
 	}

@@ -51,7 +51,10 @@ func (l *dedupState) countIn(total *tableSize) {
 	if l.total != nil {
 		l.total.add(tableSize{-l.counted.logs, -l.counted.bytes, -l.counted.fingerprints})
 	}
-	l.total, l.counted = total, tableSize{logs: 1}
+	// A table that is put away counts as before. Otherwise tables could outgrow the node while they take turns, and then all wake at once.
+	if l.total = total; l.stowed == nil {
+		l.counted = tableSize{logs: 1}
+	}
 	if l.table != nil {
 		l.counted.bytes, l.counted.fingerprints = l.table.Bytes()+l.table.FingerprintBytes(), l.table.FingerprintBytes()
 	}
@@ -61,9 +64,9 @@ func (l *dedupState) countIn(total *tableSize) {
 }
 
 // setDedupState replaces the role's deduplication state, in the node's totals too.
-func (r *role) setDedupState(l *dedupState) {
+func (h *Host) setDedupState(r *role, l *dedupState) {
 	total := r.dedupState.total
-	r.dedupState.countIn(nil)
+	r.dedupState.discard(h)
 	r.dedupState = l
 	l.countIn(total)
 }

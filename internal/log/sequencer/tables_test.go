@@ -21,7 +21,7 @@ func TestKeysThatAreLongIdleKeepNoFreshOneOutOfANodesMemory(t *testing.T) {
 	for range 4 {
 		l := newDedupState(dedup.NewTable(dedup.DefaultLimits), virtuallog.ReadPosition{})
 		l.draft, logs = dedup.NewDraft(l.table), append(logs, l)
-		h.role(new(virtuallog.Log)).setDedupState(l)
+		h.setDedupState(h.role(new(virtuallog.Log)), l)
 	}
 	key := func(round, i int) batch.Record {
 		return batch.Record{Writer: batch.NameWriter("", fmt.Sprint(round, "-", i)), Named: true}

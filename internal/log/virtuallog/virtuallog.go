@@ -60,6 +60,8 @@ type Logs struct {
 	Protocols Protocols
 	// Headroom, if set, sizes the clients' reads.
 	Headroom *headroom.Limiter
+	// AwakeFor is how long a log stays awake once nothing happens to it. A simulation shortens it.
+	AwakeFor time.Duration
 
 	source Source
 	logs   map[string]*Log
@@ -68,6 +70,7 @@ type Logs struct {
 	// locations has the latest last.
 	locations []*location
 	onChange  []func(*Log)
+	onIdle    []func(*Log)
 	awake     []*Log
 	stirs     uint64
 	retrying  retryCount
@@ -75,7 +78,7 @@ type Logs struct {
 
 // New follows the chains of store.
 func New(l *loop.Loop, store *metastore.Store, protocols Protocols, source Source) *Logs {
-	logs := &Logs{Loop: l, Store: store, Protocols: protocols, source: source, logs: map[string]*Log{}}
+	logs := &Logs{Loop: l, Store: store, Protocols: protocols, AwakeFor: RestAfter, source: source, logs: map[string]*Log{}}
 	logs.cache.loop, logs.cache.room = l, cacheBytes
 	for kind, size := range poolBytes {
 		logs.pools[kind].loop, logs.pools[kind].quota.Size = l, size

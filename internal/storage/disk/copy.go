@@ -24,9 +24,10 @@ type copyFile struct {
 	synced    time.Time // when its last group was
 
 	// While the file is open.
-	file  File
-	index index
-	lru   *list.Element // in [Store.idle], or nil
+	file   File
+	index  index
+	lru    *list.Element // in [Store.idle], or nil
+	listed time.Time     // when it last went to the back of that list
 
 	opening []func(error) // waiting for the file
 	users   int           // operations that need the file to stay as it is
@@ -59,6 +60,7 @@ func (c *copyFile) withFile(f func(error)) {
 	if c.file != nil {
 		if c.lru != nil {
 			s.idle.MoveToBack(c.lru)
+			c.listed = s.loop.Now()
 		}
 		f(nil)
 		return
@@ -249,7 +251,10 @@ const maxPoints = 512 << 10
 func (c *copyFile) offerToClose() {
 	s := c.store
 	if c.lru == nil && c.isIdle() {
-		c.lru = s.idle.PushBack(c)
+		c.lru, c.listed = s.idle.PushBack(c), s.loop.Now()
+	}
+	if s.open > keptFiles && s.idle.Len() > 0 && !s.closing.Running() {
+		s.closing = s.loop.Go(s.closeUnused)
 	}
 	for s.idle.Len() > 0 && (s.open > s.opts.OpenFiles || s.points > maxPoints) {
 		oldest := s.idle.Front().Value.(*copyFile)

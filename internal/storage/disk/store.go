@@ -99,10 +99,11 @@ type Store struct {
 	fs   FS
 	opts Options
 
-	copies map[uint64]*copyFile
-	open   int       // copies with an open file
-	points int       // in the indexes of those
-	idle   list.List // of *copyFile: see [copyFile.offerToClose]
+	copies  map[uint64]*copyFile
+	open    int        // copies with an open file
+	points  int        // in the indexes of those
+	idle    list.List  // of *copyFile: see [copyFile.offerToClose]
+	closing *loop.Task // see [Store.closeUnused]
 	// syscalls times the calls that are changing or reopening a copy's file now.
 	syscalls map[*loop.Stopwatch]struct{}
 	writing  map[*copyFile]struct{} // copies with an unanswered write

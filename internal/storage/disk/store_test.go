@@ -402,6 +402,23 @@ func TestFilesOpenLazilyAndCloseWhenIdle(t *testing.T) {
 	}
 }
 
+func TestUnusedFilesCloseButForAFew(t *testing.T) {
+	fs, opts := memfs.New(), memfs.SmallOptions()
+	opts.OpenFiles = 1000
+	r := startWith(t, fs, opts, 1)
+	for id := range uint64(100) {
+		r.must(r.write(id, 0, 2))
+	}
+	r.rest()
+	if fs.Handles() != 64 {
+		t.Errorf("%d files are open, want 64", fs.Handles())
+	}
+	for id := range uint64(100) {
+		r.must(r.write(id, 2, 3))
+		r.wantHeld(id, intact, 0, 3)
+	}
+}
+
 func TestCloseProvesTheLastGroup(t *testing.T) {
 	fs := memfs.New()
 	r := start(t, fs)

@@ -265,7 +265,7 @@ var bugs = []bug{
 		{"internal/meta/chain/loss.go", " && c.SuccessorID() != h.Next.ID", ""},
 	}},
 	{"table-crosses-a-gap", "", []edit{
-		{"internal/log/sequencer/host.go", "r.dedupState.table.Tail < c.LostTo", "false && c.LostTo > 0"},
+		{"internal/log/sequencer/host.go", "r.dedupState.tail() < c.LostTo", "false && c.LostTo > 0"},
 	}},
 	{"sweep-deletes-a-successor", "", []edit{
 		{"internal/control/repair/scrub.go", "w.Chain.All()", "w.Chain.Segments.All()"},
@@ -279,6 +279,17 @@ var bugs = []bug{
 	}},
 	{"follower-feeds-a-replay", "", []edit{
 		{"internal/log/sequencer/host.go", "case !wanted || r.beginning:", "case !wanted || r.beginning && r.successor != nil && r.successor.Err == nil:"},
+	}},
+
+	// Dormant logs.
+	{"any-spill", "BUG_ANY_SPILL", []edit{
+		{"internal/log/sequencer/spill.go", "err == nil && crc32.ChecksumIEEE(checkpoint) != stowed.checksum", "false"},
+	}},
+	{"parked-ignores-loss", "BUG_PARKED_IGNORES_LOSS", []edit{
+		{"internal/log/sequencer/notices.go", ", failed: done}", "}"},
+	}},
+	{"wake-posts-no-notice", "", []edit{
+		{"internal/log/sequencer/dormant.go", "range s.parkedAt {", "range s.parkedAt[:0] {"},
 	}},
 
 	// Tail checks and reads.

@@ -1,0 +1,79 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A policy is applied to a log that is awake every second. Nothing is appended to a dormant log, so its policy
+// is applied only when it wakes, when its chain changes, when a cursor moves, or when one of its segments comes of age.
+
+// datesEvery bounds a wait that goes by the cluster's clocks, since those may be corrected meanwhile.
+const datesEvery = time.Minute
+
+func (k *Repairer) logWoke(log *virtuallog.Log) {
+	if w := k.logStates[log]; w != nil && !w.Deleted && k.watchful(w) {
+		w.trimming.Trigger()
+	}
+}
+
+// awaitDeadline has a dormant log's policy applied when that could next do anything. It was last
+// applied when the clocks had reached a time, and the open segment had an age.
+func (k *Repairer) awaitDeadline(w *logState, own *sequencer.Sequencer, reached time.Time, age time.Duration) {
+	var waits []time.Duration
+	c := w.Chain
+	if own.CommitPoint().Position > own.Segment.Start {
+		archiveAge := cmp.Or(c.Policy.ArchiveAfter, idleAge)
+		for _, due := range []time.Duration{retainEvery, trimmedAge, idleAge, c.Policy.Retain.Age / 2, c.Policy.Cursors.Age / 2, archiveAge} {
+			if due > age { // These are the ages that [Repairer.overdue] goes by.
+				waits = append(waits, due-age)
+			}
+		}
+		if c.Policy.Archive.Protocol != "" && age >= archiveAge {
+			waits = append(waits, datesEvery) // The roll waits for room in the metadata store.
+		}
+	}
+	for _, limit := range []time.Duration{c.Policy.Retain.Age, c.Policy.Cursors.Age} {
+		sealed := c.Segments.Len() - 1
+		young := sort.Search(sealed, func(i int) bool { return c.Segments.At(i).Age(reached) < limit })
+		if young < sealed && reached.IsZero() {
+			waits = append(waits, retainEvery)
+		} else if young < sealed {
+			waits = append(waits, min(limit-c.Segments.At(young).Age(reached), datesEvery))
+		}
+	}
+	if k.cursorsMoved(w) {
+		waits = append(waits, retainEvery)
+	} else if c.TrimTarget > c.Trim && !w.held {
+		w.held, k.held = true, append(k.held, w)
+		if !k.watchingCursors.Running() {
+			k.watchingCursors = k.Go(k.watchCursors)
+		}
+	}
+	if len(waits) > 0 {
+		w.trimming.TriggerIn(max(slices.Min(waits), retainEvery))
+	}
+}
+
+// watchCursors lasts while cursors hold back the trims of any dormant logs. It looks at those logs only after some cursor has changed.
+func (k *Repairer) watchCursors(t *loop.Task) {
+	for seen := metastore.Revision(-1); len(k.held) > 0; t.Sleep(retainEvery) {
+		if revision := k.logs.Store.CursorsRevision(); revision != seen {
+			seen = revision
+			k.held = slices.DeleteFunc(k.held, func(w *logState) bool {
+				if w.held = !w.Deleted && w.Chain.TrimTarget > w.Chain.Trim; w.held && k.cursorsMoved(w) {
+					w.held = false
+					k.reviewTrim(w)
+				}
+				return !w.held
+			})
+		}
+	}
+}
