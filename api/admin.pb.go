@@ -359,8 +359,15 @@ func (*DeleteLogResponse) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
+// The logs come in order of name. For the next page, ask for those after the last.
 type ListLogsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the logs whose names start with this.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only the logs whose names sort after this.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The most logs to list. Zero means all.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,9 +402,32 @@ func (*ListLogsRequest) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
+func (x *ListLogsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListLogsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListLogsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 type ListLogsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Logs          []*LogSummary          `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Logs  []*LogSummary          `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
+	// Set if the limit has left logs out.
+	MoreLogs      bool `protobuf:"varint,2,opt,name=more_logs,json=moreLogs,proto3" json:"more_logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +467,13 @@ func (x *ListLogsResponse) GetLogs() []*LogSummary {
 		return x.Logs
 	}
 	return nil
+}
+
+func (x *ListLogsResponse) GetMoreLogs() bool {
+	if x != nil {
+		return x.MoreLogs
+	}
+	return false
 }
 
 type LogSummary struct {
@@ -1239,8 +1276,17 @@ func (x *Segment) GetProvisional() bool {
 	return false
 }
 
+// These choose the logs to list, as for ListLogs. The rest of the answer is about all logs.
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the logs whose names start with this.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only the logs whose names sort after this.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The most logs to list. Zero means all.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Has the limit keep the logs that have stopped, and then the busiest, instead of the first by name.
+	Busiest       bool `protobuf:"varint,4,opt,name=busiest,proto3" json:"busiest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1321,34 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
+func (x *StatusRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *StatusRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *StatusRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *StatusRequest) GetBusiest() bool {
+	if x != nil {
+		return x.Busiest
+	}
+	return false
+}
+
 type StatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True when there are no problems.
@@ -1295,7 +1369,12 @@ type StatusResponse struct {
 	// The cluster version, which says which formats and messages the nodes use. Zero, from an older build, means 1.
 	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// What the balancer is doing, if anything. It needs nothing of the operator.
-	Balancing     []string `protobuf:"bytes,11,rep,name=balancing,proto3" json:"balancing,omitempty"`
+	Balancing []string `protobuf:"bytes,11,rep,name=balancing,proto3" json:"balancing,omitempty"`
+	// Set if the request's limit has left logs out.
+	MoreLogs bool `protobuf:"varint,30,opt,name=more_logs,json=moreLogs,proto3" json:"more_logs,omitempty"`
+	// How many logs the caller may see, listed or not, and how many segments those have.
+	LogCount      uint64 `protobuf:"varint,31,opt,name=log_count,json=logCount,proto3" json:"log_count,omitempty"`
+	SegmentCount  uint64 `protobuf:"varint,32,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1407,6 +1486,27 @@ func (x *StatusResponse) GetBalancing() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetMoreLogs() bool {
+	if x != nil {
+		return x.MoreLogs
+	}
+	return false
+}
+
+func (x *StatusResponse) GetLogCount() uint64 {
+	if x != nil {
+		return x.LogCount
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetSegmentCount() uint64 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1424,7 +1524,9 @@ type NodeStatus struct {
 	// The median of the last few fsyncs by which it judges its disk.
 	Fsync *durationpb.Duration `protobuf:"bytes,9,opt,name=fsync,proto3" json:"fsync,omitempty"`
 	// Set while it is drained for maintenance.
-	DrainedUntil  *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=drained_until,json=drainedUntil,proto3" json:"drained_until,omitempty"`
+	DrainedUntil *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=drained_until,json=drainedUntil,proto3" json:"drained_until,omitempty"`
+	// How many of the logs that the caller may see have their sequencer here.
+	SequencedLogs uint64 `protobuf:"varint,30,opt,name=sequenced_logs,json=sequencedLogs,proto3" json:"sequenced_logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1534,6 +1636,13 @@ func (x *NodeStatus) GetDrainedUntil() *timestamppb.Timestamp {
 		return x.DrainedUntil
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetSequencedLogs() uint64 {
+	if x != nil {
+		return x.SequencedLogs
+	}
+	return 0
 }
 
 type ConfirmUpgradeRequest struct {
@@ -3595,10 +3704,14 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x1c\n" +
 	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x13\n" +
-	"\x11DeleteLogResponse\"\x11\n" +
-	"\x0fListLogsRequest\"A\n" +
+	"\x11DeleteLogResponse\"U\n" +
+	"\x0fListLogsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"^\n" +
 	"\x10ListLogsResponse\x12-\n" +
-	"\x04logs\x18\x01 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\"\xa3\x02\n" +
+	"\x04logs\x18\x01 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\x12\x1b\n" +
+	"\tmore_logs\x18\x02 \x01(\bR\bmoreLogs\"\xa3\x02\n" +
 	"\n" +
 	"LogSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -3684,8 +3797,12 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06mirror\x18\x14 \x01(\tR\x06mirror\x12 \n" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12 \n" +
 	"\vprovisional\x18\x16 \x01(\bR\vprovisionalB\x06\n" +
-	"\x04_end\"\x0f\n" +
-	"\rStatusRequest\"\xc8\x03\n" +
+	"\x04_end\"m\n" +
+	"\rStatusRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
+	"\abusiest\x18\x04 \x01(\bR\abusiest\"\xa7\x04\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12:\n" +
 	"\x19under_replicated_segments\x18\x02 \x01(\x04R\x17underReplicatedSegments\x12'\n" +
@@ -3698,7 +3815,10 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\bwarnings\x18\x10 \x03(\tR\bwarnings\x12'\n" +
 	"\x0fcluster_version\x18\n" +
 	" \x01(\rR\x0eclusterVersion\x12\x1c\n" +
-	"\tbalancing\x18\v \x03(\tR\tbalancing\"\xfa\x02\n" +
+	"\tbalancing\x18\v \x03(\tR\tbalancing\x12\x1b\n" +
+	"\tmore_logs\x18\x1e \x01(\bR\bmoreLogs\x12\x1b\n" +
+	"\tlog_count\x18\x1f \x01(\x04R\blogCount\x12#\n" +
+	"\rsegment_count\x18  \x01(\x04R\fsegmentCount\"\xa1\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -3715,7 +3835,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"etcdMember\x12/\n" +
 	"\x05fsync\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05fsync\x12?\n" +
 	"\rdrained_until\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\fdrainedUntil\"5\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\fdrainedUntil\x12%\n" +
+	"\x0esequenced_logs\x18\x1e \x01(\x04R\rsequencedLogs\"5\n" +
 	"\x15ConfirmUpgradeRequest\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\"A\n" +
 	"\x16ConfirmUpgradeResponse\x12'\n" +

@@ -58,13 +58,21 @@ func newLogListCommand() *cobra.Command {
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	flags := addClientFlags(cmd)
+	request := new(api.ListLogsRequest)
+	cmd.Flags().StringVar(&request.Prefix, "prefix", "", "list only the logs whose names start with this")
+	cmd.Flags().StringVar(&request.After, "after", "", "list only the logs whose names sort after this")
+	cmd.Flags().Uint32Var(&request.Limit, "limit", 0, "list at most this many logs (default: all)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
-			logs, err := c.ListLogs(ctx)
+			page, err := c.ListLogsPage(ctx, request)
 			if err != nil {
 				return err
 			}
-			return flags.print(cmd, &api.ListLogsResponse{Logs: logs}, func(w io.Writer) { printLogs(w, logs) })
+			return flags.print(cmd, page, func(w io.Writer) {
+				if printLogs(w, page.Logs); page.MoreLogs {
+					fmt.Fprintf(w, "There are more: go on with --after %s\n", page.Logs[len(page.Logs)-1].Name)
+				}
+			})
 		})
 	}
 	return cmd

@@ -18,6 +18,9 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
+// statusLogs is the most logs that status shows to a person who has not asked for all.
+const statusLogs = 30
+
 func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
@@ -25,7 +28,10 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show the cluster as one node sees it: nodes, logs, redundancy, and what is stuck
 and why. The command succeeds whenever a node answers, healthy or not. With
 --wait it first waits until the cluster is healthy and could lose any one machine.
-It fails if --timeout comes sooner, or at once if waiting cannot help.`,
+It fails if --timeout comes sooner, or at once if waiting cannot help.
+
+Of many logs it shows 30: those that have stopped, and then the busiest. With
+--all or --json it lists them all.`,
 		Example: `  switchyard status
   switchyard status --json | jq -e .healthy
   switchyard status --wait --timeout 10m   # between the steps of a rolling restart`,
@@ -34,15 +40,20 @@ It fails if --timeout comes sooner, or at once if waiting cannot help.`,
 	}
 	flags := addClientFlags(cmd)
 	wait := cmd.Flags().Bool("wait", false, "wait until the cluster is healthy, and could lose any one machine")
-	all := cmd.Flags().Bool("all", false, "list the problems' consequences too")
+	all := cmd.Flags().Bool("all", false, "list every log, and the problems' consequences too")
+	prefix := cmd.Flags().String("prefix", "", "list only the logs whose names start with this")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
-			status, err := c.Status(ctx)
+			request := &api.StatusRequest{Prefix: *prefix}
+			if !*all && !flags.json {
+				request.Limit, request.Busiest = statusLogs, true
+			}
+			status, err := c.StatusPage(ctx, request)
 			if err != nil {
 				return err
 			}
 			if *wait {
-				if status, err = awaitHealth(ctx, c, status); err != nil {
+				if status, err = awaitHealth(ctx, c, request, status); err != nil {
 					// Any other error would be explained as a cluster that does not answer.
 					return api.Errorf(api.Error_CODE_UNSPECIFIED, "%v", err)
 				}
@@ -54,11 +65,11 @@ It fails if --timeout comes sooner, or at once if waiting cannot help.`,
 }
 
 // awaitHealth returns the first healthy status of a cluster that could lose any one machine.
-func awaitHealth(ctx context.Context, c *client.Client, status *api.StatusResponse) (*api.StatusResponse, error) {
+func awaitHealth(ctx context.Context, c *client.Client, request *api.StatusRequest, status *api.StatusResponse) (*api.StatusResponse, error) {
 	redundancy := new(api.Progress)
 	for {
 		// The redundancy is asked for last, so that it counts the damage which a node has found before it called itself well.
-		next, err := c.Status(ctx)
+		next, err := c.StatusPage(ctx, request)
 		if err == nil {
 			status = next
 		}
@@ -110,6 +121,9 @@ func printStatus(w io.Writer, status *api.StatusResponse, all bool) {
 	if len(status.Logs) > 0 {
 		fmt.Fprintln(w)
 		printLogStatuses(w, status.Logs)
+	}
+	if status.MoreLogs {
+		fmt.Fprintf(w, "These are %d of the %s logs, chosen from those that have stopped and then the busiest. See --prefix and --all.\n", len(status.Logs), humanize.Comma(int64(status.LogCount)))
 	}
 }
 

@@ -203,21 +203,6 @@ func (c *Client) DeleteLog(ctx context.Context, name string) error {
 	return err
 }
 
-// ListLogs lists the cluster's logs.
-func (c *Client) ListLogs(ctx context.Context) ([]*api.LogSummary, error) {
-	response, err := query(ctx, c, func(ctx context.Context, to *conn) (*api.ListLogsResponse, error) {
-		return api.NewAdminClient(to).ListLogs(ctx, &api.ListLogsRequest{})
-	})
-	return response.GetLogs(), err
-}
-
-// Status reports the cluster's health, as the first node to answer sees it.
-func (c *Client) Status(ctx context.Context) (*api.StatusResponse, error) {
-	return query(ctx, c, func(ctx context.Context, to *conn) (*api.StatusResponse, error) {
-		return api.NewAdminClient(to).Status(ctx, &api.StatusRequest{})
-	})
-}
-
 // Do makes a call for which the client has no method, with the client's
 // credentials and retries. It may call f more than once, one call at a time.
 func (c *Client) Do(ctx context.Context, f func(context.Context, grpc.ClientConnInterface) error) error {

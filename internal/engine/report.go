@@ -20,7 +20,12 @@ const stuckAfter = time.Second
 // A full deduplication table is a problem for this long after a refusal, which outlasts a client's backoff.
 const tableFullFor = 5 * time.Second
 
-var reportMethod = rpc.Method[rpc.Nothing, nodeReport]{Name: "engine.report"}
+var reportMethod = rpc.Method[reportRequest, nodeReport]{Name: "engine.report"}
+
+type reportRequest struct {
+	// Brief leaves out the dormant logs that are well.
+	Brief bool `cbor:",omitempty"`
+}
 
 // A nodeReport is what only one node can know, for another's [ClusterStatus].
 type nodeReport struct {
@@ -39,15 +44,15 @@ type logReport struct {
 	// Tail is set by the sequencer.
 	Tail *batch.Position
 	// Fault says why the log does not serve here, if it does not.
-	Fault string
+	Fault string `cbor:",omitempty"`
 	// SequencerFault is set if it is the sequencer that says so, and not a gateway.
-	SequencerFault bool
+	SequencerFault bool `cbor:",omitempty"`
 	// TableFull is set by a sequencer that has lately refused appends for lack of room in the deduplication table.
-	TableFull bool
-	Load      gateway.Load
+	TableFull bool         `cbor:",omitempty"`
+	Load      gateway.Load `cbor:",omitzero"`
 }
 
-func (e *Engine) serveReport(t *loop.Task, _ string, _ *rpc.Nothing) (*nodeReport, error) {
+func (e *Engine) serveReport(t *loop.Task, _ string, req *reportRequest) (*nodeReport, error) {
 	store := loop.Spawn(t, func(t *loop.Task) (struct{}, error) {
 		if t.Since(e.storeAnswered) < stuckAfter {
 			return struct{}{}, nil
@@ -58,7 +63,7 @@ func (e *Engine) serveReport(t *loop.Task, _ string, _ *rpc.Nothing) (*nodeRepor
 		})
 	})
 	began := t.Now()
-	own := &nodeReport{Logs: e.reportOnLogs(t), Balancing: e.Balancer.Doing()}
+	own := &nodeReport{Logs: e.reportOnLogs(t, req.Brief), Balancing: e.Balancer.Doing()}
 	own.Warnings = e.Repairer.DirWarnings(t)
 	_, err := store.Wait(t)
 	own.NoStore = err != nil
@@ -102,22 +107,33 @@ func (e *Engine) checkStore(t *loop.Task, read func(*loop.Task) error) error {
 }
 
 // reportOnLogs describes the logs that this node sequences, or that its clients use.
-func (e *Engine) reportOnLogs(t *loop.Task) (reports []logReport) {
+func (e *Engine) reportOnLogs(t *loop.Task, brief bool) (reports []logReport) {
 	var checks storageChecks
-	for log := range e.Logs.All(t) {
-		l := e.reportOnLog(t, log)
-		if own := e.Sequencers.Sequencer(log); own != nil && own.Err == nil && !l.SequencerFault {
-			checks.add(own, len(reports))
+	report := func(log *virtuallog.Log) (passed bool) {
+		l, own := e.reportOnLog(t, log), e.Sequencers.Sequencer(log)
+		if passed = own == nil; own != nil && own.Err == nil && !l.SequencerFault {
+			storage := checks.add(own, len(reports))
+			passed = own.Dormant() && e.proxies.choose(storage, own) != own
 		}
 		if l.Tail != nil || l.Fault != "" || l.Load.Backlog > 0 || len(l.Load.Waits) > 0 {
 			reports = append(reports, l)
 		}
+		return passed && log.Troubled() == 0
 	}
+	for _, log := range e.Gateway.Loaded() {
+		e.reported.Add(log)
+	}
+	if !brief {
+		for _, log := range e.Sequencers.Sequenced() {
+			e.reported.Add(log)
+		}
+	}
+	e.reported.Visit(t, e.proxies.premise(), report)
 	_ = loop.Each(t, checks.all, func(t *loop.Task, _ int, check *storageCheck) error {
 		e.checkStorage(t, check, reports)
 		return nil
 	})
-	return reports
+	return append(reports, e.reportByProxy(t, &checks)...)
 }
 
 func (e *Engine) reportOnLog(t *loop.Task, log *virtuallog.Log) logReport {

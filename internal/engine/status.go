@@ -8,11 +8,12 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
-	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -30,10 +31,13 @@ type ClusterStatus struct {
 	Consequences []string
 	// Balancing says what the balancer is doing.
 	Balancing []string
-	Logs      map[string]*LogStatus
-	Repair    repair.Progress
+	// Logs has those that are in use or have a fault, and few others. See [Engine.LogStatuses].
+	Logs   map[string]*LogStatus
+	Repair repair.Progress
 
 	found findings
+	// brief names the nodes that have answered, and may have left dormant logs out.
+	brief []string
 }
 
 // A LogStatus is one log's part of a [ClusterStatus].
@@ -42,7 +46,7 @@ type LogStatus struct {
 	Tail *batch.Position
 	// Load is that of all gateways together.
 	gateway.Load
-	// Copies is the fewest that any of its segments has within reach, or nil if nodes hold none.
+	// Copies is the fewest that any of its segments has within reach, or nil if nodes hold none. Only [Engine.LogStatuses] sets it.
 	Copies *int
 	// Stopped is set if some clients get no service.
 	Stopped bool
@@ -64,9 +68,11 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 	store := loop.Spawn(t, func(t *loop.Task) (bool, error) { return e.checkStore(t, e.Store.Sync) == nil, nil })
 	store.DoneWithin(t, stuckAfter/10) // It may tell of new nodes and logs.
 	nodes := slices.Clone(e.Peers.All())
-	heard := make([]*nodeReport, len(nodes))
+	heard, brief := make([]*nodeReport, len(nodes)), e.Store.ClusterVersion() >= version.V2
 	_ = loop.Each(t, nodes, func(t *loop.Task, i int, p *health.Peer) error {
-		heard[i] = e.hear(t, p)
+		if heard[i] = e.hear(t, p, brief); heard[i] != nil && brief {
+			s.brief = append(s.brief, p.Name)
+		}
 		return nil
 	})
 	storeAnswers, _ := store.Wait(t)
@@ -110,12 +116,12 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 }
 
 // hear returns a node's report, or nil. It waits for no node that is down.
-func (e *Engine) hear(t *loop.Task, p *health.Peer) *nodeReport {
+func (e *Engine) hear(t *loop.Task, p *health.Peer, brief bool) *nodeReport {
 	if p.Down {
 		return nil
 	}
 	call := loop.Spawn(t, func(t *loop.Task) (*nodeReport, error) {
-		return reportMethod.Call(t, e.Endpoint, p.Name, &rpc.Nothing{}, 2*stuckAfter)
+		return reportMethod.Call(t, e.Endpoint, p.Name, &reportRequest{brief}, 2*stuckAfter)
 	})
 	for !call.DoneWithin(t, stuckAfter/20) {
 		e.Peers.Quicken()
@@ -162,19 +168,23 @@ func (e *Engine) describeNodes(s *ClusterStatus, nodes []*health.Peer, heard []*
 }
 
 func (e *Engine) describeLogs(t *loop.Task, s *ClusterStatus, heard []*nodeReport) {
-	chains := e.Store.Chains()
-	for i, c := range chains {
-		t.Breathe(i)
-		s.Logs[c.Name] = new(LogStatus)
+	statusOf := func(name string) *LogStatus {
+		if s.Logs[name] == nil {
+			s.Logs[name] = new(LogStatus)
+		}
+		return s.Logs[name]
 	}
+	var named []*virtuallog.Log
 	faults, commits, unserved := map[string]string{}, map[string]bool{}, map[string][]string{}
 	for _, h := range heard {
 		for i, part := range h.Logs {
 			t.Breathe(i)
-			l := s.Logs[part.Name]
-			if l == nil {
+			log := e.Logs.Get(part.Name)
+			if log == nil {
 				continue
 			}
+			named = append(named, log)
+			l := statusOf(part.Name)
 			l.Add(part.Load)
 			if part.Tail != nil && (l.Tail == nil || *part.Tail > *l.Tail) {
 				l.Tail = part.Tail
@@ -191,12 +201,19 @@ func (e *Engine) describeLogs(t *loop.Task, s *ClusterStatus, heard []*nodeRepor
 			}
 		}
 	}
-	for i, c := range chains {
-		t.Breathe(i)
-		if log := e.Logs.Get(c.Name); log != nil {
-			e.diagnoseLog(s, log.Chain, faults[c.Name], commits[c.Name], unserved[c.Name])
-		}
+	premise, roomy := "", true
+	for _, p := range e.Peers.All() {
+		premise += fmt.Sprintln(p.Incarnation, p.Up, p.Lost, p.Since.UnixNano(), p.DiskState, p.Crowded != "")
+		roomy = roomy && p.DiskState != health.DiskFull && p.Crowded == ""
 	}
+	for _, log := range named {
+		e.diagnosed.Add(log)
+	}
+	e.diagnosed.Visit(t, premise, func(log *virtuallog.Log) (passed bool) {
+		c, l, sequencer := log.Chain, statusOf(log.Name()), e.Peers.Get(log.Chain.Open().Sequencer)
+		e.diagnoseLog(s, c, faults[c.Name], commits[c.Name], unserved[c.Name])
+		return roomy && !l.Stopped && sequencer.Up && sequencer.Incarnation == c.Open().Incarnation && !c.TrimPaused && c.Swap == nil && c.Layout.Pin == ""
+	})
 }
 
 // diagnoseLog adds a log's findings, given the fault that the nodes report of it, if any, whether its sequencer commits,
@@ -255,11 +272,6 @@ func (e *Engine) describeCopies(t *loop.Task, s *ClusterStatus) {
 	s.found.add(Fault, redundancy.SingleCopies...)
 	s.found.add(Symptom, redundancy.Exposures...)
 	s.Warnings = append(s.Warnings, redundancy.Warnings...)
-	for name, l := range s.Logs {
-		if copies, known := redundancy.Copies[name]; known {
-			l.Copies = &copies
-		}
-	}
 }
 
 // tidy puts each on one line, and drops those that several nodes have reported.

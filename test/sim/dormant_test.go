@@ -133,3 +133,40 @@ func TestRetentionRollsAndTrimsADormantLogOnTime(t *testing.T) {
 		s.over = true
 	})
 }
+
+func TestStatusPassesOverDormantLogsUntilTheyHaveAFault(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{large: true, timed: true}, func(s *scenario) {
+		const logs = 20
+		s.crowd(logs-1, 0)
+		s.awaitRest()
+		s.clusterStatus(s.n1)
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
+			named := len(e.ClusterStatus(t).Logs)
+			s.expect(named <= 2, "the report names %d logs, which have two orders of replicas between them", named)
+			return nil
+		})
+		count := func(match func(*engine.LogStatus) bool) (n int) {
+			for _, l := range s.clusterStatus(s.n1).Logs {
+				if match(l) {
+					n++
+				}
+			}
+			return n
+		}
+		well := func(l *engine.LogStatus) bool { return !l.Stopped && l.Tail != nil && *l.Copies == 3 }
+		s.expect(count(well) == logs, "some logs are not shown to be well")
+
+		s.swapTo("quorum", "n2", "n1", "n3") // That log has stood for others in the check of their storage.
+		s.wait(2 * time.Second)
+		mend := s.drop(messages("quorum.check", "n1", ""))
+		s.expect(count(func(l *engine.LogStatus) bool { return l.Stopped }) == logs-1, "some logs count as serving, though no tail check would end")
+		mend()
+		s.wait(time.Second) // Mending resets the connections.
+		s.expect(count(well) == logs, "some logs are not shown to be well again")
+
+		s.n3.kill()
+		s.wait(20 * time.Millisecond)
+		s.expect(count(func(l *engine.LogStatus) bool { return *l.Copies == 2 }) == logs, "some logs do not lack a copy")
+	})
+}

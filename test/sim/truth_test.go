@@ -11,7 +11,13 @@ import (
 )
 
 func (s *scenario) clusterStatus(m *machine) *engine.ClusterStatus {
-	report, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (*engine.ClusterStatus, error) { return n.engine.ClusterStatus(t), nil })
+	report, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (*engine.ClusterStatus, error) {
+		report, chains := n.engine.ClusterStatus(t), n.engine.Store.Chains()
+		for i, l := range n.engine.LogStatuses(t, report, chains) {
+			report.Logs[chains[i].Name] = &l
+		}
+		return report, nil
+	})
 	s.succeed(err)
 	return report
 }

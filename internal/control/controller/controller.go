@@ -54,6 +54,8 @@ type Controller struct {
 
 	slots slots
 	sweep sweep
+	// troubled is for [Controller.Problems].
+	troubled *virtuallog.Checklist
 
 	symptom    symptom
 	comparison comparison
@@ -115,6 +117,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *pl
 		slots: slots{loop: e.Loop}, load: map[string]int{}, tookOver: map[string]time.Time{},
 	}
 	c.Handovers = handover.New(e, logs, peers, sequencers, func() int { return c.Witnesses() }, logger)
+	c.troubled = logs.NewChecklist()
 	logs.OnChange(c.chainChanged)
 	sequencers.OnChange(func(log *virtuallog.Log) {
 		c.review(log)
@@ -245,7 +248,7 @@ func (s *logState) startAttempt(u urgency, assess func() *cause, failed func(err
 // Problems describes the handovers that this node has been failing to make.
 func (c *Controller) Problems(t *loop.Task) []string {
 	problems := c.Handovers.Problems()
-	for log := range c.logs.All(t) {
+	c.troubled.Visit(t, "", func(log *virtuallog.Log) bool {
 		s := c.byLog[log]
 		if problem := s.preflightProblem(); problem != "" {
 			problems = append(problems, problem)
@@ -261,7 +264,8 @@ func (c *Controller) Problems(t *loop.Task) []string {
 			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v; %s",
 				s.log.Name(), c.Since(s.neededSince).Round(time.Second), c.Name, stuck, remedy(s.log.Chain, stuck)))
 		}
-	}
+		return !s.hasWork() && c.logs.Store.Recorded(log.Name())
+	})
 	return problems
 }
 

@@ -104,9 +104,16 @@ func (k *Repairer) CohortsBefore(log *virtuallog.Log, number uint64) []Cohort {
 
 // Cohorts yields those of every log, and lets the loop get on between them.
 func (k *Repairer) Cohorts(t *loop.Task) iter.Seq2[*chain.Chain, Cohort] {
+	return k.cohortsOf(t, k.logs.All(t))
+}
+
+func (k *Repairer) cohortsOf(t *loop.Task, logs iter.Seq[*virtuallog.Log]) iter.Seq2[*chain.Chain, Cohort] {
 	return func(yield func(*chain.Chain, Cohort) bool) {
 		seen := 0
-		for log := range k.logs.All(t) {
+		for log := range logs {
+			if log.Deleted {
+				continue
+			}
 			c := log.Chain
 			for _, cohort := range k.logStates[log].census.list() {
 				seen++

@@ -5,34 +5,28 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/control/zones"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
-	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 // Redundancy is what the cluster could lose, beyond the repairs that [Repairer.Repair] counts.
 type Redundancy struct {
-	// Copies has, for each log that nodes hold, the fewest copies that any segment has within reach.
-	Copies map[string]int
 	// SingleCopies are the problems of logs that one disk would destroy, and Exposures those that one zone would stop.
 	SingleCopies, Exposures, Warnings []string
 }
 
 // Redundancy finds the logs that the loss of one machine or one zone would stop.
 func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
-	r := Redundancy{Copies: map[string]int{}}
+	var r Redundancy
 	say := func(format string, args ...any) { r.Exposures = append(r.Exposures, fmt.Sprintf(format, args...)) }
-	var serving, members []string
+	var members []string
 	for _, n := range k.logs.Store.Nodes() {
-		if n.State == metastore.Serving {
-			serving = append(serving, n.Zone)
-		}
 		if n.Metadata {
 			members = append(members, n.Zone)
 		}
 	}
 	// With fewer than three zones no placement survives the loss of each, so there is nothing to wait for.
-	count := zones.Count(serving)
+	count := k.servingZones()
 	if count == 2 {
 		r.Warnings = append(r.Warnings, "the nodes are in only two zones, and the loss of one can stop logs: add a node in a third")
 	} else if zone := zones.Fatal(members); zone != "" && count > 2 {
@@ -42,7 +36,7 @@ func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 	var single, short []string
 	fewer := map[string]int{} // how many of a log's segments have yet to get its number of replicas
 	concentrated, fatal := 0, ""
-	for c, cohort := range k.Cohorts(t) {
+	for c, cohort := range k.Doubtful(t) {
 		if cohort.Sample.Empty() {
 			continue
 		}
@@ -54,9 +48,6 @@ func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 		}
 		exposed := false
 		for _, group := range k.groups(cohort.Sample) {
-			if copies, known := r.Copies[c.Name]; !known || group.reachable < copies {
-				r.Copies[c.Name] = group.reachable
-			}
 			if len(group.zones) == 1 && group.placed && (len(single) == 0 || single[len(single)-1] != c.Name) {
 				single = append(single, c.Name)
 			}

@@ -95,6 +95,7 @@ type Repairer struct {
 	givenUp    givenUpListing
 	// unreadable has a batch that could not be read, by the ID of each segment whose earlier copies stay for that reason.
 	unreadable map[uint64]loglet.Offset
+	soundness  *virtuallog.Checklist // see [Repairer.Doubtful]
 	// held are the dormant logs whose trims wait for cursors.
 	held            []*logState
 	watchingCursors *loop.Task
@@ -121,6 +122,8 @@ type logState struct {
 	// head is that of the chain before the last change.
 	head   chain.Head
 	census census
+	// copies is for [Repairer.Copies], and negative if there is no answer.
+	copies int
 }
 
 // An address names a segment.
@@ -155,7 +158,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	k.collectGarbage()
 
 	logs.OnChange(k.chainChanged)
-	sequencers.OnWake = k.logWoke
+	sequencers.OnWake, k.soundness = k.logWoke, logs.NewChecklist()
 	logs.Store.OnNodes(k.viewRefresh.Trigger)
 	peers.OnChange(k.viewRefresh.Trigger)
 	disk.OnMiss(k.suspect)
@@ -195,7 +198,7 @@ func (k *Repairer) chainChanged(log *virtuallog.Log) {
 	} else {
 		w := k.logStates[log]
 		if w == nil {
-			w = &logState{Log: log, head: log.Chain.Head, alarms: map[uint64]*background.Timer{}, doubts: map[uint64]doubt{}, measurements: map[uint64]measurement{}}
+			w = &logState{Log: log, copies: -1, head: log.Chain.Head, alarms: map[uint64]*background.Timer{}, doubts: map[uint64]doubt{}, measurements: map[uint64]measurement{}}
 			w.census.cohorts = map[string]*Cohort{}
 			w.trimming = k.newJob("trimming a log", background.After(0), func(t *loop.Task) error { return k.trim(t, w) })
 			w.dating = k.newJob("dating segments", background.After(0), func(t *loop.Task) error { return k.date(t, w) })

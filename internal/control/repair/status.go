@@ -93,7 +93,7 @@ func (k *Repairer) Repair(t *loop.Task) Progress {
 		short   int
 	)
 	outOfReach := map[string]bool{} // by the log's name
-	for c, cohort := range k.Cohorts(t) {
+	for c, cohort := range k.Doubtful(t) {
 		s := cohort.Sample
 		if !k.UnderReplicated(s) {
 			continue

@@ -103,6 +103,9 @@ func (g *Gateway) forgetLooks(log *virtuallog.Log) bool {
 	return d == nil || d.looks == nil
 }
 
+// Loaded lists the logs that may have a load at this gateway. The caller must not modify or keep the list.
+func (g *Gateway) Loaded() []*virtuallog.Log { return g.used }
+
 // LoadOf returns a log's load at this gateway.
 func (g *Gateway) LoadOf(log *virtuallog.Log) (load Load) {
 	d := g.logStates[log]

@@ -15,6 +15,7 @@ func (l *Log) Stir() { l.stir(l.logs.Now()) }
 
 func (l *Log) stir(now time.Time) {
 	if !l.Awake() {
+		l.logs.recheck(l)
 		if l.logs.awake = append(l.logs.awake, l); len(l.logs.awake) == 1 {
 			l.logs.After(l.logs.AwakeFor, l.logs.dropIdle)
 		}

@@ -68,12 +68,13 @@ type Logs struct {
 	cache  cache
 	pools  [poolKinds]pool
 	// locations has the latest last.
-	locations []*location
-	onChange  []func(*Log)
-	onIdle    []func(*Log)
-	awake     []*Log
-	stirs     uint64
-	retrying  retryCount
+	locations  []*location
+	onChange   []func(*Log)
+	onIdle     []func(*Log)
+	checklists []*Checklist
+	awake      []*Log
+	stirs      uint64
+	retrying   retryCount
 }
 
 // New follows the chains of store.
@@ -180,6 +181,7 @@ func (ls *Logs) changed(name string) {
 }
 
 func (ls *Logs) announce(log *Log) {
+	ls.recheck(log)
 	log.Changed.Broadcast()
 	log.advanced.Broadcast()
 	for _, f := range ls.onChange {

@@ -41,13 +41,14 @@ func (s *Server) DeleteLog(ctx context.Context, req *api.DeleteLogRequest) (*api
 }
 
 // ListLogs implements [api.AdminServer].
-func (s *Server) ListLogs(ctx context.Context, _ *api.ListLogsRequest) (*api.ListLogsResponse, error) {
+func (s *Server) ListLogs(ctx context.Context, req *api.ListLogsRequest) (*api.ListLogsResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.ListLogsResponse, error) {
 		err := s.Engine.Store.Sync(t)
 		if err == nil {
 			err = s.Engine.Store.CheckMarks(t)
 		}
-		return &api.ListLogsResponse{Logs: visibleLogs(ctx, s.summaries(t))}, err
+		page, more := firstPage(narrow(s.visibleChains(ctx), req.Prefix, req.After), req.Limit)
+		return &api.ListLogsResponse{Logs: summaries(t, page), MoreLogs: more}, err
 	})
 }
 
@@ -106,7 +107,7 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 }
 
 // Status implements [api.AdminServer].
-func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+func (s *Server) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
 	if caller := auth.From(ctx); caller != nil && caller.Principal() == "" {
 		return s.statusForUnverified()
 	}
@@ -115,16 +116,14 @@ func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusR
 	status, err := call(ctx, s, func(t *loop.Task) (*api.StatusResponse, error) {
 		report := s.ClusterStatus(t)
 		status := &api.StatusResponse{
-			Healthy: report.Healthy(), Problems: report.Problems, Consequences: report.Consequences, Warnings: report.Warnings, Logs: s.summaries(t),
+			Healthy: report.Healthy(), Problems: report.Problems, Consequences: report.Consequences, Warnings: report.Warnings,
 			UnderReplicatedSegments: uint64(report.Repair.Segments), UnderReplicatedBytes: report.Repair.Bytes,
 			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()), Balancing: report.Balancing,
-		}
-		for _, log := range status.Logs {
-			log.Status = logStatus(report.Logs[log.Name])
 		}
 		for _, n := range s.Engine.Store.Nodes() {
 			status.Nodes = append(status.Nodes, s.nodeStatus(n))
 		}
+		s.listStatuses(ctx, t, req, report, status)
 		return status, nil
 	})
 	if name := <-leader; err == nil {
@@ -145,9 +144,6 @@ func (s *Server) statusForUnverified() (*api.StatusResponse, error) {
 }
 
 func logStatus(l *engine.LogStatus) *api.LogStatus {
-	if l == nil {
-		return nil // It was made while the status was gathered.
-	}
 	status := &api.LogStatus{Tail: (*uint64)(l.Tail), EntriesPerSecond: l.Rate, Backlog: l.Backlog, Serving: !l.Stopped}
 	if len(l.Waits) > 0 {
 		status.LatencyP50, status.LatencyP99 = durationpb.New(l.Latency(0.5)), durationpb.New(l.Latency(0.99))
@@ -182,19 +178,6 @@ func swappingTo(c *chain.Chain) string {
 		return ""
 	}
 	return c.Swap.Layout.Protocol
-}
-
-func (s *Server) summaries(t *loop.Task) []*api.LogSummary {
-	var logs []*api.LogSummary
-	for i, c := range s.Engine.Store.Chains() {
-		t.Breathe(i)
-		logs = append(logs, &api.LogSummary{
-			Name: c.Name, Protocol: c.Open().Placement.Protocol, Sequencer: c.Open().Sequencer,
-			TrimPoint: uint64(c.Trim), Segments: uint64(c.Segments.Len()), SealedBytes: c.Segments.Bytes(), SwappingTo: swappingTo(c),
-			Pinned: c.Layout.Pin.Nodes(),
-		})
-	}
-	return logs
 }
 
 func (s *Server) describe(segment *chain.Segment) *api.Segment {

@@ -2,7 +2,6 @@ package grpcapi
 
 import (
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
@@ -93,20 +92,18 @@ func (s *Server) mayArchive(ctx context.Context, t *loop.Task, name, location, m
 	return err
 }
 
-func visibleLogs(ctx context.Context, logs []*api.LogSummary) []*api.LogSummary {
-	caller := auth.From(ctx)
-	return slices.DeleteFunc(logs, func(log *api.LogSummary) bool { return !caller.Sees(log.Name) })
-}
-
 // visibleStatus names what a caller may see rather than what it may not, so that a new field starts out hidden.
 func visibleStatus(ctx context.Context, status *api.StatusResponse) *api.StatusResponse {
 	if status == nil || auth.From(ctx).May(auth.Metrics, "") {
 		return status
 	}
-	visible := &api.StatusResponse{Healthy: status.Healthy, MetadataLeader: status.MetadataLeader, Logs: visibleLogs(ctx, status.Logs), ClusterVersion: status.ClusterVersion}
+	visible := &api.StatusResponse{
+		Healthy: status.Healthy, MetadataLeader: status.MetadataLeader, ClusterVersion: status.ClusterVersion,
+		Logs: status.Logs, MoreLogs: status.MoreLogs, LogCount: status.LogCount, SegmentCount: status.SegmentCount, // These are of its own logs already.
+	}
 	for _, n := range status.Nodes {
 		visible.Nodes = append(visible.Nodes, &api.NodeStatus{
-			Name: n.Name, Endpoint: n.Endpoint, Zone: n.Zone, State: n.State, MetadataMember: n.MetadataMember,
+			Name: n.Name, Endpoint: n.Endpoint, Zone: n.Zone, State: n.State, MetadataMember: n.MetadataMember, SequencedLogs: n.SequencedLogs,
 		})
 	}
 	if !status.Healthy {

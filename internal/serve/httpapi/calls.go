@@ -4,15 +4,23 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"strconv"
 
 	"github.com/switchyard-log/switchyard/api"
 )
 
-func status(c *call) (any, error) { return c.Status(c.ctx, &api.StatusRequest{}) }
+func status(c *call) (any, error) {
+	busiest, _ := strconv.ParseBool(c.query.Get("busiest"))
+	return c.Status(c.ctx, &api.StatusRequest{Prefix: c.query.Get("prefix"), After: c.query.Get("after"), Limit: c.limit(), Busiest: busiest})
+}
 
 func activity(c *call) (any, error) { return c.monitor.Activity(c.ctx, c.log()) }
 
-func listLogs(c *call) (any, error) { return c.ListLogs(c.ctx, &api.ListLogsRequest{}) }
+func listLogs(c *call) (any, error) {
+	return c.ListLogs(c.ctx, &api.ListLogsRequest{Prefix: c.query.Get("prefix"), After: c.query.Get("after"), Limit: c.limit()})
+}
+
+func (c *call) limit() uint32 { return uint32(min(c.number("limit"), math.MaxUint32)) }
 
 func revision(c *call) (any, error) { return c.GetRevision(c.ctx, &api.GetRevisionRequest{}) }
 

@@ -72,6 +72,14 @@ func operations(s apijson.Schemas) []operation {
 		return s.Request(m.ProtoReflect().Descriptor(), fields...)
 	}
 	s["LayoutRequest"] = body(&api.Layout{})
+	inQuery := func(request proto.Message) (parameters []object) {
+		message := request.ProtoReflect().Descriptor()
+		for i := range message.Fields().Len() {
+			name := message.Fields().Get(i).Name()
+			parameters = append(parameters, parameter("query", string(name), s.Field(message, name)))
+		}
+		return parameters
+	}
 	change := []object{parameter("query", "revision", s.Field(new(api.GetRevisionResponse).ProtoReflect().Descriptor(), "revision"))}
 	confirmed := []object{change[0], parameter("query", "confirmed", object{"type": "boolean", "description": "Go ahead with what would otherwise fail as UNCONFIRMED."})}
 	key := []object{parameter("header", "Idempotency-Key", object{"type": "string", "description": "A retry with the same key gets the first answer, or EXPIRED if that is forgotten, and never lands a second time."})}
@@ -82,8 +90,8 @@ func operations(s apijson.Schemas) []operation {
 		read = append(read, parameter("query", string(name), s.Field(new(api.ReadRequest).ProtoReflect().Descriptor(), name)))
 	}
 	return []operation{
-		{"GET /v1/status", "getStatus", "Show the nodes, the logs, and what is stuck and why", nil, nil, answer(&api.StatusResponse{})},
-		{"GET /v1/logs", "listLogs", "List the logs", nil, nil, answer(&api.ListLogsResponse{})},
+		{"GET /v1/status", "getStatus", "Show the nodes, the logs, and what is stuck and why", inQuery(&api.StatusRequest{}), nil, answer(&api.StatusResponse{})},
+		{"GET /v1/logs", "listLogs", "List the logs", inQuery(&api.ListLogsRequest{}), nil, answer(&api.ListLogsResponse{})},
 		{"GET /v1/revision", "getRevision", "Get the revision that keeps a change from being made late", nil, nil, answer(&api.GetRevisionResponse{})},
 		{"PUT /v1/logs/{log}", "createLog", "Create a log", confirmed, apijson.Ref("LayoutRequest"), answer(&api.CreateLogResponse{})},
 		{"DELETE /v1/logs/{log}", "deleteLog", "Delete a log and all its entries", confirmed, nil, answer(&api.DeleteLogResponse{})},

@@ -6,18 +6,21 @@
 package httpapi
 
 import (
+	"cmp"
 	"embed"
 	"io/fs"
 	"log/slog"
 	"math"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
@@ -95,8 +98,19 @@ func New(config Config) *Site {
 
 // Attach says that the node now serves.
 func (s *Site) Attach(server *grpcapi.Server, monitor *metrics.Monitor) {
-	s.registry.MustRegister(monitor)
 	s.node.Store(&node{server, monitor})
+}
+
+// gather returns the process's metrics, and the node's once that serves. Their names differ, so they need no merging.
+func (s *Site) gather() ([]*dto.MetricFamily, error) {
+	families, err := prometheus.Gatherers{s.registry, prometheus.GathererFunc(gatherEtcd)}.Gather()
+	if n := s.node.Load(); n != nil && err == nil {
+		var more []*dto.MetricFamily
+		more, err = n.monitor.Gather()
+		families = append(families, more...)
+	}
+	slices.SortFunc(families, func(a, b *dto.MetricFamily) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	return families, err
 }
 
 // Drain says that the node has been told to stop.
@@ -132,7 +146,7 @@ func (s *Site) routes() []route {
 		{"GET /livez", public, admission.Local, s.probe(s.live)},
 		{"GET /readyz", public, admission.Local, s.probe(s.ready)},
 		{"GET /healthz", public, admission.Local, s.probe(s.healthy)},
-		{"GET /metrics", auth.Metrics, admission.Report, promhttp.HandlerFor(prometheus.Gatherers{s.registry, prometheus.GathererFunc(gatherEtcd)}, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP},
+		{"GET /metrics", auth.Metrics, admission.Report, promhttp.HandlerFor(prometheus.GathererFunc(s.gather), promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP},
 
 		{"GET /debug/pprof/", auth.Cluster, admission.Report, pprof.Index},
 		{"GET /debug/pprof/profile", auth.Cluster, admission.Report, pprof.Profile},

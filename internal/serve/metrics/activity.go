@@ -39,7 +39,7 @@ type Activity struct {
 type NodeActivity struct {
 	Name        string `json:"name"`
 	Incarnation string `json:"incarnation"`
-	// Tails are those of the logs that the node sequences.
+	// Tails are those of the one log and of the logs that are awake, if the node sequences them.
 	Tails map[string]batch.Position `json:"tails"`
 
 	// The rest is about the one log, at this node's gateway.
@@ -90,7 +90,7 @@ func (m *Monitor) serveActivity(t *loop.Task, _ string, req *activityRequest) (*
 		Name: e.Name, Incarnation: strconv.FormatUint(e.Incarnation, 16), Tails: map[string]batch.Position{},
 		Entries: traffic.Entries, Bytes: traffic.Bytes, Waits: traffic.Waits[:], Readers: []Reader{},
 	}
-	for each := range e.Logs.All(t) {
+	for _, each := range append(e.Logs.Awake(), log) {
 		if own := e.Sequencers.Sequencer(each); own != nil {
 			a.Tails[each.Name()] = own.CommitPoint().Position
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/switchyard-log/switchyard/loop"
 
@@ -65,17 +66,6 @@ var (
 	moving           = gauge("moving_segments", "Segments of all logs that are being copied to a new place.")
 	copied           = counter("copied_bytes_total", "Bytes that this node has copied, to repair, retire, migrate or archive.")
 
-	// Only a log's sequencer reports these, so a log costs a few series in the whole cluster.
-	logTail     = gauge("log_tail", "The first unwritten position.", "log", "protocol")
-	logBytes    = gauge("log_bytes", "Size of one copy of the log's segments.", "log")
-	logSegments = gauge("log_segments", "Length of the log's chain.", "log")
-	logRate     = gauge("log_entries_per_second", "Entries acknowledged by all gateways, over the last few seconds.", "log")
-	logLatency  = gauge("log_latency_p99_seconds", "How long all gateways held appends, over the last few seconds.", "log")
-	logBacklog  = gauge("log_backlog_entries", "Entries that wait at all gateways for an answer.", "log")
-	logCopies   = gauge("log_copies", "The fewest copies that any segment has within reach.", "log")
-	cursorLag   = gauge("log_cursor_lag_entries", "How far the log's slowest cursor is behind its tail.", "log")
-	standbyLag  = gauge("log_standby_lag_entries", "How far a standby is behind the last tail of its source that a copier has reported.", "log")
-	standbyAge  = gauge("log_standby_lag_seconds", "The age of the oldest append to its source that a standby may lack. It grows while no copier runs.", "log")
 	// A node whose readers have stalled stops hearing of the tail, so it cannot tell their lag itself.
 	readerPosition = gauge("log_reader_position", "Where this node's slowest reader is. Its lag is switchyard_log_tail less this.", "log")
 )
@@ -107,12 +97,23 @@ func add[N ~int | ~uint64 | ~float64](s *sample, m metric, value N, labels ...st
 }
 
 // Describe implements [prometheus.Collector]. It promises nothing, since a hung node reports little.
-func (m *Monitor) Describe(chan<- *prometheus.Desc) {}
+func (sample) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements [prometheus.Collector].
-func (m *Monitor) Collect(out chan<- prometheus.Metric) {
-	m.pauses.Collect(out)
-	m.fsyncs.Collect(out)
+func (s sample) Collect(out chan<- prometheus.Metric) {
+	for _, metric := range s {
+		out <- metric
+	}
+}
+
+// A loopSample is the metrics that only the loop can read.
+type loopSample struct {
+	node sample
+	logs logFamilies
+}
+
+// Gather implements [prometheus.Gatherer].
+func (m *Monitor) Gather() ([]*dto.MetricFamily, error) {
 	var s sample
 	add(&s, connections, m.server.Connections.Count())
 	add(&s, evictions, m.server.Connections.Evictions())
@@ -123,19 +124,20 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 		add(&s, calls, counts.Delayed, name, "delayed")
 	}
 	add(&s, metadataRequests, m.metadata.Requests())
-	var fromLoop sample
+	var fromLoop loopSample
 	report, err := m.status()
 	if err == nil {
-		fromLoop, err = look(m, "metrics", func(t *loop.Task) sample {
-			return slices.Concat(sampleStatus(report), m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t), m.sampleLogs(t, report))
+		fromLoop, err = look(m, "metrics", func(t *loop.Task) loopSample {
+			return loopSample{slices.Concat(sampleStatus(report), m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t)), m.sampleLogs(t, report)}
 		})
 	}
 	if err != nil {
 		add(&s, stuck, 1)
 	}
-	for _, metric := range append(s, fromLoop...) {
-		out <- metric
-	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(m.pauses, m.fsyncs, s, fromLoop.node)
+	families, err := registry.Gather()
+	return append(families, fromLoop.logs...), err
 }
 
 func sampleStatus(report *engine.ClusterStatus) (s sample) {
@@ -227,42 +229,12 @@ func (m *Monitor) sampleNodes() (s sample) {
 func (m *Monitor) sampleSegments(t *loop.Task) (s sample) {
 	k := m.server.Engine.Repairer
 	onTheMove := 0
-	for _, cohort := range k.Cohorts(t) {
+	for _, cohort := range k.Doubtful(t) {
 		if cohort.Sample.Moving != nil {
 			onTheMove++
 		}
 	}
 	add(&s, moving, onTheMove)
 	add(&s, copied, k.Copied)
-	return s
-}
-
-func (m *Monitor) sampleLogs(t *loop.Task, report *engine.ClusterStatus) (s sample) {
-	e := m.server.Engine
-	for log := range e.Logs.All(t) {
-		own := e.Sequencers.Sequencer(log)
-		if own == nil {
-			continue
-		}
-		c, tail := log.Chain, own.CommitPoint().Position
-		add(&s, logTail, tail, c.Name, c.Open().Placement.Protocol)
-		add(&s, logBytes, c.Segments.Bytes()+own.CommitPoint().Bytes, c.Name)
-		add(&s, logSegments, c.Segments.Len(), c.Name)
-		if l := report.Logs[c.Name]; l != nil {
-			add(&s, logRate, l.Rate, c.Name)
-			add(&s, logLatency, l.Latency(0.99).Seconds(), c.Name)
-			add(&s, logBacklog, l.Backlog, c.Name)
-			if l.Copies != nil {
-				add(&s, logCopies, *l.Copies, c.Name)
-			}
-		}
-		if copied := own.Copy(); copied != nil && !copied.Promoted {
-			add(&s, standbyLag, max(copied.Source.Tail, tail)-tail, c.Name)
-			add(&s, standbyAge, max(t.Since(max(copied.Source.Complete, own.CommitPoint().Time).UTC()).Seconds(), 0), c.Name)
-		}
-		if slowest, held := e.Store.Cursors.Slowest(c.ID); held {
-			add(&s, cursorLag, tail-min(tail, slowest), c.Name)
-		}
-	}
 	return s
 }

@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { maxSpan } from "./charts.js";
-import { drawHealth, drawLogs, drawNodes, drawRedundancy } from "./cluster.js";
+import { drawHealth, drawLogs, drawNodes, drawRedundancy, maxLogs } from "./cluster.js";
 import { askRetire, askSwap, askToken } from "./dialogs.js";
 import { $ } from "./dom.js";
 import { browse, drawEntries } from "./entries.js";
@@ -26,7 +26,7 @@ async function every(interval, step) {
 
 async function pollStatus() {
   try {
-    status = await api.get("status");
+    status = await api.get(`status?${new URLSearchParams({ prefix: $("filter").value, limit: maxLogs })}`);
   } catch (error) {
     drawHealth(status, error);
     return;
@@ -45,7 +45,9 @@ async function retirements() {
 
 function select() {
   if (!status) return;
-  const name = (status.logs.find((l) => `#${l.name}` === location.hash) ?? status.logs.find((l) => l.name === log?.name) ?? status.logs[0])?.name;
+  // A log that is not on a partial page may still exist.
+  const mayExist = (name) => name && (status.logs.length < status.log_count || status.logs.some((l) => l.name === name));
+  const name = [location.hash.slice(1), log?.name].find(mayExist) ?? status.logs[0]?.name;
   if (name !== log?.name) {
     keep(log);
     log = name && { name, samples: kept(name), tail: 0 };
@@ -90,7 +92,7 @@ async function pollChain(polled) {
 function draw() {
   if (status) drawLogs(status, logRates, log?.name);
   $("log").hidden = !log?.chain;
-  $("empty").hidden = !status || Boolean(log);
+  $("empty").hidden = !status || status.log_count > 0;
   $("unavailable").hidden = !log?.error || Boolean(log.chain);
   $("unavailable").textContent = log?.error?.message;
   if (log?.chain) {
@@ -102,7 +104,7 @@ function draw() {
 $("open-swap").onclick = () => askSwap(log.name);
 $("open-token").onclick = askToken;
 $("nodes").onclick = (event) => event.target.matches("button") && askRetire(event.target.closest(".node").dataset.node);
-$("filter").oninput = draw;
+$("filter").oninput = draw; // The next poll brings the logs that this page lacks.
 addEventListener("resize", draw);
 addEventListener("pagehide", () => keep(log));
 addEventListener("hashchange", select);

@@ -2,7 +2,7 @@
 
 import { $, bar, compact, html, plural, quiet, show, size } from "./dom.js";
 
-const maxLogs = 200;
+export const maxLogs = 200;
 
 // An access token without the metrics grant is told nothing of disks or copies.
 const hasDisk = (node) => node.used_bytes + node.free_bytes > 0;
@@ -18,7 +18,7 @@ export function drawHealth(status, error) {
   show($("warnings"), (error ? [] : status.warnings ?? []).map((warning) => html("li", {}, warning)));
   if (error) return;
   const up = status.nodes.filter((node) => node.state === "up").length;
-  $("summary").textContent = `${up} of ${plural(status.nodes.length, "node")} up · ${plural(status.logs.length, "log")}`
+  $("summary").textContent = `${up} of ${plural(status.nodes.length, "node")} up · ${plural(status.log_count, "log")}`
     + (status.balancing ?? []).map((line) => ` · ${line}`).join("");
 }
 
@@ -32,21 +32,21 @@ function otherNodes(status) {
 }
 
 export function drawLogs(status, rates, selected) {
-  const logs = status.logs.filter((log) => log.name.includes($("filter").value));
+  const logs = status.logs.filter((log) => log.name.startsWith($("filter").value));
   show($("logs"),
-    logs.slice(0, maxLogs).map((log) =>
+    logs.map((log) =>
       html("a", { class: "row", href: `#${log.name}`, "aria-current": log.name === selected },
         html("span", { class: "dot", "data-protocol": log.protocol }),
         html("b", {}, log.name),
         quiet(log.protocol),
         html("span", { class: "end quiet" }, `${compact(Math.round(rates.get(log.name) ?? 0))}/s`))),
-    logs.length > maxLogs && html("p", {}, quiet(`and ${logs.length - maxLogs} more`)));
+    status.more_logs && html("p", {}, quiet("Type the start of a name to see others.")));
 }
 
 export function drawNodes(status) {
   show($("nodes"), status.nodes.map((node) => {
     const role = node.name === status.metadata_leader ? "metadata leader" : node.metadata_member && "metadata";
-    const sequenced = status.logs.filter((log) => log.sequencer === node.name).length;
+    const sequenced = node.sequenced_logs;
     return html("div", { class: "node", "data-state": node.state, "data-node": node.name, title: node.endpoint },
       html("div", { class: "row" },
         html("span", { class: "dot" }),
@@ -67,7 +67,7 @@ let peaks = new Map();
 // drawRedundancy also shows the work in hand. Retirements maps nodes to their progress.
 export function drawRedundancy(status, retirements) {
   $("redundancy").parentElement.hidden = !status.nodes.some(hasDisk);
-  const segments = status.logs.reduce((n, log) => n + log.segments, 0), lacking = status.under_replicated_segments;
+  const segments = status.segment_count, lacking = status.under_replicated_segments;
   const jobs = [...retirements].map(([node, progress]) => [`Retiring ${node}`, progress]);
   if (lacking) jobs.unshift(["Repair", { segments_left: lacking, bytes_left: status.under_replicated_bytes, stuck: [] }]);
   peaks = new Map(jobs.map(([name, job]) => [name, Math.max(job.bytes_left, peaks.get(name) ?? 0)]));

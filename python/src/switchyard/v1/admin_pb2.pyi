@@ -186,14 +186,29 @@ Global___DeleteLogResponse: _TypeAlias = DeleteLogResponse  # noqa: Y015
 
 @_typing.final
 class ListLogsRequest(_message.Message):
+    """The logs come in order of name. For the next page, ask for those after the last."""
+
     DESCRIPTOR: _descriptor.Descriptor
 
+    PREFIX_FIELD_NUMBER: _builtins.int
+    AFTER_FIELD_NUMBER: _builtins.int
+    LIMIT_FIELD_NUMBER: _builtins.int
+    prefix: _builtins.str
+    """Only the logs whose names start with this."""
+    after: _builtins.str
+    """Only the logs whose names sort after this."""
+    limit: _builtins.int
+    """The most logs to list. Zero means all."""
     def __init__(
         self,
+        *,
+        prefix: _builtins.str = ...,
+        after: _builtins.str = ...,
+        limit: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["after", b"after", "limit", b"limit", "prefix", b"prefix"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -204,16 +219,20 @@ class ListLogsResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     LOGS_FIELD_NUMBER: _builtins.int
+    MORE_LOGS_FIELD_NUMBER: _builtins.int
+    more_logs: _builtins.bool
+    """Set if the limit has left logs out."""
     @_builtins.property
     def logs(self) -> _containers.RepeatedCompositeFieldContainer[Global___LogSummary]: ...
     def __init__(
         self,
         *,
         logs: _abc.Iterable[Global___LogSummary] | None = ...,
+        more_logs: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["logs", b"logs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["logs", b"logs", "more_logs", b"more_logs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -635,14 +654,33 @@ Global___Segment: _TypeAlias = Segment  # noqa: Y015
 
 @_typing.final
 class StatusRequest(_message.Message):
+    """These choose the logs to list, as for ListLogs. The rest of the answer is about all logs."""
+
     DESCRIPTOR: _descriptor.Descriptor
 
+    PREFIX_FIELD_NUMBER: _builtins.int
+    AFTER_FIELD_NUMBER: _builtins.int
+    LIMIT_FIELD_NUMBER: _builtins.int
+    BUSIEST_FIELD_NUMBER: _builtins.int
+    prefix: _builtins.str
+    """Only the logs whose names start with this."""
+    after: _builtins.str
+    """Only the logs whose names sort after this."""
+    limit: _builtins.int
+    """The most logs to list. Zero means all."""
+    busiest: _builtins.bool
+    """Has the limit keep the logs that have stopped, and then the busiest, instead of the first by name."""
     def __init__(
         self,
+        *,
+        prefix: _builtins.str = ...,
+        after: _builtins.str = ...,
+        limit: _builtins.int = ...,
+        busiest: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["after", b"after", "busiest", b"busiest", "limit", b"limit", "prefix", b"prefix"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -663,6 +701,9 @@ class StatusResponse(_message.Message):
     WARNINGS_FIELD_NUMBER: _builtins.int
     CLUSTER_VERSION_FIELD_NUMBER: _builtins.int
     BALANCING_FIELD_NUMBER: _builtins.int
+    MORE_LOGS_FIELD_NUMBER: _builtins.int
+    LOG_COUNT_FIELD_NUMBER: _builtins.int
+    SEGMENT_COUNT_FIELD_NUMBER: _builtins.int
     healthy: _builtins.bool
     """True when there are no problems."""
     under_replicated_segments: _builtins.int
@@ -672,6 +713,11 @@ class StatusResponse(_message.Message):
     """The size of the under-replicated segments that are sealed: what is left to repair."""
     cluster_version: _builtins.int
     """The cluster version, which says which formats and messages the nodes use. Zero, from an older build, means 1."""
+    more_logs: _builtins.bool
+    """Set if the request's limit has left logs out."""
+    log_count: _builtins.int
+    """How many logs the caller may see, listed or not, and how many segments those have."""
+    segment_count: _builtins.int
     @_builtins.property
     def nodes(self) -> _containers.RepeatedCompositeFieldContainer[Global___NodeStatus]: ...
     @_builtins.property
@@ -706,10 +752,13 @@ class StatusResponse(_message.Message):
         warnings: _abc.Iterable[_builtins.str] | None = ...,
         cluster_version: _builtins.int = ...,
         balancing: _abc.Iterable[_builtins.str] | None = ...,
+        more_logs: _builtins.bool = ...,
+        log_count: _builtins.int = ...,
+        segment_count: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["balancing", b"balancing", "cluster_version", b"cluster_version", "consequences", b"consequences", "healthy", b"healthy", "logs", b"logs", "metadata_leader", b"metadata_leader", "nodes", b"nodes", "problems", b"problems", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments", "warnings", b"warnings"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["balancing", b"balancing", "cluster_version", b"cluster_version", "consequences", b"consequences", "healthy", b"healthy", "log_count", b"log_count", "logs", b"logs", "metadata_leader", b"metadata_leader", "more_logs", b"more_logs", "nodes", b"nodes", "problems", b"problems", "segment_count", b"segment_count", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments", "warnings", b"warnings"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -730,6 +779,7 @@ class NodeStatus(_message.Message):
     ETCD_MEMBER_FIELD_NUMBER: _builtins.int
     FSYNC_FIELD_NUMBER: _builtins.int
     DRAINED_UNTIL_FIELD_NUMBER: _builtins.int
+    SEQUENCED_LOGS_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     endpoint: _builtins.str
     zone: _builtins.str
@@ -742,6 +792,8 @@ class NodeStatus(_message.Message):
     """Of the build that it last started with."""
     etcd_member: _builtins.bool
     """Set if it embeds a member of the cluster behind the etcd protocol."""
+    sequenced_logs: _builtins.int
+    """How many of the logs that the caller may see have their sequencer here."""
     @_builtins.property
     def fsync(self) -> _duration_pb2.Duration:
         """The median of the last few fsyncs by which it judges its disk."""
@@ -764,10 +816,11 @@ class NodeStatus(_message.Message):
         etcd_member: _builtins.bool = ...,
         fsync: _duration_pb2.Duration | None = ...,
         drained_until: _timestamp_pb2.Timestamp | None = ...,
+        sequenced_logs: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["drained_until", b"drained_until", "fsync", b"fsync"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["drained_until", b"drained_until", "endpoint", b"endpoint", "etcd_member", b"etcd_member", "free_bytes", b"free_bytes", "fsync", b"fsync", "metadata_member", b"metadata_member", "name", b"name", "state", b"state", "used_bytes", b"used_bytes", "version", b"version", "zone", b"zone"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["drained_until", b"drained_until", "endpoint", b"endpoint", "etcd_member", b"etcd_member", "free_bytes", b"free_bytes", "fsync", b"fsync", "metadata_member", b"metadata_member", "name", b"name", "sequenced_logs", b"sequenced_logs", "state", b"state", "used_bytes", b"used_bytes", "version", b"version", "zone", b"zone"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
