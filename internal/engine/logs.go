@@ -31,32 +31,6 @@ func (e *Engine) CreateLog(t *loop.Task, name string, request chain.SwapRequest)
 	return err
 }
 
-// Every node knows every log, and the name of every log that has been deleted. The logs may
-// take a third of its memory at the size of the largest, which has 16 stripes, and the names an eighth.
-const (
-	logBytes  = 150 << 10
-	nameBytes = 400
-	// maxNames keeps the tombstones within about a tenth of the metadata store's quota.
-	maxNames = 1_000_000
-)
-
-func (e *Engine) roomForLog(name string) error {
-	if e.Memory == 0 {
-		return nil
-	}
-	logs, names := e.Store.Counts()
-	mostLogs, mostNames := e.Memory/3/logBytes, min(e.Memory/8/nameBytes, maxNames)
-	switch {
-	case logs >= mostLogs:
-		return api.Errorf(api.Error_INVALID, "there are %d logs, and node %s has memory for %d: delete some, or give the nodes more --memory", logs, e.Name, mostLogs)
-	case names >= mostNames && !e.Store.Deleted(name):
-		return api.Errorf(api.Error_INVALID, "logs have had %d names, which is all that node %s can remember: use the name of one that has been deleted", names, e.Name)
-	case logs+e.creating >= mostLogs:
-		return api.Errorf(api.Error_REFUSED, "the logs that are being made may be all that node %s has memory for; try again", e.Name)
-	}
-	return nil
-}
-
 // DeleteLog deletes a log, unless the request with that ID has deleted an earlier one of the name.
 func (e *Engine) DeleteLog(t *loop.Task, name string, request uint64) error {
 	log, err := e.Logs.Latest(t, name)

@@ -10,6 +10,8 @@ import (
 type Report struct {
 	Incarnation, Disk uint64
 	Free, Used        uint64
+	// Memory is how many bytes its process may use, if it knows.
+	Memory int `cbor:",omitempty"`
 	// Load is how many logs it sequences.
 	Load int
 	// TableBytes is what their deduplication tables take, and FingerprintBytes the part of it that never leaves.
