@@ -11,6 +11,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/serve/apijson"
 )
 
 func newLogCommand() *cobra.Command {
@@ -68,7 +69,11 @@ func newLogListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.print(cmd, page, func(w io.Writer) {
+			result := map[string]any{"logs": apijson.List(page.Logs)}
+			if request.Limit > 0 {
+				result["more_logs"] = page.MoreLogs
+			}
+			return flags.print(cmd, result, func(w io.Writer) {
 				if printLogs(w, page.Logs); page.MoreLogs {
 					fmt.Fprintf(w, "There are more: go on with --after %s\n", page.Logs[len(page.Logs)-1].Name)
 				}

@@ -48,6 +48,8 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Many logs](many-logs.md) | Handovers wait in line, so that a storm of them does not feed itself |
 | [Convoys](convoys.md) | In a storm, busy nodes keep their votes, busy logs go first, and calls to the metadata store share requests |
 | [Dormant logs](dormant-logs.md) | Modelled and not built: an idle log keeps only a stub, and handovers travel in convoys |
+| [Dormant logs](dormant-logs.md) | An idle log keeps only a stub, with no table, task or call of its own |
+| [A status of many logs](status-of-many-logs.md) | A check passes over the logs that passed it last time, until they or the nodes change |
 | [Zones](zones.md) | Zones rank above penalties, and copies that have gathered in one are spread again |
 | [Pins](pins.md) | A log's nodes can be pinned, as a preference and never a condition |
 

@@ -2,9 +2,9 @@
 
 - **Question.** How can an idle log cost no timer, table or open file, and give up no promise? And how can thousands of handovers cost less than thousands of times one?
 - **Answer.** The sequencer stays where it is, as a stub, and spills its table to a file that nothing depends on. Handovers keep their steps, and travel in convoys.
-- **Status.** **Designed and modelled, and not built.** No figure here is a gain of this design. The models are [dormant.pml](../spec/dormant.pml) and [convoy.pml](../spec/convoy.pml).
+- **Status.** Dormancy is built, [more simply than it was designed](#where-the-code-left-the-design). The section on convoys is their design. The models are [dormant.pml](../spec/dormant.pml) and [convoy.pml](../spec/convoy.pml).
 
-## What an idle log costs today
+## What an idle log cost before
 
 These come from `bin/manylogs` with 3,000 and 10,000 logs of one writer each, on five nodes that shared four cores of a very busy machine, after [logs learned to rest](many-logs.md#resting-logs). Each is one run, and the cost of one log is the slope between the two.
 
@@ -24,56 +24,22 @@ The state that every node keeps of every log is the next limit, and this design 
 Going dormant writes nothing to the log, the chain or a replica, and it changes nobody's right to append. So a restore, a repair and an older release see an open segment
 whose writers are quiet, and the proofs of [the handover](../docs/handover.md) stand. Every new message is only a hint about when to ask.
 
-### The sequencer
+[The architecture](../docs/architecture.md#dormant-logs) says what was built. The list of awake logs, by which logs used only to rest from the controller's reviews, is the one trigger for all of it.
+A dormant table still counts towards the node's bound on tables. Otherwise the tables could grow past the node's memory while they take turns, and then all wake at once.
 
-    Open ──Sleep──> Dormant ──Wake──> Waking ──Loaded──> Open          any of them ──Close──> Closed
+### Where the code left the design
 
-| State | Has the table | An append | A tail check | A request to close or drain |
-|---|---|---|---|---|
-| Open | Yes | Is decided | A round | As today |
-| Dormant | No | Is queued, and wakes the log | A round, answered from the stub. It wakes nothing | Closes at the stub's commit point |
-| Waking | Is loading it | Is queued | Likewise | Likewise. The load is thrown away |
+| The design | The code | Why |
+|---|---|---|
+| Two more states, Dormant and Waking | The sequencer stays Open, and has no draft | Tail checks, closes, drains and probes needed no change at all |
+| One spill file for each process, which is compacted | One file for each table, whose checksum stays in memory | No offsets and no compaction. An older or foreign file fails the checksum, so it need not name its place |
+| A lost spill is replayed within the open segment | The sequencer fails, and the log hands over | A table that is put away looks cold to the old code, which already replays for a cold one. It takes a fault to add that segment |
+| Notices go to all nodes, and heartbeats carry their count | One long poll for each pair of nodes, and a mailbox for each listener | It is the old polls, multiplexed: it ends on a wake or a close, and fails with the connection. So a begin need not be a notice, and a wake costs only the nodes that have parked the log |
+| A replica closes the files of a dormant log | It closes any that are unused for 30 s, but keeps 64 | A replica does not hear that a log sleeps. Without the 64, a cluster with one busy log would reopen its successor's file in each failover |
+| `status` calls an idle log without a sequencer waiting | It still calls it stopped | That is what a caller would find |
+| The gateway drops its state of the log | It drops the samples of load, and keeps the counts | The dashboard takes differences of those |
 
-**Sleep** needs all of these: the log has left `Logs.Awake`; the queue and the flights are empty; the checkpoint is whole and no encoder runs; every replica has
-acknowledged the commit point or been given up; no swap is pending and the segment is not full; the cluster is at version 2. The table is encoded first, and is dropped
-only if all of that still holds afterwards. A log with a large table should wait longer, by about a second for each 100 KB, so that a writer every minute does not pay for a load each time.
-
-**The stub** is the `Sequencer` itself, without its `dedupState`, draft and scratch. It keeps the state, the commit point, `next`, `committed` (the fence, the generation and the epoch), `lastTick`,
-the table's limits, the gateways' stream numbers, and the loglet's appender, whose offsets and dropouts no later `Open` could recover.
-
-**The spill** is one file for each incarnation, appended to without a sync, and emptied at each start. A record has a checksum, the log's ID, the `ReadPosition` of the table, and the table's checkpoint.
-The stub has the record's offset. The file is written again when half of it is dead. If the write fails, the log stays Open. A checkpoint of under 256 bytes stays in the stub instead, so that most wakes read no disk.
-
-**Wake** reads the spill away from the loop. If the record fails its checksum or is of another place, the table is replayed from the last checkpoint up to the commit point.
-That needs `dedupState.catchUp` to take a place in the open segment, where today it stops at the last sealed one. If the replay fails too, the sequencer fails, and a handover follows as after any fault.
-
-A dormant table still counts in `tableCount`, by the size in its stub. Otherwise the tables could grow past the node's memory while they take turns, and then all wake at once.
-
-### The standby, the replicas and the followers
-
-- **The standby** is told `Dormant` in a delta that has brought it to the commit point. It spills its own table and stops its long poll. Its successor stays in the chain, so it can still take over without the store.
-- **A replica** keeps its `copyState`. Its file is closed, and its index dropped, when the copy has been unused for as long. The store already does that beyond `OpenFiles`, so only the trigger is new.
-- **A follower's node** is told `Dormant` in place of a long poll's end. It *parks* the log, with no call out and no timer.
-
-Standbys and parked nodes hear of a wake in the same way. Each node numbers its *notices*: one for each log that it wakes, and one for each successor that it begins.
-It sends each notice to all nodes at once, and every heartbeat carries the latest number. A listener that finds a gap asks for the notices since its own number.
-If the node no longer has those, or is another incarnation, the listener asks again about every log that is parked on that node, at the pace of `Log.Pace`.
-Only a listener's own question carries entries, so the first append's followers get it one round trip later than today.
-
-### After a fault
-
-| Who has a use for the log | When it hands over |
-|---|---|
-| An append, a tail check or a read of the open segment | At once, in the line `awaited`. The gateway's call to the successor already tells the standby that callers wait |
-| A parked follower | Its node stops parking when the sequencer is lost, and then counts as a caller, but in the line `pressing` |
-| A drain, a retirement, a swap or retention's roll | As today |
-| Nobody | In the line `routine`, in convoys |
-
-The background must not be lazier than that. The repairer looks only at sealed segments, so an open one that has lost a replica has two copies until its log hands over.
-`status` goes on counting it as under-replicated. It should report a dormant log whose sequencer is lost as waiting, and as stopped only if its standby cannot reach a majority of the replicas.
-
-Retention by age needs a deadline and no beat. `Repairer.trim` runs each second for a log with a policy. For a dormant log it instead computes when the oldest sealed segment
-expires or the open one is due to roll, and puts that in one heap for the node. A change of the chain or of a cursor brings it forward.
+Half of the simulator's seeds sleep after 2 to 30 ms, and some of those damage a tenth of the spills. In 300 seeds logs woke 5,703 times, and 115 spills were lost. No seed failed.
 
 ### The invariants
 
@@ -111,23 +77,6 @@ the store while the last convoy was out, up to 32 logs. A lone handover therefor
 A seal of a closed file has to open it, and one slow copy must not hold up the rest. So a replica answers with the reports that it has after 10 ms, and the others are asked again.
 An operator's own etcd need allow only 128 operations, and refuses a transaction that writes one key twice. So a convoy closes at that size, and before a second change that rewrites the same retiring node's record.
 All its logs get one revision, which is harmless, since a version is compared only within one log. New logs can use the same queue.
-
-## What to change, in order
-
-Each step can be released alone. Steps 1 and 2 need no new message.
-
-| | Files | Change |
-|---|---|---|
-| 1 | `metastore/kv.go`, `chains.go`, `meta/etcd`, `metastoretest` | `KV.CommitEach`, and a queue before it like that of `floorqueue.go` |
-| 2 | `disk/copy.go`, `tidy.go`; `repair/trim.go` | Close unused files; a deadline for retention |
-| 3 | `quorum/messages.go`, `seal.go`, `replica.go`; `controller/slots.go` | Calls with lists of members, from version 2; a slot for a convoy |
-| 4 | `health/heartbeat.go`; a new `sequencer/notices.go`; `sequencer/standby.go`, `commit.go`, `followers.go`; `virtuallog`'s reading | Notices and parking, which end the long polls |
-| 5 | `sequencer/state.go`, `dedupstate.go`, `tables.go`, `condition.go`; a new `sequencer/spill.go`; `spec/states.pml`; `node`'s data directory | Dormant and Waking, and the spill. `tableMethod` answers from the spill, so that a swap wakes nothing |
-| 6 | `controller/controller.go` (`urgencyOf`), `engine/report.go`, `status.go` | The lines above, and what `status` says |
-| 7 | `gateway/gateway.go` | Drop a log's `logState` once it has no request, reader or credit |
-
-The simulator's plans should draw the time before sleep from 0 to 100 ms, and lose, damage and put back the spill. Its rare events should include a close while Waking,
-a takeover from a resting standby of a log that had woken, and a notice that overtakes its answer. Each mistake above belongs in `test/sim/planted`.
 
 ## The options that lost
 

@@ -107,8 +107,6 @@ What failed:
 - **Overload still causes needless handovers.** The kill under [Ten thousand logs](#ten-thousand-logs) took 116 s to end, and 9,054 handovers. About 2,300 of them blamed a failed loglet, a lagging replica or a lack of progress, and not the lost node.
   The timeouts stretch with slow fsyncs, but not with a long wait for the loop or for a turn at the disk.
 - Each count still writes every extent, and each new log has every node write its whole manifest.
-- A status report makes about seven passes over all logs, and `/metrics` waits for one. Neither has summaries or pages.
 - `Endpoint.Broken` visits every call that is out each time that a link fails: 7% of the nodes' time just after a kill with 10,000 logs.
 - A few steps of the loop still visit all of a node's logs. They list a gateway's failed reads, list the copies that are exposed by an absent node, and sort the manifest and the unsettled extents.
-- An idle log still has its table and its standby's long poll, and each hands over by itself. [Dormant logs](dormant-logs.md) is the design for both.
 - Sequencers do not spread out again. After three faults one node had 819 of 2,000, so each fault enlarges the next.

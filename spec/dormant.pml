@@ -1,5 +1,5 @@
 /*
- * A log that costs nothing while it is idle. This is a design, and the code does not have it: see journal/dormant-logs.md.
+ * A log that costs nothing while it is idle. The code is internal/log/sequencer/dormant.go, and journal/dormant-logs.md says where that differs.
  *
  * The sequencer on node A goes dormant. It keeps a stub, and spills its deduplication table to a file that it need not sync.
  * The standby on node B and a follower's node stop asking it. Its next append wakes it, in the same segment.

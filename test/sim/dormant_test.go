@@ -162,7 +162,7 @@ func TestStatusPassesOverDormantLogsUntilTheyHaveAFault(t *testing.T) {
 		mend := s.drop(messages("quorum.check", "n1", ""))
 		s.expect(count(func(l *engine.LogStatus) bool { return l.Stopped }) == logs-1, "some logs count as serving, though no tail check would end")
 		mend()
-		s.wait(time.Second) // Mending resets the connections.
+		s.awaitRest() // Mending resets the connections, so the logs hand over.
 		s.expect(count(well) == logs, "some logs are not shown to be well again")
 
 		s.n3.kill()
