@@ -2,9 +2,6 @@ package sequencer
 
 import (
 	"errors"
-	"maps"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
@@ -28,7 +25,7 @@ type Host struct {
 	peers       *health.Table
 	limits      dedup.Limits
 	roles       map[*virtuallog.Log]*role
-	sequenced   map[*virtuallog.Log]struct{}
+	sequenced   map[string]*virtuallog.Log
 	onChange    func(*virtuallog.Log)
 	tables      tableCount
 	listeners   *Listeners
@@ -75,7 +72,7 @@ type role struct {
 func NewHost(e *rpc.Endpoint, incarnation uint64, logs *virtuallog.Logs, peers *health.Table, listeners *Listeners, limits dedup.Limits) *Host {
 	h := &Host{Endpoint: e, incarnation: incarnation, logs: logs, peers: peers, limits: limits, roles: map[*virtuallog.Log]*role{}}
 	h.listeners, h.mailboxes, h.InlineBytes, h.OnWake = listeners, map[string]*mailbox{}, InlineBytes, func(*virtuallog.Log) {}
-	h.sequenced = map[*virtuallog.Log]struct{}{}
+	h.sequenced = map[string]*virtuallog.Log{}
 	logs.OnChange(h.arrange)
 	logs.OnIdle(h.sleepIfIdle)
 	noticesMethod.Serve(e, h.serveNotices)
@@ -114,7 +111,7 @@ func (h *Host) Successor(log *virtuallog.Log) *Sequencer {
 
 // Sequenced lists the logs that this node sequences, in order of name.
 func (h *Host) Sequenced() []*virtuallog.Log {
-	return slices.SortedFunc(maps.Keys(h.sequenced), func(a, b *virtuallog.Log) int { return strings.Compare(a.Name(), b.Name()) })
+	return virtuallog.ByName(h.sequenced)
 }
 
 // Load is how many logs this node sequences.
@@ -152,7 +149,7 @@ func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 	if r.open != nil {
 		r.open.retire()
 		r.open = nil
-		delete(h.sequenced, log)
+		delete(h.sequenced, log.Name())
 		r.dedupState.countIn(&h.tables.followed)
 	}
 	switch {
@@ -168,7 +165,7 @@ func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 		})
 	}
 	if r.open != nil {
-		h.sequenced[log] = struct{}{}
+		h.sequenced[log.Name()] = log
 		r.dedupState.countIn(&h.tables.sequenced)
 	}
 	// A node that was cut off may have followed a successor that an operator has given up since, and

@@ -3,7 +3,6 @@ package virtuallog
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -14,7 +13,7 @@ type Checklist struct {
 	logs    *Logs
 	premise string
 	// due has the logs that have not passed under the premise. It is nil before the first visit.
-	due map[*Log]struct{}
+	due map[string]*Log
 }
 
 // NewChecklist returns one on which every log is due.
@@ -26,10 +25,10 @@ func (ls *Logs) NewChecklist() *Checklist {
 
 // Add makes a log due.
 func (c *Checklist) Add(log *Log) {
-	if log.Deleted {
-		delete(c.due, log)
-	} else if c.due != nil {
-		c.due[log] = struct{}{}
+	if c.logs.Get(log.Name()) == log && c.due != nil {
+		c.due[log.Name()] = log
+	} else if c.due[log.Name()] == log {
+		delete(c.due, log.Name())
 	}
 }
 
@@ -43,15 +42,21 @@ func (ls *Logs) recheck(log *Log) {
 // describe all that a pass depends on beside the log itself. A log that time alone could make fail must not pass.
 func (c *Checklist) Visit(t *loop.Task, premise string, check func(*Log) (passed bool)) {
 	if c.due == nil || premise != c.premise {
-		c.premise, c.due = premise, make(map[*Log]struct{}, len(c.logs.logs))
-		for _, log := range c.logs.logs {
-			c.due[log] = struct{}{}
-		}
+		c.premise, c.due = premise, maps.Clone(c.logs.logs)
 	}
 	due := c.due // If another visit changes the premise meanwhile, this one's passes do not count under that.
-	for i, log := range slices.SortedFunc(maps.Keys(due), func(a, b *Log) int { return strings.Compare(a.Name(), b.Name()) }) {
+	for i, log := range ByName(due) {
 		if t.Breathe(i); !log.Deleted && check(log) && !log.Awake() {
-			delete(due, log)
+			delete(due, log.Name())
 		}
 	}
+}
+
+// ByName lists some logs in order of name.
+func ByName(logs map[string]*Log) []*Log {
+	sorted := make([]*Log, 0, len(logs))
+	for _, name := range slices.Sorted(maps.Keys(logs)) {
+		sorted = append(sorted, logs[name])
+	}
+	return sorted
 }
