@@ -41,6 +41,20 @@ A dormant table still counts towards the node's bound on tables. Otherwise the t
 
 Half of the simulator's seeds sleep after 2 to 30 ms, and some of those damage a tenth of the spills. In 300 seeds logs woke 5,703 times, and 115 spills were lost. No seed failed.
 
+### What it gained
+
+These are single runs with 10,000 logs of one writer each, on five nodes that shared three cores of a very busy machine, with data on a tmpfs. The parts were not measured apart.
+
+| | Before | After |
+|---|---|---|
+| An idle node, % of a core | 4.9 | 3.8 to 5.3 in five windows of 10 s, and 13.8 in a sixth, at a load average of 110 |
+| The same, in a profile | 5.2, of which the gateways' samples and the standbys were a fifth | 3.0, of which returning memory to the system was a third |
+| The first append to a dormant log, p50 and p99 | Not run | 16 and 75 ms; 20 and 127 ms. At 100 a second, 31 and 164 ms |
+| The next append to the same log | Not run | 6 and 41 ms; 8 and 65 ms |
+
+**So the gain in processor time is small, and the target of 25 ms was not shown.** A log that was awake missed it too. The collector took a third of the nodes' time in those seconds. Why the first append took 10 ms longer was not found out.
+One append to every log at once took 71 s before the change, with thousands of needless handovers. After it, on a far busier machine, only 1,849 logs had served in two minutes. The runs above therefore pace their first appends.
+
 ### The invariants
 
 Each has a mistake in [checks.txt](../spec/checks.txt) or [long.txt](../spec/long.txt) that breaks a promise without it.
