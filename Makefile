@@ -4,7 +4,7 @@ BUILD   := CGO_ENABLED=0 go build -trimpath
 LDFLAGS := -X main.version=$(VERSION)
 
 # Every target with a description is a command, and not a file.
-.PHONY: $(shell sed -n 's/^\([a-z0-9-]*\):.*\#\# .*/\1/p' Makefile) computing quick-unit quick-sim
+.PHONY: $(shell sed -n 's/^\([a-z0-9-]*\):.*\#\# .*/\1/p' Makefile) computing quick-unit quick-sim rust-build rust-tests
 
 ##@ Using it
 
@@ -65,7 +65,7 @@ stages = mkdir -p bin && : > $(KNOWN_BUGS_REPORT); status=0; \
 
 test: tools build ## Run every test of behavior. It first says what it needs to install.
 	go build -race ./...
-	@$(call stages,e2e conformance '-j $(BESIDE) unit python computing')
+	@$(call stages,rust-build e2e conformance '-j $(BESIDE) unit python computing rust-tests')
 
 test-load: tools build ## Run the floods, and the tests that bound waits and memory. They need a large, idle machine.
 	@$(call stages,floods e2e-plain)
@@ -74,7 +74,7 @@ computing:
 	@nice -n 19 $(MAKE) --no-print-directory -j 1 lint scenarios sim spec
 
 tools: ## Install what 'make test' needs. With INSTALL=no, system packages are only listed.
-	@echo "The checks build pinned Go tools into Go's cache (etcd, buf, staticcheck and a rule checker), and put Python packages in python/.venv."
+	@echo "The checks build pinned Go tools into Go's cache (etcd, buf, staticcheck and a rule checker), and put Python packages in python/.venv and crates in cargo's cache."
 	@tools/install.sh gcc libc6-dev chromium curl jq iproute2 nftables spin python3 python3-venv
 	@for tool in etcdctl etcdutl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
 	@go -C tools/alerts tool -n alerts >/dev/null
@@ -98,8 +98,8 @@ floods: ## Flood the binary with greedy clients, with the race detector.
 e2e: ## Test the binary from outside, with the race detector.
 	go -C test $(RACE) -skip '$(FLOODS)' $$(go -C test list ./... | grep -Ev '/test/(sim|conformance)$$')
 
-conformance: ## Check the Go and Python clients against real nodes under faults, or another client with DRIVER='COMMAND'.
-	$(if $(DRIVER),,python/check.sh install)
+conformance: ## Check the Go, Python and Rust clients against real nodes under faults, or another client with DRIVER='COMMAND'.
+	$(if $(DRIVER),,python/check.sh install && clients/rust/check.sh driver)
 	go -C test test -race -count 1 -parallel $$(( 2 * $(PARALLEL) )) ./conformance $(if $(DRIVER),-driver '$(DRIVER)') $(ARGS)
 
 e2e-plain: ## Run the tests from outside that bound waits and memory, without the race detector.
@@ -139,6 +139,15 @@ spec: ## Check the models of the handover with Spin, and that they catch planted
 
 python: build ## Check the Python client, against real clusters.
 	python/check.sh
+
+rust: build rust-build ## Check the Rust client and its example, against real clusters.
+	@$(MAKE) --no-print-directory rust-tests
+
+rust-build:
+	clients/rust/check.sh build
+
+rust-tests:
+	clients/rust/check.sh test
 
 planted: rigs ## Plant bugs one at a time, and say which check catches each. Each takes minutes, and all of them many hours; try ARGS='-quick no-sync'.
 	bin/planted $(ARGS)
@@ -201,4 +210,4 @@ tidy: ## Tidy go.mod, and those of the modules that depend on this one. Run it a
 	@for module in . test $(MODULES) tools/kubernetes; do go -C $$module mod tidy || exit 1; done
 
 clean: ## Remove what was built.
-	rm -rf bin dist python/.venv
+	rm -rf bin dist python/.venv clients/rust/target

@@ -72,6 +72,8 @@ func TestClients(t *testing.T) {
 		{"python-asyncio", python("asyncio"), false},
 		{"python-blocking-tls", python("blocking"), true},
 		{"python-asyncio-grpc", python("asyncio --only-grpc"), false},
+		{"rust", rust(), false},
+		{"rust-tls", rust(), true},
 	}
 	if *otherDriver != "" {
 		subjects = []subject{{"driver", program(*otherDriver), false}, {"driver-tls", program(*otherDriver), true}}
@@ -106,14 +108,19 @@ func startCluster(t *testing.T, nodes int, secure bool) *localcluster.Cluster {
 	return localtest.Start(t, config)
 }
 
-// python is the driver of a Python client. As elsewhere, a missing tool skips the test, except in CI.
 func python(arguments string) driver {
-	const interpreter = "python/.venv/bin/python"
+	return built("python/.venv/bin/python", "python/tests/conformance_driver.py "+arguments)
+}
+
+func rust() driver { return built("clients/rust/target/debug/conformance-driver", "") }
+
+// built is a driver whose executable 'make conformance' makes. As elsewhere, a missing tool skips the test, except in CI.
+func built(executable, arguments string) driver {
 	return func(t *testing.T) (io.Writer, io.Reader) {
-		if _, err := os.Stat(filepath.Join(root, interpreter)); err != nil && os.Getenv("CI") != "true" {
-			t.Skip("run 'make conformance', which installs the Python client")
+		if _, err := os.Stat(filepath.Join(root, executable)); err != nil && os.Getenv("CI") != "true" {
+			t.Skip("run 'make conformance', which makes " + executable)
 		}
-		return program(interpreter + " python/tests/conformance_driver.py " + arguments)(t)
+		return program(executable + " " + arguments)(t)
 	}
 }
 

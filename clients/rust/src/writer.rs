@@ -1,0 +1,229 @@
+//! Appending in order and at most once, with many appends in flight.
+
+mod identity;
+mod queue;
+mod stream;
+
+use std::{
+    fmt,
+    pin::Pin,
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
+    task::{Context, Poll},
+};
+
+use tokio::sync::{Notify, oneshot};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::{
+    identity::Identity,
+    queue::{Pipeline, Queue},
+    stream::Attempt,
+};
+use crate::{Batch, Error, Result, api::error::Code, log::Target};
+
+/// The options of a [`Writer`].
+#[derive(Clone, Debug)]
+#[must_use]
+pub struct WriterOptions {
+    name: Option<String>,
+    sequence: u64,
+    epoch: Option<u64>,
+    independent: bool,
+    buffer_bytes: usize,
+}
+
+impl Default for WriterOptions {
+    fn default() -> Self {
+        Self { name: None, sequence: 0, epoch: None, independent: false, buffer_bytes: 64 << 20 }
+    }
+}
+
+impl WriterOptions {
+    /// Gives the sends the tokens (`name`, `sequence`), (`name`, `sequence + 1`) and so on.
+    ///
+    /// A program that restarts can then send the same batches again, and those that landed get their old positions.
+    /// A name starts at sequence 0, and must have one writer at a time. Once the log has forgotten a name, a new writer
+    /// of that name fails with `Expired`. Without a name, the tokens last as long as the writer does.
+    pub fn named(self, name: impl Into<String>, sequence: u64) -> Self {
+        Self { name: Some(name.into()), sequence, ..self }
+    }
+
+    /// Gives a named writer the epoch that [`Log::bounds`](crate::Log::bounds) gave before any of its tokens was first
+    /// sent. A log that can no longer tell new names from forgotten ones takes only writers that have an epoch.
+    pub fn epoch(self, epoch: u64) -> Self {
+        Self { epoch: Some(epoch), ..self }
+    }
+
+    /// Lets each batch land or fail by itself. Without a name, the writer also goes on to a later log of the same name.
+    // It is off because a failed batch would leave a hole in a write-ahead log. Turn it on when batches do not depend
+    // on each other. No gain in speed was measured. See journal/deduplication.md.
+    pub fn independent(self) -> Self {
+        Self { independent: true, ..self }
+    }
+
+    /// Has sends wait while the writer holds this much unanswered. The default is 64 MiB.
+    pub fn buffer_bytes(self, bytes: usize) -> Self {
+        Self { buffer_bytes: bytes.max(1), ..self }
+    }
+}
+
+/// Appends to one log. It holds each batch until that is answered, for as long as it takes.
+///
+/// Batches land in the order in which their sends returned, perhaps with other writers' between them. A writer is a
+/// pipeline, which stops at its first failure: the batches behind that one fail with `Stopped`, and so does every later
+/// send, until [`append`](Self::append) or [`flush`](Self::flush) has returned the failure. So batches that each expect
+/// the tail which the last one leaves make a write-ahead log without holes.
+///
+/// Dropping a writer stops it at once, so flush it first. What is unanswered fails with `Unknown`.
+pub struct Writer {
+    shared: Arc<Shared>,
+    task: OnceLock<AbortOnDropHandle<()>>,
+}
+
+/// What the callers share with the writer's task.
+struct Shared {
+    target: Arc<Target>,
+    options: WriterOptions,
+    state: Mutex<State>,
+    /// Tells the task that the queue is no longer empty.
+    queued: Notify,
+    /// Tells the callers that batches have left the queue.
+    answered: Notify,
+}
+
+struct State {
+    queue: Queue,
+    identity: Identity,
+    attempt: Attempt,
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    /// Waits until so many batches have been answered that a condition holds.
+    async fn until(&self, holds: impl Fn(&Queue) -> bool) -> Result<()> {
+        loop {
+            let answered = self.answered.notified();
+            if holds(&self.lock().queue) {
+                return Ok(());
+            }
+            answered.await;
+        }
+    }
+}
+
+impl Writer {
+    pub(crate) fn new(target: Arc<Target>, options: WriterOptions) -> Self {
+        let state = State { queue: Queue::new(&options), identity: Identity::default(), attempt: Attempt::default() };
+        let (state, queued, answered) = (Mutex::new(state), Notify::new(), Notify::new());
+        Self { shared: Arc::new(Shared { target, options, state, queued, answered }), task: OnceLock::new() }
+    }
+
+    /// Queues a batch, and returns a receipt for its position. It waits only while the buffer is full.
+    ///
+    /// If it fails, or its future is dropped, the batch is not appended and uses no token.
+    pub async fn send(&self, batch: impl Into<Batch>) -> Result<Receipt> {
+        self.enqueue(batch.into(), |_| ()).await
+    }
+
+    /// Shows `joining` the pipeline that the batch joins, or that stops it.
+    async fn enqueue(&self, batch: Batch, mut joining: impl FnMut(&Pipeline)) -> Result<Receipt> {
+        let (shared, size) = (&self.shared, batch.checked_size()?);
+        let router = &shared.target.router;
+        self.task.get_or_init(|| AbortOnDropHandle::new(router.runtime.spawn(stream::run(shared.clone()))));
+        tokio::task::coop::consume_budget().await; // A loop of sends must let the connection run.
+        let has_room = |queue: &Queue| queue.memory() < shared.options.buffer_bytes;
+        let mut batch = Some(batch);
+        let mut try_push = || {
+            let mut state = shared.lock();
+            let batch = batch.take_if(|_| has_room(&state.queue))?;
+            joining(&state.queue.pipeline);
+            if let Some(failure) = state.queue.pipeline.get() {
+                return Some(Err(failure.to_stopped()));
+            }
+            if state.queue.is_empty() {
+                shared.queued.notify_one();
+            }
+            let receipt = Receipt(state.queue.push(batch, size));
+            state.wake_sender();
+            Some(Ok(receipt))
+        };
+        if let Some(pushed) = try_push() {
+            return pushed;
+        }
+        let waiting = router.in_time(async {
+            loop {
+                shared.until(has_room).await?;
+                if let Some(pushed) = try_push() {
+                    return Ok(pushed);
+                }
+            }
+        });
+        waiting.await.map_err(|error| {
+            Error::new(Code::Refused, format!("the batch was not sent, because the writer's buffer is full: {error}"))
+        })?
+    }
+
+    /// Sends a batch, and returns the position of its first entry once it is durable.
+    ///
+    /// If it returns a failure that stopped the pipeline, or `Stopped`, the next batch starts a new pipeline.
+    /// If the future is dropped or times out, the batch may still land, whole and at most once.
+    pub async fn append(&self, batch: impl Into<Batch>) -> Result<u64> {
+        let mut pipeline = None;
+        let outcome = match self.enqueue(batch.into(), |joined| pipeline = Some(joined.clone())).await {
+            Ok(receipt) => self.shared.target.router.in_time(async { Ok(receipt.await) }).await?,
+            Err(error) => Err(error),
+        };
+        if let (Err(error), Some(pipeline)) = (&outcome, pipeline)
+            && error.code() != Code::AlreadyLanded
+        {
+            self.shared.lock().queue.resume(&pipeline);
+        }
+        outcome
+    }
+
+    /// Waits until every batch sent so far has its answer. Dropping the future changes nothing.
+    ///
+    /// If the pipeline has stopped, it returns the failure that stopped it, and the next batch starts a new pipeline.
+    /// The errors of an independent writer's batches go only to their receipts.
+    pub async fn flush(&self) -> Result<()> {
+        let (sends, pipeline) = {
+            let queue = &self.shared.lock().queue;
+            (queue.pushed, queue.pipeline.clone())
+        };
+        self.shared.target.router.in_time(self.shared.until(|queue| queue.popped >= sends)).await?;
+        let Some(failure) = pipeline.get() else { return Ok(()) };
+        self.shared.lock().queue.resume(&pipeline);
+        Err(failure.clone())
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        if let Ok(mut state) = self.shared.state.lock() {
+            let dropped = Error::unknown("the writer was dropped");
+            state.queue.fail_all(&dropped, &dropped);
+            state.end_attempt();
+        }
+    }
+}
+
+impl fmt::Debug for Writer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Writer").field(&self.shared.target.name).field(&self.shared.options).finish()
+    }
+}
+
+/// The future position of a batch's first entry. It has no timeout, and dropping it does not take the batch back.
+#[derive(Debug)]
+pub struct Receipt(oneshot::Receiver<Result<u64>>);
+
+impl Future for Receipt {
+    type Output = Result<u64>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Result<u64>> {
+        Pin::new(&mut self.0).poll(cx).map(|answer| answer.map_err(|_| Error::unknown("the writer is gone"))?)
+    }
+}

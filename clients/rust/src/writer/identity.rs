@@ -1,0 +1,133 @@
+//! Who a log knows a writer as, and which log that is.
+
+use std::time::{Duration, SystemTime};
+
+use tokio::time::Instant;
+
+use super::Shared;
+use crate::{
+    Error, Result,
+    api::{self, error::Code},
+    call::unique_id,
+    connection::SILENCE,
+};
+
+/// An accepted loss makes a log forget its writers. It takes an outage of at least this long.
+const LEAST_LOSS_OUTAGE: Duration = Duration::from_secs(2);
+const MAX_NAME_BYTES: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Identity {
+    /// There is none while the writer needs an epoch.
+    pub writer: Option<api::Writer>,
+    log_id: u64,
+    /// Half of the time for which the log remembers an idle writer, unless the epoch cannot be renewed.
+    renew_after: Option<Duration>,
+    /// It is kept by both clocks, since the monotonic one stands still while a machine is suspended.
+    last_use: Option<(Instant, SystemTime)>,
+    /// When the writer last sent something whose answer showed that the log knew it.
+    pub checked: Option<Instant>,
+}
+
+impl Identity {
+    pub fn used(&mut self, when: Instant) {
+        self.last_use = self.last_use.max(Some((when, SystemTime::now() - when.elapsed())));
+    }
+
+    /// Whether the writer should take a new epoch before it sends more.
+    ///
+    /// Suppose that the log has forgotten an idle writer, and its next append is sent twice because of a failover. The
+    /// second attempt is expired, and nobody can tell whether the first one landed. So the writer renews its epoch
+    /// first, while nothing is unresolved. A wrong clock here can cause that error again, but never a wrong answer.
+    pub fn aged(&self) -> bool {
+        self.renew_after.zip(self.last_use).is_some_and(|(limit, (monotonic, wall))| {
+            monotonic.elapsed().max(wall.elapsed().unwrap_or_default()) > limit
+        })
+    }
+
+    /// Whether a loss may have been accepted since the log last knew the writer, which should then ask first.
+    pub fn was_away(&self) -> bool {
+        let known = self.checked.max(self.last_use.map(|(when, _)| when));
+        known.is_none_or(|when| when.elapsed() > LEAST_LOSS_OUTAGE)
+    }
+}
+
+/// A batch that is out of sequence, and so asks what the log knows of its writer.
+pub(super) fn question() -> api::Batch {
+    api::Batch { sequence: u64::MAX, ..Default::default() }
+}
+
+impl Shared {
+    /// Whether the writer goes on to a later log of the same name.
+    pub(super) fn roams(&self) -> bool {
+        self.options.independent && self.options.name.is_none()
+    }
+
+    /// Returns the writer's identity, which is new if it had none or if the log may have forgotten it.
+    pub(super) async fn identify(&self) -> Result<api::Writer> {
+        let (options, log, began) = (&self.options, &self.target.name, Instant::now());
+        let (log_id, queued, sequence, mut replay_end) = {
+            let state = self.lock();
+            if let Some(writer) = &state.identity.writer
+                && (state.queue.unresolved() || !state.identity.aged())
+            {
+                return Ok(writer.clone());
+            }
+            (state.identity.log_id, state.queue.len(), state.queue.sequence, state.queue.replay_end)
+        };
+        if options.name.as_ref().map_or(options.epoch.is_some(), |name| !(1..=MAX_NAME_BYTES).contains(&name.len())) {
+            return Err(Error::invalid(format!("the writer needs a name of 1 to {MAX_NAME_BYTES} bytes")));
+        }
+        let bounds = self.target.router.bounds(log).await?;
+        if log_id != 0 && log_id != bounds.log_id && !self.roams() {
+            return Err(Error::new(Code::NoSuchLog, format!("log {log:?} has been deleted, and another has its name")));
+        }
+        let mut writer = api::Writer { epoch: Some(bounds.epoch), log_id: bounds.log_id, ..Default::default() };
+        if let Some(name) = &options.name {
+            // An earlier run of the program may have used the next token. An epoch would then be the writer's false
+            // word that the token is new, and a log that has forgotten the name would take it again.
+            let may_replay = log_id == 0 || sequence < replay_end;
+            writer.epoch = options.epoch.or(writer.epoch.filter(|_| !may_replay));
+            (writer.name, writer.replays) = (name.clone(), true);
+            replay_end = self.next_sequence(&writer).await?;
+            // An earlier run may have sent the next token late. Only a log that still knows how far the name went can
+            // say that it has not landed.
+            if !(1..=sequence).contains(&replay_end) {
+                writer.epoch = options.epoch;
+            }
+        } else {
+            writer.name = format!("random/{:x}-{:x}", unique_id(), unique_id());
+        }
+
+        let state = &mut *self.lock();
+        if options.name.is_none() {
+            state.queue.restart();
+            state.queue.covered = queued;
+        }
+        if log_id == 0 && !options.independent {
+            state.queue.generation = Some(bounds.generation);
+        }
+        state.queue.replay_end = replay_end;
+        let renewable = options.epoch.is_none() && bounds.dedup_window_ms > 0;
+        let renew_after = renewable.then(|| Duration::from_millis(bounds.dedup_window_ms) / 2);
+        state.identity =
+            Identity { writer: Some(writer.clone()), log_id: bounds.log_id, renew_after, ..Default::default() };
+        state.identity.used(began);
+        Ok(writer)
+    }
+
+    /// Asks the log how many tokens a named writer has used.
+    async fn next_sequence(&self, writer: &api::Writer) -> Result<u64> {
+        let request = || api::AppendRequest {
+            log: self.target.name.clone(),
+            writer: Some(writer.clone()),
+            batch: Some(question()),
+            next_as_position: true,
+            ..Default::default()
+        };
+        match self.target.router.retrying(2 * SILENCE, |node| async move { node.log().append(request()).await }).await {
+            Err(error) if error.code() == Code::OutOfSequence => Ok(error.details().value), // This is an older node.
+            answer => Ok(answer?.position),
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! A writer's unanswered batches, and what to send when.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use tokio::{sync::oneshot, time::Instant};
+
+use crate::{
+    Batch, Error, MAX_BATCH_ENTRIES, Result, WriterOptions,
+    api::{self, error::Code},
+    batch::Conditions,
+};
+
+/// How many of a writer's latest answers a log keeps.
+const MAX_UNANSWERED: usize = 4096;
+/// A request is full at either of these, and a batch that joins sends at the first.
+const FULL_BYTES: usize = 256 << 10;
+const FULL_BATCHES: usize = 512;
+/// A request that is not full waits until fewer than this many are unanswered. What piles up meanwhile shares one
+/// request, so batching needs no timer.
+const FEW_REQUESTS: usize = 4;
+const MAX_SENT_BYTES: usize = 16 << 20;
+/// What an entry takes in a request, and a send in memory, beside the data.
+const ENTRY_OVERHEAD: usize = 4;
+const SEND_OVERHEAD: usize = 224;
+
+/// A run of a writer's batches, which ends with the first failure. It holds that failure.
+pub(super) type Pipeline = Arc<OnceLock<Error>>;
+
+/// One token's worth of sends. Once sent it never changes, for a token must always carry the same bytes.
+#[derive(Default)]
+pub(super) struct Joined {
+    conditions: Conditions,
+    entries: Vec<Bytes>,
+    size: usize,
+    /// How many entries each of its sends has, other than those with none.
+    each: usize,
+    /// Where each send's answer goes, and the offset of its first entry.
+    sends: Vec<(oneshot::Sender<Result<u64>>, u64)>,
+    /// How many attempts may have landed.
+    pub attempts: u32,
+    pub first_sent: Option<Instant>,
+    pub last_sent: Option<Instant>,
+    ends_request: bool,
+}
+
+impl Joined {
+    pub fn finish(self, mut outcome: Result<u64>) {
+        for (answer, offset) in self.sends {
+            let _ = answer.send(outcome.clone().map(|position| position + offset)); // The receipt may be gone.
+            if let Err(error) = &outcome
+                && error.is_failed_condition()
+                && self.conditions.expect_tail.is_some()
+            {
+                outcome = Err(error.to_stopped()); // Only the first send has had its condition judged.
+            }
+        }
+    }
+
+    /// Whether a send may share this token. If a pipeline's batch finds the tail that it expects, so does a send that
+    /// expects the tail which that batch leaves.
+    fn can_take(&self, batch: &Batch, size: usize, independent: bool) -> bool {
+        let expect_tail = self.conditions.expect_tail.map(|tail| tail.wrapping_add(self.entries.len() as u64));
+        self.first_sent.is_none()
+            && batch.conditions == Conditions { expect_tail, ..self.conditions }
+            && !(independent && expect_tail.is_some())
+            && self.size + size <= FULL_BYTES
+            && self.entries.len() + batch.entries.len() <= MAX_BATCH_ENTRIES
+            // Readers are told the bounds of each send, which one number can give only if they are of one size.
+            && (self.each == 0 || batch.entries.is_empty() || batch.entries.len() == self.each)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// Whether sends may share a token.
+    join: bool,
+    independent: bool,
+    batches: VecDeque<Joined>,
+    /// The sequence number of the oldest batch.
+    pub sequence: u64,
+    pub pipeline: Pipeline,
+    pipeline_start: u64,
+    /// The generation of the batches that name none, unless any will do.
+    pub generation: Option<u64>,
+    /// An earlier run of a named writer used the tokens below this. No later batch is sent until those are answered,
+    /// so that none lands behind one that turns out to have other bytes.
+    pub replay_end: u64,
+    /// How many batches may be unanswered. It is one after a refusal, and each answer adds one.
+    allowance: usize,
+    /// So many of the oldest batches were queued before the writer last asked whether the log knows it.
+    pub covered: usize,
+    /// So many of the oldest batches have gone on the current stream, in so many requests.
+    pub sent: usize,
+    requests: usize,
+    sent_bytes: usize,
+    bytes: usize,
+    entries: usize,
+    /// How many sends have ever come and gone.
+    pub pushed: u64,
+    pub popped: u64,
+}
+
+impl Queue {
+    pub fn new(options: &WriterOptions) -> Self {
+        Self {
+            join: options.name.is_none(),
+            independent: options.independent,
+            sequence: options.sequence,
+            pipeline_start: options.sequence,
+            allowance: MAX_UNANSWERED,
+            ..Default::default()
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.batches.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// How many attempts at the oldest batch may have landed.
+    pub fn attempts(&self) -> u32 {
+        self.batches.front().map_or(0, |oldest| oldest.attempts)
+    }
+
+    /// Whether any batch may have landed. None can have, unless the oldest has.
+    pub fn unresolved(&self) -> bool {
+        self.attempts() > 0
+    }
+
+    pub fn memory(&self) -> usize {
+        self.bytes + self.entries * size_of::<Bytes>() + (self.pushed - self.popped) as usize * SEND_OVERHEAD
+    }
+
+    pub fn push(&mut self, mut batch: Batch, size: usize) -> oneshot::Receiver<Result<u64>> {
+        let count = batch.entries.len();
+        let size = size + count * ENTRY_OVERHEAD;
+        let may_join = self.join && self.len() > self.covered;
+        if !self.batches.back().is_some_and(|last| may_join && last.can_take(&batch, size, self.independent)) {
+            self.batches.push_back(Joined { conditions: batch.conditions, ..Default::default() });
+        }
+        let last = self.batches.back_mut().expect("the queue has a batch");
+        let (answer, receipt) = oneshot::channel();
+        last.sends.push((answer, last.entries.len() as u64));
+        last.entries.append(&mut batch.entries);
+        last.each = last.each.max(count);
+        last.size += size;
+        self.bytes += size;
+        self.entries += count;
+        self.pushed += 1;
+        receipt
+    }
+
+    /// How many more batches may be sent before one is answered.
+    fn room(&self) -> usize {
+        let replays = self.replay_end.saturating_sub(self.sequence).min(self.allowance as u64) as usize;
+        (if replays > 0 { replays } else { self.allowance }).saturating_sub(self.sent)
+    }
+
+    /// Whether a request should go now.
+    pub fn ready(&self) -> bool {
+        let due = self.len() - self.sent;
+        let full = due >= FULL_BATCHES || self.bytes - self.sent_bytes >= FULL_BYTES;
+        due > 0 && self.room() > 0 && self.sent_bytes < MAX_SENT_BYTES && (full || self.requests < FEW_REQUESTS)
+    }
+
+    /// Whether the next batch is due its first attempt, which only so many of the oldest may have.
+    pub fn must_wait(&self, may_begin: usize) -> bool {
+        self.sent >= may_begin && self.batches[self.sent].attempts == 0
+    }
+
+    /// Fills the next request.
+    pub fn take(&mut self, request: &mut api::AppendStreamRequest, may_begin: usize) {
+        request.settled = self.sequence;
+        request.pipeline_start = self.pipeline_start;
+        request.independent = self.independent;
+        let (mut size, now) = (0, Some(Instant::now()));
+        for _ in 0..(self.len() - self.sent).min(FULL_BATCHES).min(self.room()) {
+            if self.must_wait(may_begin) || size > 0 && size + self.batches[self.sent].size > FULL_BYTES {
+                break;
+            }
+            let batch = &mut self.batches[self.sent];
+            request.batches.push(api::Batch {
+                entries: batch.entries.clone(),
+                sequence: self.sequence.wrapping_add(self.sent as u64),
+                expect_tail: batch.conditions.expect_tail,
+                fence: batch.conditions.fence,
+                generation: batch.conditions.generation.or(self.generation),
+                entries_each: if batch.each < batch.entries.len() { batch.each as u32 } else { 0 },
+                ..Default::default()
+            });
+            if batch.attempts == 0 {
+                batch.first_sent = now;
+            }
+            (batch.attempts, batch.last_sent, batch.ends_request) = (batch.attempts + 1, now, false);
+            size += batch.size;
+            self.sent += 1;
+        }
+        self.batches[self.sent - 1].ends_request = true;
+        self.sent_bytes += size;
+        self.requests += 1;
+    }
+
+    /// Removes the oldest batch.
+    pub fn pop(&mut self) -> Option<Joined> {
+        let batch = self.batches.pop_front()?;
+        if self.sent > 0 {
+            self.sent -= 1;
+            self.sent_bytes -= batch.size;
+            self.requests -= usize::from(batch.ends_request);
+        }
+        self.sequence = self.sequence.wrapping_add(1);
+        self.covered = self.covered.saturating_sub(1);
+        self.bytes -= batch.size;
+        self.entries -= batch.entries.len();
+        self.allowance = (self.allowance + 1).min(MAX_UNANSWERED);
+        self.popped += batch.sends.len() as u64;
+        Some(batch)
+    }
+
+    /// Notes that the current stream's attempt at the oldest batch did not land.
+    /// Those behind it still count, since one could land as soon as the oldest has, by way of another node.
+    pub fn refused(&mut self) {
+        self.allowance = 1;
+        if self.sent > 0 {
+            self.batches[0].attempts -= 1;
+        }
+    }
+
+    /// Notes that nothing has landed of what the current stream was sent and has not answered.
+    pub fn turned_away(&mut self) {
+        self.batches.range_mut(..self.sent).for_each(|batch| batch.attempts -= 1);
+    }
+
+    /// Stops the pipeline because a batch, which has left the queue, has failed. Returns whether the log has too.
+    ///
+    /// After a failed condition the log itself stops whatever was sent behind it, and leaves those sequence numbers
+    /// free. After any other failure, what was sent is unresolved.
+    pub fn stop_after(&mut self, cause: &Error) -> bool {
+        let failed_in_earlier_run = cause.code() == Code::Stopped;
+        let certain = cause.is_failed_condition() || failed_in_earlier_run;
+        self.sequence = self.sequence.wrapping_sub(failed_in_earlier_run.into());
+        if certain {
+            self.batches.iter_mut().for_each(|batch| batch.attempts = 0);
+        }
+        self.pipeline.get_or_init(|| cause.clone());
+        self.fail_all(&cause.to_stopped(), cause);
+        certain
+    }
+
+    /// Fails every batch, which stops a pipeline. Those that cannot have landed get `error`, and leave their tokens to
+    /// the next. The outcome of the others is unknown, for this `cause`.
+    pub fn fail_all(&mut self, error: &Error, cause: &Error) {
+        let mut free = self.sequence;
+        while let Some(batch) = self.pop() {
+            let mut error = error.clone();
+            if batch.attempts > 0 {
+                (free, error) = (self.sequence, cause.to_unknown());
+            }
+            if !self.independent {
+                self.pipeline.get_or_init(|| error.clone());
+            }
+            batch.finish(Err(error));
+        }
+        (self.sequence, self.pipeline_start) = (free, free);
+    }
+
+    /// Takes batches again, now that a caller is told of this pipeline's failure, unless another was quicker.
+    pub fn resume(&mut self, failed: &Pipeline) {
+        if Arc::ptr_eq(failed, &self.pipeline) && failed.get().is_some() {
+            self.pipeline = Pipeline::default();
+        }
+    }
+
+    /// Makes everything due again, for a new stream.
+    pub fn rewind(&mut self) {
+        (self.sent, self.sent_bytes, self.requests) = (0, 0, 0);
+    }
+
+    /// Gives every batch a new token. None may be unresolved under its old one.
+    pub fn restart(&mut self) {
+        (self.sequence, self.pipeline_start) = (0, 0);
+        self.batches.iter_mut().for_each(|batch| batch.attempts = 0);
+    }
+}

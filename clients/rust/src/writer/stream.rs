@@ -1,0 +1,296 @@
+//! A writer's task, which runs one stream after another until the queue is answered.
+
+use std::{
+    mem,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use tokio::{
+    select,
+    time::{Instant, sleep},
+};
+use tokio_stream::Stream;
+
+use super::{Shared, State, identity::question};
+use crate::{
+    Error, ErrorKind, WriterOptions,
+    api::{self, error::Code},
+    connection::{Connection, SILENCE},
+    retry::{Retry, backoff},
+};
+
+/// A stream that has been idle for this long is closed, so that a client may write to any number of logs in turn.
+const MAX_IDLE: Duration = Duration::from_secs(10);
+
+/// The state of the current stream.
+#[derive(Default)]
+pub(super) struct Attempt {
+    number: u64,
+    /// Wakes the connection, which takes requests from the queue as fast as it can send them.
+    sender: Option<Waker>,
+    heard: bool,
+    /// The log takes nothing more from this identity.
+    spent: bool,
+    /// The stream is ending so that the writer can renew its epoch.
+    renewing: bool,
+    /// When the stream asked whether the log knows the writer, until that is answered.
+    asked: Option<Instant>,
+}
+
+/// Why a stream has ended.
+enum End {
+    /// The writer needs a new stream, through no fault of the node.
+    Restart,
+    /// The writer needs a new identity, and nothing is unresolved under the old one.
+    Spent,
+    Failed(Error),
+}
+
+impl From<Error> for End {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+pub(super) async fn run(shared: Arc<Shared>) {
+    let mut retry = Retry::new(&shared.target.router.nodes, &shared.target.append_budget);
+    let (mut identities, mut answered) = (0, 0);
+    loop {
+        shared.has_work().await;
+        match attempt(&shared, &mut retry).await {
+            Ok(End::Restart) => {}
+            Ok(End::Spent) => {
+                shared.lock().identity.writer = None;
+                shared.answered.notify_waiters();
+                let before = mem::replace(&mut answered, shared.lock().queue.popped);
+                identities = if answered == before { identities + 1 } else { 0 };
+                sleep(backoff(identities)).await;
+            }
+            Ok(End::Failed(error)) | Err(error) => {
+                let mut state = shared.lock();
+                state.queue.fail_all(&error, &error);
+                state.identity.writer = None;
+                shared.answered.notify_waiters();
+            }
+        }
+    }
+}
+
+/// Runs one stream, and returns with the queue rewound. A failure that it returns is final.
+async fn attempt(shared: &Arc<Shared>, retry: &mut Retry<'_>) -> Result<End, Error> {
+    let writer = Some(shared.identify().await?);
+    let connection = shared.target.router.acquire().await?;
+    let _counted = shared.target.router.stream()?;
+    let greeting = api::AppendStreamRequest { log: shared.target.name.clone(), writer, ..Default::default() };
+    let requests = Requests { shared: shared.clone(), attempt: shared.lock().attempt.number, greeting: Some(greeting) };
+    let Err(end) = exchange(shared, &connection, requests, retry).await;
+    let end = shared.lock().conclude(end, shared.roams());
+    match end {
+        End::Failed(error) if error.is_retryable() => {
+            retry.failed(&connection, error).await;
+            Ok(End::Restart)
+        }
+        end => Ok(end),
+    }
+}
+
+/// Hands out a stream's answers until it ends.
+async fn exchange(
+    shared: &Shared,
+    connection: &Connection,
+    requests: Requests,
+    retry: &mut Retry<'_>,
+) -> Result<std::convert::Infallible, End> {
+    let (mut began, attempt) = (Instant::now(), requests.attempt);
+    let call = async { Ok(connection.channel.log().append_stream(requests).await?.into_inner()) };
+    let mut responses = connection.response(retry.stretched(SILENCE), call).await?;
+    loop {
+        let mut next = pin!(async { Ok(responses.message().await?) });
+        // The node owes an idle stream nothing.
+        let unasked = select! {
+            biased;
+            () = shared.has_work() => None,
+            response = &mut next => Some(response),
+            why = connection.left() => Some(Err(why)),
+            () = sleep(MAX_IDLE) => return Err(End::Restart),
+        };
+        if shared.lock().attempt.heard {
+            began = Instant::now();
+        }
+        let response = match unasked {
+            Some(response) => response?,
+            None => connection.response(retry.stretched(SILENCE), next).await?,
+        };
+        let mut state = shared.lock();
+        if state.attempt.number != attempt {
+            return Err(End::Restart); // The writer has just been dropped.
+        }
+        let Some(response) = response else {
+            let renewing = state.attempt.renewing;
+            return Err(if renewing { End::Restart } else { Error::unknown("the node ended the stream").into() });
+        };
+        state.attempt.heard = true;
+        connection.hear(response.routing);
+        if !response.outcomes.is_empty() {
+            let settled = response.outcomes.into_iter().try_for_each(|outcome| state.settle(outcome, &shared.options));
+            // The connection runs beside this task, and must put no batch of the next pipeline on a stream that is over.
+            state.attempt.number += u64::from(settled.is_err());
+            state.wake_sender();
+            drop(state);
+            shared.answered.notify_waiters();
+            settled?;
+            retry.succeeded(began.elapsed());
+        }
+    }
+}
+
+impl Shared {
+    async fn has_work(&self) {
+        while self.lock().queue.is_empty() {
+            self.queued.notified().await;
+        }
+    }
+}
+
+/// The requests of one stream.
+struct Requests {
+    shared: Arc<Shared>,
+    attempt: u64,
+    greeting: Option<api::AppendStreamRequest>,
+}
+
+impl Stream for Requests {
+    type Item = api::AppendStreamRequest;
+
+    fn poll_next(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let this = self.get_mut();
+        let State { queue, identity, attempt } = &mut *this.shared.lock();
+        if attempt.number != this.attempt {
+            return Poll::Ready(None);
+        }
+        // Only so many of the oldest batches may have a first attempt. The others would expire with the unresolved.
+        let may_begin = if attempt.spent || queue.unresolved() && identity.aged() {
+            0
+        } else if this.shared.options.name.is_none() && identity.was_away() {
+            queue.covered
+        } else {
+            queue.len()
+        };
+        if !queue.ready() || attempt.asked.is_some() || queue.must_wait(may_begin) && queue.unresolved() {
+            attempt.sender = Some(cx.waker().clone());
+            return Poll::Pending;
+        }
+        // The first request goes in any case, or a round trip of half the window would stop the writer for good.
+        if this.greeting.is_none() && !queue.unresolved() && identity.aged() {
+            attempt.renewing = true;
+            return Poll::Ready(None);
+        }
+        let mut request = this.greeting.take().unwrap_or_default();
+        if queue.must_wait(may_begin) {
+            (attempt.asked, queue.covered) = (Some(Instant::now()), queue.len());
+            (request.batches, request.independent) = (vec![question()], true);
+        } else {
+            queue.take(&mut request, may_begin);
+        }
+        Poll::Ready(Some(request))
+    }
+}
+
+impl State {
+    pub(super) fn wake_sender(&mut self) {
+        if let Some(sender) = self.attempt.sender.take_if(|_| self.queue.ready()) {
+            sender.wake();
+        }
+    }
+
+    /// Gives the oldest batch its answer, if that is final.
+    fn settle(&mut self, outcome: api::Outcome, options: &WriterOptions) -> Result<(), End> {
+        let Self { queue, identity, attempt } = self;
+        let mut outcome = outcome.error.map_or(Ok(outcome.position), |error| Err(Error::from(error)));
+        let (failure, named) = (outcome.as_ref().err().map(Error::kind), options.name.is_some());
+        if let Err(error) = &outcome
+            && error.is_retryable()
+        {
+            return Err(error.clone().into());
+        }
+        if attempt.asked.is_some() {
+            if let Some(ErrorKind::Expired { .. }) = failure {
+                return Err(End::Spent);
+            }
+            identity.checked = attempt.asked.take();
+            return Ok(());
+        }
+        if queue.sent == 0 {
+            return Err(Error::unknown("the node answered a batch that it was not sent").into());
+        }
+        match (failure, queue.attempts()) {
+            // This batch never landed, so none behind it did, and all can take new tokens.
+            (Some(ErrorKind::Expired { did_not_land: true }), 1) if !named => return Err(End::Spent),
+            // The node speaks only for the last attempt.
+            (Some(ErrorKind::Expired { .. }), 2..) => outcome = outcome.map_err(|e| Error::new(Code::Expired, e)),
+            // An earlier attempt lands if the numbers before it are used first.
+            (Some(ErrorKind::OutOfSequence { .. }), 2..) => outcome = outcome.map_err(|e| e.to_unknown()),
+            _ => {}
+        }
+        let batch = queue.pop().expect("a batch has been sent");
+        identity.used(batch.first_sent.expect("the batch has been sent"));
+        if outcome.is_ok() {
+            identity.checked = batch.last_sent; // A log that has forgotten a writer gives it no position.
+        }
+        batch.finish(outcome.clone());
+        match outcome.err().filter(|error| error.code() != Code::AlreadyLanded) {
+            Some(error) if options.independent => {
+                attempt.spent |= error.code() == Code::Expired || !(named || error.is_failed_condition());
+            }
+            Some(error) => {
+                let answers_due = queue.sent > 0;
+                if !queue.stop_after(&error) {
+                    return Err(End::Spent);
+                } else if answers_due {
+                    return Err(End::Restart);
+                }
+            }
+            None => {}
+        }
+        if attempt.spent && !queue.unresolved() { Err(End::Spent) } else { Ok(()) }
+    }
+
+    /// Notes what the end of a stream says about the batches that it has not answered.
+    fn conclude(&mut self, mut end: End, roams: bool) -> End {
+        if let End::Failed(error) = &end {
+            match error.code() {
+                Code::Refused if error.details().no_room_for_oldest => self.queue.refused(),
+                Code::NoSuchLog if error.details().none_reached_log => self.queue.turned_away(),
+                // A log may be deleted just after it took a batch. Any other error that comes first is a refusal.
+                Code::Refused | Code::Unknown | Code::NoSuchLog => {}
+                _ if !self.attempt.heard => self.queue.turned_away(),
+                _ => {}
+            }
+            if error.code() == Code::NoSuchLog && roams {
+                // What may have landed in the deleted log, and been read there, must not land again in the next.
+                while self.queue.unresolved() {
+                    self.queue.pop().expect("a batch is unresolved").finish(Err(error.to_unknown()));
+                }
+                end = End::Spent;
+            }
+        }
+        self.end_attempt();
+        end
+    }
+
+    /// Ends the current stream's requests, and makes every batch due again.
+    pub(super) fn end_attempt(&mut self) {
+        let next = Attempt { number: self.attempt.number + 1, ..Default::default() };
+        let ended = mem::replace(&mut self.attempt, next);
+        self.queue.rewind();
+        if ended.asked.is_some() {
+            self.queue.covered = 0;
+        }
+        if let Some(sender) = ended.sender {
+            sender.wake();
+        }
+    }
+}
