@@ -175,18 +175,24 @@ s3-tests: ## Run the tests that use a bucket against SeaweedFS, whose weed must 
 ##@ Measuring
 
 rigs: ## Build the programs of test/ into bin, among them sizing, which measures separate machines.
-	CGO_ENABLED=0 go -C test build -o ../bin/ ./benchmarks ./lean ./dbload ./largelog ./manylogs ./sizing ./sim/planted
+	CGO_ENABLED=0 go -C test build -o ../bin/ ./benchmarks ./interfaces ./lean ./dbload ./largelog ./manylogs ./sizing ./sim/planted
 
 headline: build rigs ## Run Kestrel's scenario with 60,000 clients, and plot it in out/. Try ARGS='-size 0.1' on a small machine.
 	bin/benchmarks -out out $(ARGS) headline
 
 bench: build rigs ## Measure every case, into out/ with plots and a table. Try ARGS='-scale 0.25 swaps'.
 	go build -C tools/diskrig -o ../../bin/diskrig .
+	$(if $(ARGS),,@$(MAKE) --no-print-directory bench-interfaces)
 	bin/benchmarks -out out $(ARGS)
 
 large-log: build rigs ## Hold 2 TB in memory on seven nodes, through a loss, a retirement, a join and restarts. It needs FUSE; try ARGS='-size 20GB'.
 	CGO_ENABLED=0 go build -C tools/squeezefs -o ../../bin/squeezefs .
 	bin/largelog $(ARGS)
+
+bench-interfaces: build rigs ## Measure Go, Rust, Python, HTTP and the command line side by side, as 'make bench' also does. Try ARGS='-rows Rust'.
+	python/check.sh install
+	clients/rust/check.sh bench
+	bin/interfaces -out out $(ARGS)
 
 kestrel: build rigs ## Run the config database through swaps and failures at full load. Try ARGS='--scale 0.1'.
 	bin/dbload scenario $(ARGS)
