@@ -2,18 +2,19 @@
 
 mod identity;
 mod queue;
+mod receipt;
 mod stream;
+mod wire;
 
 use std::{
     fmt,
-    pin::Pin,
     sync::{Arc, Mutex, MutexGuard, OnceLock},
-    task::{Context, Poll},
 };
 
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::receipt::Receipt;
 use self::{
     identity::Identity,
     queue::{Pipeline, Queue},
@@ -121,7 +122,7 @@ impl Writer {
         Self { shared: Arc::new(Shared { target, options, state, queued, answered }), task: OnceLock::new() }
     }
 
-    /// Queues a batch, and returns a receipt for its position. It waits only while the buffer is full.
+    /// Queues a copy of a batch, and returns a receipt for its position. It waits only while the buffer is full.
     ///
     /// If it fails, or its future is dropped, the batch is not appended and uses no token.
     pub async fn send(&self, batch: impl Into<Batch>) -> Result<Receipt> {
@@ -135,10 +136,11 @@ impl Writer {
         self.task.get_or_init(|| AbortOnDropHandle::new(router.runtime.spawn(stream::run(shared.clone()))));
         tokio::task::coop::consume_budget().await; // A loop of sends must let the connection run.
         let has_room = |queue: &Queue| queue.memory() < shared.options.buffer_bytes;
-        let mut batch = Some(batch);
         let mut try_push = || {
             let mut state = shared.lock();
-            let batch = batch.take_if(|_| has_room(&state.queue))?;
+            if !has_room(&state.queue) {
+                return None;
+            }
             joining(&state.queue.pipeline);
             if let Some(failure) = state.queue.pipeline.get() {
                 return Some(Err(failure.to_stopped()));
@@ -146,7 +148,7 @@ impl Writer {
             if state.queue.is_empty() {
                 shared.queued.notify_one();
             }
-            let receipt = Receipt(state.queue.push(batch, size));
+            let receipt = state.queue.push(&batch, size);
             state.wake_sender();
             Some(Ok(receipt))
         };
@@ -213,17 +215,5 @@ impl Drop for Writer {
 impl fmt::Debug for Writer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Writer").field(&self.shared.target.name).field(&self.shared.options).finish()
-    }
-}
-
-/// The future position of a batch's first entry. It has no timeout, and dropping it does not take the batch back.
-#[derive(Debug)]
-pub struct Receipt(oneshot::Receiver<Result<u64>>);
-
-impl Future for Receipt {
-    type Output = Result<u64>;
-
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Result<u64>> {
-        Pin::new(&mut self.0).poll(cx).map(|answer| answer.map_err(|_| Error::unknown("the writer is gone"))?)
     }
 }

@@ -6,10 +6,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::time::Instant;
 
+use super::{
+    receipt::{Answer, Receipt},
+    wire::{Request, put_entry},
+};
 use crate::{
-    Batch, Error, MAX_BATCH_ENTRIES, Result, WriterOptions,
+    Batch, Error, MAX_BATCH_ENTRIES, WriterOptions,
     api::{self, error::Code},
     batch::Conditions,
 };
@@ -23,9 +27,10 @@ const FULL_BATCHES: usize = 512;
 /// request, so batching needs no timer.
 const FEW_REQUESTS: usize = 4;
 const MAX_SENT_BYTES: usize = 16 << 20;
-/// What an entry takes in a request, and a send in memory, beside the data.
+/// The most that an entry takes in a request beside its data.
 const ENTRY_OVERHEAD: usize = 4;
-const SEND_OVERHEAD: usize = 224;
+/// What a batch takes in memory beside its entries.
+const BATCH_OVERHEAD: usize = 320;
 
 /// A run of a writer's batches, which ends with the first failure. It holds that failure.
 pub(super) type Pipeline = Arc<OnceLock<Error>>;
@@ -34,12 +39,15 @@ pub(super) type Pipeline = Arc<OnceLock<Error>>;
 #[derive(Default)]
 pub(super) struct Joined {
     conditions: Conditions,
-    entries: Vec<Bytes>,
+    /// Its encoded entries are in the first of these until it is sent, and then in the second.
+    filling: Vec<u8>,
+    sealed: Bytes,
+    entries: usize,
     size: usize,
     /// How many entries each of its sends has, other than those with none.
     each: usize,
-    /// Where each send's answer goes, and the offset of its first entry.
-    sends: Vec<(oneshot::Sender<Result<u64>>, u64)>,
+    sends: u64,
+    pub answer: Answer,
     /// How many attempts may have landed.
     pub attempts: u32,
     pub first_sent: Option<Instant>,
@@ -48,27 +56,15 @@ pub(super) struct Joined {
 }
 
 impl Joined {
-    pub fn finish(self, mut outcome: Result<u64>) {
-        for (answer, offset) in self.sends {
-            let _ = answer.send(outcome.clone().map(|position| position + offset)); // The receipt may be gone.
-            if let Err(error) = &outcome
-                && error.is_failed_condition()
-                && self.conditions.expect_tail.is_some()
-            {
-                outcome = Err(error.to_stopped()); // Only the first send has had its condition judged.
-            }
-        }
-    }
-
     /// Whether a send may share this token. If a pipeline's batch finds the tail that it expects, so does a send that
     /// expects the tail which that batch leaves.
     fn can_take(&self, batch: &Batch, size: usize, independent: bool) -> bool {
-        let expect_tail = self.conditions.expect_tail.map(|tail| tail.wrapping_add(self.entries.len() as u64));
+        let expect_tail = self.conditions.expect_tail.map(|tail| tail.wrapping_add(self.entries as u64));
         self.first_sent.is_none()
             && batch.conditions == Conditions { expect_tail, ..self.conditions }
             && !(independent && expect_tail.is_some())
             && self.size + size <= FULL_BYTES
-            && self.entries.len() + batch.entries.len() <= MAX_BATCH_ENTRIES
+            && self.entries + batch.entries.len() <= MAX_BATCH_ENTRIES
             // Readers are told the bounds of each send, which one number can give only if they are of one size.
             && (self.each == 0 || batch.entries.is_empty() || batch.entries.len() == self.each)
     }
@@ -98,7 +94,6 @@ pub(super) struct Queue {
     requests: usize,
     sent_bytes: usize,
     bytes: usize,
-    entries: usize,
     /// How many sends have ever come and gone.
     pub pushed: u64,
     pub popped: u64,
@@ -135,24 +130,28 @@ impl Queue {
     }
 
     pub fn memory(&self) -> usize {
-        self.bytes + self.entries * size_of::<Bytes>() + (self.pushed - self.popped) as usize * SEND_OVERHEAD
+        self.bytes + self.len() * BATCH_OVERHEAD
     }
 
-    pub fn push(&mut self, mut batch: Batch, size: usize) -> oneshot::Receiver<Result<u64>> {
+    pub fn push(&mut self, batch: &Batch, size: usize) -> Receipt {
         let count = batch.entries.len();
         let size = size + count * ENTRY_OVERHEAD;
         let may_join = self.join && self.len() > self.covered;
         if !self.batches.back().is_some_and(|last| may_join && last.can_take(&batch, size, self.independent)) {
-            self.batches.push_back(Joined { conditions: batch.conditions, ..Default::default() });
+            // After a batch that has filled up, the next will likely be as large.
+            let full = self.batches.back().filter(|last| last.sends > 1 && last.size + size > FULL_BYTES);
+            let filling = Vec::with_capacity(full.map_or(size, |last| last.size.max(size)));
+            self.batches.push_back(Joined { conditions: batch.conditions, filling, ..Default::default() });
         }
         let last = self.batches.back_mut().expect("the queue has a batch");
-        let (answer, receipt) = oneshot::channel();
-        last.sends.push((answer, last.entries.len() as u64));
-        last.entries.append(&mut batch.entries);
+        let receipt =
+            last.answer.receipt(last.entries as u64, last.sends > 0 && batch.conditions.expect_tail.is_some());
+        last.sends += 1;
+        batch.entries.iter().for_each(|entry| put_entry(entry, &mut last.filling));
+        last.entries += count;
         last.each = last.each.max(count);
         last.size += size;
         self.bytes += size;
-        self.entries += count;
         self.pushed += 1;
         receipt
     }
@@ -176,25 +175,28 @@ impl Queue {
     }
 
     /// Fills the next request.
-    pub fn take(&mut self, request: &mut api::AppendStreamRequest, may_begin: usize) {
-        request.settled = self.sequence;
-        request.pipeline_start = self.pipeline_start;
-        request.independent = self.independent;
+    pub fn take(&mut self, request: &mut Request, may_begin: usize) {
+        request.head.settled = self.sequence;
+        request.head.pipeline_start = self.pipeline_start;
+        request.head.independent = self.independent;
         let (mut size, now) = (0, Some(Instant::now()));
         for _ in 0..(self.len() - self.sent).min(FULL_BATCHES).min(self.room()) {
             if self.must_wait(may_begin) || size > 0 && size + self.batches[self.sent].size > FULL_BYTES {
                 break;
             }
             let batch = &mut self.batches[self.sent];
-            request.batches.push(api::Batch {
-                entries: batch.entries.clone(),
+            if batch.first_sent.is_none() {
+                batch.sealed = std::mem::take(&mut batch.filling).into();
+            }
+            let rest = api::Batch {
                 sequence: self.sequence.wrapping_add(self.sent as u64),
                 expect_tail: batch.conditions.expect_tail,
                 fence: batch.conditions.fence,
                 generation: batch.conditions.generation.or(self.generation),
-                entries_each: if batch.each < batch.entries.len() { batch.each as u32 } else { 0 },
+                entries_each: if batch.each < batch.entries { batch.each as u32 } else { 0 },
                 ..Default::default()
-            });
+            };
+            request.batches.push((batch.sealed.clone(), rest));
             if batch.attempts == 0 {
                 batch.first_sent = now;
             }
@@ -218,9 +220,8 @@ impl Queue {
         self.sequence = self.sequence.wrapping_add(1);
         self.covered = self.covered.saturating_sub(1);
         self.bytes -= batch.size;
-        self.entries -= batch.entries.len();
         self.allowance = (self.allowance + 1).min(MAX_UNANSWERED);
-        self.popped += batch.sends.len() as u64;
+        self.popped += batch.sends;
         Some(batch)
     }
 
@@ -266,7 +267,7 @@ impl Queue {
             if !self.independent {
                 self.pipeline.get_or_init(|| error.clone());
             }
-            batch.finish(Err(error));
+            batch.answer.give(Err(error));
         }
         (self.sequence, self.pipeline_start) = (free, free);
     }

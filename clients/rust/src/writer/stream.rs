@@ -14,7 +14,11 @@ use tokio::{
 };
 use tokio_stream::Stream;
 
-use super::{Shared, State, identity::question};
+use super::{
+    Shared, State,
+    identity::question,
+    wire::{Request, append_stream},
+};
 use crate::{
     Error, ErrorKind, WriterOptions,
     api::{self, error::Code},
@@ -105,7 +109,7 @@ async fn exchange(
     retry: &mut Retry<'_>,
 ) -> Result<std::convert::Infallible, End> {
     let (mut began, attempt) = (Instant::now(), requests.attempt);
-    let call = async { Ok(connection.channel.log().append_stream(requests).await?.into_inner()) };
+    let call = append_stream(connection.channel.clone(), requests);
     let mut responses = connection.response(retry.stretched(SILENCE), call).await?;
     loop {
         let mut next = pin!(async { Ok(responses.message().await?) });
@@ -163,7 +167,7 @@ struct Requests {
 }
 
 impl Stream for Requests {
-    type Item = api::AppendStreamRequest;
+    type Item = Request;
 
     fn poll_next(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let this = self.get_mut();
@@ -188,10 +192,10 @@ impl Stream for Requests {
             attempt.renewing = true;
             return Poll::Ready(None);
         }
-        let mut request = this.greeting.take().unwrap_or_default();
+        let mut request = Request { head: this.greeting.take().unwrap_or_default(), batches: Vec::new() };
         if queue.must_wait(may_begin) {
             (attempt.asked, queue.covered) = (Some(Instant::now()), queue.len());
-            (request.batches, request.independent) = (vec![question()], true);
+            (request.head.batches, request.head.independent) = (vec![question()], true);
         } else {
             queue.take(&mut request, may_begin);
         }
@@ -240,7 +244,7 @@ impl State {
         if outcome.is_ok() {
             identity.checked = batch.last_sent; // A log that has forgotten a writer gives it no position.
         }
-        batch.finish(outcome.clone());
+        batch.answer.give(outcome.clone());
         match outcome.err().filter(|error| error.code() != Code::AlreadyLanded) {
             Some(error) if options.independent => {
                 attempt.spent |= error.code() == Code::Expired || !(named || error.is_failed_condition());
@@ -272,7 +276,7 @@ impl State {
             if error.code() == Code::NoSuchLog && roams {
                 // What may have landed in the deleted log, and been read there, must not land again in the next.
                 while self.queue.unresolved() {
-                    self.queue.pop().expect("a batch is unresolved").finish(Err(error.to_unknown()));
+                    self.queue.pop().expect("a batch is unresolved").answer.give(Err(error.to_unknown()));
                 }
                 end = End::Spent;
             }
