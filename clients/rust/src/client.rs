@@ -82,7 +82,7 @@ impl ClientBuilder {
         if !self.in_order {
             fastrand::Rng::with_seed(unique_id()).shuffle(&mut endpoints);
         }
-        let token = self.token.map(AccessToken::new).transpose()?;
+        let token = self.token.map(AccessToken::new).transpose()?.map(Arc::new);
         let tls = match self.tls {
             None if self.ca_file.is_some() || token.is_some() => Some(trusting(self.ca_file.as_deref())?),
             given => given,

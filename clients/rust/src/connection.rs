@@ -8,7 +8,13 @@ use std::{
     time::Duration,
 };
 
-use hyper::{Request, Response, Uri, body::Incoming, client::conn::http2, header::AUTHORIZATION, http::uri::Scheme};
+use hyper::{
+    Request, Response, Uri,
+    body::Incoming,
+    client::conn::http2,
+    header::AUTHORIZATION,
+    http::uri::{Authority, Scheme},
+};
 use hyper_util::rt::TokioIo;
 use tokio::{
     net::{TcpStream, lookup_host},
@@ -54,7 +60,7 @@ const MAX_RESPONSE_BYTES: usize = 64 << 20;
 #[derive(Clone)]
 pub struct Channel {
     sender: http2::SendRequest<Body>,
-    nodes: Arc<Nodes>,
+    pub(crate) nodes: Arc<Nodes>,
     node: usize,
 }
 
@@ -193,6 +199,10 @@ impl Connection {
             Some(routing) => self.channel.nodes.note_up(&routing.endpoints),
             None => {}
         }
+    }
+
+    pub fn endpoint(&self) -> &Authority {
+        &self.channel.nodes.endpoints[self.node]
     }
 
     pub fn responses(&self) -> u64 {

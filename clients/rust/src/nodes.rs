@@ -39,9 +39,16 @@ struct Record {
 }
 
 impl Nodes {
-    pub fn new(endpoints: Vec<Authority>, tls: Option<TlsConnector>, token: Option<AccessToken>) -> Self {
+    pub fn new(endpoints: Vec<Authority>, tls: Option<TlsConnector>, token: Option<Arc<AccessToken>>) -> Self {
         let known = Known { records: vec![Record::default(); endpoints.len()], ..Default::default() };
-        Self { endpoints, tls, token: token.map(Arc::new), known: Mutex::new(known) }
+        Self { endpoints, tls, token, known: Mutex::new(known) }
+    }
+
+    /// The same nodes, with these first and with nothing known of them. There are none if the first is not the client's.
+    pub fn beginning_with(&self, first: &[String]) -> Option<Self> {
+        let mut endpoints = self.endpoints.clone();
+        endpoints.sort_by_key(|endpoint| first.iter().position(|wanted| endpoint == wanted).unwrap_or(usize::MAX));
+        (endpoints[0] == first[0]).then(|| Self::new(endpoints, self.tls.clone(), self.token.clone()))
     }
 
     pub fn is_among(&self, node: usize, endpoints: &[String]) -> bool {
@@ -92,11 +99,11 @@ impl Nodes {
     /// Has the client try the other nodes before this one.
     pub fn blame(&self, node: usize, why: &Error) {
         self.known.lock().unwrap().records[node].failed = Some(Instant::now());
-        self.note_failure(node, why);
+        self.note_failure(&self.endpoints[node], why);
     }
 
-    pub fn note_failure(&self, node: usize, why: &Error) {
-        self.known.lock().unwrap().last_failure = Some((Instant::now(), format!("{}: {why}", self.endpoints[node])));
+    pub fn note_failure(&self, endpoint: &Authority, why: &Error) {
+        self.known.lock().unwrap().last_failure = Some((Instant::now(), format!("{endpoint}: {why}")));
     }
 
     pub fn failure_since(&self, time: Instant) -> Option<String> {

@@ -84,10 +84,10 @@ impl<'a> Retry<'a> {
     /// Blames the node as far as it deserves, and then waits, unless there is another node to try.
     pub async fn failed(&mut self, connection: &Connection, why: Error) {
         let (silent, stalled) = (why.details().message == SILENT, why.details().message == STALLED);
+        self.nodes.note_failure(connection.endpoint(), &why);
         self.paid = stalled || why.code() == Code::Refused;
         if why.code() == Code::Refused {
             // An overloaded node is likely as good as any. If it goes on refusing, it refuses its other clients too.
-            self.nodes.note_failure(connection.node, &why);
             self.refusals += 1;
             let spread = if self.refusals > 1 { self.nodes.random_spread() } else { Duration::ZERO };
             sleep(backoff(self.refusals) + spread).await;

@@ -3,6 +3,7 @@
 mod identity;
 mod queue;
 mod receipt;
+mod shortcut;
 mod stream;
 mod wire;
 

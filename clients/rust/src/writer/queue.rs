@@ -137,7 +137,7 @@ impl Queue {
         let count = batch.entries.len();
         let size = size + count * ENTRY_OVERHEAD;
         let may_join = self.join && self.len() > self.covered;
-        if !self.batches.back().is_some_and(|last| may_join && last.can_take(&batch, size, self.independent)) {
+        if !self.batches.back().is_some_and(|last| may_join && last.can_take(batch, size, self.independent)) {
             // After a batch that has filled up, the next will likely be as large.
             let full = self.batches.back().filter(|last| last.sends > 1 && last.size + size > FULL_BYTES);
             let filling = Vec::with_capacity(full.map_or(size, |last| last.size.max(size)));

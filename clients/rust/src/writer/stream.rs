@@ -10,13 +10,14 @@ use std::{
 
 use tokio::{
     select,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 use tokio_stream::Stream;
 
 use super::{
     Shared, State,
     identity::question,
+    shortcut::Shortcut,
     wire::{Request, append_stream},
 };
 use crate::{
@@ -38,8 +39,8 @@ pub(super) struct Attempt {
     heard: bool,
     /// The log takes nothing more from this identity.
     spent: bool,
-    /// The stream is ending so that the writer can renew its epoch.
-    renewing: bool,
+    /// The stream is ending so that the writer can renew its epoch, or move to the sequencer's node.
+    closing: bool,
     /// When the stream asked whether the log knows the writer, until that is answered.
     asked: Option<Instant>,
 }
@@ -61,10 +62,13 @@ impl From<Error> for End {
 
 pub(super) async fn run(shared: Arc<Shared>) {
     let mut retry = Retry::new(&shared.target.router.nodes, &shared.target.append_budget);
-    let (mut identities, mut answered) = (0, 0);
+    let (mut shortcut, mut identities, mut answered) = (Shortcut::default(), 0, 0);
     loop {
-        shared.has_work().await;
-        match attempt(&shared, &mut retry).await {
+        if timeout(MAX_IDLE, shared.has_work()).await.is_err() {
+            shortcut = Shortcut::default(); // An idle writer keeps no connection.
+            shared.has_work().await;
+        }
+        match attempt(&shared, &mut retry, &mut shortcut).await {
             Ok(End::Restart) => {}
             Ok(End::Spent) => {
                 shared.lock().identity.writer = None;
@@ -84,13 +88,13 @@ pub(super) async fn run(shared: Arc<Shared>) {
 }
 
 /// Runs one stream, and returns with the queue rewound. A failure that it returns is final.
-async fn attempt(shared: &Arc<Shared>, retry: &mut Retry<'_>) -> Result<End, Error> {
+async fn attempt(shared: &Arc<Shared>, retry: &mut Retry<'_>, shortcut: &mut Shortcut) -> Result<End, Error> {
     let writer = Some(shared.identify().await?);
-    let connection = shared.target.router.acquire().await?;
+    let connection = shortcut.acquire(&shared.target.router).await?;
     let _counted = shared.target.router.stream()?;
     let greeting = api::AppendStreamRequest { log: shared.target.name.clone(), writer, ..Default::default() };
     let requests = Requests { shared: shared.clone(), attempt: shared.lock().attempt.number, greeting: Some(greeting) };
-    let Err(end) = exchange(shared, &connection, requests, retry).await;
+    let Err(end) = exchange(shared, &connection, requests, retry, shortcut).await;
     let end = shared.lock().conclude(end, shared.roams());
     match end {
         End::Failed(error) if error.is_retryable() => {
@@ -107,6 +111,7 @@ async fn exchange(
     connection: &Connection,
     requests: Requests,
     retry: &mut Retry<'_>,
+    shortcut: &mut Shortcut,
 ) -> Result<std::convert::Infallible, End> {
     let (mut began, attempt) = (Instant::now(), requests.attempt);
     let call = append_stream(connection.channel.clone(), requests);
@@ -132,20 +137,23 @@ async fn exchange(
         if state.attempt.number != attempt {
             return Err(End::Restart); // The writer has just been dropped.
         }
-        let Some(response) = response else {
-            let renewing = state.attempt.renewing;
-            return Err(if renewing { End::Restart } else { Error::unknown("the node ended the stream").into() });
+        let Some(mut response) = response else {
+            let closing = state.attempt.closing;
+            return Err(if closing { End::Restart } else { Error::unknown("the node ended the stream").into() });
         };
         state.attempt.heard = true;
-        connection.hear(response.routing);
-        if !response.outcomes.is_empty() {
-            let settled = response.outcomes.into_iter().try_for_each(|outcome| state.settle(outcome, &shared.options));
-            // The connection runs beside this task, and must put no batch of the next pipeline on a stream that is over.
-            state.attempt.number += u64::from(settled.is_err());
-            state.wake_sender();
-            drop(state);
-            shared.answered.notify_waiters();
-            settled?;
+        connection.hear(response.routing.take());
+        let (outcomes, held) = (mem::take(&mut response.outcomes), state.queue.memory());
+        let answers = !outcomes.is_empty();
+        let settled = outcomes.into_iter().try_for_each(|outcome| state.settle(outcome, &shared.options));
+        // The connection runs beside this task, and must put no batch of the next pipeline on a stream that is over.
+        state.attempt.number += u64::from(settled.is_err());
+        state.attempt.closing |= shortcut.note(connection, response, held, state.queue.memory());
+        state.wake_sender();
+        drop(state);
+        shared.answered.notify_waiters();
+        settled?;
+        if answers {
             retry.succeeded(began.elapsed());
         }
     }
@@ -172,7 +180,7 @@ impl Stream for Requests {
     fn poll_next(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let this = self.get_mut();
         let State { queue, identity, attempt } = &mut *this.shared.lock();
-        if attempt.number != this.attempt {
+        if attempt.number != this.attempt || attempt.closing {
             return Poll::Ready(None);
         }
         // Only so many of the oldest batches may have a first attempt. The others would expire with the unresolved.
@@ -189,7 +197,7 @@ impl Stream for Requests {
         }
         // The first request goes in any case, or a round trip of half the window would stop the writer for good.
         if this.greeting.is_none() && !queue.unresolved() && identity.aged() {
-            attempt.renewing = true;
+            attempt.closing = true;
             return Poll::Ready(None);
         }
         let mut request = Request { head: this.greeting.take().unwrap_or_default(), batches: Vec::new() };
