@@ -2,7 +2,8 @@
 
 use std::{
     fs,
-    net::TcpListener,
+    io::{Write, read_to_string},
+    net::{TcpListener, TcpStream},
     process::{Child, Command, Stdio},
     thread::sleep,
     time::Duration,
@@ -64,9 +65,22 @@ impl Cluster {
         self.manifest["ca"].as_str().into_iter().fold(builder, ClientBuilder::ca_file)
     }
 
+    fn node(&self, name: &str) -> &Value {
+        self.nodes().find(|node| node["name"] == name).unwrap()
+    }
+
+    /// One of a node's metrics that has no labels.
+    pub fn metric(&self, node: &str, name: &str) -> f64 {
+        let address = self.node(node)["http"].as_str().unwrap().trim_start_matches("http://");
+        let mut socket = TcpStream::connect(address).unwrap();
+        write!(socket, "GET /metrics HTTP/1.0\r\nHost: {address}\r\n\r\n").unwrap();
+        let page = read_to_string(socket).unwrap();
+        page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).expect(&page)
+    }
+
     /// Sends a node a signal, such as `KILL`.
     pub fn signal(&self, node: &str, name: &str) {
-        signal(&self.nodes().find(|n| n["name"] == node).unwrap()["pid"], name);
+        signal(&self.node(node)["pid"], name);
     }
 }
 

@@ -68,6 +68,30 @@ async fn a_log_is_made_read_trimmed_and_deleted() {
 }
 
 #[tokio::test]
+async fn a_heavy_writer_follows_the_sequencer_and_keeps_its_order() {
+    let cluster = Cluster::start(&[]);
+    let led_by = |node: &str| api::Layout { nodes: vec![node.into()], pin: Some(true), ..Default::default() };
+    let log = cluster.client_at("n2").build().unwrap().create_log("orders").await.unwrap();
+    let (writer, mut tail) = (log.writer(), 0);
+    for sequencer in ["n1", "n3"] {
+        log.swap(led_by(sequencer), false).await.unwrap();
+        until("the writer has moved", async || {
+            for _ in 0..100 {
+                writer.send(Batch::from(vec![0; 64 << 10]).expect_tail(tail)).await.unwrap();
+                tail += 1;
+            }
+            writer.flush().await.unwrap();
+            tokio::time::sleep(Duration::from_millis(500)).await; // This only spares the disk.
+            cluster.metric(sequencer, "switchyard_append_entries_total") > 0.0
+        })
+        .await;
+    }
+    assert_eq!(log.tail().await, Ok(tail));
+    drop((log, writer));
+    until("the dropped writer has no tasks", async || Handle::current().metrics().num_alive_tasks() == 0).await;
+}
+
+#[tokio::test]
 async fn bad_settings_are_refused() {
     for endpoints in ["", "localhost", ":7400", "localhost:x", "localhost:99999", "http://localhost:1", "localhost:1,"]
     {
