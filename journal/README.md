@@ -97,6 +97,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The clients](client.md) | Batching for fast writers, and one Python implementation for asyncio and threads |
 | [The client's append path](client-append-path.md) | The caller writes, nothing is allocated, and neither idleness nor a move costs a round trip |
 | [One suite for every client](conformance.md) | A line protocol, faults that begin on events, and wrong clients that the suite must catch |
+| [The Rust client](rust-client.md) | gRPC on its own connections, and a copy that was cheaper than keeping the entries |
 | [Leaving a bad node](spare-connection.md) | A spare connection tells a client when to move, after timeouts and hedges both multiplied the load |
 
 | The disk | |

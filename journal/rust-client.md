@@ -1,0 +1,40 @@
+# The Rust client
+
+## The problem
+
+Many database teams write Rust. A trial client that followed the documents took 531 lines and was far from complete. Without a spare connection it passed every kill, and stalled 23 times longer than Go's on a freeze.
+
+## Decisions
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Transport | gRPC, which matched the direct transport in the trial | The direct transport too |
+| Stubs | A build script compiles the `.proto` files with protox | Checked-in stubs, which every change of the API would outdate; a system `protoc` |
+| Connections | Tonic's stubs on hyper's own connection | Tonic's channel, which reconnects by itself and has no call that closes it |
+| The router | One task of straight-line code, whose waits are cancelled by `select!` | The six explicit states of the Go and Python routers |
+| Sending | The connection takes requests from the writer's queue when it can send | A channel between the two, which would be a second queue |
+| Reading | A task fetches one response ahead | Polling the call from `next`, whose timers would count a slow caller as a silent node |
+| Cryptography | aws-lc-rs, which is rustls's default | ring, which was tried first. Rustls has deprecated that provider |
+| What the SQLite example logs | Pages from SQLite's WAL, so that files can be compared whole | Statements, which differ on `random()`; changesets, which miss the schema |
+
+## Speed
+
+All these figures are from a busy machine, with the nodes and the client on two cores. The first version had 0.66 of the rate of Go by gRPC for pipelined appends of 100 B, which was its worst gap.
+The table has the client's CPU for each of 1.5 million such appends, in three alternating runs.
+
+| Version | Median ns | Range |
+|---|--:|--:|
+| A channel for each send's answer, and entries kept as the caller gave them | 690 | 670 to 740 |
+| Joined sends share one answer | 590 | 570 to 600 |
+| And entries are encoded into one buffer as they are queued | 420 | 390 to 440 |
+| Go by gRPC | 390 | 380 to 400 |
+
+That last change is one more copy. With entries of 64 KiB it took the CPU from 166 to 188 µs each, where Go took 122.
+
+A heavy writer also moves to the sequencer's node, as Go's does. The gain of that alone was not measured.
+With it, in three runs, Rust had 0.81 to 1.02 of the median rates of Go by gRPC. Its median pause was 1.04 times Go's in a kill, 1.00 in a freeze and 1.27 in a swap, where the runs of each ranged from 29 to over 90 ms.
+
+## Wrong guesses
+
+- Keeping the caller's `Bytes` looked free. For small entries it cost more than a copy.
+- The encoder first put a batch's entries after its other fields. That is valid protobuf, but a node's quick decoder takes only entries that come first.
