@@ -175,7 +175,7 @@ s3-tests: ## Run the tests that use a bucket against SeaweedFS, whose weed must 
 ##@ Measuring
 
 rigs: ## Build the programs of test/ into bin, among them sizing, which measures separate machines.
-	CGO_ENABLED=0 go -C test build -o ../bin/ ./benchmarks ./interfaces ./lean ./dbload ./largelog ./manylogs ./sizing ./sim/planted
+	CGO_ENABLED=0 go -C test build -o ../bin/ ./benchmarks ./copyrates ./interfaces ./lean ./dbload ./largelog ./manylogs ./sizing ./sim/planted
 
 headline: build rigs ## Run Kestrel's scenario with 60,000 clients, and plot it in out/. Try ARGS='-size 0.1' on a small machine.
 	bin/benchmarks -out out $(ARGS) headline
@@ -199,6 +199,9 @@ kestrel: build rigs ## Run the config database through swaps and failures at ful
 
 kubernetes: build rigs ## Run a real API server through faults, on the config database and on etcd.
 	bin/dbload kubernetes "$$(go -C tools/kube-apiserver tool -n kube-apiserver)" "$$(go -C tools/etcd tool -n server)" $(ARGS)
+
+copy-rates: build rigs ## Measure a standby under load, a backup, a restore and a fork. Try ARGS='-rtt 70ms'.
+	bin/copyrates $(ARGS)
 
 db-capacity: build rigs ## Fill one replica of the config database with 16 GB, and measure it. Try ARGS='--scale 0.1'.
 	bin/dbload capacity $(ARGS)

@@ -143,6 +143,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Archives' owners](archive-owners.md) | A rehearsal of a restore cannot write or delete in the live archive |
 | [An accepted loss deletes nothing](given-up.md) | Copies are set aside until a purge, and a lost end begins a new generation of the fence |
 | [Readers beyond a fork](forks.md) | A reader names the segment of its last entry, so the node needs no record of the history that it missed |
+| [Copies of a log](log-copies.md) | One client copies for backups, forks and standbys, and the target's sequencer decides each import against its tail |
 
 | The replica library and the config database | |
 |---|---|

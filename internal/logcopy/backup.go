@@ -103,6 +103,7 @@ func (b *Backup) key(context.Context) (string, error) { return strings.TrimRight
 func (b *Backup) find(ctx context.Context) (_ *api.Source, _ Place, err error) {
 	b.Recipients = slices.Compact(slices.Sorted(slices.Values(b.Recipients)))
 	if len(b.Recipients) > 0 {
+		//lint:ignore SA1019 The operator chooses the kind of key, and this takes post-quantum ones too.
 		if b.recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(b.Recipients, "\n"))); err != nil {
 			return nil, Place{}, refusal("a backup is encrypted to public keys that begin with age1, as age-keygen prints them")
 		}

@@ -15,7 +15,7 @@ func TestABackupOutlivesItsLogAndRestoresToAnyPoint(t *testing.T) {
 	c, dir := start(t, small), t.TempDir()
 	run, log, url := c.command(t), c.createLog(t, "orders", nil), "file://"+dir
 	newKey := func() (public, file string) {
-		key, file := must(age.GenerateX25519Identity())(t), filepath.Join(t.TempDir(), "key.txt")
+		key, file := must(age.GenerateHybridIdentity())(t), filepath.Join(t.TempDir(), "key.txt")
 		require.NoError(t, os.WriteFile(file, []byte(key.String()), 0o600))
 		return key.Recipient().String(), file
 	}

@@ -120,6 +120,9 @@ func (a *auditor) chainChanged(name string) {
 	}
 	if log == nil {
 		log = &auditedLog{chain: c, table: dedup.NewTable(w.plan.Limits)}
+		if first := c.FirstPosition(); first > 0 {
+			log.table.Skip(first)
+		}
 		a.logs[c.ID] = log
 		a.opened(log)
 		return
@@ -229,7 +232,7 @@ func (a *auditor) sealed(log *auditedLog, s *chain.Segment) {
 	w, d, next := a.w, a.dossiers[s.Placement.ID], log.chain.Open()
 	end, sent := s.End.Offset, loglet.Offset(len(d.batches))
 	w.tracef(Outline, d.log, "ends segment %d at offset %d: %d batches were sent, %d committed, and seals found %v", s.Number, end, sent, d.committed, d.tails)
-	if end > sent || end > 0 && d.batches[end-1].End() != *s.End || next.Start != s.End.Position {
+	if end > sent || end > 0 && d.batches[end-1].End() != *s.End {
 		w.violate("segment %d of log %s ends at %+v, which is not the end of a batch that it was sent", s.Number, d.log, *s.End)
 		return
 	}
@@ -239,6 +242,13 @@ func (a *auditor) sealed(log *auditedLog, s *chain.Segment) {
 	}
 	for _, b := range d.batches[d.replayed:end] {
 		log.table.Apply(b.Heads())
+	}
+	if next.Start != s.End.Position { // Only a standby log goes on elsewhere, after a gap that is among its own records.
+		if gap := log.table.Copy.GapTo; gap == 0 || gap != next.Start {
+			w.violate("segment %d of log %s ends at position %d, and the next starts at %d", s.Number, d.log, s.End.Position, next.Start)
+			return
+		}
+		log.table.Skip(next.Start)
 	}
 	d.segment = s
 	clear(d.batches[:end])

@@ -1,0 +1,106 @@
+package logcopy
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// storePart adds a part with some positions of a log whose atomic batches have two entries, and whose entries are their positions.
+func storePart(t *testing.T, dir string, from, to uint64) {
+	b := &Backup{Store: blob.Directory(dir)}
+	if of, _, _ := b.find(t.Context()); of == nil {
+		require.NoError(t, b.create(t.Context(), &api.Source{Log: "orders", LogId: 1}))
+	}
+	_, _, err := b.find(t.Context())
+	require.NoError(t, err)
+	run := &api.Run{Position: from, BatchStart: from, BatchSize: 2, Time: int64(from), SegmentId: 7, AfterSegmentId: 7}
+	for p := from; p < to; p++ {
+		run.Entries = batch.Entries(run.Entries).Append(fmt.Append(nil, p))
+	}
+	pieces := make(chan *Piece, 1)
+	pieces <- &Piece{Runs: []*api.Run{run}}
+	close(pieces)
+	require.NoError(t, b.write(t.Context(), pieces, func(*Piece) {}))
+}
+
+func readBack(t *testing.T, dir string, to uint64) (entries string, _ error) {
+	b := &Backup{Store: blob.Directory(dir)}
+	if _, _, err := b.look(t.Context()); err != nil {
+		return "", err
+	} else if err := b.reaches(to); err != nil {
+		return "", err
+	}
+	err := b.read(t.Context(), Place{}, to, func(p *Piece) error {
+		for _, run := range p.Runs {
+			for entry := range batch.Entries(run.Entries).All() {
+				entries += string(entry)
+			}
+		}
+		return nil
+	})
+	return entries, err
+}
+
+func TestPartsThatOverlapGiveEachEntryOnceAndNoHalfBatch(t *testing.T) {
+	dir := t.TempDir()
+	for _, bounds := range [][2]uint64{{0, 4}, {0, 2}, {8, 10}, {2, 6}} {
+		storePart(t, dir, bounds[0], bounds[1])
+	}
+	_, err := readBack(t, dir, 10)
+	require.ErrorContains(t, err, "no part with position 6")
+	storePart(t, dir, 4, 8)
+	for to := range uint64(11) {
+		entries, err := readBack(t, dir, to)
+		require.NoError(t, err)
+		require.Equal(t, "0123456789"[:to/2*2], entries)
+	}
+}
+
+func TestATimeIsFoundInAnyPart(t *testing.T) {
+	b := &Backup{Store: blob.Directory(t.TempDir())}
+	for from := uint64(0); from < 10; from += 2 {
+		storePart(t, string(b.Store.(blob.Directory)), from, from+2)
+	}
+	_, _, err := b.look(t.Context())
+	require.NoError(t, err)
+	for micros, want := range []uint64{0, 2, 2, 4, 4, 6, 6, 8, 8, endless} {
+		found, err := b.seek(t.Context(), time.UnixMicro(int64(micros)))
+		require.NoError(t, err)
+		require.Equal(t, want, found)
+	}
+}
+
+func TestNoDamagedByteOfABackupGivesOtherEntries(t *testing.T) {
+	dir := t.TempDir()
+	storePart(t, dir, 0, 4)
+	storePart(t, dir, 4, 8)
+	files, err := filepath.Glob(filepath.Join(dir, "*", "*.*"))
+	require.NoError(t, err)
+	require.Len(t, files, 3)
+	for _, file := range files {
+		intact, err := os.ReadFile(file)
+		require.NoError(t, err)
+		for i := range intact {
+			flipped := []byte(string(intact))
+			flipped[i] ^= 1
+			for _, damaged := range [][]byte{flipped, intact[:i]} {
+				require.NoError(t, os.WriteFile(file, damaged, 0o600))
+				if entries, err := readBack(t, dir, 8); err == nil {
+					require.Equal(t, "01234567", entries)
+				} else {
+					require.Regexp(t, "damaged|later version", err.Error())
+				}
+			}
+		}
+		require.NoError(t, os.WriteFile(file, intact, 0o600))
+	}
+}
