@@ -47,7 +47,7 @@ var admitted = map[string]string{
 	"Read": "read:a admin:a", "GetChain": "read:a admin:a", "Tail": "read:a append:a admin:a", "Identify": "read:a append:a admin:a",
 	"SetCursor": "admin:a", "DeleteCursor": "admin:a", // of a cursor that is not the caller's
 	"Trim": "admin:a", "ResetFence": "admin:a", "CreateLog": "admin:a", "DeleteLog": "admin:a", "Swap": "admin:a", "MirrorAccessTokens": "admin:a",
-	"MoveSegments": "admin:a", "SetPolicy": "admin:a", "GetProgress": "admin:a",
+	"MoveSegments": "admin:a", "SetPolicy": "admin:a", "GetProgress": "admin:a", "Import": "admin:a", "Promote": "admin:a",
 	"GetRevision": anyGrant, "ListLogs": anyGrant, "Status": anyGrant, "GetRedundancy": anyGrant, "Check": anyGrant, "Watch": anyGrant, "WatchNode": anyGrant, "ServerReflectionInfo": anyGrant,
 }
 
