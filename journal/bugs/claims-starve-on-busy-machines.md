@@ -1,17 +1,29 @@
 # On starved machines, a follower that is behind gets less than the log's rate
 
-Found by the recorder, a broken promise (B15). **Open.** No entry is lost or wrong. It is the symptom of [reader-never-catches-up](reader-never-catches-up.md) again.
+Found by the recorder, a broken promise (B15). **Partly fixed.** No entry was lost or wrong. It is the symptom of [reader-never-catches-up](reader-never-catches-up.md) again.
 
 - **How it showed.** In `catch-up`, seed 1502, two followers got 4.6 and 5.0 MiB a second of a log that grew by 8.4. In `blackout`, seed 1503, the follower that trimming waits for fell behind,
   the disks filled, and appends waited for up to 93 s. That the two have one cause is a guess. [The runs](../runs/pooled-path-attacked.md) shared their cores with other tests.
-- **Suspected cause.** Since [catch-up-slows-appends](catch-up-slows-appends.md) was fixed, claims have a limit of their own, which falls while frames queue. A starved machine's delays come in bursts, and a probe takes the gaps for a queue that has drained.
-  The limit also falls to zero whenever appends queue for 400 ms. Nobody has traced which of the two matters. `110b5a70` broke the same promise in four runs of five, so there may be an older cause too.
-- **Tried.** Each ran once, with the same seed, so the differences may be chance.
+- **Cause.** The claims' limit took waits for a processor for a full link. A trace showed delays of 20 to 200 ms that changed from one moment to the next, so no probe could learn them as noise.
+  And a node that runs in fits uses only a part of any limit, so the limit, which rises only when it is used, stayed low.
+- **Fix.** While it has claims, a node measures how late its own timers are, and subtracts four times that from every queue. The limit falls only for what is left, and only if that has stood for 75 ms.
+  A node that is late, and has had no such queue for 6 s, bounds each claim only by its own rate. A queue that stands while claims get nothing is still subtracted, but the holds and respites that forced such a probe are gone.
+  Forgetting that base at once left four followers behind in the simulator, in six variants of seven. A log's measured rate also falls slowly now, since it had swung between 0 and 30 MB/s.
+- **Tried.** Each row is one run of `catch-up` with seed 1502, on shared cores, so some differences may be chance. The last column is the worst append of the simulator's twelve followers on full links, where 200 ms are allowed.
 
-  | The claims' limit | Load | B15 |
-  |---|---|---|
-  | As it is | 16 to 79 | Both followers fell behind |
-  | None, even while appends starve | 135 to 114 | Held. This would bring back the slow appends on full links |
-  | With a floor of about one follower's need | 37 to 51 | One fell behind, at 6.3 MiB a second. In the simulator appends took up to 150 ms beside twelve followers, and had taken 99 |
+  | The claims' limit | Load | B15 | Worst append, ms |
+  |---|---|---|--:|
+  | With probes for noise | 16 to 79 | Both followers fell behind | 99 |
+  | None, even while appends starve | 135 to 114 | Held | |
+  | With a floor of about one follower's need | 37 to 51 | One fell behind, at 6.3 MiB a second | 150 |
+  | Falls only for a standing queue, and returns at once to the largest claim | 95 | Both fell behind, at 2.2 and 2.9. On such a machine queues stand too | 353 |
+  | Discounts the node's lateness, and has no bound while the node is late | 45 | Held. But one late timer would lift the limit on a full link | 182 |
+  | The same, but a late node may only have eight times the usual slack | 60 | One fell behind, at 6.2 | 151 |
+  | No bound while the node is late and has had no other queue | 118 | The follower by stripes fell behind, at 5.1 | 208 |
+  | **The same, but a late replica does not pace other nodes, and a new claim starts a second ahead** | 254 | That one got 7.6 of 8.2, and the follower by one stream 16 | 133 |
 
-- **Tests.** `TestAReplicaMeetsOneClaimThoughDelaysComeInBursts`, in `headroom`, is marked. It shows only a part: a claim gets 84% of its rate, and the floor made it pass. A fix must also hold the recorder's `catch-up`.
+- **Still open.** A follower that reads by stripes gets about half of what one stream does on such machines. Its chunks came with gaps of half a second, which is when it gives its stripes up, and all that they have read ahead.
+  That this is the cause is a guess. `TestAReaderOfHistoryKeepsItsRequestsWhileAllServersAreLateAlike`, in `stripe`, is marked.
+- **Cost.** A full link is noticed 50 ms later, as the last column shows. On a machine with no processor time to spare, followers that are behind now take theirs from the appends.
+  After a pause of all nodes at the headline's load, neither the backlog nor the readers' lag has been measured with this fix. A batch that is read, and not pushed, still makes garbage there.
+- **Tests.** `TestFollowersAllGainOnANodeThatWaitsForProcessors` and `TestAReplicaMeetsOneClaimThoughDelaysComeInBursts`, in `headroom`.

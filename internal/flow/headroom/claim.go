@@ -2,35 +2,37 @@ package headroom
 
 import (
 	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A follower that is far behind must gain on its log, though history may be held at its least share for good: on a busy
-// machine frames queue whatever is sent. So claims have a limit of their own, which falls only for a queue that they cause.
-// The node finds that out by trying. If the claims have had next to nothing for a while and the queue is no shorter, it is noise.
+// A follower that is far behind must gain on its log, though history may be held at its least share for good: on a busy machine
+// frames are late whatever is sent. So claims have a limit of their own, which falls only for a queue that shows a full link.
+// Such a queue stands, as in CoDel (RFC 8289): no frame passes promptly. And it is longer than the node's own waits for a processor explain.
 
 const (
-	// The claims' limit falls while frames queue for claimTarget longer than noiseMargin times the noise.
-	claimTarget   = 2 * target
-	noiseMargin   = 1.25
-	claimIncrease = 1.1
-	// The noise is the longest queue in a probe, during which claims and history had little, unless that was much shorter than in the probe before.
-	// Each claimant has a socket whose buffer must drain first, so a probe takes probeTime for each, up to longestProbe.
-	probeTime, longestProbe = 6 * interval, 3 * time.Second
-	draining                = 0.9
-	// If the limit has fallen in more than manyCuts of about the last cutMemory intervals, the claims are held back until the noise is known.
-	manyCuts, cutMemory = 0.2, 16
-	// That ends once the queue has been short for drainedIntervals.
-	drainedIntervals, longestRespite = 8, 16 * time.Second
-	// The noise moves towards a shorter queue over about so many intervals.
-	noiseMemory = 256
-	// No busy machine explains it if the appends themselves queue for starvingQueue.
+	// A queue stands if it has lasted for so many intervals. The claims' limit falls while one is claimTarget longer than the base.
+	standingIntervals            = 3
+	claimTarget                  = 2 * target
+	claimDecrease, claimIncrease = 0.7, 1.1
+	// A round trip waits for a processor about waitsPerTrip times. The longest such wait fades over about
+	// lateMemory samples, and counts as at most maxLate, so that one pause of the node does not excuse every queue for long.
+	waitsPerTrip        = 4
+	sampleEvery         = interval / 5
+	lateMemory, maxLate = 128, 250 * time.Millisecond
+	// The base is a queue that goes on standing while the claims get next to nothing, and so is not of their making.
+	// Each claimant has a socket whose buffer must drain first, so that takes drainTime for each, up to longestDrain.
+	drainTime, longestDrain = 12 * interval, 6 * time.Second
+	// The base moves towards a shorter queue over about so many intervals.
+	baseMemory = 256
+	// No busy machine explains it if the appends themselves stand in a queue of starvingQueue.
 	starvingQueue = 400 * time.Millisecond
 	// A reader that was kept waiting may make up for so much of that time.
-	maxArrears = 250 * time.Millisecond
+	maxArrears = time.Second
 )
 
 // A Claim is what a follower that is far behind needs to gain on its log. Whatever it gets beyond that, it gets as a reader of history.
@@ -50,85 +52,86 @@ type Claimant struct {
 
 // claims is the limit on all of a node's claims together.
 type claims struct {
-	// limit is in bytes a second.
+	// limit is in bytes a second, and last fell at cut.
 	limit float64
+	cut   time.Time
 	room  bucket
 	met   meter
 	// made is when there was last a claim. due has the time from which each is good for another read.
 	made time.Time
 	due  map[Claimant]time.Time
 
-	noise time.Duration
-	// cuts is the part of the latest intervals in which the limit fell. While holding is set, it stays low for the sake of a probe.
-	cuts    float64
-	holding bool
-	// The limit was heldFrom before that, and the queue has been short for so many intervals. No hold begins within respite of released.
-	heldFrom float64
-	drained  int
-	released time.Time
-	respite  time.Duration
-	// The present probe began at probing. It has seen a queue of longest, and the probe before it one of longestBefore.
-	probing                time.Time
-	longest, longestBefore time.Duration
+	// late is the longest that this node has lately waited for a processor.
+	late       time.Duration
+	nextSample loop.Alarm
+
+	// frames is the queue of any frame, and appends that of the appends alone.
+	frames, appends standingQueue
+	base            time.Duration
+	// suspected is when readers could last have been the cause of a queue.
+	suspected time.Time
+}
+
+// A standingQueue has the shortest wait in each of the latest intervals, the present one first.
+type standingQueue [standingIntervals]time.Duration
+
+func (q *standingQueue) note(waited time.Duration) { q[0] = min(q[0], waited) }
+
+// endInterval returns the shortest of those waits, and begins the next interval with the present one.
+func (q *standingQueue) endInterval(waited time.Duration) time.Duration {
+	q.note(waited)
+	least := slices.Min(q[:])
+	copy(q[1:], q[:])
+	q[0] = waited
+	return least
 }
 
 // adjust sets the limit at the end of an interval. Crowded is set if history has more than it would beside a standing queue.
-func (c *claims) adjust(now time.Time, elapsed, queued time.Duration, starving, crowded bool, share float64) {
+func (c *claims) adjust(now time.Time, elapsed, queued, appendsQueued time.Duration, crowded bool, share float64) {
 	c.met.endInterval(elapsed)
-	maps.DeleteFunc(c.due, func(_ Claimant, due time.Time) bool { return now.Sub(due) > 2*longestProbe })
-	c.measureNoise(now, queued, crowded || c.met.rate > share && !c.holding)
-	c.cuts -= c.cuts / cutMemory
+	maps.DeleteFunc(c.due, func(_ Claimant, due time.Time) bool { return now.Sub(due) > longestDrain })
+	excused := waitsPerTrip * c.late
+	standing, starving := c.frames.endInterval(queued)-excused, c.appends.endInterval(appendsQueued)-excused > starvingQueue
+	if crowded || c.met.rate > share {
+		c.suspected = now
+	} else if now.Sub(c.suspected).Abs() > min(drainTime*time.Duration(max(len(c.due), 1)), longestDrain) {
+		c.base = max(c.base, standing)
+	}
+	c.base -= max(c.base-max(standing, 0), 0) / baseMemory
 	switch {
 	case starving:
-		c.limit = 0
-	case float64(queued) > noiseMargin*float64(c.noise)+float64(claimTarget):
-		c.limit, c.cuts = decrease*min(c.limit, c.met.rate), c.cuts+1.0/cutMemory
-	case c.limit < maxUnused*c.met.rate+share:
+		c.limit, c.cut = 0, now
+	case standing > c.base+claimTarget:
+		c.limit, c.cut = claimDecrease*min(c.limit, c.met.rate), now
+	case c.onlyBusy(now):
+		c.limit = math.MaxInt64
+	case c.limit >= maxUnused*c.met.rate+share:
+	case queued-excused <= c.base+claimTarget:
 		c.limit = max(claimIncrease*c.limit, share/2)
 	}
-	c.hold(now, float64(queued) <= noiseMargin*float64(c.noise)+float64(target), crowded, share)
 }
 
-// hold keeps the limit low for a probe while it keeps falling. If the queue then goes, the
-// link is full: the claims get their limit back, and are left alone for longer and longer.
-func (c *claims) hold(now time.Time, drained, crowded bool, share float64) {
-	if !c.holding && !crowded && c.cuts > manyCuts && now.Sub(c.released).Abs() >= c.respite {
-		c.holding, c.heldFrom, c.drained = true, c.limit, 0
-	}
-	if !c.holding {
-		return
-	}
-	if c.limit = min(c.limit, share/2); drained {
-		c.drained++
-	} else {
-		c.drained = 0
-	}
-	if crowded || c.drained >= drainedIntervals {
-		c.release(now, min(max(2*c.respite, restartAfter), longestRespite))
-	}
+// onlyBusy reports whether the node waits for processors, and has lately had no queue that this does not explain. Such
+// a node sends in bursts, and could use only a small part of any limit, so each claim's own rate is its only bound.
+func (c *claims) onlyBusy(now time.Time) bool {
+	return c.late > target && now.Sub(c.cut).Abs() > longestDrain
 }
 
-func (c *claims) release(now time.Time, respite time.Duration) {
-	if c.holding {
-		c.holding, c.cuts, c.limit, c.released, c.respite = false, 0, max(c.limit, c.heldFrom), now, respite
-	}
-}
-
-// measureNoise takes note of an interval's queue. Busy is set if readers may have caused it.
-func (c *claims) measureNoise(now time.Time, queued time.Duration, busy bool) {
-	if queued < c.noise {
-		c.noise -= (c.noise - queued) / noiseMemory
-	}
-	switch c.longest = max(c.longest, queued); {
-	case busy:
-		c.probing, c.longest, c.longestBefore = now, 0, 0
-	case now.Sub(c.probing).Abs() >= min(probeTime*time.Duration(max(len(c.due), 1)), longestProbe):
-		if c.longestBefore > 0 && float64(c.longest) >= draining*float64(c.longestBefore) {
-			c.noise = max(c.noise, min(c.longest, c.longestBefore))
-			c.release(now, 0)
+// watch samples the queues, and how late this node's timers are, for as long as there are claims.
+func (l *Limiter) watch() {
+	due := l.loop.Now().Add(sampleEvery)
+	l.claims.nextSample.Set(l.loop, sampleEvery, func() {
+		c, now := &l.claims, l.loop.Now()
+		c.late = max(c.late-c.late/lateMemory, min(now.Sub(due), maxLate))
+		queued, appendsQueued := l.queues()
+		c.frames.note(queued)
+		c.appends.note(appendsQueued)
+		if l.adjust(now); len(c.due) > 0 {
+			l.watch()
+		} else {
+			c.late = 0
 		}
-		c.probing, c.longest, c.longestBefore = now, 0, max(c.longest, 1)
-	}
+	})
 }
 
 // WaitFor is [Limiter.Wait] for a reader of history that may have a claim.
@@ -163,7 +166,7 @@ func (l *Limiter) WaitFor(t *loop.Task, c Claim, bytes int) {
 // PortionFor returns how many bytes to send another node in one answer, up to some. The appends wait behind each
 // answer, so one that meets a claim on a full link is only what the claims may have in an interval.
 func (l *Limiter) PortionFor(c Claim, most int) int {
-	if l == nil || c.Rate <= 0 || most <= 0 {
+	if l == nil || c.Rate <= 0 || most <= 0 || l.claims.onlyBusy(l.loop.Now()) {
 		return most
 	}
 	return max(int(l.Portion(loglet.History, uint64(most))), int(min(min(c.Rate, l.claims.limit)*interval.Seconds(), float64(most))))
@@ -174,7 +177,9 @@ func (l *Limiter) AllowFor(c Claim, class loglet.Class, bytes int) bool {
 	if l == nil || c.Rate <= 0 {
 		return l.Allow(class, bytes)
 	}
-	return l.Allow(loglet.History, bytes) || l.untilDue(c) <= 0 && l.meet(c, bytes)
+	// The other node holds its followers to their claims, but may fetch more, as when one leaves it with reads under way.
+	// So it is held to its own claim only where the link may be short of room.
+	return l.Allow(loglet.History, bytes) || (l.untilDue(c) <= 0 || l.claims.onlyBusy(l.loop.Now())) && l.meet(c, bytes)
 }
 
 // untilDue is how long it is until a claim is good for another read. It takes note of a new claim.
@@ -182,7 +187,15 @@ func (l *Limiter) untilDue(c Claim) time.Duration {
 	if due, ok := l.claims.due[c.Claimant]; ok {
 		return -l.loop.Since(due)
 	}
-	l.claims.due[c.Claimant] = l.loop.Now()
+	due := l.loop.Now()
+	if len(l.claims.due) == 0 {
+		l.claims.suspected = due
+	}
+	if l.claims.onlyBusy(due) { // A read of a share ends with its segment, and its follower has lost time in beginning this one.
+		due = due.Add(-maxArrears)
+	}
+	l.claims.due[c.Claimant] = due
+	l.watch()
 	return 0
 }
 
@@ -190,7 +203,7 @@ func (l *Limiter) untilDue(c Claim) time.Duration {
 func (l *Limiter) meet(c Claim, bytes int) bool {
 	now, all := l.loop.Now(), &l.claims
 	idle := now.Sub(all.made).Abs()
-	if all.made = now; idle > restartAfter {
+	if all.made = now; idle > restartAfter && !all.onlyBusy(now) {
 		all.limit = min(all.limit, l.share())
 	}
 	l.adjust(now)

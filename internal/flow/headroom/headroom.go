@@ -121,6 +121,18 @@ func (l *Limiter) sendsHistory() bool { return l.loop.Since(l.sentHistory) <= re
 
 func (l *Limiter) share() float64 { return max(shareOfAppends*l.taken.rate, l.MinShare) }
 
+// queues returns how long any frames now wait, and how long the appends do.
+func (l *Limiter) queues() (queued, appendsQueued time.Duration) {
+	if l.takesAppends() || l.sendsHistory() {
+		queued, _ = l.link()
+	}
+	if l.takesAppends() {
+		appendsQueued = l.queued
+		queued = max(queued, l.queued)
+	}
+	return queued, appendsQueued
+}
+
 // adjust sets the limit anew if an interval is over.
 func (l *Limiter) adjust(now time.Time) {
 	elapsed := now.Sub(l.adjusted).Abs()
@@ -130,14 +142,8 @@ func (l *Limiter) adjust(now time.Time) {
 	l.sent.endInterval(elapsed)
 	l.taken.endInterval(elapsed)
 	l.ended.endInterval(elapsed)
-	var queued time.Duration
-	if l.takesAppends() || l.sendsHistory() {
-		queued, _ = l.link()
-	}
-	if l.takesAppends() {
-		queued = max(queued, l.queued)
-	}
-	l.claims.adjust(now, elapsed, queued, l.takesAppends() && l.queued > starvingQueue, l.limit > 2*l.share(), l.share())
+	queued, appendsQueued := l.queues()
+	l.claims.adjust(now, elapsed, queued, appendsQueued, l.limit > 2*l.share(), l.share())
 	if queued > target {
 		l.limit, l.starting = max(decrease*min(l.limit, l.sent.rate), l.share()), false
 	} else if used := l.limit < maxUnused*l.sent.rate; used && l.starting {

@@ -1,12 +1,12 @@
 package headroom
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/loop/looptest"
@@ -330,9 +330,6 @@ func TestManyFollowersCatchUpInTurnOnAMachineThatIsVeryBusy(t *testing.T) {
 
 // A busy machine's delays stop for long enough to pass for a queue that has drained, and then come back.
 func TestAReplicaMeetsOneClaimThoughDelaysComeInBursts(t *testing.T) {
-	if knownbug.Open(t, "claims-starve-on-busy-machines") {
-		return
-	}
 	looptest.Run(t, func(task *loop.Task) {
 		began := task.Now()
 		l := New(task.Loop, func() (time.Duration, bool) {
@@ -351,5 +348,28 @@ func TestAReplicaMeetsOneClaimThoughDelaysComeInBursts(t *testing.T) {
 			task.Sleep(time.Second / eachSecond)
 		}
 		require.Greater(t, sent/seconds, 0.95*claim.Rate)
+	})
+}
+
+// The node gets a processor for 10 ms in each 70, and so every frame is late by an amount that keeps changing.
+func TestFollowersAllGainOnANodeThatWaitsForProcessors(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		const rate, lasting = 12 * mb, 7 * time.Second
+		began, sent := task.Now(), make([]float64, 4)
+		queued := func() time.Duration { return 30*time.Millisecond + task.Since(began)%time.Second/6 }
+		l := New(task.Loop, func() (time.Duration, bool) { return queued(), true })
+		for i := range sent {
+			defer task.Go(func(t *loop.Task) {
+				for ; ; sent[i] += minPortion {
+					l.WaitFor(t, Claim{Claimant{Read: uint64(i)}, rate}, minPortion)
+				}
+			}).Cancel()
+		}
+		for task.Since(began) < lasting {
+			l.Appended(mb/2, true, queued())
+			task.Sleep(10 * time.Millisecond)
+			looptest.Pause(task, 60*time.Millisecond)
+		}
+		require.Greater(t, slices.Min(sent)/lasting.Seconds(), 0.95*rate)
 	})
 }

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// A log's growth is measured over at least growthPeriod, and counts as ended if there has been none for growthLasts.
-	growthPeriod, growthLasts = 500 * time.Millisecond, 5 * time.Second
+	// A log's growth is measured over at least growthPeriod. A log that has paused keeps its last rate, so that its followers make use of the pause.
+	growthPeriod = 500 * time.Millisecond
+	// A growth that has slowed is forgotten over about so many periods.
+	growthMemory = 4
 	// A follower that is behind needs so many times the log's rate.
 	catchUpFactor = 1.5
 	// A follower is catching up if it is more than catchUpTime and catchUpBytes behind.
@@ -31,7 +33,9 @@ func (l *Log) measureGrowth() {
 		return
 	}
 	if !g.at.IsZero() {
-		g.rate = float64(l.BytesAfter(g.to)) / elapsed.Seconds()
+		// On busy machines a log grows in bursts. A follower must go on reading between them, so the rate falls only slowly.
+		latest := float64(l.BytesAfter(g.to)) / elapsed.Seconds()
+		g.rate = max(latest, g.rate+(latest-g.rate)/growthMemory)
 	}
 	g.to, g.at = l.commitPoint.Position, l.logs.Now()
 }
@@ -57,12 +61,8 @@ func (s *scan) noteBehind(behind bool) {
 // CatchUpRate is how many bytes a second a follower needs to gain on the log. The
 // estimate is kept fresh by being asked for, since such a reader never waits at the tail.
 func (l *Log) CatchUpRate() float64 {
-	age := l.logs.Since(l.growth.at).Abs()
-	if age >= growthPeriod {
+	if l.logs.Since(l.growth.at).Abs() >= growthPeriod {
 		l.Poll()
-	}
-	if age > growthLasts {
-		return 0
 	}
 	return catchUpFactor * l.growth.rate
 }
