@@ -27,6 +27,8 @@ const (
 	// SmallRequestBytes is the most that a stream may send, with nothing
 	// else unanswered, and not queue behind the backlogs of others. A batch counts 256 bytes more than its entries.
 	SmallRequestBytes = 4 << 10
+	// TurnBytes is the most that a writer sends at a time to a node that is crowded, unless one batch is larger.
+	TurnBytes = 8 << 10
 	// MaxUnanswered is how many of a writer's latest answers a log keeps.
 	MaxUnanswered = 4096
 	// RandomWriter begins the name of a writer that always gives an epoch, and of which a log therefore keeps no fingerprint.

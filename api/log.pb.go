@@ -586,6 +586,10 @@ type AppendStreamResponse struct {
 	// Where it is likely to be next: at the standby, or at the node that a pending swap
 	// names. Sent with it, and when this alone changes. A heavy writer calls WatchNode there.
 	StandbyEndpoint string `protobuf:"bytes,3,opt,name=standby_endpoint,json=standbyEndpoint,proto3" json:"standby_endpoint,omitempty"`
+	// Set while the log's requests queue for seconds at this node. Each stream then gets one
+	// request in a turn. So that every writer's turn comes soon, keep one request unanswered,
+	// with up to 8 KiB or one batch, until a response comes without this.
+	Crowded bool `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// Sent in the first response, and when it changes.
 	Routing       *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -641,6 +645,13 @@ func (x *AppendStreamResponse) GetStandbyEndpoint() string {
 		return x.StandbyEndpoint
 	}
 	return ""
+}
+
+func (x *AppendStreamResponse) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 func (x *AppendStreamResponse) GetRouting() *Routing {
@@ -3104,11 +3115,12 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\abatches\x18\x03 \x03(\v2\x14.switchyard.v1.BatchR\abatches\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12%\n" +
 	"\x0epipeline_start\x18\x06 \x01(\x04R\rpipelineStart\x12 \n" +
-	"\vindependent\x18\a \x01(\bR\vindependent\"\xd6\x01\n" +
+	"\vindependent\x18\a \x01(\bR\vindependent\"\xf0\x01\n" +
 	"\x14AppendStreamResponse\x122\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x16.switchyard.v1.OutcomeR\boutcomes\x12-\n" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\x12)\n" +
-	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\x120\n" +
+	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\x12\x18\n" +
+	"\acrowded\x18\x04 \x01(\bR\acrowded\x120\n" +
 	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\arouting\"=\n" +
 	"\aRouting\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12\x14\n" +

@@ -6,11 +6,10 @@ REC9, a broken promise. **Partly fixed.**
 - **Cause.** A stream could queue for 30 s while others of its log were answered, and then queue again if it could not use its turn.
 - **Fix.** A request is refused once it has queued for 6 s in all. Refusing after one [tripled the connections](../queued-streams.md) of 60,000 clients, whose turns took about three to come after a blackout.
   And a node admits no more of a slow log than one and a half of its gateway's windows, which are [bounded in time](overload-collapse.md). It used to admit 6 MiB, which took 6 s more on slow links and could no longer be refused.
-- **Still open.** The Go and Python clients send a refused request again, with all that their writer has gathered, and it queues from the back. So a caller can wait for as long as the overload lasts, and the recorder's `overload` still reports G20 for that.
-  Some wait is unavoidable: 3,000 writers at 600 entries a second get one answer each in 5 s. To come near that, each would have to send one entry at a time while answers are slow.
-  That was not tried, since smaller requests cost more processor time for each entry, and may keep [a blackout's backlog](../queued-streams.md#a-backlog-that-did-not-drain) from draining.
-  Nor is it a small change. A writer joins its callers' entries under one token, which can never be split once it may have landed, and a refusal comes only after the joining. So it would have to stop joining before it is refused,
-  and then hold more tokens than the 4,096 that a log keeps for it. The Go client already sends a quiet writer's oldest batch first and alone.
+- **Second fix.** The clients sent a refused request again, with all that their writer had gathered, and it queued from the back. So a caller could wait for as long as the overload lasted.
+  Now writers [take turns](../taking-turns.md), and keep their places. `overload_test.go`, in `internal/flow/credit`, has the tests.
+- **Still open.** The recorder's `overload` still reports G20, with waits of about 15 s in place of 50. A round of turns takes 5.5 s there, and the log [pauses for seconds](../taking-turns.md#what-is-left) besides.
+  Clients of `110b5a70` keep their places, but send their whole backlogs.
 - **Tests.** `TestAStreamWaitsForAsLongAsItsQueueMoves`, `TestARequestThatCostsFarMoreThanItsSizeDoesNotWaitAsLongAgain` and `TestALogHasAsMuchCreditAsItsLimitSaysNow`, in `internal/flow/credit`.
   `TestAWriterThatRetriesHasAnAnswerWithinSecondsInADeepOverload` is marked. No order of [credit](../credit.md) can pass it, since its requests take the link 25 s. Only clients that send less at a time can.
 - **Attack.** Two small overloads, side by side with the earlier build, carried 52 to 55 appends a second against 31 to 33, though that one had false failovers. Each byte was sent up to 3.6 times.

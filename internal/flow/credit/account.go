@@ -10,6 +10,9 @@ import (
 // Overhead is what an append costs beyond its bytes.
 const Overhead = 256
 
+// A Writer is the ID by which a log knows a writer.
+type Writer = [16]byte
+
 // A Holder is told when the wait of its account is over, with nil or [ErrRefused].
 type Holder interface{ Credited(err error) }
 
@@ -20,6 +23,8 @@ type Account struct {
 	holder Holder
 	stream bool
 	closed bool
+	// writer is set if the stream's appends have tokens.
+	writer Writer
 
 	// held is the credit of the unanswered requests, of which small needed only memory.
 	held, small int
@@ -58,6 +63,29 @@ func (l *Ledger) Stream(log string, holder Holder) *Account {
 	return a
 }
 
+// Identify names the writer of a new stream whose appends have tokens. Such a writer sends a refused
+// request again on another stream, and then gets back its place in the queue, so that it cannot starve.
+func (a *Account) Identify(writer Writer) {
+	a.writer = writer
+	if ticket, ok := a.log.places[writer]; ok {
+		delete(a.log.places, writer)
+		a.ticket, a.left = ticket, quantum
+	}
+}
+
+func (a *Account) identified() bool { return a.writer != Writer{} }
+
+// keepPlace is called as the account is refused.
+func (a *Account) keepPlace() {
+	if !a.identified() || len(a.log.queue) == 0 {
+		return
+	}
+	if a.log.places == nil || len(a.log.places) >= maxPlaces {
+		a.log.places = map[Writer]uint64{}
+	}
+	a.log.places[a.writer] = a.ticket
+}
+
 // Single opens an account for one append.
 func (l *Ledger) Single(log string, holder Holder) *Account {
 	shared := l.logs[log]
@@ -90,6 +118,7 @@ func (a *Account) Take(bytes int) (bool, error) {
 		a.deal()
 		return true, nil
 	case !l.waiting.Allows(log.id, bytes), log.standing && !a.stream:
+		a.keepPlace()
 		return false, ErrRefused
 	}
 	l.join(a)
@@ -111,8 +140,11 @@ func (a *Account) Expect(bytes int) bool {
 	return false
 }
 
+// Crowded reports whether the log's requests queue for so long that its writers should send only [api.TurnBytes] at a time.
+func (a *Account) Crowded() bool { return a.log.crowded }
+
 func (a *Account) renewTicket() {
-	if a.left <= 0 {
+	if a.left <= 0 || a.log.crowded && a.left < quantum {
 		a.ledger.lastTicket++
 		a.ticket, a.left = a.ledger.lastTicket, quantum
 	}

@@ -16,6 +16,13 @@
 // The other requests wait in the order of their accounts' tickets. A writer that has waited three seconds has by
 // then three seconds' more to send, and would never catch up if that queued from the back. So a ticket is good for a quantum of bytes.
 // An account waits with one request at a time, so a greedy writer gets no more tickets than any other.
+//
+// # Overload
+//
+// The ledger knows how much waits and how fast the queue moves, and so how long a new request would wait. If that is seconds, the log is
+// crowded: a ticket is good for one request, and the writers are told to keep that small, so that each has its turn soon.
+// If even so a new request would not have its turn in time, it is refused at once. A writer with tokens would only connect
+// and send the request again, so it is refused only once it has waited long, and then keeps its place in the queue.
 package credit
 
 import (
@@ -33,11 +40,16 @@ const (
 	maxHeld    = 144 << 20
 	maxWaiting = 96 << 20
 	quantum    = 64 << 10
+	// A log forgets the places of its refused writers if so many have not come back.
+	maxPlaces = 1 << 16
 
 	// A single append is refused after maxWait. To refuse a stream is to end it, and its writer then connects and sends
 	// everything again. So a stream goes on waiting while its log is being answered, up to maxStreamWait for a request.
 	maxWait       = time.Second
 	maxStreamWait = 6 * time.Second
+	// A log is crowded once a new request would wait for crowdedWait, and until its queue is gone or has not stood for as long.
+	// If that ended with each short lull, every writer would send its whole backlog at once.
+	crowdedWait = maxStreamWait / 2
 	// Credit for a request that is yet to be read is taken back if the request has not arrived within maxArrival.
 	maxArrival = 250 * time.Millisecond
 
@@ -85,6 +97,32 @@ type logCredit struct {
 	// answered is when a request last gave its credit back, and standing is set while some request has waited for maxWait.
 	answered time.Duration
 	standing bool
+	// backlog is the bytes of the requests in the queue.
+	backlog int
+	pace    pace
+	crowded bool
+	// stood is when the queue was last standing.
+	stood time.Duration
+	// places has the tickets of the writers that have been refused, for as long as there is a queue.
+	places map[Writer]uint64
+}
+
+// A pace is how fast a queue moves. It has the bytes that left in the period that began at since, and in the two before.
+type pace struct {
+	bytes [3]int
+	since time.Duration
+}
+
+// wait returns how long so many bytes will take to leave the queue, or zero if nothing shows that. It goes by the best period, since
+// the one in which a log was handed over would make a short backlog look like an overload.
+func (p *pace) wait(now time.Duration, bytes int) time.Duration {
+	if now-p.since >= maxWait {
+		p.bytes, p.since = [3]int{0, p.bytes[0], p.bytes[1]}, now
+	}
+	if best := slices.Max(p.bytes[:]); best > 0 {
+		return time.Duration(float64(maxWait) * float64(bytes) / float64(best))
+	}
+	return 0
 }
 
 // NewLedger returns a ledger that asks a function for each log's limit.
@@ -106,9 +144,10 @@ func (l *Ledger) fits(log *logCredit, bytes int) bool {
 
 func (l *Ledger) join(a *Account) {
 	if len(a.log.queue) == 0 {
-		l.queued, a.log.answered = append(l.queued, a.log), l.clock
+		l.queued, a.log.answered, a.log.pace = append(l.queued, a.log), l.clock, pace{since: l.clock}
 	}
 	heap.Push(&a.log.queue, a)
+	a.log.backlog += a.claim.bytes
 	l.waiting.Add(a.log.id, a.claim.memory())
 	l.sweepSoon()
 }
@@ -116,9 +155,11 @@ func (l *Ledger) join(a *Account) {
 func (l *Ledger) leave(a *Account) {
 	log := a.log
 	heap.Remove(&log.queue, a.place-1)
+	log.backlog -= a.claim.bytes
 	l.waiting.Add(log.id, -a.claim.memory())
 	if len(log.queue) == 0 {
-		l.queued, log.standing = slices.DeleteFunc(l.queued, func(other *logCredit) bool { return other == log }), false
+		log.standing, log.crowded, log.places = false, false, nil
+		l.queued = slices.DeleteFunc(l.queued, func(other *logCredit) bool { return other == log })
 	}
 }
 
@@ -135,6 +176,7 @@ func (l *Ledger) grant() {
 		log := l.queued[0]
 		l.queued[copy(l.queued, l.queued[1:])] = log
 		if a := log.queue[0]; l.fits(log, a.claim.bytes) {
+			log.pace.bytes[0] += a.claim.bytes
 			l.leave(a)
 			a.deal()
 			a.holder.Credited(nil)
@@ -157,20 +199,12 @@ func (l *Ledger) sweep() {
 	})
 	var refused []*Account
 	for _, log := range l.queued {
-		stuck := l.clock-log.answered > maxWait && !l.limit(log.name).Slow
-		log.standing = false
-		for _, a := range log.queue {
-			switch waited := l.clock - a.claim.since; {
-			case waited > maxStreamWait, waited > maxWait && (stuck || !a.stream):
-				refused = append(refused, a)
-			case waited > maxWait:
-				log.standing = true
-			}
-		}
+		refused = append(refused, l.judge(log)...)
 	}
 	for _, a := range refused {
 		if a.place > 0 { // The holder of an earlier account may have closed this one.
 			l.leave(a)
+			a.keepPlace()
 			a.holder.Credited(ErrRefused)
 		}
 	}
@@ -178,6 +212,34 @@ func (l *Ledger) sweep() {
 	if len(l.queued) > 0 || len(l.expected) > 0 {
 		l.sweepSoon()
 	}
+}
+
+// judge takes stock of a log's queue, and returns the accounts to refuse.
+func (l *Ledger) judge(log *logCredit) (refused []*Account) {
+	stuck := l.clock-log.answered > maxWait && !l.limit(log.name).Slow
+	var longest time.Duration
+	var newcomers []*Account
+	for _, a := range log.queue {
+		switch waited := l.clock - a.claim.since; {
+		case waited > maxStreamWait, waited > maxWait && (stuck || !a.stream):
+			refused = append(refused, a)
+		case waited <= sweepEvery && !a.identified():
+			newcomers = append(newcomers, a)
+		default:
+			longest = max(longest, waited)
+		}
+	}
+	wait := log.pace.wait(l.clock, log.backlog)
+	if log.standing = longest > maxWait; log.standing {
+		log.stood, log.crowded = l.clock, log.crowded || max(wait, longest) > crowdedWait
+	} else if l.clock-log.stood > crowdedWait {
+		log.crowded = false
+	}
+	// A queue moves slowly at first after a pause, so its pace refuses nobody until some request has truly waited long.
+	if wait > maxStreamWait && longest > crowdedWait {
+		refused = append(refused, newcomers...)
+	}
+	return refused
 }
 
 // A queue is a heap of the accounts that wait, with the oldest ticket first.

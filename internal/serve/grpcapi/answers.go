@@ -14,7 +14,7 @@ import (
 )
 
 // Field numbers from log.proto.
-const responseOutcomes, outcomePosition = 1, 1
+const responseOutcomes, responseCrowded, outcomePosition = 1, 4, 1
 
 // Answered implements [gateway.Caller].
 func (req *appendRequest) Answered(answers []dedup.Answer, err error) {
@@ -74,6 +74,9 @@ func (a *appendStream) respond(outcomes []byte) {
 	routing := a.route(a.logName, len(outcomes) == 0, &a.routing)
 	if routing != nil {
 		response = appendFields(response, &api.AppendStreamResponse{Routing: routing})
+	}
+	if a.account != nil && a.account.Crowded() {
+		response = appendNumber(response, responseCrowded, 1)
 	}
 	a.silentSince = a.keepalives.clock
 	a.carrier.send(response, len(outcomes) > 0 && len(response) == len(outcomes))

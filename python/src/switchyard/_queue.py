@@ -23,6 +23,10 @@ _FULL_BATCHES = 512
 # request, so batching needs no timer.
 _FEW_REQUESTS = 4
 _MAX_SENT_BYTES = 16 << 20
+# A writer sends a crowded node up to _TURN_BYTES at a time. A batch cannot be split later, so one that has waited for
+# _SLOW_ANSWER seconds joins the start of its backlog in pieces of that size.
+_TURN_BYTES = 8 << 10
+_SLOW_ANSWER = 0.2
 # What an entry takes in a request, and a send in memory, beside the data.
 _ENTRY_OVERHEAD = 4
 _SEND_OVERHEAD = 256
@@ -91,6 +95,7 @@ class Queue:
         self._allowance = MAX_UNANSWERED
         # So many of the oldest batches were queued before the writer last asked whether the log knows it.
         self.covered = 0
+        self.crowded = False  # whether the node says that its writers queue for seconds
         # What the current stream has been sent, and what comes after it.
         self.sent: collections.deque[Batch] = collections.deque()
         self.due: collections.deque[Batch] = collections.deque()
@@ -120,7 +125,7 @@ class Queue:
             last is None
             or last.first_sent is not None
             or not self._same_fate(last, conditions)
-            or last.size + size > _FULL_BYTES
+            or last.size + size > self._most(self.crowded or self._slow)
             or len(last.entries) + len(entries) > MAX_BATCH_ENTRIES
             # Readers are told the bounds of each send, which one number can give only if they are of one size.
             or (last.each > 0 and len(entries) not in (0, last.each))
@@ -132,6 +137,15 @@ class Queue:
         last.size += size
         self._bytes += size
         self.pushed += 1
+
+    @property
+    def _slow(self) -> bool:
+        sent = self.oldest.first_sent
+        return sent is not None and time.monotonic() - sent >= _SLOW_ANSWER
+
+    def _most(self, takes_turns: bool) -> int:
+        """The size at which a batch or a request is full. A heavy writer's are always large."""
+        return _TURN_BYTES if takes_turns and self._bytes < _FULL_BYTES else _FULL_BYTES
 
     def _same_fate(self, last: Batch, conditions: Conditions) -> bool:
         """If a pipeline's batch finds the tail that it expects, so does a send that expects the tail that it leaves."""
@@ -149,7 +163,7 @@ class Queue:
     @property
     def ready(self) -> bool:
         """Whether a request should go now."""
-        if not self.due or self._room <= 0 or self._sent_bytes >= _MAX_SENT_BYTES:
+        if not self.due or self._room <= 0 or self._sent_bytes >= _MAX_SENT_BYTES or (self.crowded and self.sent):
             return False
         full = len(self.due) >= _FULL_BATCHES or self._bytes - self._sent_bytes >= _FULL_BYTES
         return full or self._requests < _FEW_REQUESTS
@@ -164,7 +178,7 @@ class Queue:
         request.independent = self.independent
         size, now = 0, time.monotonic()
         for _ in range(min(len(self.due), _FULL_BATCHES, self._room)):
-            if request.batches and size + self.due[0].size > _FULL_BYTES:
+            if request.batches and size + self.due[0].size > self._most(self.crowded):
                 break
             if self.must_wait(may_begin):
                 break

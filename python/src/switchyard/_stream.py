@@ -77,7 +77,7 @@ class Stream:
                     await connection.await_response(reading, retry.patience.timeout)
                 if (response := result(reading)) is None:
                     raise Restart if self._stale else errors.Unknown("the node ended the stream")
-                self._heard = True
+                self._heard, queue.crowded = True, response.crowded
                 connection.hear(response.routing if response.HasField("routing") else None)
                 if response.outcomes:
                     if self._running_on:

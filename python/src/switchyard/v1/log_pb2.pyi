@@ -255,6 +255,7 @@ class AppendStreamResponse(_message.Message):
     OUTCOMES_FIELD_NUMBER: _builtins.int
     SEQUENCER_ENDPOINT_FIELD_NUMBER: _builtins.int
     STANDBY_ENDPOINT_FIELD_NUMBER: _builtins.int
+    CROWDED_FIELD_NUMBER: _builtins.int
     ROUTING_FIELD_NUMBER: _builtins.int
     sequencer_endpoint: _builtins.str
     """Where the log's sequencer is, sent when that changes. A heavy writer saves a
@@ -263,6 +264,11 @@ class AppendStreamResponse(_message.Message):
     standby_endpoint: _builtins.str
     """Where it is likely to be next: at the standby, or at the node that a pending swap
     names. Sent with it, and when this alone changes. A heavy writer calls WatchNode there.
+    """
+    crowded: _builtins.bool
+    """Set while the log's requests queue for seconds at this node. Each stream then gets one
+    request in a turn. So that every writer's turn comes soon, keep one request unanswered,
+    with up to 8 KiB or one batch, until a response comes without this.
     """
     @_builtins.property
     def outcomes(self) -> _containers.RepeatedCompositeFieldContainer[Global___Outcome]:
@@ -280,11 +286,12 @@ class AppendStreamResponse(_message.Message):
         outcomes: _abc.Iterable[Global___Outcome] | None = ...,
         sequencer_endpoint: _builtins.str = ...,
         standby_endpoint: _builtins.str = ...,
+        crowded: _builtins.bool = ...,
         routing: Global___Routing | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["routing", b"routing"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["outcomes", b"outcomes", "routing", b"routing", "sequencer_endpoint", b"sequencer_endpoint", "standby_endpoint", b"standby_endpoint"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["crowded", b"crowded", "outcomes", b"outcomes", "routing", b"routing", "sequencer_endpoint", b"sequencer_endpoint", "standby_endpoint", b"standby_endpoint"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

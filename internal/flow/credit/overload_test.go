@@ -1,0 +1,103 @@
+package credit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A slowLog answers 120 turns' worth of requests a second, in order, and has credit for half a second's.
+type slowLog struct {
+	*rig
+	free     time.Time
+	writers  int
+	refusals int
+}
+
+func runSlowLog(t *testing.T, f func(*slowLog)) {
+	run(t, 60*api.TurnBytes, func(r *rig) { f(&slowLog{rig: r, free: r.Now()}) })
+}
+
+func (l *slowLog) answer(t *loop.Task, c *client, turns int) {
+	l.free = t.Now().Add(max(l.free.Sub(t.Now()), 0) + time.Duration(turns)*time.Second/120)
+	t.Sleep(l.free.Sub(t.Now()))
+	c.Give(turns * api.TurnBytes)
+}
+
+// crowd has some writers send a backlog each, as the clients do. It returns the longest that any went without an answer.
+func (l *slowLog) crowd(t *loop.Task, writers, turns int) (longest time.Duration) {
+	_ = loop.Each(t, make([]int, writers), func(t *loop.Task, _, _ int) error {
+		l.writers++
+		id, c := Writer{byte(l.writers), byte(l.writers >> 8)}, l.stream("log")
+		c.Identify(id)
+		for left, next := turns, 1; left > 0; {
+			began := t.Now()
+			for c.take(next*api.TurnBytes).wait(t) != nil {
+				l.refusals++
+				c.Close()
+				t.Sleep(100 * time.Millisecond)
+				c = l.stream("log")
+				c.Identify(id)
+			}
+			l.answer(t, c, next)
+			longest, left = max(longest, t.Since(began)), left-next
+			if next = left; c.Crowded() {
+				next = 1
+			}
+		}
+		c.Close()
+		return nil
+	})
+	return longest
+}
+
+// One turn for each writer takes 5 s, and all their backlogs take 25.
+func TestWritersThatTakeTurnsEachHaveAnAnswerWithinSeconds(t *testing.T) {
+	runSlowLog(t, func(l *slowLog) {
+		began := l.Now()
+		require.Less(t, l.crowd(l.Task, 600, 5), 10*time.Second)
+		require.Less(t, l.Since(began), 26*time.Second, "the log was left idle")
+		require.Empty(t, l.logs)
+	})
+}
+
+// One turn for each writer takes 9 s, which is longer than a request may wait. The writers
+// that are answered before the log is crowded send their whole backlogs, which take 2 s more.
+func TestARefusedWriterKeepsItsPlace(t *testing.T) {
+	runSlowLog(t, func(l *slowLog) {
+		require.Less(t, l.crowd(l.Task, 1080, 5), 12*time.Second)
+		require.NotZero(t, l.refusals)
+		require.Empty(t, l.logs)
+	})
+}
+
+func TestARequestWithoutTokensThatWouldWaitTooLongIsRefusedAtOnce(t *testing.T) {
+	runSlowLog(t, func(l *slowLog) {
+		l.Go(func(t *loop.Task) { l.crowd(t, 2000, 5) })
+		l.Sleep(4 * time.Second)
+		began := l.Now()
+		require.ErrorIs(t, l.stream("log").take(api.TurnBytes).wait(l.Task), ErrRefused)
+		require.LessOrEqual(t, l.Since(began), sweepEvery)
+	})
+}
+
+// The log answers nothing for most of a second, so the queue's first pace suggests a wait of 20 s, where it is 4.
+func TestTheBacklogOfAFailoverIsNotRefused(t *testing.T) {
+	runSlowLog(t, func(l *slowLog) {
+		l.free = l.Now().Add(800 * time.Millisecond)
+		l.Go(func(t *loop.Task) { l.crowd(t, 540, 1) })
+		require.NoError(t, loop.Each(l.Task, make([]int, 40), func(t *loop.Task, i, _ int) error {
+			t.Sleep(time.Duration(i) * 100 * time.Millisecond)
+			c := l.stream("log").take(api.TurnBytes)
+			if c.wait(t) == nil {
+				l.answer(t, c, 1)
+			}
+			return c.err
+		}))
+		require.Zero(t, l.refusals)
+	})
+}
