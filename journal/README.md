@@ -85,6 +85,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | Many connections, and the clients | |
 |---|---|
 | [The headline's bottleneck](headline-bottleneck.md) | With the new data path the machine is still full, and the gap to a bare program is in user space |
+| [Connections that are in no cache](cold-connections.md) | Prefetching, huge pages and shared rounds take 7 µs off an append, and the sequencer's loop is next |
 | [Measuring stages](measuring-stages.md) | Marks in sampled entries, run queues and a lean load say where an append waits |
 | [Many connections](many-connections.md) | What is harmless for twelve clients and ruins 60,000 |
 | [The direct transport](direct-transport.md) | The busiest calls skip HTTP/2, and a few epoll loops serve thousands of writers |
