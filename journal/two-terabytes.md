@@ -10,6 +10,14 @@ Every sector of a copy ends in a CRC of its place, so holes and a compressing fi
 Two things in the first version were wrong. Appends of 1 MB overshot small segments so far that 40 MB made three. And it counted sequencers while the large log took 10,000 entries a second. That one log raised the mean so far
 that 12 small logs on each of two nodes, and 4 or 5 on the others, were within the balancer's tolerance. The balancer goes by load, so the rig now rests the large log for the minute after which it counts.
 
+At 10 GB, all 10,611,955 entries were right, the fullest node ended at 1.09 times the mean, and none passed 0.84 GB of memory. These bounds were missed, on cores that other tests shared for most of the run:
+
+| Bound | Figure |
+|---|---|
+| The appends' p99 at most doubles | 3.5 times for a scrape, 7.0 for the repair, and 7.9 for the balancer |
+| A replay at three times the peak rate | 0.6 times, and 2.2 in the run of 4 GB |
+| Sequencers are even a minute after a rolling restart | 2.29 times the share. A replica had dropped out meanwhile, and the balancer was still at work |
+
 ## Who copies
 
 | Option | Outcome |
