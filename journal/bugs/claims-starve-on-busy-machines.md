@@ -8,7 +8,7 @@ Found by the recorder, a broken promise (B15). **Partly fixed.** No entry was lo
   And a node that runs in fits uses only a part of any limit, so the limit, which rises only when it is used, stayed low.
 - **Fix.** While it has claims, a node measures how late its own timers are, and subtracts four times that from every queue. The limit falls only for what is left, and only if that has stood for 75 ms.
   A node that is late, and has had no such queue for 6 s, bounds each claim only by its own rate. A queue that stands while claims get nothing is still subtracted, but the holds and respites that forced such a probe are gone.
-  Forgetting that base at once left four followers behind in the simulator, in six variants of seven. A log's measured rate also falls slowly now, since it had swung between 0 and 30 MB/s.
+  Forgetting that base at once left four followers behind in the simulator. A log's measured rate also falls slowly now, since it had swung between 0 and 30 MB/s.
 - **Tried.** Each row is one run of `catch-up` with seed 1502, on shared cores, so some differences may be chance. The last column is the worst append of the simulator's twelve followers on full links, where 200 ms are allowed.
 
   | The claims' limit | Load | B15 | Worst append, ms |
@@ -20,9 +20,10 @@ Found by the recorder, a broken promise (B15). **Partly fixed.** No entry was lo
   | Discounts the node's lateness, and has no bound while the node is late | 45 | Held. But one late timer would lift the limit on a full link | 182 |
   | The same, but a late node may only have eight times the usual slack | 60 | One fell behind, at 6.2 | 151 |
   | No bound while the node is late and has had no other queue | 118 | The follower by stripes fell behind, at 5.1 | 208 |
-  | **The same, but a late replica does not pace other nodes, and a new claim starts a second ahead** | 254 | That one got 7.6 of 8.2, and the follower by one stream 16 | 133 |
+  | **The same, but a late replica does not pace other nodes, and a new claim starts a second ahead** | 254 | That one got 7.6 of 8.2, and the follower by one stream 16 | |
+  | The same with the base kept, which is the code that stands. Other tests took so much of the cores that appends waited 24 s | 167 | The follower by one stream got 3.7 of 6.2 | 133 |
 
-- **Still open.** A follower that reads by stripes gets about half of what one stream does on such machines. Its chunks came with gaps of half a second, which is when it gives its stripes up, and all that they have read ahead.
+- **Still open.** No run of this code has held B15, and none had cores of its own. In two runs the follower by stripes got half or less of what one stream does on such machines. Its chunks came with gaps of half a second, which is when it gives its stripes up, and all that they have read ahead.
   That this is the cause is a guess. `TestAReaderOfHistoryKeepsItsRequestsWhileAllServersAreLateAlike`, in `stripe`, is marked.
 - **Cost.** A full link is noticed 50 ms later, as the last column shows. On a machine with no processor time to spare, followers that are behind now take theirs from the appends.
   After a pause of all nodes at the headline's load, neither the backlog nor the readers' lag has been measured with this fix. A batch that is read, and not pushed, still makes garbage there.
