@@ -78,6 +78,9 @@ A commit then takes 100 ms, in which the window of 12 MiB carries only 120 MB a 
 
 One of those steps is gone. A large frame now goes to its link at once, and not after the turn: it waited 6 to 13 ms in the first of those runs, and 0.6 to 2 in the second.
 
+A third run, with 1 to 7 cores withheld, kept up with the load, and still had that loop 83 to 93% busy. One replica was so often late that the sequencer made two calls for witnesses with each batch.
+Five variants were lost in that run's noise: the loop's own follow-up work before new posts, a poster that keeps the loop for only 0.15 ms, flushes away from the loop, more threads for the sequencer alone, and 30 ms of patience before the witnesses.
+
 At large batches an append still takes 4.4 µs of that loop. Deciding and encoding are 1.7, and moving the deduplication table 1.1. To encode away from the loop, and to update a writer once and not twice, are what is left to try.
 
 ## Also seen, and not fixed
