@@ -19,7 +19,7 @@ Many database teams write Rust. A trial client that followed the documents took 
 
 ## Speed
 
-All these figures are from a busy machine, with the nodes and the client on two cores. The first version had 0.66 of the rate of Go by gRPC for pipelined appends of 100 B, which was its worst gap.
+The first figures are from a busy machine, with the nodes and the client on two cores. The first version had 0.66 of the rate of Go by gRPC for pipelined appends of 100 B, which was its worst gap.
 The table has the client's CPU for each of 1.5 million such appends, in three alternating runs.
 
 | Version | Median ns | Range |
@@ -33,6 +33,16 @@ That last change is one more copy. With entries of 64 KiB it took the CPU from 1
 
 A heavy writer also moves to the sequencer's node, as Go's does. The gain of that alone was not measured.
 With it, in three runs, Rust had 0.81 to 1.02 of the median rates of Go by gRPC. Its median pause was 1.04 times Go's in a kill, 1.00 in a freeze and 1.27 in a swap, where the runs of each ranged from 29 to over 90 ms.
+
+On a quiet machine, `make bench-interfaces` then gave these medians. Rates are entries a second, from three runs.
+
+| | Lone, 100 B | Lone, 64 KiB | Pipelined, 100 B | Pipelined, 64 KiB | Read, 100 B | Read, 64 KiB | Kill | Freeze | Swap |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Go | 940 | 739 | 3,920,000 | 9,181 (2,893 to 9,296) | 3,770,000 | 13,296 | 19.1 ms | 17.9 ms | 3.9 ms |
+| Go by gRPC | 906 | 699 | 3,470,000 | 6,622 (2,753 to 9,356) | 5,580,000 | 11,441 | 18.7 ms | 17.9 ms | 4.4 ms |
+| Rust | 916 | 647 | 5,900,000 | 3,461 (2,499 to 9,192) | 5,070,000 | 11,715 | 20.3 ms | 18.7 ms | 4.7 ms |
+
+The aim was 0.8 of the rates of Go by gRPC, and at most 1.2 times its pauses. Pipelined appends of 64 KiB missed it, at 0.52. Every client's runs of those varied threefold, for a reason that is not known.
 
 ## Wrong guesses
 
