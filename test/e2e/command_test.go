@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -72,7 +73,7 @@ func (c command) ok(args ...string) string {
 	c.t.Helper()
 	stdout, stderr, exitCode := c.run(args)
 	require.Zero(c.t, exitCode, "%v: %s", args, stderr)
-	require.Empty(c.t, stderr)
+	require.Empty(c.t, copyProgress.ReplaceAllString(stderr, ""))
 	return stdout
 }
 
@@ -157,3 +158,6 @@ func (j *job) interrupt() int {
 	require.NoError(j.t, j.cmd.Process.Signal(os.Interrupt))
 	return j.wait()
 }
+
+// copyProgress is what a copy of a log prints on standard error if it takes more than two seconds.
+var copyProgress = regexp.MustCompile(`(?m)^\[[#-]+\] at position \d+, \d+ entries left, .*\n`)
