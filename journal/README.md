@@ -536,6 +536,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A full deduplication table does not fit a frame between nodes](bugs/checkpoint-exceeds-frame.md) | Found later, a hang | Fixed |
 | [After a disk fails during a scrub, the node's next member never gets its vote](bugs/scrub-outlives-member.md) | Found later, a hang | Fixed |
 | [A node retires with the only intact copy of a segment](bugs/retirement-drops-the-only-copy.md) | Found in a review, a loss | Fixed |
+| [Lowering a log's replicas deletes the only intact copy](bugs/thinning-trusts-memory.md) | Found by a fault test, a loss | Fixed |
 | [A restart retires a node that has the only intact copy of a segment](bugs/restart-ends-a-retirement.md) | Found by a tester, a loss | Fixed |
 | [A drain lets a node stop although that costs a majority, or the only intact copy](bugs/drain-costs-a-majority.md) | Found by a tester, an outage | Fixed |
 | [The balancer puts two copies in one zone if a holder is full or slow](bugs/balancer-forgets-a-zone.md) | Found by a tester, a broken promise | Fixed |

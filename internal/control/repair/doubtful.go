@@ -30,7 +30,7 @@ func (k *Repairer) Doubtful(t *loop.Task) iter.Seq2[*chain.Chain, Cohort] {
 	return k.cohortsOf(t, slices.Values(doubtful))
 }
 
-// sound reports whether each segment of a log is whole, at rest, within reach and spread well. It also counts the log's copies.
+// sound reports whether each segment of a log is whole, at rest, within reach and spread well, with all its copies. It also counts the log's copies.
 func (k *Repairer) sound(w *logState, zoneCount int) bool {
 	sound := true
 	w.copies = -1
@@ -40,7 +40,7 @@ func (k *Repairer) sound(w *logState, zoneCount int) bool {
 			continue
 		}
 		_, selfRepairing := k.holders(s.Placement) // Its holders can change while no node does.
-		sound = sound && !selfRepairing && (s.End == nil || s.Whole)
+		sound = sound && !selfRepairing && (s.End == nil || s.Whole) && !behindLayout(w.Chain, s)
 		for _, g := range k.groups(s) {
 			if w.copies < 0 || g.reachable < w.copies {
 				w.copies = g.reachable

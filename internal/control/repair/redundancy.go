@@ -40,7 +40,7 @@ func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 		if cohort.Sample.Empty() {
 			continue
 		}
-		if s := cohort.Sample; s.End != nil && anyGroup(s.Placement, func(g []loglet.Member) bool { return len(g) > 1 && len(g) < c.Layout.Replicas }) {
+		if behindLayout(c, cohort.Sample) {
 			if fewer[c.Name] == 0 {
 				short = append(short, c.Name)
 			}

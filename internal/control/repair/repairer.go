@@ -163,6 +163,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	peers.OnChange(k.viewRefresh.Trigger)
 	disk.OnMiss(k.suspect)
 	verifyMethod.Serve(e, k.serveVerify)
+	evictMethod.Handle(e, k.serveEvict)
 	crampedMethod.Handle(e, k.serveCramped)
 	probeMethod.Serve(e, k.serveProbe)
 	spaceMethod.Serve(e, k.serveSpace)

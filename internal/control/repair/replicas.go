@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -25,6 +26,11 @@ func (k *Repairer) short(c *chain.Chain, group []loglet.Member) bool {
 		}
 	}
 	return spares >= 2
+}
+
+// behindLayout reports whether a sealed segment has several copies, but fewer than its log has replicas.
+func behindLayout(c *chain.Chain, s *chain.Segment) bool {
+	return s.End != nil && anyGroup(s.Placement, func(group []loglet.Member) bool { return len(group) > 1 && len(group) < c.Layout.Replicas })
 }
 
 // thinnable reports whether a segment has too many copies, and enough of them are fit to stay.
@@ -73,8 +79,23 @@ func (k *Repairer) thin(p loglet.Placement) loglet.Placement {
 	return p
 }
 
+// evictMethod has a node drop the batches of one of its copies from memory.
+var evictMethod = rpc.Method[uint64, rpc.Nothing]{Name: "repair.evict"}
+
+func (k *Repairer) serveEvict(_ string, id *uint64, reply func(*rpc.Nothing, error)) {
+	k.disk.Evict(*id)
+	reply(&rpc.Nothing{}, nil)
+}
+
 // verifyEach reads all of a segment from each copy of a thinned placement by itself. A striped one is read once for each place in its groups.
+//
+// The reads must reach the disks. A quiet node keeps batches in memory for days, and would answer for a file that has been damaged since.
 func (k *Repairer) verifyEach(t *loop.Task, w *logState, s *chain.Segment, p loglet.Placement) error {
+	for _, m := range p.AllMembers() {
+		if _, err := evictMethod.Call(t, k.Endpoint, m.Node, &m.Copy, verifyTimeout); err != nil {
+			return err
+		}
+	}
 	for place := range minCopies {
 		alone := p.Filter(func(m loglet.Member) bool {
 			return anyGroup(p, func(group []loglet.Member) bool { return group[min(place, len(group)-1)] == m })

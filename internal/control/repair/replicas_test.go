@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,6 +76,53 @@ func TestNoCopyIsGivenUpForDamagedOnes(t *testing.T) {
 	}
 }
 
+func TestNoCopyIsGivenUpForOnesThatAreIntactOnlyInMemory(t *testing.T) {
+	all := []string{"n1", "n2", "n3", "n4", "n5"}
+	for _, sound := range all {
+		for _, cachedBy := range []string{"writes", "reads"} {
+			t.Run(sound+" after "+cachedBy, func(t *testing.T) {
+				scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+					restart := func() {
+						for _, name := range all {
+							r.kill(name)
+						}
+						for _, name := range all {
+							r.start(name)
+						}
+						r.Sleep(time.Minute)
+					}
+					r.cacheBytes = 32 << 20
+					restart()
+					r.create(chain.Layout{Replicas: 5})
+					r.grow(1, 40)
+					r.grow(1, 1) // No sequencer replays the first segment.
+					r.awaitRepaired()
+					r.Sleep(time.Minute)
+					if cachedBy == "reads" {
+						restart()
+						for _, name := range all {
+							s := *r.sealed()[0]
+							s.Placement = s.Placement.On(name)
+							_, err := r.home().Logs.ReadSegment(r.Task, &s, loglet.Range{To: s.End.Offset, Limit: 1 << 20})
+							require.NoError(t, err)
+						}
+					}
+					for name, n := range r.nodes {
+						if name != sound {
+							n.damage(20)
+						}
+					}
+					r.setReplicas(3, true)
+					r.await("the history has three copies", func() bool { return r.historyHas(3) })
+					r.awaitTidy()
+					restart()
+					r.requireReadable()
+				})
+			})
+		}
+	}
+}
+
 func TestThinningStopsWhenACopyThatWasToStayIsLost(t *testing.T) {
 	scenario(t, repair.Options{Rate: 100 << 10}, nodes(5), func(r *rig) {
 		r.create(chain.Layout{Replicas: 5})
@@ -89,5 +137,22 @@ func TestThinningStopsWhenACopyThatWasToStayIsLost(t *testing.T) {
 		r.await("the history has three copies", func() bool { return len(r.sealed()[0].Placement.Members) == 3 })
 		require.NotContains(t, r.sealed()[0].Placement.Nodes(), lost)
 		r.requireReadable()
+	})
+}
+
+func TestADormantLogIsStillSaidToLackCopies(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.create(chain.Layout{})
+		r.grow(1, 5)
+		holders := r.sealed()[0].Placement.Nodes()
+		spares := slices.DeleteFunc([]string{"n1", "n2", "n3", "n4", "n5"}, func(name string) bool { return slices.Contains(holders, name) })
+		require.NoError(t, r.home().DrainNode(r.Task, spares[0], time.Hour, r.NewID())) // Every node is up, but too few take copies.
+		r.Sleep(time.Second)
+		r.setReplicas(5, false)
+		for range 2 {
+			r.Sleep(time.Minute)
+			require.Len(t, r.sealed()[0].Placement.Members, 3)
+			require.Contains(t, strings.Join(r.home().Repairer.Redundancy(r.Task).Warnings, "\n"), "fewer copies than it has replicas")
+		}
 	})
 }

@@ -66,6 +66,8 @@ type rig struct {
 	format4 bool
 	// givenUp is what accepted losses have written to files.
 	givenUp []byte
+	// cacheBytes, if set, is the size of the disk's cache on each node that starts.
+	cacheBytes int64
 }
 
 // A node is a machine, and the engine that runs on it unless that is nil.
@@ -205,7 +207,9 @@ func (r *rig) start(name string) {
 	n := r.nodes[name]
 	n.incarnation = &incarnation{Driver: r.Driver, clockError: n.clockError}
 	l := loop.New(n.incarnation, rand.NewPCG(r.NewID(), 0))
-	store, err := disk.Open(l, n.fs, memfs.SmallOptions())
+	options := memfs.SmallOptions()
+	options.CacheBytes = cmp.Or(r.cacheBytes, options.CacheBytes)
+	store, err := disk.Open(l, n.fs, options)
 	require.NoError(r.t, err)
 	p := &port{metastoretest.Client{Store: &r.store}, r, name, n.incarnation}
 	n.Engine = engine.New(engine.Config{

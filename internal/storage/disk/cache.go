@@ -57,6 +57,14 @@ func (c *cache) add(r *recent, w *write, maxBytes int64) {
 	}
 }
 
+// Evict drops a copy's batches from memory, whether they were written or read lately. The next reads then show what is on the disk.
+func (s *Store) Evict(id uint64) {
+	if c := s.copies[id]; c != nil {
+		c.recent.dropBelow(c.recent.end())
+		s.pieces.evict(c)
+	}
+}
+
 func (r *recent) end() loglet.Offset { return r.from + loglet.Offset(r.batches.Len()) }
 
 func (r *recent) dropBelow(offset loglet.Offset) {

@@ -92,3 +92,13 @@ func (all *pieces) keep(p *piece, maxBytes int64) {
 		delete(all.byKey, oldest.pieceKey)
 	}
 }
+
+func (all *pieces) evict(c *copyFile) {
+	all.kept = slices.DeleteFunc(all.kept, func(p *piece) bool {
+		if p.copy == c {
+			all.bytes -= p.size
+			delete(all.byKey, p.pieceKey)
+		}
+		return p.copy == c
+	})
+}
