@@ -167,11 +167,13 @@ func (c *Copier) prepare(ctx context.Context) (from Place, _ *api.SourceReport, 
 			of, from, err = c.Target.find(ctx)
 		}
 	}
-	switch {
+	switch _, isLog := c.Target.(*Log); {
 	case err != nil:
 		return from, nil, err
 	case of.GetLogId() != source.LogId:
 		return from, nil, refusal("%s is a copy of another log, which was named %q; choose another target", c.Target, of.GetLog())
+	case c.Follow && isLog && !of.Follows: // It would pass for a standby, until any copier without Follow promoted it unasked.
+		return from, nil, refusal("%s was begun as a fork or a restore, and cannot become a standby; choose another target, or delete this one", c.Target)
 	case c.bounded() && from.Position > c.end:
 		return from, nil, refusal("%s already goes on to position %d, beyond %d; choose another target, or delete this one", c.Target, from.Position, c.end)
 	}

@@ -153,6 +153,32 @@ func TestAStandbyStaysAPrefixThroughFaultsUntilItIsPromoted(t *testing.T) {
 	require.Empty(t, must(log.Cursors(bounded(t), ""))(t))
 }
 
+func TestAReaderOfTheSourceResumesAtACopysTrimPoint(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	log, fork := c.createLog(t, "orders", nil, "copied"), c.client.Log("fork")
+	c.command(t).ok("log", "copy", "orders", "fork")
+	swap(t, fork, "quorum")
+	requireAppend(t, fork, "own", 1)
+	must(fork.Trim(bounded(t), 1))(t)
+	await(t, "the segment with the copied entry is gone", func() bool { return chain(t, fork)[0].Start == 1 })
+
+	last := readOne(t, log, 0).SegmentID
+	require.Equal(t, "own", string(must(pull(t, fork, client.From(1), client.AfterSegment(last))())(t).Data))
+	requireForked(t, 0, pull(t, fork, client.From(1), client.AfterSegment(last+1)))
+	swap(t, fork, "quorum")
+	requireForked(t, 0, pull(t, fork, client.From(2), client.AfterSegment(last)))
+}
+
+func TestAnUnfinishedForkCannotBecomeAStandby(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	source := must(c.createLog(t, "orders", nil, "one").Bounds(bounded(t)))(t)
+	require.NoError(t, c.client.CreateStandby(bounded(t), "fork", &api.Source{ClusterId: source.ClusterId, Log: "orders", LogId: source.LogId}, nil))
+	require.Contains(t, c.command(t).fails("log", "copy", "orders", "fork", "--follow"), "begun as a fork")
+	require.Equal(t, false, c.command(t).json("log", "copy", "orders", "fork")["standby"])
+}
+
 func TestAnAcceptedLossIsCopiedAsTheSameGap(t *testing.T) {
 	t.Parallel()
 	c := start(t, localcluster.Config{Nodes: 5})

@@ -60,11 +60,16 @@ func (s *Sequencer) Copy() *dedup.Copy {
 	return new(s.committed.Copy)
 }
 
-// recordPromotion has a segment that is about to begin say so if the log has been promoted.
-func (s *Sequencer) recordPromotion(c dedup.Copy) {
-	if s.Segment.Source != nil && c.Promoted {
-		s.Segment.Source = s.Segment.Source.LeftAt(c.At)
+// recordCopy has a segment that is about to begin say how far the log has copied its source, and whether it has been promoted.
+func (s *Sequencer) recordCopy(state dedup.State) {
+	if s.Segment.Source == nil {
+		return
 	}
+	source, c := *s.Segment.Source, state.Copy
+	if source.CopiedTo, source.CopiedFrom = state.Tail, c.Segment; c.Promoted {
+		source.CopiedTo, source.Left = c.At, &c.At
+	}
+	s.Segment.Source = &source
 }
 
 // recallPromotion keeps a log from becoming a standby again when the record of its promotion is lost.

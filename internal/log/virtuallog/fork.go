@@ -44,6 +44,9 @@ func (l *Log) SegmentBefore(t *loop.Task, p batch.Position, expected uint64) (ui
 
 // SourceSegmentBefore is [Log.SegmentBefore] for the log from which that entry was copied. It returns zero for any other entry.
 func (l *Log) SourceSegmentBefore(t *loop.Task, p batch.Position) (uint64, error) {
+	if source := l.Chain.Holding(p).Source; source != nil && source.CopiedTo == p && source.CopiedFrom != 0 {
+		return source.CopiedFrom, nil
+	}
 	s := l.Chain.Holding(max(p, 1) - 1)
 	if p <= s.Start || s.Unplaced() {
 		return 0, nil

@@ -13,6 +13,10 @@ type Source struct {
 	Follows bool `json:"follows,omitempty"`
 	// Left is where the log left its source, if it had when the segment began. It outlives a lost checkpoint.
 	Left *batch.Position `json:"left,omitempty"`
+	// When the segment began, the copied entries ended at CopiedTo, and the last was from the source's segment with the ID
+	// CopiedFrom. That checks a reader of the source who resumes there after the entry itself has been trimmed.
+	CopiedTo   batch.Position `json:"copied_to,omitempty"`
+	CopiedFrom uint64         `json:"copied_from,omitempty"`
 }
 
 // A SourceGap is positions that a standby skips, because its source has lost them. The standby's sequencer
