@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -17,7 +16,7 @@ import (
 )
 
 // A segment may have been repaired or moved before it was lost. Its earlier copies are then garbage that no record of the loss names, yet
-// one on a node that was away, or in an archive that has given notice, may be the only one that is intact. Garbage does not say which
+// one on a node that was away, or in an archive that has given notice, may be the only one that is intact. Not all garbage says which
 // segment it was, so the collector reads a batch of it, if it is stale or if there are any records. An earlier copy of a segment with a
 // record is set aside. A stale copy of any other segment stays in its bin until all of the segment can be read where it is now.
 
@@ -97,20 +96,6 @@ func (k *Repairer) checkReadable(t *loop.Task, c *chain.Chain, s *chain.Segment)
 		}
 	}
 	delete(k.unreadable, s.ID)
-	return nil
-}
-
-// checkForAbsent stands in for the checks of a node that is down with stale garbage. Nobody else can tell which segments that garbage held,
-// so it returns errStillNeeded if any segment has no live copy, or has only one, in an archive, which cannot be read.
-func (k *Repairer) checkForAbsent(t *loop.Task) error {
-	for c, s := range k.segments(t, func(c *chain.Chain, s *chain.Segment) bool {
-		place := chain.DestinationOf(s.Placement)
-		return s.End != nil && !s.Empty() && s.End.Position > c.Trim && (k.outOfReach(s.Placement) || place.Protocol == api.ArchiveProtocol && place.Mirror == "")
-	}) {
-		if err := k.checkReadable(t, c, s); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 

@@ -54,7 +54,7 @@ func (k *Repairer) finishRetirements(t *loop.Task) error {
 		}
 		if unchecked, err := k.uncheckedCopies(t, n.Name); err != nil {
 			return err
-		} else if len(unchecked) > 0 && !k.spareWithout(t, n.Name) {
+		} else if len(unchecked) > 0 && !k.spareWithout(t, n.Name, unchecked) {
 			k.retirement.TriggerIn(binPoll)
 			continue
 		}
@@ -87,8 +87,8 @@ func (k *Repairer) unheard(name string) bool {
 }
 
 // spareWithout reports whether a node is down, and its unchecked copies are not needed. That takes reads, so only one node finds out.
-func (k *Repairer) spareWithout(t *loop.Task, name string) bool {
-	return k.unheard(name) && len(k.view.up) > 0 && slices.Min(k.view.up) == k.Name && k.checkForAbsent(t) == nil
+func (k *Repairer) spareWithout(t *loop.Task, name string, unchecked []metastore.Garbage) bool {
+	return k.unheard(name) && len(k.view.up) > 0 && slices.Min(k.view.up) == k.Name && k.checkForAbsent(t, unchecked) == nil
 }
 
 // uncheckedCopies lists the garbage that a node has yet to check and delete. A copy that was replaced while the node was away may be

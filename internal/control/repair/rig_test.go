@@ -87,6 +87,8 @@ type node struct {
 	afterArchiving func()
 	// archivingTakes is added to each fill of an archive.
 	archivingTakes time.Duration
+	// archivedBatchesRead counts the batches that the node has got from archives.
+	archivedBatchesRead int
 }
 
 // Mounts are the archives as one node sees them.
@@ -103,7 +105,9 @@ func (m mounts) visible(p loglet.Placement) loglet.Placement {
 }
 
 func (m mounts) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
-	return m.Store.Read(t, m.mounted(m.visible(p)), r)
+	batches, err := m.Store.Read(t, m.mounted(m.visible(p)), r)
+	m.node.archivedBatchesRead += len(batches)
+	return batches, err
 }
 
 func (m mounts) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) ([]loglet.Span, error) {

@@ -87,7 +87,7 @@ func (s *Store) Delete(t *loop.Task, name string, open, successor, request uint6
 			{Key: fmt.Sprintf("%s%016x", deadLogPrefix, c.ID), Value: encode(segmentPrefix(name, c.Head))},
 		}}
 		if c.Successor != nil {
-			txn.Then = append(txn.Then, s.condemn(c.Successor.Placement))
+			txn.Then = append(txn.Then, s.condemnOf(0, c.Successor.Placement))
 		}
 		txn.Then = append(txn.Then, obsoleteMarks(name)...)
 		return txn, nil
@@ -186,9 +186,7 @@ func (s *Store) encodeChange(name string, c *chain.Chain, change *chain.Change) 
 	for _, segment := range change.Segments {
 		pairs = append(pairs, Pair{Key: segmentKey(name, change.Head, segment.Number), Value: encode(segment)})
 	}
-	for _, p := range change.Garbage {
-		pairs = append(pairs, s.condemn(p))
-	}
+	pairs = append(pairs, s.condemnChanged(c, change)...)
 	for number := c.First; number < change.Head.First; number++ {
 		pairs = append(pairs, Pair{Key: segmentKey(name, c.Head, number)})
 	}

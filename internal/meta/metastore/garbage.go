@@ -55,6 +55,14 @@ func (g Garbage) Condemned() time.Time {
 	return time.Unix(seconds, 0)
 }
 
+// Segment returns the ID of the segment that the garbage was a copy of, or zero if the segment left its chain together with the copy.
+// That is not known of what an earlier version, a restore or [Store.CondemnAgain] has condemned.
+func (g Garbage) Segment() (id uint64, known bool) {
+	_, text, _ := strings.Cut(strings.TrimSuffix(path.Base(g.key), path.Ext(g.key)), "-")
+	id, err := strconv.ParseUint(text, 16, 64)
+	return id, err == nil
+}
+
 // OnGarbage calls f when a bin may have more in it. Of the nodes' bins, that can
 // be relied on only for this node's own.
 func (s *Store) OnGarbage(f func(Bin)) { s.onGarbage = append(s.onGarbage, f) }
@@ -69,6 +77,32 @@ func (s *Store) announceGarbage(bins ...Bin) {
 
 func (s *Store) condemn(p loglet.Placement) Pair {
 	return Pair{Key: fmt.Sprintf("%s%016x.%d", Unsorted, s.endpoint.NewID(), s.endpoint.Now().Unix()), Value: encode(p)}
+}
+
+// condemnOf is [Store.condemn] for a caller that knows what [Garbage.Segment] is to say.
+func (s *Store) condemnOf(segment uint64, p loglet.Placement) Pair {
+	pair := s.condemn(p)
+	pair.Key = strings.Replace(pair.Key, ".", fmt.Sprintf("-%x.", segment), 1)
+	return pair
+}
+
+// condemnChanged marks the garbage of a change to a chain.
+func (s *Store) condemnChanged(c *chain.Chain, change *chain.Change) (pairs []Pair) {
+	if len(change.Garbage) == 0 {
+		return nil
+	}
+	staying := map[uint64]uint64{} // the IDs of the segments that the change rewrites, by those of their placements before it
+	for _, next := range change.Segments {
+		if was := c.Segment(next.Number); was != nil {
+			for _, p := range was.Placements() {
+				staying[p.ID] = next.ID
+			}
+		}
+	}
+	for _, p := range change.Garbage {
+		pairs = append(pairs, s.condemnOf(staying[p.ID], p))
+	}
+	return pairs
 }
 
 // CondemnAgain is for a placement that is dead already, and may have been written to since.
@@ -158,7 +192,7 @@ func (s *Store) bury(t *loop.Task, log Pair) error {
 			return err
 		}
 		for _, p := range segment.Placements() {
-			pairs = append(pairs, s.condemn(p))
+			pairs = append(pairs, s.condemnOf(0, p))
 		}
 		pairs = append(pairs, Pair{Key: pair.Key})
 		t.Breathe(i)

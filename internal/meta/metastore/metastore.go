@@ -16,7 +16,7 @@
 //	live/etcd                  the founding of the etcd protocol's cluster
 //	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log
 //	live/logs/NAME/ID/NUMBER   a segment of the log with that ID
-//	dead/placements/ID         data that is to be deleted; the ID ends in the time at which it was condemned
+//	dead/placements/ID         data that is to be deleted; the ID may name its segment, and ends in the time at which it was condemned
 //	dead/nodes/NAME/ID         the part of that which a node holds
 //	dead/shared/ID             the part which no node holds
 //	dead/logs/ID               a deleted log whose segments are still listed
