@@ -18,6 +18,9 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/loglet"
 )
 
 // history returns what n1 says of the cluster's, once the log "orders" answers tail checks.
@@ -196,6 +199,8 @@ func TestWhatADiskHasOfAHistoryThatWasNotChosenIsSetAside(t *testing.T) {
 	})
 	c.restart(t, c.Nodes()...)
 	requireAppend(t, log, "second", 1)
+	// The other two can acknowledge an entry without n1, and their live disks are about to be thrown away.
+	await(t, "n1 has both entries", func() bool { return holdsEntry(t, c.Node("n1"), "first") && holdsEntry(t, c.Node("n1"), "second") })
 	c.Kill()
 
 	rehearsed(c.Nodes()[1:]...)
@@ -253,6 +258,18 @@ func (c *cluster) replaceDisks(t *testing.T, nodes []*localcluster.Process) {
 		c.restart(t, p)
 	}
 	c.awaitAllHealthy(t)
+}
+
+// holdsEntry reports whether an intact batch among a node's segments has an entry.
+func holdsEntry(t *testing.T, p *localcluster.Process, entry string) (found bool) {
+	t.Helper()
+	visit := func(_ loglet.Offset, raw []byte) {
+		b, err := batch.Intact(raw)
+		found = found || err == nil && b.End().Position > b.Start().Position && strings.Contains(string(raw), entry)
+	}
+	for range must(disk.Check(filepath.Join(p.Dir, "segments"), disk.CheckOptions{Visit: visit}))(t) {
+	}
+	return found
 }
 
 func (c *cluster) awaitSetAside(t *testing.T, entries ...string) {
