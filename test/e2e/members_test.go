@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -47,6 +49,23 @@ func (c *cluster) join(t *testing.T, through *localcluster.Process) *localcluste
 	return p
 }
 
+// retireIfOneOfFour waits for the first change to the voters after one of three has died. If its successor got
+// a vote before it was removed, there are four voters of a wanted five, and those stay until an operator retires one.
+func (c *cluster) retireIfOneOfFour(t *testing.T, dead, successor *localcluster.Process) {
+	t.Helper()
+	logged := func(what string, member *localcluster.Process) bool {
+		line := regexp.MustCompile(`"` + what + ` a metadata member" node=\w+ member=` + member.Name + `\b`)
+		return slices.ContainsFunc(c.Nodes(), func(p *localcluster.Process) bool {
+			text, _ := os.ReadFile(p.Log) // A node that has not started has no log.
+			return line.Match(text)
+		})
+	}
+	await(t, "the voters change", func() bool { return logged("promoted", successor) || logged("removed", dead) })
+	if !logged("removed", dead) {
+		require.NoError(t, at(t, successor).RetireNode(bounded(t), dead.Name))
+	}
+}
+
 func TestEveryInitialMemberIsReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := start(t, hasty)
@@ -66,6 +85,7 @@ func TestEveryInitialMemberIsReplacedUnderLoad(t *testing.T) {
 		c.restart(t, successors[i])
 		initialMember.Kill()
 		require.NoError(t, initialMember.Wipe())
+		c.retireIfOneOfFour(t, initialMember, successors[i])
 		members = append(members[1:], successors[i].Name)
 		c.awaitMembers(t, members...)
 		load.advance()
