@@ -61,8 +61,11 @@ func crossAGapAfterARehearsal(t *testing.T, rehearsal string, leftRunning bool) 
 	put := func(db database, value string) {
 		must(db.kv.Put(bounded(t), &pb.PutRequest{Key: []byte("role"), Value: []byte(value)}))(t)
 	}
+	// The put comes before any replica that writes snapshots, since a gap after an empty snapshot rightly stops for another question.
+	first := open(c, 0)
+	put(first, "admin")
+	first.Close()
 	a, b := open(c, 1), open(c, 1)
-	put(a, "admin")
 	await(t, "the live database has a snapshot", func() bool { return snapshots() > 0 })
 	a.Close()
 	b.Close()
