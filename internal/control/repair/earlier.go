@@ -83,6 +83,9 @@ func (k *Repairer) checkReplaced(t *loop.Task, id uint64) error {
 
 // checkReadable returns errStillNeeded if some batch of a sealed segment cannot be read.
 func (k *Repairer) checkReadable(t *loop.Task, c *chain.Chain, s *chain.Segment) error {
+	if err := k.evictLive(t, s.Placement); err != nil {
+		return fmt.Errorf("%w: segment %d of log %q: %v", errStillNeeded, s.Number, c.Name, err)
+	}
 	// The batch that failed last time comes first, so that a retry which fails again is cheap.
 	for _, span := range []loglet.Span{{From: k.unreadable[s.ID], To: s.End.Offset}, {To: min(k.unreadable[s.ID], s.End.Offset)}} {
 		for at := span.From; at < span.To; {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
-	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -79,22 +78,10 @@ func (k *Repairer) thin(p loglet.Placement) loglet.Placement {
 	return p
 }
 
-// evictMethod has a node drop the batches of one of its copies from memory.
-var evictMethod = rpc.Method[uint64, rpc.Nothing]{Name: "repair.evict"}
-
-func (k *Repairer) serveEvict(_ string, id *uint64, reply func(*rpc.Nothing, error)) {
-	k.disk.Evict(*id)
-	reply(&rpc.Nothing{}, nil)
-}
-
 // verifyEach reads all of a segment from each copy of a thinned placement by itself. A striped one is read once for each place in its groups.
-//
-// The reads must reach the disks. A quiet node keeps batches in memory for days, and would answer for a file that has been damaged since.
 func (k *Repairer) verifyEach(t *loop.Task, w *logState, s *chain.Segment, p loglet.Placement) error {
-	for _, m := range p.AllMembers() {
-		if _, err := evictMethod.Call(t, k.Endpoint, m.Node, &m.Copy, verifyTimeout); err != nil {
-			return err
-		}
+	if err := k.evict(t, p); err != nil {
+		return err
 	}
 	for place := range minCopies {
 		alone := p.Filter(func(m loglet.Member) bool {

@@ -49,6 +49,9 @@ func (k *Repairer) Shift(t *loop.Task, log string, cohort Cohort, from, to strin
 // verifyShift reads back the new copy of a segment that needed no move, before a sound one is given up for it.
 func (k *Repairer) verifyShift(t *loop.Task, w *logState, s *chain.Segment) error {
 	fresh := s.Moving.Filter(func(m loglet.Member) bool { return !s.Placement.Has(m) })
+	if err := k.evict(t, fresh); err != nil {
+		return err
+	}
 	return k.verify(t, w, s, fresh)
 }
 

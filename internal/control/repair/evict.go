@@ -1,0 +1,36 @@
+package repair
+
+import (
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A read on whose word another copy is deleted must reach the disk. A quiet node keeps
+// batches in memory for days, and would answer for a file that has been damaged since.
+
+// evictMethod has a node drop the batches of one of its copies from memory.
+var evictMethod = rpc.Method[uint64, rpc.Nothing]{Name: "repair.evict"}
+
+func (k *Repairer) serveEvict(_ string, id *uint64, reply func(*rpc.Nothing, error)) {
+	k.disk.Evict(*id)
+	reply(&rpc.Nothing{}, nil)
+}
+
+// evict has every member of a placement drop its batches from memory.
+func (k *Repairer) evict(t *loop.Task, p loglet.Placement) error {
+	return loop.Each(t, p.AllMembers(), func(t *loop.Task, _ int, m loglet.Member) error {
+		_, err := evictMethod.Call(t, k.Endpoint, m.Node, &m.Copy, verifyTimeout)
+		return err
+	})
+}
+
+// evictLive is [Repairer.evict] for the members that are not down. Until an upgrade is confirmed, some of those may not know the call.
+func (k *Repairer) evictLive(t *loop.Task, p loglet.Placement) error {
+	err := k.evict(t, p.Filter(func(m loglet.Member) bool { return !k.peers.Get(m.Node).Down }))
+	if k.logs.Store.ClusterVersion() < version.V2 {
+		return nil
+	}
+	return err
+}
