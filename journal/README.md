@@ -539,6 +539,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [Lowering a log's replicas deletes the only intact copy](bugs/thinning-trusts-memory.md) | Found by a fault test, a loss | Fixed |
 | [A restart retires a node that has the only intact copy of a segment](bugs/restart-ends-a-retirement.md) | Found by a tester, a loss | Fixed |
 | [A dead node retires with the only intact copy, if the others are damaged in place](bugs/dead-node-retires-unchecked.md) | Found in a review, a loss | Fixed |
+| [A restore forgets that a log is a copy of another](bugs/restore-forgets-a-source.md) | Found in a review, a wrong answer | Fixed |
 | [A drain lets a node stop although that costs a majority, or the only intact copy](bugs/drain-costs-a-majority.md) | Found by a tester, an outage | Fixed |
 | [The balancer puts two copies in one zone if a holder is full or slow](bugs/balancer-forgets-a-zone.md) | Found by a tester, a broken promise | Fixed |
 | [Rolls in quick succession fail with "a handover was left half done"](bugs/standby-ends-a-rolls-successor.md) | Found with a chain of 20,000 segments, a pause | Fixed |

@@ -123,6 +123,8 @@ type LogRecord struct {
 	// Fence and Generation are those at the open segment's start.
 	Fence      uint64 `json:"fence,omitempty"`
 	Generation uint64 `json:"generation,omitempty"`
+	// Source is the open segment's, if the log was made as a copy of another.
+	Source *chain.Source `json:"source,omitempty"`
 	// Resumes is where a successor may have gone on, if the open segment has been given up.
 	Resumes   batch.Position        `json:"resumes,omitempty"`
 	Layout    chain.Layout          `json:"layout"`

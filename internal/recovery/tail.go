@@ -175,7 +175,7 @@ func (w *walk) endInRemnant(last *chain.Segment) bool {
 }
 
 // endInStandIn begins the chain with an open stand-in for a segment without a description, if it has a remnant, and entries that are
-// known to have committed. It has the sequencer and the fence of the last segment that was found.
+// known to have committed. It has the sequencer, the fence and the source of the last segment that was found.
 func (w *walk) endInStandIn(latest, last *chain.Segment) bool {
 	end := w.committed(latest)
 	gap, before, whole := w.standIn(chain.Link{Number: latest.Number, ID: latest.ID, End: end})
@@ -183,6 +183,12 @@ func (w *walk) endInStandIn(latest, last *chain.Segment) bool {
 		return false
 	}
 	gap.End, gap.Restored, gap.Sequencer, gap.Fence, gap.Generation = nil, &end, last.Sequencer, last.Fence, last.Generation
+	gap.Source = last.Source
+	for _, record := range w.records {
+		if record.Open.ID == gap.ID { // The log may have been promoted since the last segment that was found began.
+			gap.Source = cmp.Or(record.Source, gap.Source)
+		}
+	}
 	w.segments, w.reopening, w.recovery.Missing = []*chain.Segment{gap}, false, &gap.Start
 	w.prependBefore(before, whole)
 	w.leaveUnresolved("the first batch of its last segment is damaged")

@@ -163,6 +163,7 @@ func (w *walk) findLast() *chain.Segment {
 		last = &chain.Segment{ID: w.NewID(), Number: w.records[len(w.records)-1].Open.Number, Sequencer: w.Name}
 		for _, record := range w.records {
 			last.Start, last.StartTime = max(last.Start, record.Trim), max(last.StartTime, record.Open.End.Time)
+			last.Source = cmp.Or(record.Source, last.Source)
 		}
 	case w.inKnown(last.Number, last.ID) != nil:
 		last = w.inKnown(last.Number, last.ID)
