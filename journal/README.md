@@ -526,6 +526,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [A later round of a restore enables a log that an earlier round found deleted](bugs/round-forgets-deletion.md) | Found by the simulator, a wrong answer | Fixed |
 | [A restored live disk joins a rehearsal that was started again](bugs/live-disk-joins-rehearsal.md) | Found by a tester, a loss | Fixed |
 | [A live disk that joins a rehearsal deletes the only copy of some entries](bugs/late-disk-deletes-only-copy.md) | Found in a review, a loss | Fixed |
+| [After a wrong `--from`, a live disk that comes late deletes what it wrote last](bugs/late-ancestor-deletes-its-end.md) | Found in a review, a loss | Fixed |
 | [A restore from all the live disks calls their own backup or archive detached](bugs/own-inputs-called-detached.md) | Found by the simulator and in a review, an outage | Fixed |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |

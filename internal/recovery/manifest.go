@@ -52,6 +52,8 @@ type Manifest struct {
 	Served []uint64 `json:"served,omitempty"`
 	// Lone has the segments with one replica that have been announced, until Logs has got as far. See lone.go.
 	Lone []LoneSegment `json:"lone,omitempty"`
+	// Brought are the IDs of the copies that the disk had when it joined a history whose parent it had missed. See ancestor.go.
+	Brought []uint64 `json:"brought,omitempty"`
 	// Revoked is the encoding of [metastore.Revocations].
 	Revoked []byte `json:"revoked,omitempty"`
 }

@@ -14,6 +14,7 @@
 //	lineage.go                what is left out, since it is not of the chosen history
 //	missed.go                 whether only disks that missed an earlier restore know of a log
 //	unchosen.go               which copies are kept, in case that was the wrong choice
+//	ancestor.go               how a disk that missed the chosen history keeps its own, however late it comes
 //	clones.go                 whether one history has two pasts
 //	detached.go               whether a backup or an archive follows from the disks
 //	assemble.go               the best placement for a segment, from the copies that were found
@@ -52,7 +53,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
-	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -68,7 +68,6 @@ const (
 // A Rebuilder is one node's part in a restore. In a store that was never restored it only answers questions.
 type Rebuilder struct {
 	*Recorder
-	copies *disk.Store
 	// witness is nil for a node whose disk is taken on trust.
 	witness Witness
 
@@ -115,10 +114,10 @@ type Witness interface {
 	Rival() string
 }
 
-// Start starts a node's rebuilder, on the store that holds the node's copies.
-func Start(recorder *Recorder, copies *disk.Store, witness Witness) *Rebuilder {
+// Start starts a node's rebuilder.
+func Start(recorder *Recorder, witness Witness) *Rebuilder {
 	r := &Rebuilder{
-		Recorder: recorder, copies: copies, witness: witness,
+		Recorder: recorder, witness: witness,
 		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[listing]{}, weighed: map[uint64]uint64{},
 		readBack: map[site]bool{},
 	}

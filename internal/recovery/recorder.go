@@ -16,6 +16,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -73,6 +74,10 @@ type Recorder struct {
 	file   File
 	logger *slog.Logger
 
+	// copies is the node's store. copiesAtStart are what it held when the node started, until the mirror has first been recorded.
+	copies        *disk.Store
+	copiesAtStart []uint64
+
 	// manifest is the newest, and saved is the encoding that the disk has.
 	manifest Manifest
 	saved    []byte
@@ -98,13 +103,15 @@ type Recorder struct {
 }
 
 // OpenRecorder starts to keep the manifest of a node whose disk has that identity.
-func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, disk uint64, file File, logger *slog.Logger) *Recorder {
+func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, copies *disk.Store, disk uint64, file File, logger *slog.Logger) *Recorder {
 	b := &Recorder{Endpoint: e, logs: logs, peers: peers, disk: disk, file: file, logger: logger, saved: file.Found, recorded: map[string]*chain.Chain{}}
 	var err error
 	if b.manifest, err = ReadManifest(file.Found); err != nil {
 		logger.Warn("this node's recovery manifest is damaged, and is being made again", "error", err)
 	}
 	b.encodedLogs = make([][]byte, len(b.manifest.Logs))
+	b.copies, b.copiesAtStart = copies, copies.Copies()
+	copies.Keep(b.manifest.Brought)
 	logs.Store.AccessTokens.Learn(b.manifest.Revoked)
 	logs.Store.SaveRevocations = func(t *loop.Task) error { b.Flush(t); return b.err }
 	logs.Store.OnNodes(b.ask)
@@ -316,6 +323,7 @@ func (b *Recorder) keep(t *loop.Task) {
 		serving := b.asked
 		changes = b.logs.Changes()
 		if b.logs.Store.Loaded() {
+			b.recordBrought()
 			b.recordNodes(t)
 			b.recordLogs(t)
 		}

@@ -40,9 +40,19 @@ func (o osFS) SetAside(name string) error {
 	return GivenUp(filepath.Dir(filepath.Clean(o.dir))).move(o.path(name), filepath.Join(strings.TrimSuffix(name, filepath.Ext(name)), name))
 }
 
+// Keep has every deletion of some copies in this incarnation set them aside.
+func (s *Store) Keep(ids []uint64) {
+	for _, id := range ids {
+		s.kept[id] = true
+	}
+}
+
+// Keeps reports whether a copy is to be set aside, and its files have yet to be moved.
+func (s *Store) Keeps(id uint64) bool { return s.kept[id] && s.copies[id] != nil }
+
 // SetAside is [Store.Delete], but keeps the copy's files with [FS.SetAside]. So does every later
 // deletion of the copy in this incarnation, since a late write may make it anew.
 func (s *Store) SetAside(id uint64, done func(error)) {
-	s.kept[id] = true
+	s.Keep([]uint64{id})
 	s.Delete(id, done)
 }

@@ -28,7 +28,7 @@ var restoreBugs = []bug{
 		{"internal/recovery/detached.go", "			return beyond\n", "return nil\n"},
 	}},
 	{"set-aside-deletes", "", []edit{
-		{"internal/storage/disk/givenup.go", "s.kept[id] = true", ""},
+		{"internal/storage/disk/givenup.go", "s.Keep([]uint64{id})", ""},
 	}},
 	{"other-past-is-deleted-from-archive", "", []edit{
 		{unchosen, "moved && p.Protocol", "moved && i < 0 && p.Protocol"},
