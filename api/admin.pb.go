@@ -3674,6 +3674,381 @@ func (x *AcceptLossResponse) GetEndFound() bool {
 	return false
 }
 
+// A Quota limits some logs together, across the cluster. Beyond it their appends are REFUSED, and nothing is trimmed.
+type Quota struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A log's name, or a prefix and "*". The logs need not exist.
+	Logs string `protobuf:"bytes,1,opt,name=logs,proto3" json:"logs,omitempty"`
+	// The bytes of entries that may be appended each second. Zero is no limit.
+	BytesPerSecond uint64 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// The space that one copy of the logs' segments may take. Zero is no limit.
+	StoredBytes uint64 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// The rate of appends over the last few seconds.
+	UsedBytesPerSecond uint64 `protobuf:"varint,4,opt,name=used_bytes_per_second,json=usedBytesPerSecond,proto3" json:"used_bytes_per_second,omitempty"`
+	// The space that they take now.
+	UsedStoredBytes uint64 `protobuf:"varint,5,opt,name=used_stored_bytes,json=usedStoredBytes,proto3" json:"used_stored_bytes,omitempty"`
+	// How many logs the quota covers now.
+	LogCount      uint64 `protobuf:"varint,6,opt,name=log_count,json=logCount,proto3" json:"log_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Quota) GetLogs() string {
+	if x != nil {
+		return x.Logs
+	}
+	return ""
+}
+
+func (x *Quota) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *Quota) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetUsedBytesPerSecond() uint64 {
+	if x != nil {
+		return x.UsedBytesPerSecond
+	}
+	return 0
+}
+
+func (x *Quota) GetUsedStoredBytes() uint64 {
+	if x != nil {
+		return x.UsedStoredBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetLogCount() uint64 {
+	if x != nil {
+		return x.LogCount
+	}
+	return 0
+}
+
+type SetQuotaRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A log's name, or a prefix and "*".
+	Logs string `protobuf:"bytes,1,opt,name=logs,proto3" json:"logs,omitempty"`
+	// If absent, this limit stays as it is. Zero removes it, and a quota with no limit is deleted.
+	BytesPerSecond *uint64 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3,oneof" json:"bytes_per_second,omitempty"`
+	// Likewise. The least is 64 KiB.
+	StoredBytes   *uint64  `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3,oneof" json:"stored_bytes,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuotaRequest) Reset() {
+	*x = SetQuotaRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuotaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuotaRequest) ProtoMessage() {}
+
+func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
+func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *SetQuotaRequest) GetLogs() string {
+	if x != nil {
+		return x.Logs
+	}
+	return ""
+}
+
+func (x *SetQuotaRequest) GetBytesPerSecond() uint64 {
+	if x != nil && x.BytesPerSecond != nil {
+		return *x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *SetQuotaRequest) GetStoredBytes() uint64 {
+	if x != nil && x.StoredBytes != nil {
+		return *x.StoredBytes
+	}
+	return 0
+}
+
+func (x *SetQuotaRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+type SetQuotaResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuotaResponse) Reset() {
+	*x = SetQuotaResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuotaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuotaResponse) ProtoMessage() {}
+
+func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
+func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *SetQuotaResponse) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+type DeleteQuotaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Logs          string                 `protobuf:"bytes,1,opt,name=logs,proto3" json:"logs,omitempty"`
+	Attempt       *Attempt               `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteQuotaRequest) Reset() {
+	*x = DeleteQuotaRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteQuotaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteQuotaRequest) ProtoMessage() {}
+
+func (x *DeleteQuotaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteQuotaRequest.ProtoReflect.Descriptor instead.
+func (*DeleteQuotaRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *DeleteQuotaRequest) GetLogs() string {
+	if x != nil {
+		return x.Logs
+	}
+	return ""
+}
+
+func (x *DeleteQuotaRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+type DeleteQuotaResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteQuotaResponse) Reset() {
+	*x = DeleteQuotaResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteQuotaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteQuotaResponse) ProtoMessage() {}
+
+func (x *DeleteQuotaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteQuotaResponse.ProtoReflect.Descriptor instead.
+func (*DeleteQuotaResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{56}
+}
+
+type ListQuotasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQuotasRequest) Reset() {
+	*x = ListQuotasRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQuotasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQuotasRequest) ProtoMessage() {}
+
+func (x *ListQuotasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQuotasRequest.ProtoReflect.Descriptor instead.
+func (*ListQuotasRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{57}
+}
+
+type ListQuotasResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of their logs.
+	Quotas        []*Quota `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQuotasResponse) Reset() {
+	*x = ListQuotasResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQuotasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQuotasResponse) ProtoMessage() {}
+
+func (x *ListQuotasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQuotasResponse.ProtoReflect.Descriptor instead.
+func (*ListQuotasResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *ListQuotasResponse) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
 var File_switchyard_v1_admin_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_admin_proto_rawDesc = "" +
@@ -3978,7 +4353,30 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\fout_of_reach\x18\a \x01(\tR\n" +
 	"outOfReach\x12\x18\n" +
 	"\apending\x18\b \x01(\bR\apending\x12\x1b\n" +
-	"\tend_found\x18\t \x01(\bR\bendFound2\x9f\x0e\n" +
+	"\tend_found\x18\t \x01(\bR\bendFound\"\xe4\x01\n" +
+	"\x05Quota\x12\x12\n" +
+	"\x04logs\x18\x01 \x01(\tR\x04logs\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\x12!\n" +
+	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x121\n" +
+	"\x15used_bytes_per_second\x18\x04 \x01(\x04R\x12usedBytesPerSecond\x12*\n" +
+	"\x11used_stored_bytes\x18\x05 \x01(\x04R\x0fusedStoredBytes\x12\x1b\n" +
+	"\tlog_count\x18\x06 \x01(\x04R\blogCount\"\xd4\x01\n" +
+	"\x0fSetQuotaRequest\x12\x12\n" +
+	"\x04logs\x18\x01 \x01(\tR\x04logs\x12-\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04H\x00R\x0ebytesPerSecond\x88\x01\x01\x12&\n" +
+	"\fstored_bytes\x18\x03 \x01(\x04H\x01R\vstoredBytes\x88\x01\x01\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattemptB\x13\n" +
+	"\x11_bytes_per_secondB\x0f\n" +
+	"\r_stored_bytes\">\n" +
+	"\x10SetQuotaResponse\x12*\n" +
+	"\x05quota\x18\x01 \x01(\v2\x14.switchyard.v1.QuotaR\x05quota\"Z\n" +
+	"\x12DeleteQuotaRequest\x12\x12\n" +
+	"\x04logs\x18\x01 \x01(\tR\x04logs\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x15\n" +
+	"\x13DeleteQuotaResponse\"\x13\n" +
+	"\x11ListQuotasRequest\"B\n" +
+	"\x12ListQuotasResponse\x12,\n" +
+	"\x06quotas\x18\x01 \x03(\v2\x14.switchyard.v1.QuotaR\x06quotas2\x95\x10\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
 	"\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n" +
@@ -3995,7 +4393,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\fMoveSegments\x12\".switchyard.v1.MoveSegmentsRequest\x1a#.switchyard.v1.MoveSegmentsResponse\x12I\n" +
 	"\vGetProgress\x12!.switchyard.v1.GetProgressRequest\x1a\x17.switchyard.v1.Progress\x12M\n" +
 	"\rGetRedundancy\x12#.switchyard.v1.GetRedundancyRequest\x1a\x17.switchyard.v1.Progress\x12N\n" +
-	"\tSetPolicy\x12\x1f.switchyard.v1.SetPolicyRequest\x1a .switchyard.v1.SetPolicyResponse\x12Q\n" +
+	"\tSetPolicy\x12\x1f.switchyard.v1.SetPolicyRequest\x1a .switchyard.v1.SetPolicyResponse\x12K\n" +
+	"\bSetQuota\x12\x1e.switchyard.v1.SetQuotaRequest\x1a\x1f.switchyard.v1.SetQuotaResponse\x12T\n" +
+	"\vDeleteQuota\x12!.switchyard.v1.DeleteQuotaRequest\x1a\".switchyard.v1.DeleteQuotaResponse\x12Q\n" +
+	"\n" +
+	"ListQuotas\x12 .switchyard.v1.ListQuotasRequest\x1a!.switchyard.v1.ListQuotasResponse\x12Q\n" +
 	"\n" +
 	"AcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponse\x12T\n" +
 	"\vListGivenUp\x12!.switchyard.v1.ListGivenUpRequest\x1a\".switchyard.v1.ListGivenUpResponse\x12T\n" +
@@ -4020,7 +4422,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -4074,102 +4476,119 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*PurgeGivenUpResponse)(nil),   // 49: switchyard.v1.PurgeGivenUpResponse
 	(*AcceptLossRequest)(nil),      // 50: switchyard.v1.AcceptLossRequest
 	(*AcceptLossResponse)(nil),     // 51: switchyard.v1.AcceptLossResponse
-	nil,                            // 52: switchyard.v1.GetChainResponse.CursorsEntry
-	(*Attempt)(nil),                // 53: switchyard.v1.Attempt
-	(*Source)(nil),                 // 54: switchyard.v1.Source
-	(*durationpb.Duration)(nil),    // 55: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 56: google.protobuf.Timestamp
+	(*Quota)(nil),                  // 52: switchyard.v1.Quota
+	(*SetQuotaRequest)(nil),        // 53: switchyard.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),       // 54: switchyard.v1.SetQuotaResponse
+	(*DeleteQuotaRequest)(nil),     // 55: switchyard.v1.DeleteQuotaRequest
+	(*DeleteQuotaResponse)(nil),    // 56: switchyard.v1.DeleteQuotaResponse
+	(*ListQuotasRequest)(nil),      // 57: switchyard.v1.ListQuotasRequest
+	(*ListQuotasResponse)(nil),     // 58: switchyard.v1.ListQuotasResponse
+	nil,                            // 59: switchyard.v1.GetChainResponse.CursorsEntry
+	(*Attempt)(nil),                // 60: switchyard.v1.Attempt
+	(*Source)(nil),                 // 61: switchyard.v1.Source
+	(*durationpb.Duration)(nil),    // 62: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 63: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
-	53, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	54, // 2: switchyard.v1.CreateLogRequest.source:type_name -> switchyard.v1.Source
-	53, // 3: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	60, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 2: switchyard.v1.CreateLogRequest.source:type_name -> switchyard.v1.Source
+	60, // 3: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
 	7,  // 4: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
 	8,  // 5: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	55, // 6: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	55, // 7: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	62, // 6: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	62, // 7: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
 	0,  // 8: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
-	53, // 9: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
+	60, // 9: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
 	14, // 10: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	14, // 11: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	52, // 12: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	59, // 12: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
 	34, // 13: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
 	14, // 14: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
 	0,  // 15: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
 	13, // 16: switchyard.v1.GetChainResponse.older:type_name -> switchyard.v1.SegmentTotals
-	56, // 17: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	55, // 18: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	63, // 17: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	62, // 18: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
 	17, // 19: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 20: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	55, // 21: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	56, // 22: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
-	53, // 23: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	55, // 24: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
-	53, // 25: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	53, // 26: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
+	62, // 21: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	63, // 22: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
+	60, // 23: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	62, // 24: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
+	60, // 25: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	60, // 26: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
 	30, // 27: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
 	30, // 28: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
-	55, // 29: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	55, // 30: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	55, // 31: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	55, // 32: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	62, // 29: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	62, // 30: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	62, // 31: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	62, // 32: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
 	34, // 33: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	53, // 34: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
-	53, // 35: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	53, // 36: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	53, // 37: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	60, // 34: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
+	60, // 35: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	60, // 36: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	60, // 37: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
 	43, // 38: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
-	53, // 39: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
-	1,  // 40: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 41: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 42: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 43: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 44: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	15, // 45: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	18, // 46: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
-	20, // 47: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	22, // 48: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	24, // 49: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	26, // 50: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
-	28, // 51: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	31, // 52: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	33, // 53: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	35, // 54: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	50, // 55: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	44, // 56: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
-	46, // 57: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
-	48, // 58: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
-	37, // 59: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	39, // 60: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	41, // 61: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
-	2,  // 62: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 63: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 64: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 65: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 66: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	16, // 67: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	19, // 68: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
-	21, // 69: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	23, // 70: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	25, // 71: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	27, // 72: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
-	29, // 73: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	32, // 74: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	32, // 75: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	36, // 76: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	51, // 77: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	45, // 78: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
-	47, // 79: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
-	49, // 80: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
-	38, // 81: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	40, // 82: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	42, // 83: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
-	62, // [62:84] is the sub-list for method output_type
-	40, // [40:62] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	60, // 39: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	60, // 40: switchyard.v1.SetQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 41: switchyard.v1.SetQuotaResponse.quota:type_name -> switchyard.v1.Quota
+	60, // 42: switchyard.v1.DeleteQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
+	52, // 43: switchyard.v1.ListQuotasResponse.quotas:type_name -> switchyard.v1.Quota
+	1,  // 44: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 45: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 46: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 47: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 48: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	15, // 49: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	18, // 50: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
+	20, // 51: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	22, // 52: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	24, // 53: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	26, // 54: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
+	28, // 55: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	31, // 56: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	33, // 57: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	35, // 58: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	53, // 59: switchyard.v1.Admin.SetQuota:input_type -> switchyard.v1.SetQuotaRequest
+	55, // 60: switchyard.v1.Admin.DeleteQuota:input_type -> switchyard.v1.DeleteQuotaRequest
+	57, // 61: switchyard.v1.Admin.ListQuotas:input_type -> switchyard.v1.ListQuotasRequest
+	50, // 62: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	44, // 63: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
+	46, // 64: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
+	48, // 65: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
+	37, // 66: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	39, // 67: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	41, // 68: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
+	2,  // 69: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 70: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 71: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 72: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 73: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	16, // 74: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	19, // 75: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
+	21, // 76: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	23, // 77: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	25, // 78: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	27, // 79: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
+	29, // 80: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	32, // 81: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	32, // 82: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	36, // 83: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	54, // 84: switchyard.v1.Admin.SetQuota:output_type -> switchyard.v1.SetQuotaResponse
+	56, // 85: switchyard.v1.Admin.DeleteQuota:output_type -> switchyard.v1.DeleteQuotaResponse
+	58, // 86: switchyard.v1.Admin.ListQuotas:output_type -> switchyard.v1.ListQuotasResponse
+	51, // 87: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	45, // 88: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
+	47, // 89: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
+	49, // 90: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
+	38, // 91: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	40, // 92: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	42, // 93: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
+	69, // [69:94] is the sub-list for method output_type
+	44, // [44:69] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }
@@ -4192,13 +4611,14 @@ func file_switchyard_v1_admin_proto_init() {
 	}
 	file_switchyard_v1_admin_proto_msgTypes[43].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[50].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

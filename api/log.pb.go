@@ -53,7 +53,7 @@ const (
 	// The log has forgotten the writer, or cannot tell it from one that it has, and
 	// takes nothing more from it with that epoch or with none. See attempt_did_not_land.
 	Error_EXPIRED Error_Code = 14
-	// The node is overloaded, or the log has no room to remember the answer. This
+	// The node is overloaded, or the log is over a quota or has no room to remember the answer. This
 	// attempt did not land. Try again. See no_room_for_oldest. A read or
 	// a tail check gets a value if a restored log waits for a machine or an operator:
 	// the log can then be read up to the position that is one less than the value.
@@ -2985,7 +2985,7 @@ type Error struct {
 	// With EXPIRED: this attempt is certain not to have landed. If it was the batch's only
 	// one, no batch behind it has landed either, and all may be sent under a new name.
 	AttemptDidNotLand bool `protobuf:"varint,4,opt,name=attempt_did_not_land,json=attemptDidNotLand,proto3" json:"attempt_did_not_land,omitempty"`
-	// With REFUSED, for an append: the log had no room to remember the answer to the oldest unanswered batch.
+	// With REFUSED, for an append: the log had no room for the oldest unanswered batch, in a quota or in its memory of answers.
 	// That attempt did not land, but the outcome of the batches behind it is unknown. Start again with one in flight.
 	NoRoomForOldest bool `protobuf:"varint,5,opt,name=no_room_for_oldest,json=noRoomForOldest,proto3" json:"no_room_for_oldest,omitempty"`
 	// With NO_SUCH_LOG, at the end of an AppendStream: none of the stream's unanswered batches reached the log

@@ -30,6 +30,7 @@ func commands(settings settings) []*cobra.Command {
 		newChainCommand(),
 		newStatusCommand(),
 		newAccessCommand(),
+		newQuotaCommand(),
 		newCertsCommand(),
 		newDevCommand(),
 		newNodeCommand(settings.loglets),

@@ -93,9 +93,6 @@ func (im *importer) stream(ctx context.Context, to *conn) error {
 	dog.answered()
 	unsent, responses := make(chan *api.ImportRequest, importWindowRequests), make(chan *api.ImportResponse, importWindowRequests)
 	defer close(unsent)
-	for _, request := range im.unanswered {
-		unsent <- request
-	}
 	halves.Go(func() {
 		for request := range unsent {
 			if stream.Send(request) != nil {
@@ -114,7 +111,16 @@ func (im *importer) stream(ctx context.Context, to *conn) error {
 		}
 	})
 
+	// A quota refuses a copy again and again, and each time all that is out is wasted. So
+	// after a refusal the stream starts with one request out, and adds one for each that is stored.
+	out, allowed := 0, importWindowRequests
+	if im.retry.refusals > 0 {
+		allowed = 1
+	}
 	for im.requests != nil || len(im.unanswered) > 0 {
+		for ; out < min(len(im.unanswered), allowed); out++ {
+			unsent <- im.unanswered[out]
+		}
 		next := im.requests
 		if len(im.unanswered) == importWindowRequests || im.bytes >= importWindowBytes {
 			next = nil
@@ -130,7 +136,6 @@ func (im *importer) stream(ctx context.Context, to *conn) error {
 			}
 			request.Log, request.LogId = im.log.name, im.log.id
 			im.unanswered, im.bytes = append(im.unanswered, request), im.bytes+proto.Size(request)
-			unsent <- request
 		case response := <-responses:
 			dog.answered()
 			to.hear(nil)
@@ -141,6 +146,7 @@ func (im *importer) stream(ctx context.Context, to *conn) error {
 			oldest := im.unanswered[0]
 			im.unanswered[0] = nil
 			im.unanswered, im.bytes = im.unanswered[1:], im.bytes-proto.Size(oldest)
+			out, allowed = out-1, allowed+1
 			im.stored(oldest)
 		case <-ctx.Done():
 			return context.Cause(ctx)

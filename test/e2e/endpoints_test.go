@@ -48,7 +48,7 @@ var admitted = map[string]string{
 	"SetCursor": "admin:a", "DeleteCursor": "admin:a", // of a cursor that is not the caller's
 	"Trim": "admin:a", "ResetFence": "admin:a", "CreateLog": "admin:a", "DeleteLog": "admin:a", "Swap": "admin:a", "MirrorAccessTokens": "admin:a",
 	"MoveSegments": "admin:a", "SetPolicy": "admin:a", "GetProgress": "admin:a", "Import": "admin:a", "Promote": "admin:a",
-	"GetRevision": anyGrant, "ListLogs": anyGrant, "Status": anyGrant, "GetRedundancy": anyGrant, "Check": anyGrant, "Watch": anyGrant, "WatchNode": anyGrant, "ServerReflectionInfo": anyGrant,
+	"GetRevision": anyGrant, "ListLogs": anyGrant, "ListQuotas": anyGrant, "Status": anyGrant, "GetRedundancy": anyGrant, "Check": anyGrant, "Watch": anyGrant, "WatchNode": anyGrant, "ServerReflectionInfo": anyGrant,
 }
 
 const anyGrant = "metrics read:a append:a admin:a admin:b*"

@@ -146,7 +146,7 @@ func (k *Repairer) overdue(w *logState, own *sequencer.Sequencer) string {
 	}
 	footprint := lessCheckpoint(own.Segment.Footprint(commitPoint), commitPoint, own.LargeCheckpoint()) // The next segment would have one too.
 	trimmed := c.Trim > start && c.Trim-start >= (commitPoint.Position-start+1)/2
-	if trimmed && (age >= idleAge || age >= trimmedAge && footprint >= worthFreeing) {
+	if trimmed && (age >= idleAge || age >= trimmedAge && (footprint >= worthFreeing || own.HasStoredQuota())) {
 		return "most of the segment was trimmed"
 	}
 	limits := []chain.Limit{c.Policy.Retain}

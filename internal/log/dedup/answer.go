@@ -46,11 +46,17 @@ func (a Answer) Err() *api.Error {
 		return fail("the log has forgotten this writer or key or its answer, or cannot tell it from one that it has; read the log to see what has landed, " +
 			"and send the rest under a new name, with the epoch that a tail check gives")
 	case api.Error_REFUSED:
+		if a.OverQuota() {
+			return fail("the log has reached a quota").With(1)
+		}
 		return fail("the log's deduplication table has no room for more of this principal's writers or unsettled answers; " +
 			"try again later, and reuse writers and settle their answers").With(1)
 	}
 	return fail("the writer's epoch is beyond the latest that this log has given, %d", a.Value)
 }
+
+// OverQuota reports whether [Draft.Admit] refused the append. The value is then the one that it gave.
+func (a Answer) OverQuota() bool { return a.Code == api.Error_REFUSED && a.Value != 0 }
 
 // Failed reports whether the answer is anything but a position.
 func (a Answer) Failed() bool { return a.Code != api.Error_CODE_UNSPECIFIED }

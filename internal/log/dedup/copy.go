@@ -53,6 +53,11 @@ func (d *Draft) decideCopied(r *batch.Record) (_ Answer, fresh bool) {
 	case !s.fits(r):
 		return Answer{Code: api.Error_WRONG_TAIL, Value: uint64(s.Tail)}, false
 	}
+	if d.Admit != nil && (r.Verdict == batch.Import || r.Verdict == batch.SourceReport) {
+		if refusal := d.Admit(len(r.Entries)); refusal != 0 {
+			return Answer{Code: api.Error_REFUSED, Value: refusal}, false
+		}
+	}
 	d.state.advanceCopy(r)
 	return Answer{Value: uint64(d.state.Tail)}, true
 }

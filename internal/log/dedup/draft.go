@@ -27,6 +27,9 @@ type Draft struct {
 	IsCopy bool
 	// OnFull, if set, is called for each append that is refused because the table is short of room.
 	OnFull func()
+	// Admit, if set, has the last word on each record that would be written, given the size of its entries.
+	// It returns zero, or the value for an answer that is [Answer.OverQuota].
+	Admit func(bytes int) (refusal uint64)
 }
 
 // nobody stands for a writer that has no pending decisions, and never changes.
@@ -89,6 +92,11 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 		return Answer{Code: api.Error_OUT_OF_SEQUENCE, Value: next}, false
 	case !d.hasRoom(r, w, stranger):
 		return Answer{Code: api.Error_REFUSED}, false
+	}
+	if d.Admit != nil && !r.EndsGeneration {
+		if refusal := d.Admit(len(r.Entries)); refusal != 0 {
+			return Answer{Code: api.Error_REFUSED, Value: refusal}, false
+		}
 	}
 
 	if d.OmitGenerations {

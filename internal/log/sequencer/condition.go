@@ -22,6 +22,8 @@ func (s *Sequencer) fills(e batch.Boundary) bool {
 	limit := max(s.log.Chain.Layout.SegmentBytes, 4*s.checkpointBytes, 2*(s.descriptionBytes+s.checkpointBytes))
 	if s.host.logs.Store.OverShare(s.log.Chain) {
 		limit = max(limit, chain.DefaultSegmentBytes)
+	} else if s.fillsQuota(e) {
+		return true
 	}
 	return e.Bytes >= limit || uint64(e.Offset) >= max(limit/block, minBlocks)
 }

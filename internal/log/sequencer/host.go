@@ -7,6 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/window"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/metering"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -35,6 +36,8 @@ type Host struct {
 	spilling bool
 	spilled  loop.Signal
 
+	// Quotas counts what the logs use of theirs.
+	Quotas *metering.Ledger
 	// TableBytes, if set, is about the most that the deduplication tables on this node may take together.
 	TableBytes int
 	// Spills, if set, takes the tables of dormant logs whose checkpoints are larger than InlineBytes.
@@ -73,6 +76,8 @@ func NewHost(e *rpc.Endpoint, incarnation uint64, logs *virtuallog.Logs, peers *
 	h := &Host{Endpoint: e, incarnation: incarnation, logs: logs, peers: peers, limits: limits, roles: map[*virtuallog.Log]*role{}}
 	h.listeners, h.mailboxes, h.InlineBytes, h.OnWake = listeners, map[string]*mailbox{}, InlineBytes, func(*virtuallog.Log) {}
 	h.sequenced = map[string]*virtuallog.Log{}
+	h.Quotas = metering.New(e, incarnation, logs)
+	h.Quotas.OnMeter = h.startMetering
 	logs.OnChange(h.arrange)
 	logs.OnIdle(h.sleepIfIdle)
 	noticesMethod.Serve(e, h.serveNotices)

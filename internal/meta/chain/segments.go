@@ -58,6 +58,9 @@ func (l Segments) ChangedSince(old Segments) iter.Seq[*Segment] {
 // Bytes is the size of the sealed segments.
 func (l Segments) Bytes() uint64 { return l.root.total().bytes }
 
+// Footprint is the sum of the sealed segments' [Segment.Footprint].
+func (l Segments) Footprint() uint64 { return l.root.total().footprint }
+
 // footprintAfter is the footprint of the sealed segments that follow the one with a number.
 func (l Segments) footprintAfter(number uint64) (bytes uint64) {
 	for b, h := l.root, l.height-1; h >= 0; h-- {

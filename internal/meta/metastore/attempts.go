@@ -26,7 +26,7 @@ const markPrefix = "marks/"
 // A ChangeKind groups the changes that can undo each other.
 type ChangeKind string
 
-// The kinds of change. All but the last three are to a log.
+// The kinds of change. All but the last four are to a log.
 const (
 	Creation     ChangeKind = "create"
 	Deletion     ChangeKind = "delete"
@@ -43,6 +43,7 @@ const (
 	Retirement    ChangeKind = "retire"
 	DrainChange   ChangeKind = "drain"
 	ArchiveChange ChangeKind = "archives"
+	QuotaChange   ChangeKind = "quota"
 )
 
 // withdrawal is the mark of any change that lowers a log's trim target. See [Store.RaiseFloor].
@@ -51,7 +52,7 @@ const withdrawal ChangeKind = "withdrawal"
 // An Attempt is one request for a change.
 type Attempt struct {
 	Kind ChangeKind
-	// Name is that of the log or the node.
+	// Name is that of the log or the node, or the pattern of the quota.
 	Name string
 	// Since is the client's revision. With none, the attempt is never stale.
 	Since Revision
@@ -73,6 +74,8 @@ func (a *Attempt) prefix() string {
 		return markPrefix + "nodes/" + a.Name + "/"
 	case ArchiveChange:
 		return markPrefix + "cluster/"
+	case QuotaChange:
+		return markPrefix + "quotas/" + a.Name + "/"
 	}
 	return markPrefix + "logs/" + a.Name + "/"
 }
@@ -225,7 +228,7 @@ func (s *Store) exists(a *Attempt) bool {
 	switch a.Kind {
 	case Retirement, DrainChange:
 		return s.nodes[a.Name].Name != ""
-	case ArchiveChange:
+	case ArchiveChange, QuotaChange:
 		return true
 	}
 	return s.chains[a.Name] != nil

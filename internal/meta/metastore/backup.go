@@ -30,6 +30,8 @@ type Backup struct {
 	Nodes        []Node        `json:"nodes"`
 	AccessTokens []AccessToken `json:"tokens,omitempty"`
 	Logs         []BackedUpLog `json:"logs"`
+	// Quotas are by their patterns.
+	Quotas map[string]Quota `json:"quotas,omitempty"`
 	// Ancestors are the clusters that Cluster was restored from, directly or not. An empty ID stands for any that are not known.
 	Ancestors []string `json:"ancestors,omitempty"`
 	// Ignored are the histories that those restores turned down.
@@ -68,7 +70,7 @@ type BackedUpLog struct {
 
 // Backup returns the mirror as it is, with no commit points, and without what [Store.AddCursorsAndAccessTokens] adds.
 func (s *Store) Backup() *Backup {
-	b := &Backup{Format: formatAt(s.ClusterVersion()), Taken: s.endpoint.Now()}
+	b := &Backup{Format: formatAt(s.ClusterVersion()), Taken: s.endpoint.Now(), Quotas: s.quotasInForce()}
 	b.Ignored = s.restoration.Descent.Ignored()
 	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
 		b.Nodes = append(b.Nodes, s.nodes[name])
@@ -139,6 +141,7 @@ func (b *Backup) pairs(id uint64) []Pair {
 		}
 		pairs = append(pairs, nodePair(n.Name, n, version.Newest))
 	}
+	pairs = append(pairs, b.quotaPairs()...)
 	pairs = append(pairs, b.cursorAndTokenPairs()...)
 	for _, log := range b.Logs {
 		c := log.Chain.Restored(log.CommitPoint, log.Last)

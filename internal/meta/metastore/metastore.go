@@ -12,6 +12,7 @@
 //	live/version               the cluster version, unless it is 1
 //	live/nodes/NAME            a node
 //	live/drains                the nodes that are in maintenance
+//	live/quotas/PATTERN        a quota
 //	live/admitted/NAME         a node that a restored cluster lets in
 //	live/etcd                  the founding of the etcd protocol's cluster
 //	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log
@@ -101,6 +102,7 @@ type Store struct {
 	present    []Node // for [Store.Nodes]
 	drains     Drains
 	drainsAt   Revision
+	quotas     map[string]quotaRecord // by pattern
 	// seen is a revision up to which the mirror has everything.
 	seen          Revision
 	loaded        bool
@@ -108,6 +110,7 @@ type Store struct {
 	advanced      loop.Signal // some version has, or seen
 	onChain       []func(name string)
 	onNodes       []func()
+	onQuota       []func(string, Quota)
 	onRestoration []func()
 	onGarbage     []func(Bin)
 
@@ -143,7 +146,7 @@ type Store struct {
 func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	s := &Store{
 		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments,
-		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
+		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{}, quotas: map[string]quotaRecord{},
 		Cursors: new(Cursors), AccessTokens: new(AccessTokens), tombstones: map[string]tombstone{}, staged: map[string][]Pair{},
 		unrecorded: map[string]unrecorded{}, floorQueues: map[uint64]*floorQueue{}, attempts: map[*loop.Task]*Attempt{}, heardSums: map[string]uint64{},
 	}
@@ -333,6 +336,8 @@ func (s *Store) absorb(pairs []Pair) error {
 			errs = append(errs, s.absorbNode(pair))
 		} else if name, ok := strings.CutPrefix(pair.Key, admittedPrefix); ok && pair.Value != nil {
 			s.absorbAdmitted(name)
+		} else if pattern, ok := strings.CutPrefix(pair.Key, quotaPrefix); ok && pair.Value != nil {
+			errs = append(errs, s.absorbQuota(pattern, pair))
 		} else if pair.Key == drainsKey && pair.Value != nil {
 			errs = append(errs, s.absorbDrains(pair))
 		} else if pair.Key == clusterVersionKey && pair.Value != nil {

@@ -44,7 +44,7 @@ func (a *appendStream) answer(w *writer, answers []dedup.Answer) (end error) {
 			response = appendNumber(append(response, byte(1+protowire.SizeVarint(answer.Value))), outcomePosition, answer.Value)
 			continue
 		}
-		failure := w.explain(answer.Err())
+		failure := w.explain(failureOf(answer, a.logName))
 		if failure.Retryable() {
 			end = failure
 			break

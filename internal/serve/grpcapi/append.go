@@ -88,11 +88,11 @@ func (s *Server) appendRecord(ctx context.Context, log engine.Log, req *api.Appe
 		terms.settled, terms.independent = w.next, true
 	}
 	w.stamp(&record, terms)
-	answer, err := s.appendOne(ctx, log, record, share)
+	answer, err := s.appendOne(ctx, log, req.Log, record, share)
 	if err != nil {
 		return 0, s.unlessReplaced(ctx, log, err)
 	}
-	failure := w.explain(answer.Err())
+	failure := w.explain(failureOf(answer, req.Log))
 	if w.own && !failure.Retryable() {
 		s.writers.put(log, w)
 	}
@@ -103,7 +103,7 @@ func (s *Server) appendRecord(ctx context.Context, log engine.Log, req *api.Appe
 }
 
 // appendOne sends a record until it is answered or ctx ends.
-func (s *Server) appendOne(ctx context.Context, log engine.Log, record batch.Record, share *share) (dedup.Answer, error) {
+func (s *Server) appendOne(ctx context.Context, log engine.Log, name string, record batch.Record, share *share) (dedup.Answer, error) {
 	type result struct {
 		answers []dedup.Answer
 		err     error
@@ -120,7 +120,7 @@ func (s *Server) appendOne(ctx context.Context, log engine.Log, record batch.Rec
 		select {
 		case r := <-done:
 			if r.err == nil && attempt > 0 && r.answers[0].Code == api.Error_REFUSED {
-				r.err = r.answers[0].Err()
+				r.err = failureOf(r.answers[0], name)
 			}
 			if worthWaiting(ctx, r.err) {
 				continue

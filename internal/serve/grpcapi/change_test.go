@@ -58,6 +58,11 @@ func TestAChangeWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
 			return c.Log(log).SetPolicy(ctx, &api.Policy{RetainBytes: bytes})
 		}
 	}
+	quota := func(rate uint64) step {
+		return func(c *client.Client, log string) error {
+			return second(c.SetQuota(ctx, log, client.BytesPerSecond(rate)))
+		}
+	}
 	swap := func(protocol string) step {
 		return func(c *client.Client, log string) error {
 			return second(c.Log(log).Swap(ctx, &api.Layout{Protocol: protocol}))
@@ -78,6 +83,7 @@ func TestAChangeWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
 		"DeleteCursor": {[]step{create, hold}, release, []step{hold}},
 		"Trim":         {[]step{create, fill, hold}, trim, []step{untrim}},
 		"SetPolicy":    {[]step{create}, retain(1 << 30), []step{retain(0)}},
+		"SetQuota":     {nil, quota(1000), []step{quota(0)}},
 		"MoveSegments": {[]step{create, fill}, migrate, []step{stay}},
 		"Swap":         {[]step{create}, swap("striped"), []step{fill, swap("quorum"), fill, d.dropFirstSegments}},
 	} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -103,6 +104,9 @@ func (s *Server) startImport(ctx context.Context, log engine.Log, req *api.Impor
 	s.Loop.Post(func() {
 		log.Append(records, func(answers []dedup.Answer, err error) {
 			share.drop()
+			if i := slices.IndexFunc(answers, dedup.Answer.OverQuota); i >= 0 {
+				err = failureOf(answers[i], log.Name())
+			}
 			outcome <- importOutcome(answers, end, err)
 		})
 	})

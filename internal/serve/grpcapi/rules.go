@@ -38,6 +38,7 @@ var Rules = map[string]auth.Need{
 	api.Admin_Status_FullMethodName:    auth.Known, // and see visibleStatus
 
 	api.Admin_GetRedundancy_FullMethodName: auth.Known, // and the reasons need more
+	api.Admin_ListQuotas_FullMethodName:    auth.Known, // and each quota needs more
 
 	api.Admin_MoveSegments_FullMethodName: auth.Admin, // and see mayArchive
 	api.Admin_SetPolicy_FullMethodName:    auth.Admin,

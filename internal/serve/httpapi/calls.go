@@ -89,6 +89,21 @@ func deleteCursor(c *call) (any, error) {
 	return c.DeleteCursor(c.ctx, &api.DeleteCursorRequest{Log: c.log(), Attempt: c.attempt(), LogId: c.number("log_id"), Name: c.PathValue("cursor")})
 }
 
+func listQuotas(c *call) (any, error) { return c.ListQuotas(c.ctx, &api.ListQuotasRequest{}) }
+
+func setQuota(c *call) (any, error) {
+	req := new(api.SetQuotaRequest)
+	if err := c.decode(req); err != nil {
+		return nil, err
+	}
+	req.Logs, req.Attempt = c.PathValue("logs"), cmp.Or(c.attempt(), req.Attempt)
+	return c.SetQuota(c.ctx, req)
+}
+
+func deleteQuota(c *call) (any, error) {
+	return c.DeleteQuota(c.ctx, &api.DeleteQuotaRequest{Logs: c.PathValue("logs"), Attempt: c.attempt()})
+}
+
 func retire(c *call) (any, error) {
 	return c.RetireNode(c.ctx, &api.RetireNodeRequest{Node: c.PathValue("node"), Cancel: c.Method == http.MethodDelete, Attempt: c.attempt()})
 }

@@ -128,7 +128,8 @@ func (m *Monitor) Gather() ([]*dto.MetricFamily, error) {
 	report, err := m.status()
 	if err == nil {
 		fromLoop, err = look(m, "metrics", func(t *loop.Task) loopSample {
-			return loopSample{slices.Concat(sampleStatus(report), m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t)), m.sampleLogs(t, report)}
+			refused, quotas := m.sampleQuotas(t)
+			return loopSample{slices.Concat(sampleStatus(report), m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t), refused), append(quotas, m.sampleLogs(t, report)...)}
 		})
 	}
 	if err != nil {

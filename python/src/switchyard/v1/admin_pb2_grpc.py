@@ -110,6 +110,21 @@ class AdminStub:
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.SetPolicyRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_admin__pb2.SetPolicyResponse.FromString,
                 _registered_method=True)
+        self.SetQuota = channel.unary_unary(
+                '/switchyard.v1.Admin/SetQuota',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.SetQuotaRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.SetQuotaResponse.FromString,
+                _registered_method=True)
+        self.DeleteQuota = channel.unary_unary(
+                '/switchyard.v1.Admin/DeleteQuota',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.DeleteQuotaRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.DeleteQuotaResponse.FromString,
+                _registered_method=True)
+        self.ListQuotas = channel.unary_unary(
+                '/switchyard.v1.Admin/ListQuotas',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.ListQuotasRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.ListQuotasResponse.FromString,
+                _registered_method=True)
         self.AcceptLoss = channel.unary_unary(
                 '/switchyard.v1.Admin/AcceptLoss',
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.AcceptLossRequest.SerializeToString,
@@ -265,6 +280,28 @@ class AdminServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def SetQuota(self, request, context):
+        """SetQuota creates or changes a quota. It needs the grant "cluster", and cluster version 2.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def DeleteQuota(self, request, context):
+        """DeleteQuota removes a quota, if it exists. It needs the grant "cluster".
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ListQuotas(self, request, context):
+        """ListQuotas returns the quotas and their use, with or without the metadata store.
+        A caller sees a quota if it has a grant on all of the quota's logs, or the grant "metrics".
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def AcceptLoss(self, request, context):
         """AcceptLoss gives up the part of one segment that cannot be read. Nothing else
         ever does. Those positions then give LOST, and are never used again.
@@ -395,6 +432,21 @@ def add_AdminServicer_to_server(servicer, server):
                     servicer.SetPolicy,
                     request_deserializer=switchyard_dot_v1_dot_admin__pb2.SetPolicyRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_admin__pb2.SetPolicyResponse.SerializeToString,
+            ),
+            'SetQuota': grpc.unary_unary_rpc_method_handler(
+                    servicer.SetQuota,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.SetQuotaRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.SetQuotaResponse.SerializeToString,
+            ),
+            'DeleteQuota': grpc.unary_unary_rpc_method_handler(
+                    servicer.DeleteQuota,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.DeleteQuotaRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.DeleteQuotaResponse.SerializeToString,
+            ),
+            'ListQuotas': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListQuotas,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.ListQuotasRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.ListQuotasResponse.SerializeToString,
             ),
             'AcceptLoss': grpc.unary_unary_rpc_method_handler(
                     servicer.AcceptLoss,
@@ -838,6 +890,87 @@ class Admin:
             '/switchyard.v1.Admin/SetPolicy',
             switchyard_dot_v1_dot_admin__pb2.SetPolicyRequest.SerializeToString,
             switchyard_dot_v1_dot_admin__pb2.SetPolicyResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def SetQuota(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/SetQuota',
+            switchyard_dot_v1_dot_admin__pb2.SetQuotaRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.SetQuotaResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def DeleteQuota(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/DeleteQuota',
+            switchyard_dot_v1_dot_admin__pb2.DeleteQuotaRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.DeleteQuotaResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListQuotas(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/ListQuotas',
+            switchyard_dot_v1_dot_admin__pb2.ListQuotasRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.ListQuotasResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -78,6 +78,14 @@ class AdminStub:
     """GetRedundancy says what is left to do before the cluster could lose any one machine."""
     SetPolicy: _grpc.UnaryUnaryMultiCallable[_admin_pb2.SetPolicyRequest, _admin_pb2.SetPolicyResponse]
     """SetPolicy replaces a log's policy."""
+    SetQuota: _grpc.UnaryUnaryMultiCallable[_admin_pb2.SetQuotaRequest, _admin_pb2.SetQuotaResponse]
+    """SetQuota creates or changes a quota. It needs the grant "cluster", and cluster version 2."""
+    DeleteQuota: _grpc.UnaryUnaryMultiCallable[_admin_pb2.DeleteQuotaRequest, _admin_pb2.DeleteQuotaResponse]
+    """DeleteQuota removes a quota, if it exists. It needs the grant "cluster"."""
+    ListQuotas: _grpc.UnaryUnaryMultiCallable[_admin_pb2.ListQuotasRequest, _admin_pb2.ListQuotasResponse]
+    """ListQuotas returns the quotas and their use, with or without the metadata store.
+    A caller sees a quota if it has a grant on all of the quota's logs, or the grant "metrics".
+    """
     AcceptLoss: _grpc.UnaryUnaryMultiCallable[_admin_pb2.AcceptLossRequest, _admin_pb2.AcceptLossResponse]
     """AcceptLoss gives up the part of one segment that cannot be read. Nothing else
     ever does. Those positions then give LOST, and are never used again.
@@ -151,6 +159,14 @@ class AdminAsyncStub(AdminStub):
     """GetRedundancy says what is left to do before the cluster could lose any one machine."""
     SetPolicy: _aio.UnaryUnaryMultiCallable[_admin_pb2.SetPolicyRequest, _admin_pb2.SetPolicyResponse]  # type: ignore[assignment]
     """SetPolicy replaces a log's policy."""
+    SetQuota: _aio.UnaryUnaryMultiCallable[_admin_pb2.SetQuotaRequest, _admin_pb2.SetQuotaResponse]  # type: ignore[assignment]
+    """SetQuota creates or changes a quota. It needs the grant "cluster", and cluster version 2."""
+    DeleteQuota: _aio.UnaryUnaryMultiCallable[_admin_pb2.DeleteQuotaRequest, _admin_pb2.DeleteQuotaResponse]  # type: ignore[assignment]
+    """DeleteQuota removes a quota, if it exists. It needs the grant "cluster"."""
+    ListQuotas: _aio.UnaryUnaryMultiCallable[_admin_pb2.ListQuotasRequest, _admin_pb2.ListQuotasResponse]  # type: ignore[assignment]
+    """ListQuotas returns the quotas and their use, with or without the metadata store.
+    A caller sees a quota if it has a grant on all of the quota's logs, or the grant "metrics".
+    """
     AcceptLoss: _aio.UnaryUnaryMultiCallable[_admin_pb2.AcceptLossRequest, _admin_pb2.AcceptLossResponse]  # type: ignore[assignment]
     """AcceptLoss gives up the part of one segment that cannot be read. Nothing else
     ever does. Those positions then give LOST, and are never used again.
@@ -311,6 +327,32 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_admin_pb2.SetPolicyResponse, _abc.Awaitable[_admin_pb2.SetPolicyResponse]]:
         """SetPolicy replaces a log's policy."""
+
+    @_abc_1.abstractmethod
+    def SetQuota(
+        self,
+        request: _admin_pb2.SetQuotaRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.SetQuotaResponse, _abc.Awaitable[_admin_pb2.SetQuotaResponse]]:
+        """SetQuota creates or changes a quota. It needs the grant "cluster", and cluster version 2."""
+
+    @_abc_1.abstractmethod
+    def DeleteQuota(
+        self,
+        request: _admin_pb2.DeleteQuotaRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.DeleteQuotaResponse, _abc.Awaitable[_admin_pb2.DeleteQuotaResponse]]:
+        """DeleteQuota removes a quota, if it exists. It needs the grant "cluster"."""
+
+    @_abc_1.abstractmethod
+    def ListQuotas(
+        self,
+        request: _admin_pb2.ListQuotasRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.ListQuotasResponse, _abc.Awaitable[_admin_pb2.ListQuotasResponse]]:
+        """ListQuotas returns the quotas and their use, with or without the metadata store.
+        A caller sees a quota if it has a grant on all of the quota's logs, or the grant "metrics".
+        """
 
     @_abc_1.abstractmethod
     def AcceptLoss(

@@ -1471,7 +1471,7 @@ class Error(_message.Message):
         takes nothing more from it with that epoch or with none. See attempt_did_not_land.
         """
         REFUSED: Error._Code.ValueType  # 15
-        """The node is overloaded, or the log has no room to remember the answer. This
+        """The node is overloaded, or the log is over a quota or has no room to remember the answer. This
         attempt did not land. Try again. See no_room_for_oldest. A read or
         a tail check gets a value if a restored log waits for a machine or an operator:
         the log can then be read up to the position that is one less than the value.
@@ -1534,7 +1534,7 @@ class Error(_message.Message):
     takes nothing more from it with that epoch or with none. See attempt_did_not_land.
     """
     REFUSED: Error.Code.ValueType  # 15
-    """The node is overloaded, or the log has no room to remember the answer. This
+    """The node is overloaded, or the log is over a quota or has no room to remember the answer. This
     attempt did not land. Try again. See no_room_for_oldest. A read or
     a tail check gets a value if a restored log waits for a machine or an operator:
     the log can then be read up to the position that is one less than the value.
@@ -1582,7 +1582,7 @@ class Error(_message.Message):
     one, no batch behind it has landed either, and all may be sent under a new name.
     """
     no_room_for_oldest: _builtins.bool
-    """With REFUSED, for an append: the log had no room to remember the answer to the oldest unanswered batch.
+    """With REFUSED, for an append: the log had no room for the oldest unanswered batch, in a quota or in its memory of answers.
     That attempt did not land, but the outcome of the batches behind it is unknown. Start again with one in flight.
     """
     none_reached_log: _builtins.bool

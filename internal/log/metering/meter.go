@@ -1,0 +1,154 @@
+package metering
+
+import (
+	"container/list"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+)
+
+const (
+	// burst is how much of its rate a log that has been quiet may use at once.
+	burst = time.Second
+	// leastCharge is what an append with next to no entries counts as.
+	leastCharge = 32
+)
+
+// A Meter is one log's part in the accounts of its quotas.
+type Meter struct {
+	ledger   *Ledger
+	log      *virtuallog.Log
+	accounts []*account
+
+	// stored is what the accounts have been charged for. The chain gives the size of the sealed segments, and unsealed has that of the others.
+	stored   uint64
+	unsealed []segmentSize
+	// recent is what this node has admitted to the log in about the last burst.
+	recent fading
+
+	// own is what this node tells the others. It last changed at this version of the ledger.
+	own     reading
+	version uint64
+	listed  *list.Element
+	// heard is each other node's last count of bytes admitted.
+	heard map[string]uint64
+}
+
+type segmentSize struct{ Number, ID, Bytes uint64 }
+
+// Admit charges the log's quotas for an append, unless one of them refuses it.
+//
+// An append is let in while there is any room, however large it is, and so none is refused for good. Against a rate, what
+// the log has appended lately counts twice. A busy log thus stops first, and leaves room for the quiet ones under the same quota.
+func (m *Meter) Admit(now time.Time, bytes int) Refusal {
+	recent := m.recent.add(0, now, burst)
+	for _, a := range m.accounts {
+		if a.StoredBytes > 0 && a.Stored >= a.StoredBytes {
+			return a.refuse(overStored)
+		}
+	}
+	for _, a := range m.accounts {
+		if debt := a.pay(now); a.BytesPerSecond > 0 && debt+min(recent, debt) >= 2*burst.Seconds()*float64(a.BytesPerSecond) {
+			return a.refuse(overRate)
+		}
+	}
+	charge := uint64(max(bytes, leastCharge))
+	for _, a := range m.accounts {
+		a.debt += float64(charge)
+		a.recent.add(float64(charge), now, shownOver)
+	}
+	m.recent.add(float64(charge), now, burst)
+	m.own.Admitted += charge
+	m.setStored(m.stored + charge) // This stands in until the batch is sent and measured.
+	return 0
+}
+
+// pay takes what the rate has paid for off the debt, and returns the rest.
+func (a *account) pay(now time.Time) float64 {
+	a.debt, a.paid = max(0, a.debt-float64(a.BytesPerSecond)*max(now.Sub(a.paid), 0).Seconds()), now
+	return a.debt
+}
+
+// Measure takes the size of a segment from this node's sequencer.
+func (m *Meter) Measure(s *chain.Segment, bytes uint64) {
+	l := m.ledger
+	l.version++
+	m.own.Log, m.own.LogID, m.own.Segment, m.version = m.log.Name(), m.log.Chain.ID, segmentSize{s.Number, s.ID, bytes}, l.version
+	if m.listed == nil {
+		m.listed = l.changed.PushBack(m)
+	}
+	l.changed.MoveToBack(m.listed)
+	m.learn(m.own.Segment)
+}
+
+func (m *Meter) unlist() {
+	if m.listed != nil {
+		m.ledger.changed.Remove(m.listed)
+	}
+}
+
+// StoredLimit is the lowest of the log's quotas of bytes stored. It is zero if there is none, as for a nil meter.
+func (m *Meter) StoredLimit() (least uint64) {
+	if m == nil {
+		return 0
+	}
+	for _, a := range m.accounts {
+		if a.StoredBytes > 0 && (least == 0 || a.StoredBytes < least) {
+			least = a.StoredBytes
+		}
+	}
+	return least
+}
+
+func (m *Meter) learn(size segmentSize) {
+	if i := slices.IndexFunc(m.unsealed, func(s segmentSize) bool { return s.ID == size.ID }); i >= 0 {
+		m.unsealed[i].Bytes = max(m.unsealed[i].Bytes, size.Bytes)
+	} else {
+		m.unsealed = append(m.unsealed, size)
+	}
+	m.recount()
+}
+
+// recount counts each segment once. A sequencer's last word stands, even if its node has died, until the chain has the segment's end.
+func (m *Meter) recount() {
+	open, stored := m.log.Chain.Open(), m.log.Chain.Segments.Footprint()
+	m.unsealed = slices.DeleteFunc(m.unsealed, func(s segmentSize) bool { return s.Number <= open.Number && s.ID != open.ID })
+	for _, s := range m.unsealed {
+		stored += s.Bytes
+	}
+	m.setStored(stored)
+}
+
+func (m *Meter) setStored(stored uint64) {
+	for _, a := range m.accounts {
+		a.Stored = a.Stored - m.stored + stored
+	}
+	m.stored = stored
+}
+
+func (m *Meter) moveTo(accounts []*account) {
+	for _, a := range m.accounts {
+		a.Logs, a.Stored = a.Logs-1, a.Stored-m.stored
+	}
+	m.accounts = accounts
+	for _, a := range m.accounts {
+		a.Logs, a.Stored = a.Logs+1, a.Stored+m.stored
+	}
+}
+
+// A fading is a sum whose parts decay exponentially.
+type fading struct {
+	sum float64
+	at  time.Time
+}
+
+func (f *fading) add(n float64, now time.Time, lifetime time.Duration) float64 {
+	if age := now.Sub(f.at); age > 0 {
+		f.sum *= math.Exp(-age.Seconds() / lifetime.Seconds())
+	}
+	f.sum, f.at = f.sum+n, now
+	return f.sum
+}

@@ -1,0 +1,42 @@
+package metering
+
+import (
+	"strings"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// A Refusal says which limit of which quota an append has met, and is zero if it has met none.
+//
+// It travels from the sequencer to the gateway as the one number in an answer. A quota's
+// pattern begins like the name of each log that it covers, so the length of that part is enough to name it.
+type Refusal uint64
+
+const (
+	overRate Refusal = 1 << iota
+	overStored
+	ofPrefix
+	perLetter
+)
+
+func (a *account) refuse(limit Refusal) Refusal {
+	a.Refusals++
+	letters, open := strings.CutSuffix(a.Pattern, "*")
+	if open {
+		limit |= ofPrefix
+	}
+	return limit + perLetter*Refusal(len(letters))
+}
+
+// Err explains the refusal of an append to a log.
+func (r Refusal) Err(log string) *api.Error {
+	pattern := log[:min(r/perLetter, Refusal(len(log)))]
+	if r&ofPrefix != 0 {
+		pattern += "*"
+	}
+	limit := "bytes a second: slow down"
+	if r&overStored != 0 {
+		limit = "bytes stored: trim or delete a log"
+	}
+	return api.Errorf(api.Error_REFUSED, "log %q has reached the quota %q of %s, or have the quota raised; see 'switchyard quota list'", log, pattern, limit).With(1)
+}
