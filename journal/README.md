@@ -45,6 +45,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Bad disks](bad-disks.md) | One fsync tells a hung, dead or slow disk, which is then a failed machine |
 | [Health checks on a long chain](long-chains.md) | A census of where segments are stored, and a sync that waits for the watch |
 | [The balancer, and drains](balancer.md) | The least movement that is fair, by pure plans that come to rest |
+| [Quotas](quotas.md) | The sequencer refuses, and every node keeps its own account |
 | [Many logs](many-logs.md) | Handovers wait in line, so that a storm of them does not feed itself |
 | [Convoys](convoys.md) | In a storm, busy nodes keep their votes, busy logs go first, and calls to the metadata store share requests |
 | [Dormant logs](dormant-logs.md) | Modelled and not built: an idle log keeps only a stub, and handovers travel in convoys |
@@ -445,7 +446,7 @@ Those that are not fixed are the README's [known issues](../README.md#known-issu
 | [After a restore without one machine, logs go on seconds later than promised](bugs/restore-oversleeps.md) | Found later, a broken promise | Fixed |
 | [A client certificate's expiry does not end a database's stream](bugs/expired-certificate-keeps-stream.md) | A4.6, access | Fixed |
 | [A restore brings back an access token that was revoked after the backup](bugs/restore-revives-token.md) | A4.2, access | Fixed |
-| [One principal's appends fill the disks, and every log's appends are refused](bugs/appender-fills-disks.md) | A4.3, access | **Open** |
+| [One principal's appends fill the disks, and every log's appends are refused](bugs/appender-fills-disks.md) | A4.3, access | Fixed |
 | [One principal's connections lock out the others and `/livez`](bugs/principal-takes-every-connection.md) | Found by attacking SEC8, a hang | Fixed |
 | [A stranger takes a database replica to 4 GiB by large frames or a padded ClientHello](bugs/strangers-large-frames.md) | Found by attacking SEC1 and SEC7, a crash | Fixed |
 | [A config file's setting means something other than what was typed](bugs/settings-misread.md) | Found in a review, a wrong answer | Fixed |

@@ -1,10 +1,10 @@
 # One principal's appends fill the disks, and every log's appends are refused
 
-A4.3, access. **Open.**
+A4.3, access. **Fixed.**
 
 - **How it showed.** It was a known limit, though [SECURITY.md](../../SECURITY.md) calls it a vulnerability if a client keeps a node from serving other principals.
-  Whoever may append to one log can go on until the disks are down to their reserve. All logs then refuse appends until something is trimmed. Reads go on, and nothing is lost.
-- **Cause.** The logs share the disks, and nothing limits a log's or a principal's bytes. `--retain-bytes` bounds a log only if it is set, together with `--cursor-bytes`, and the log's admin can lift both.
-- **What was considered.** No code was tried. Refusing the largest log first needs space that is kept back from it. A cluster with one large log would then stop early, or a second principal could take that space too.
-  So it takes a quota that an operator sets for each principal, which is a new feature, with its place in the API, the store, backups and restores.
-- **Tests.** `TestALogThatFillsTheDisksStopsNoOther`, in `test/sim`, is marked as expected to fail.
+  Whoever might append to one log could go on until the disks were down to their reserve. All logs then refused appends until something was trimmed. Reads went on, and nothing was lost.
+- **Cause.** The logs share the disks, and nothing limited a log's or a principal's bytes. `--retain-bytes` bounds a log only if it is set, together with `--cursor-bytes`, and the log's admin can lift both.
+- **Fix.** [Quotas](../quotas.md), which go by the same patterns as grants, and which a log's admin cannot lift. An operator has to set them.
+  To refuse the largest log by default would need space that is kept back from it. A cluster with one large log would then stop early, or a second principal could take that space too.
+- **Tests.** `TestALogThatFillsTheDisksStopsNoOther`, which now sets a quota, and `TestAFullTenantWritesNothingUntilItTrims`, in `test/sim`.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -101,7 +102,7 @@ func TestAQuotaOfBytesStoredHoldsThroughAFailoverAndARestore(t *testing.T) {
 func TestWritersAndCopiesThatMeetARateLoseNothing(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
-	const rate, entryBytes, entries = 256 << 10, 1 << 10, 1200
+	const rate, entryBytes, entries = 256 << 10, 1 << 10, 1800
 	must(c.client.SetQuota(bounded(t), "acme-*", client.BytesPerSecond(rate)))(t)
 	must(c.client.SetQuota(bounded(t), "copy", client.StoredBytes(64<<10)))(t)
 	c.awaitQuotaEverywhere(t, 2)
@@ -128,7 +129,7 @@ func TestWritersAndCopiesThatMeetARateLoseNothing(t *testing.T) {
 	writers.Wait()
 	took := time.Since(began)
 	t.Logf("%.1f seconds' worth took %v", 2.0*entries*entryBytes/rate, took)
-	require.Greater(t, took, 5*time.Second, "each log had the whole rate") // A busy machine only adds to the time.
+	require.Greater(t, took, 8*time.Second, "each log had the whole rate") // A busy machine only adds to the time.
 
 	run := c.command(t)
 	copier := run.lasting().start("log", "copy", "acme-n1", "copy")
@@ -143,4 +144,24 @@ func TestWritersAndCopiesThatMeetARateLoseNothing(t *testing.T) {
 	must(c.client.SetQuota(bounded(t), "copy", client.StoredBytes(0), client.BytesPerSecond(rate)))(t)
 	require.Zero(t, copier.wait(), copier.stderr.String())
 	requireSameRead(t, run, "acme-n1", run, "copy")
+}
+
+func TestATenantSeesOnlyItsOwnQuotasAndLiftsNone(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, small)
+	for _, logs := range []string{"*", "acme*", "acme-*", "acme-a", "other"} {
+		must(c.client.SetQuota(bounded(t), logs, client.StoredBytes(1<<30)))(t)
+	}
+	token := c.issue(t, "acme", "admin:acme-*")
+	tenant := c.as(t, token.option())
+	var seen []string
+	for _, quota := range must(tenant.Quotas(bounded(t)))(t) {
+		seen = append(seen, quota.Logs)
+	}
+	require.Equal(t, []string{"acme-*", "acme-a"}, seen)
+	_, err := tenant.SetQuota(bounded(t), "acme-a", client.StoredBytes(0))
+	requireError(t, api.Error_FORBIDDEN, err)
+	requireError(t, api.Error_FORBIDDEN, tenant.DeleteQuota(bounded(t), "acme-a"))
+	code, _ := c.fetch(t, c.Node("n1"), token, "DELETE /v1/quotas/acme-a", "")
+	require.Equal(t, http.StatusForbidden, code)
 }

@@ -34,7 +34,9 @@ func TestALogThatFillsTheDisksStopsNoOther(t *testing.T) {
 			s.wait(50 * time.Millisecond)
 		}
 		s.expect(appended(neighbour, 10), "the other log takes no append once the first has been refused")
-		s.over = true
+		s.setQuota("log", 0, 0)
+		s.heal()
+		neighbour.finish(s.task, s.staying(), nil)
 	})
 }
 
@@ -49,8 +51,8 @@ func quotaUse(m *machine, pattern string) metering.Use {
 	return m.node.engine.Sequencers.Quotas.Use(pattern)
 }
 
-// A tenant has a log on each of some machines, and a writer that appends to it as fast as it may.
-type tenant struct {
+// tenantLogs are a log on each of some machines, each with a writer that offers 320 KiB a second.
+type tenantLogs struct {
 	logs []*client
 	// landed is the bytes that each log has acknowledged.
 	landed []int
@@ -58,8 +60,8 @@ type tenant struct {
 
 const tenantEntry = 8 << 10
 
-func (s *scenario) newTenant(sequencers ...*machine) *tenant {
-	all := &tenant{landed: make([]int, len(sequencers))}
+func (s *scenario) newTenant(sequencers ...*machine) *tenantLogs {
+	all := &tenantLogs{landed: make([]int, len(sequencers))}
 	stop := false
 	var writers []*loop.Task
 	for i, m := range sequencers {
@@ -89,7 +91,7 @@ func (s *scenario) newTenant(sequencers ...*machine) *tenant {
 	return all
 }
 
-func (a *tenant) total() (bytes int) {
+func (a *tenantLogs) total() (bytes int) {
 	for _, n := range a.landed {
 		bytes += n
 	}

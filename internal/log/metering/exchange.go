@@ -123,7 +123,8 @@ func (m *Meter) take(node string, r reading, share float64, now time.Time) {
 	m.heard[node] = r.Admitted
 	for _, a := range m.accounts {
 		a.recent.add(bytes, now, shownOver)
-		if now.Sub(a.rateSet).Abs() >= burst { // Until then, the bytes may have been admitted under an earlier limit.
+		// Just after a rate is set, a meter that is older than the rate may tell of bytes that were admitted without it.
+		if !m.made.Before(a.rateSet) || now.Sub(a.rateSet).Abs() >= burst {
 			a.debt = a.pay(now) + bytes
 		}
 	}

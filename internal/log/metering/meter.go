@@ -22,6 +22,7 @@ type Meter struct {
 	ledger   *Ledger
 	log      *virtuallog.Log
 	accounts []*account
+	made     time.Time
 
 	// stored is what the accounts have been charged for. The chain gives the size of the sealed segments, and unsealed has that of the others.
 	stored   uint64

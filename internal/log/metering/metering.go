@@ -137,7 +137,7 @@ func (l *Ledger) bind(log *virtuallog.Log) {
 			delete(l.meters, log)
 		}
 	case len(accounts) > 0:
-		m = &Meter{ledger: l, log: log}
+		m = &Meter{ledger: l, log: log, made: l.endpoint.Now()}
 		l.meters[log] = m
 		m.moveTo(accounts)
 		m.recount()
