@@ -32,6 +32,7 @@ func TestTheClusterVersionRisesOnlyWhenConfirmedWithEveryNodeUp(t *testing.T) {
 	c.awaitAllHealthy(t)
 	require.Contains(t, run.ok("status"), "switchyard upgrade confirm")
 	require.Contains(t, run.fails("upgrade", "confirm"), "--yes")
+	require.Contains(t, run.fails("quota", "set", "*", "--stored-bytes", "1GiB"), "needs cluster version 2")
 	absent.Kill()
 	require.Contains(t, run.fails("upgrade", "confirm", "--yes"), "n3")
 	c.restart(t, absent)

@@ -85,6 +85,7 @@ func TestTheAlertsGrafanaAndTheDocumentNameMetricsThatExist(t *testing.T) {
 	s := sites["n1"]
 	s.ok(t, "PUT /v1/logs/a", `{"nodes": ["n1"]}`)
 	s.ok(t, "PUT /v1/logs/a/cursors/c", "")
+	s.ok(t, "PUT /v1/quotas/a", `{"bytes_per_second": 1000000, "stored_bytes": 1000000}`)
 	s.follow(t, "a")
 	s.reports(t, `log_cursor_lag_entries{log="a"} 0`, `log_reader_position{log="a"} 0`) // Both may appear after their calls have been answered.
 	metrics := s.ok(t, "GET /metrics", "")

@@ -128,8 +128,7 @@ func (m *Monitor) Gather() ([]*dto.MetricFamily, error) {
 	report, err := m.status()
 	if err == nil {
 		fromLoop, err = look(m, "metrics", func(t *loop.Task) loopSample {
-			refused, quotas := m.sampleQuotas(t)
-			return loopSample{slices.Concat(sampleStatus(report), m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t), refused), append(quotas, m.sampleLogs(t, report)...)}
+			return loopSample{slices.Concat(sampleStatus(report), m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t)), append(m.sampleQuotas(t), m.sampleLogs(t, report)...)}
 		})
 	}
 	if err != nil {

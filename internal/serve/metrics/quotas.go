@@ -6,16 +6,17 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-var quotaRefusals = counter("quota_refusals_total", "Appends that this node's sequencers refused for the quota.", "quota")
-
 // sampleQuotas reports this node's accounts. Each node's gauges are of the whole cluster.
-func (m *Monitor) sampleQuotas(t *loop.Task) (refused sample, all logFamilies) {
+func (m *Monitor) sampleQuotas(t *loop.Task) (all logFamilies) {
 	var (
 		rate        = all.gauge("quota_rate_bytes_per_second", "What the quota's logs have appended over the last few seconds.")
 		rateLimit   = all.gauge("quota_rate_limit_bytes_per_second", "The quota's limit on that, if it has one.")
 		stored      = all.gauge("quota_stored_bytes", "The space that one copy of the quota's logs takes.")
 		storedLimit = all.gauge("quota_stored_limit_bytes", "The quota's limit on that, if it has one.")
 	)
+	refusals := &dto.MetricFamily{
+		Name: new("switchyard_quota_refusals_total"), Help: new("Appends that this node's sequencers refused for the quota."), Type: dto.MetricType_COUNTER.Enum(),
+	}
 	ledger, label := m.server.Engine.Sequencers.Quotas, new("quota")
 	for i, pattern := range ledger.Patterns() {
 		t.Breathe(i)
@@ -28,9 +29,10 @@ func (m *Monitor) sampleQuotas(t *loop.Task) (refused sample, all logFamilies) {
 		if use.StoredBytes > 0 {
 			storedLimit(float64(use.StoredBytes), labels)
 		}
-		if use.Refusals > 0 {
-			add(&refused, quotaRefusals, use.Refusals, pattern)
-		}
+		refusals.Metric = append(refusals.Metric, &dto.Metric{Label: labels, Counter: &dto.Counter{Value: new(float64(use.Refusals))}})
 	}
-	return refused, all
+	if len(refusals.Metric) > 0 {
+		all = append(all, refusals)
+	}
+	return all
 }
