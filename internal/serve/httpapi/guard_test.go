@@ -23,7 +23,7 @@ var admitted = map[string]string{
 	"GET /{$}": anyone, "GET /dashboard/{file}": anyone, "/v1/": anyone, "GET /v1/openapi.json": anyone,
 
 	"GET /metrics":   "metrics",
-	"GET /v1/status": anyGrant, "GET /v1/logs": anyGrant, "GET /v1/revision": anyGrant,
+	"GET /v1/status": anyGrant, "GET /v1/logs": anyGrant, "GET /v1/revision": anyGrant, "GET /v1/quotas": anyGrant,
 
 	"GET /v1/logs/{log}/tail":                "read:a append:a admin:a",
 	"POST /v1/logs/{log}/entries":            "append:a admin:a",
