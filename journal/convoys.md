@@ -2,7 +2,7 @@
 
 - **Question.** One lost node calls for thousands of handovers. Why did a busy log wait seconds for its own, and what can they share?
 - **Answer.** Mostly it waited for a verdict and for its place in line. Busy nodes now keep their votes, busy logs go first, and calls to the metadata store travel in convoys.
-- **Status.** It stands. **The targets for 10,000 logs have not been shown to be met.** The figures are from the simulator, and from five nodes on four cores of a very busy machine, of which the host at times took half.
+- **Status.** It stands. **The targets for 10,000 logs have not been shown to be met.** [One run on 32 cores](runs/quiet-machine.md#many-logs) missed most of them. The figures here are from the simulator, and from five nodes on four cores of a very busy machine, of which the host at times took half.
 
 ## The problem
 
