@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The marks of tests, the README's known issues and the journal name each bug by its file in journal/bugs.
+// The marks of tests, the page of known issues and the journal name each bug by its file in journal/bugs.
 func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 	mark := regexp.MustCompile(`(?m)^\s*if knownbug\.\w+\(t, "([\w-]+)"\)|expected to fail: journal/bugs/([\w-]+)\.md`)
 	marked := map[string]bool{}
@@ -30,11 +30,8 @@ func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 		return nil
 	}))
 
-	_, section, found := strings.Cut(read(t, "../README.md"), "\n## Known issues\n")
-	require.True(t, found)
-	section, _, _ = strings.Cut(section, "\n## ")
 	listed := map[string]bool{}
-	for _, match := range regexp.MustCompile(`\(journal/bugs/([\w-]+)\.md\)`).FindAllStringSubmatch(section, -1) {
+	for _, match := range regexp.MustCompile(`\(\.\./journal/bugs/([\w-]+)\.md\)`).FindAllStringSubmatch(read(t, "known-issues.md"), -1) {
 		listed[match[1]] = true
 	}
 
@@ -52,5 +49,5 @@ func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 	}
 	bugs := slices.Sorted(maps.Keys(open))
 	assert.ElementsMatch(t, bugs, slices.Collect(maps.Keys(marked)), "the journal's open bugs (A), and those of the marked tests (B)")
-	assert.ElementsMatch(t, bugs, slices.Collect(maps.Keys(listed)), "the journal's open bugs (A), and the README's known issues (B)")
+	assert.ElementsMatch(t, bugs, slices.Collect(maps.Keys(listed)), "the journal's open bugs (A), and the known issues (B)")
 }

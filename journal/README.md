@@ -219,7 +219,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 ## The bugs
 
 A review of `66ff66f` listed 97 bugs, and more were found while those were fixed. Each has a page: how it showed, its cause, the fix, its tests and what the fix cost.
-Those that are not fixed are the README's [known issues](../README.md#known-issues).
+Those that are not fixed are the README's [known issues](../docs/known-issues.md).
 
 | What a user saw | Which | State |
 |---|---|---|
