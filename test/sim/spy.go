@@ -107,6 +107,10 @@ func (s spy) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.Exce
 	return e, err
 }
 
+func (s spy) ReadLent(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, buffer.Refs, error) {
+	return batch.Borrow(t, s.Loglet, p, r)
+}
+
 func (s spy) Feed(p loglet.Placement, slots loglet.Slots, deliver func(loglet.Offset, []byte)) {
 	if feeder, ok := s.Loglet.(loglet.Feeder); ok {
 		feeder.Feed(p, slots, deliver)

@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -34,11 +35,11 @@ func (l *Log) load(t *loop.Task, want *span) ([]*Parcel, error) {
 			if err != nil {
 				return nil, err
 			}
-			batches, err := l.logs.ReadSegment(t, s, r)
+			raw, refs, err := l.logs.borrow(t, s, r)
 			if err != nil {
 				return nil, err
 			}
-			return packAll(t, batches)
+			return packAll(t, s, r.From, raw, refs)
 		})
 	})
 }
@@ -72,18 +73,27 @@ func persist[T any](t *loop.Task, l *Log, want *span, read func(*chain.Segment, 
 
 // ReadSegment reads a segment's loglet once, and checks what it gets.
 func (ls *Logs) ReadSegment(t *loop.Task, s *chain.Segment, r loglet.Range) ([]batch.Batch, error) {
-	store, err := ls.Protocols.Store(s.Placement.Protocol)
+	raw, _, err := ls.borrow(t, s, r) // The references are never released, so the caller may keep the batches.
 	if err != nil {
 		return nil, err
-	}
-	raw, err := store.Read(t, s.Placement.Of(s.ID), r)
-	if err != nil {
-		return nil, err
-	}
-	if len(raw) == 0 || loglet.Offset(len(raw)) > r.To-r.From {
-		return nil, fmt.Errorf("the loglet gave %d batches for offsets %d to %d", len(raw), r.From, r.To)
 	}
 	return CheckBatches(s, r.From, raw)
+}
+
+// borrow reads a segment's loglet once. The batches are unchecked, and valid until the references are released.
+func (ls *Logs) borrow(t *loop.Task, s *chain.Segment, r loglet.Range) ([][]byte, buffer.Refs, error) {
+	store, err := ls.Protocols.Store(s.Placement.Protocol)
+	if err != nil {
+		return nil, nil, err
+	}
+	raw, refs, err := batch.Borrow(t, store, s.Placement.Of(s.ID), r)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(raw) == 0 || loglet.Offset(len(raw)) > r.To-r.From {
+		return nil, nil, fmt.Errorf("the loglet gave %d batches for offsets %d to %d", len(raw), r.From, r.To)
+	}
+	return raw, refs, nil
 }
 
 // CheckBatches returns raw as batches if they are intact, and are those of a segment from an offset on.

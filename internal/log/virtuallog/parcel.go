@@ -4,8 +4,11 @@ import (
 	"context"
 
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -54,16 +57,18 @@ func pack(b batch.Batch) *Parcel {
 	return p
 }
 
-// packAll packs batches that nobody will modify.
-func packAll(t *loop.Task, batches []batch.Batch) ([]*Parcel, error) {
+// packAll checks and packs a segment's batches from an offset on, and releases the buffers that they lie in.
+func packAll(t *loop.Task, s *chain.Segment, from loglet.Offset, raw [][]byte, refs buffer.Refs) ([]*Parcel, error) {
 	all := func(context.Context) ([]*Parcel, error) {
+		defer refs.Release() // The task cannot do this, because it may be cancelled while another thread is still packing.
+		batches, err := CheckBatches(s, from, raw)
 		parcels := make([]*Parcel, len(batches))
 		for i, b := range batches {
 			parcels[i] = pack(b)
 		}
-		return parcels, nil
+		return parcels, err
 	}
-	if batch.Size(batches) <= maxOnLoop {
+	if (rpc.Frame{Blobs: raw}).Size() <= maxOnLoop {
 		return all(context.Background())
 	}
 	return loop.Block(t, timeouts.Read, all)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -31,6 +32,12 @@ const stretch = 8
 
 // Read implements [loglet.Store].
 func (q *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
+	batches, _, err := q.ReadLent(t, p, r) // The references are never released, so the caller may keep the batches.
+	return batches, err
+}
+
+// ReadLent implements the Lender of package batch.
+func (q *Loglet) ReadLent(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, buffer.Refs, error) {
 	method := readMethod
 	if r.Limit >= loglet.BulkRead || r.Class >= loglet.History {
 		method = bulkReadMethod
@@ -39,7 +46,7 @@ func (q *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 }
 
 // readAny returns the first answer of any member.
-func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply], members []loglet.Member, r loglet.Range) ([][]byte, error) {
+func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply], members []loglet.Member, r loglet.Range) ([][]byte, buffer.Refs, error) {
 	order := atRandom
 	if r.Class == loglet.History {
 		order = asAllScansDo
@@ -56,9 +63,9 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 		})
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return reply.Blobs, nil
+	return reply.Blobs, reply.Refs, nil
 }
 
 // Find implements [loglet.Finder].

@@ -86,7 +86,7 @@ func (q *Loglet) repair(t *loop.Task, p loglet.Placement, reports tally, floor, 
 
 	var window [][]byte
 	for at := floor; at < tail; at = floor + loglet.Offset(len(window)) {
-		batches, err := q.readAny(t, readMethod, holders, loglet.Range{From: at, To: tail, Limit: 4 << 20})
+		batches, _, err := q.readAny(t, readMethod, holders, loglet.Range{From: at, To: tail, Limit: 4 << 20})
 		if err != nil {
 			return err
 		}

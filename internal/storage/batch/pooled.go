@@ -3,6 +3,7 @@ package batch
 import (
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A Pooled batch lies in a buffer that is reused, and so do its heads. Neither may be read after [Pooled.Release].
@@ -37,4 +38,19 @@ func Lend(a loglet.Appender, batch []byte, holder *buffer.Buffer, done func(erro
 	}
 	holder.Retain()
 	a.Append(batch, done)
+}
+
+// A Lender is a [loglet.Store] that returns batches in pooled buffers. Only built-in protocols can be one.
+type Lender interface {
+	// ReadLent is Read. The caller gets a reference to each buffer that the batches lie in.
+	ReadLent(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, buffer.Refs, error)
+}
+
+// Borrow reads batches that are valid until the references are released. A store that is no [Lender] gives none.
+func Borrow(t *loop.Task, s loglet.Store, p loglet.Placement, r loglet.Range) ([][]byte, buffer.Refs, error) {
+	if l, ok := s.(Lender); ok {
+		return l.ReadLent(t, p, r)
+	}
+	batches, err := s.Read(t, p, r)
+	return batches, nil, err
 }

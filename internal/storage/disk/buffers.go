@@ -15,8 +15,10 @@ func roundUp(n int64) int64   { return roundDown(n + blockSize - 1) }
 func roundDown(n int64) int64 { return n &^ (blockSize - 1) }
 
 // aligned returns n zero bytes at an address that direct I/O accepts.
-func aligned(n int64) []byte {
-	buf := make([]byte, n+blockSize)
+func aligned(n int64) []byte { return align(make([]byte, n+blockSize), n) }
+
+// align returns n bytes of buf at an address that direct I/O accepts. The buffer must have a block more than that.
+func align(buf []byte, n int64) []byte {
 	skip := int64(-uintptr(unsafe.Pointer(&buf[0])) % blockSize)
 	return buf[skip : skip+n : skip+n]
 }

@@ -69,7 +69,7 @@ func checkCopy(fs FS, i identity, visit func(loglet.Offset, []byte)) (contents C
 		if len(points) == 0 {
 			return r.index.contents(), len(r.pending) > 0, nil
 		}
-		batches, lost, err := readPoints(file, i, points)
+		batches, _, lost, err := readPoints(file, i, points) // The visitor may keep the batches, so their buffer is not released.
 		if err != nil {
 			return Contents{}, false, err
 		}

@@ -66,7 +66,8 @@ func (c *copyFile) find(t *loop.Task, q loglet.Query) (e loglet.Excerpt, err err
 			return err
 		})
 		if err != nil { // A full read tells damage from other failures, and records it.
-			batches, err := c.fetch(t, []point{p})
+			batches, holder, err := c.fetch(t, []point{p})
+			defer holder.Release()
 			if err != nil {
 				return e, err
 			}

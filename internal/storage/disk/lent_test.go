@@ -19,6 +19,22 @@ func (r *rig) lend(id uint64, offset loglet.Offset, done func(error)) []byte {
 	return b.B
 }
 
+// A loan is the answer to a read.
+type loan struct {
+	batches [][]byte
+	refs    buffer.Refs
+}
+
+// borrow starts a read, whose answer is there once the rig has rested.
+func (r *rig) borrow(id uint64, from, to loglet.Offset) *loan {
+	l := new(loan)
+	r.store.ReadLent(id, from, to, 1<<20, loglet.Priority{}, func(batches [][]byte, refs buffer.Refs, err error) {
+		r.must(err)
+		*l = loan{batches, refs}
+	})
+	return l
+}
+
 func released(data []byte) bool { return bytes.Count(data, []byte{buffer.Poison}) == len(data) }
 
 func TestLentBatchesLastUntilTheyAreWrittenAndAreThenGivenBack(t *testing.T) {
@@ -27,10 +43,10 @@ func TestLentBatchesLastUntilTheyAreWrittenAndAreThenGivenBack(t *testing.T) {
 	for offset := range loglet.Offset(100) { // far more than the cache or one group holds
 		lent = append(lent, r.lend(1, offset, r.must))
 	}
-	borrowed, refs := r.store.Borrow(1, 5, 6, 1)
+	read := r.borrow(1, 5, 6)
 	r.rest()
-	require.Equal(t, batches(1, 5, 6), borrowed)
-	refs.Release()
+	require.Equal(t, batches(1, 5, 6), read.batches)
+	read.refs.Release()
 	r.next(r.fs).wantHeld(1, intact, 0, 100)
 	r.must(r.delete(1))
 	for offset, data := range lent {
@@ -46,6 +62,29 @@ func TestWhatIsReadFromMemoryOutlivesTheCache(t *testing.T) {
 	r.must(err)
 	r.must(r.delete(1))
 	require.Equal(t, batches(1, 0, 1), read)
+}
+
+func TestWhatIsReadFromTheDiskIsGivenBackByItsLastReader(t *testing.T) {
+	const length = 200 // far more than the store keeps of what it has read
+	r := start(t, memfs.New())
+	for offset := range loglet.Offset(length) {
+		r.lend(1, offset, r.must)
+	}
+	r.rest()
+	r = r.next(r.fs)
+	first, second := r.borrow(1, 0, 1), r.borrow(1, 0, 1)
+	r.rest()
+	require.Same(t, &first.batches[0][0], &second.batches[0][0], "the two share one read of the disk")
+	first.refs.Release()
+	for offset := range loglet.Offset(length) {
+		read := r.borrow(1, offset, offset+1)
+		r.rest()
+		require.Equal(t, batches(1, offset, offset+1), read.batches)
+		read.refs.Release()
+	}
+	require.Equal(t, batches(1, 0, 1), second.batches)
+	second.refs.Release()
+	require.True(t, released(second.batches[0]))
 }
 
 func TestAGroupKeepsItsBatchesWhenADeletionAnswersTheirWrites(t *testing.T) {

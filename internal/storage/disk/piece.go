@@ -3,6 +3,7 @@ package disk
 import (
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -17,6 +18,11 @@ type piece struct {
 	changed       loop.Signal
 	batches       [][]byte // nil where they are damaged
 	err           error
+
+	// holder is the buffer that the batches lie in. The piece keeps its reference while it
+	// has users, which are the reads that want it and, until it is forgotten, the store.
+	holder *buffer.Buffer
+	users  int
 }
 
 type pieceKey struct {
@@ -31,30 +37,38 @@ type pieces struct {
 	bytes int64    // of those
 }
 
-// piece has a point of an open file read, unless that is in hand already.
+// piece has a point of an open file read, unless that is in hand already. The caller must release the piece.
 func (c *copyFile) piece(at point, priority loglet.Priority) *piece {
 	s, key := c.store, pieceKey{c, at}
 	p := s.pieces.byKey[key]
 	switch {
 	case p == nil:
-		p = &piece{pieceKey: key}
+		p = &piece{pieceKey: key, users: 1}
 		p.turn = turn{copy: c, bytes: at.size, position: at.first, start: p.start}
 		s.pieces.byKey[key] = p
 		c.users++
 	case p.started || p.turn.Class <= priority.Class:
+		p.users++
 		return p
 	default:
 		s.queues[p.turn.Class].remove(func(u *turn) bool { return u == &p.turn })
 	}
+	p.users++
 	p.turn.Priority = priority
 	s.queues[priority.Class].add(&p.turn)
 	return p
 }
 
+func (p *piece) release() {
+	if p.users--; p.users == 0 {
+		p.holder.Release()
+	}
+}
+
 func (p *piece) start(err error) {
 	p.started = true
 	if err != nil {
-		p.finish(nil, err)
+		p.finish(nil, nil, err)
 		return
 	}
 	s := p.copy.store
@@ -64,8 +78,8 @@ func (p *piece) start(err error) {
 	})
 }
 
-func (p *piece) finish(batches [][]byte, err error) {
-	p.done, p.batches, p.err = true, batches, err
+func (p *piece) finish(batches [][]byte, holder *buffer.Buffer, err error) {
+	p.done, p.batches, p.holder, p.err = true, batches, holder, err
 	p.changed.Broadcast()
 	p.copy.store.pieces.keep(p, p.copy.store.opts.CacheBytes/2)
 	p.copy.release()
@@ -82,14 +96,14 @@ func (p *piece) wait(t *loop.Task) ([][]byte, error) {
 // Damage must be found anew each time, for it is the finding that has it recorded.
 func (all *pieces) keep(p *piece, maxBytes int64) {
 	if p.err != nil || slices.ContainsFunc(p.batches, func(b []byte) bool { return b == nil }) {
-		delete(all.byKey, p.pieceKey)
+		all.forget(p)
 		return
 	}
 	all.kept = append(all.kept, p)
 	for all.bytes += p.size; all.bytes > maxBytes; {
 		oldest := shift(&all.kept)
 		all.bytes -= oldest.size
-		delete(all.byKey, oldest.pieceKey)
+		all.forget(oldest)
 	}
 }
 
@@ -97,8 +111,13 @@ func (all *pieces) evict(c *copyFile) {
 	all.kept = slices.DeleteFunc(all.kept, func(p *piece) bool {
 		if p.copy == c {
 			all.bytes -= p.size
-			delete(all.byKey, p.pieceKey)
+			all.forget(p)
 		}
 		return p.copy == c
 	})
+}
+
+func (all *pieces) forget(p *piece) {
+	delete(all.byKey, p.pieceKey)
+	p.release()
 }

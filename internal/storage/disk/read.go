@@ -28,22 +28,27 @@ const (
 // if the copy is damaged anywhere. It is [loglet.ErrOverloaded] if the batches are
 // not in memory, and the queue for that priority is full.
 func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, priority loglet.Priority, done func([][]byte, error)) {
+	// The references are never released, so the caller may keep the batches for as long as it likes.
+	s.ReadLent(id, from, to, limit, priority, func(batches [][]byte, _ buffer.Refs, err error) { done(batches, err) })
+}
+
+// ReadLent is [Store.Read] for a caller that gives the batches back. It gets a reference to each buffer that they lie in.
+func (s *Store) ReadLent(id uint64, from, to loglet.Offset, limit int, priority loglet.Priority, done func([][]byte, buffer.Refs, error)) {
 	c := s.copies[id]
 	if c == nil || c.deleted || from >= to {
 		s.onMiss(id)
-		done(nil, ErrAbsent)
+		done(nil, nil, ErrAbsent)
 		return
 	}
-	// The references are never released, so the caller may keep the batches for as long as it likes.
-	switch batches, _ := s.Borrow(id, from, to, limit); {
+	switch batches, refs := c.fromMemory(from, to, limit); {
 	case batches != nil:
-		done(batches, nil)
+		done(batches, refs, nil)
 	case !c.made:
-		done(nil, ErrAbsent)
+		done(nil, nil, ErrAbsent)
 	default:
 		leave, ok := s.admit(priority, min(max(limit, maxPointSize), maxRead))
 		if !ok {
-			done(nil, loglet.ErrOverloaded)
+			done(nil, nil, loglet.ErrOverloaded)
 			return
 		}
 		s.loop.Go(func(t *loop.Task) {
@@ -53,13 +58,8 @@ func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, priority logl
 	}
 }
 
-// Borrow is [Store.Read] for the batches that were written lately, which are still in memory. It returns none if the first is not.
-// The caller gets a reference to each buffer that they lie in.
-func (s *Store) Borrow(id uint64, from, to loglet.Offset, limit int) ([][]byte, buffer.Refs) {
-	c := s.copies[id]
-	if c == nil || c.deleted || from >= to {
-		return nil, nil
-	}
+// fromMemory is [Store.ReadLent] for the batches that were written lately, which are still in memory. It returns none if the first is not.
+func (c *copyFile) fromMemory(from, to loglet.Offset, limit int) ([][]byte, buffer.Refs) {
 	if r := &c.recent; r.has(from) {
 		batches := prefix(r.batches.Items()[from-r.from:], to-from, limit)
 		return slices.Clone(batches), buffer.Refs(slices.Clone(r.holders.Items()[from-r.from:][:len(batches)])).Retain()
@@ -81,10 +81,10 @@ func prefix(batches [][]byte, count loglet.Offset, limit int) [][]byte {
 	return batches
 }
 
-func (c *copyFile) read(t *loop.Task, want Range, limit int, priority loglet.Priority) ([][]byte, error) {
+func (c *copyFile) read(t *loop.Task, want Range, limit int, priority loglet.Priority) (batches [][]byte, refs buffer.Refs, _ error) {
 	s := c.store
 	if err := c.acquire(t); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer c.release()
 	var wanted []*piece
@@ -94,19 +94,23 @@ func (c *copyFile) read(t *loop.Task, want Range, limit int, priority loglet.Pri
 		}
 		s.giveTurns()
 	}
-	var batches [][]byte
+	defer func() {
+		for _, p := range wanted {
+			p.release()
+		}
+	}()
 	for _, p := range wanted {
 		read, err := p.wait(t)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		batches = append(batches, read[max(want.From, p.From)-p.From:]...)
+		batches, refs = append(batches, read[max(want.From, p.From)-p.From:]...), append(refs, p.holder)
 	}
 	batches = prefix(batches, want.To-want.From, limit)
 	if len(batches) > 0 {
-		return batches, nil
+		return batches, refs.Retain(), nil
 	}
-	return nil, c.miss()
+	return nil, nil, c.miss()
 }
 
 // miss reports a batch that the copy lacks, and returns the error for it.
@@ -176,16 +180,17 @@ func (c *copyFile) scrubSome(t *loop.Task, rest Range) (Range, error) {
 	if len(points) == 0 {
 		return Range{}, nil
 	}
-	_, err := c.fetch(t, points)
+	_, holder, err := c.fetch(t, points)
+	holder.Release()
 	c.store.Meter.ScrubbedBytes += uint64(points[len(points)-1].end() - points[0].position)
 	return Range{points[len(points)-1].To, rest.To}, err
 }
 
 // fetch is readPoints from the loop. It records any damage before it returns.
-func (c *copyFile) fetch(t *loop.Task, points []point) (batches [][]byte, err error) {
+func (c *copyFile) fetch(t *loop.Task, points []point) (batches [][]byte, holder *buffer.Buffer, err error) {
 	var lost []point
 	err = c.readWarily(t, func(file File) (err error) {
-		batches, lost, err = readPoints(file, c.identity, points)
+		batches, holder, lost, err = readPoints(file, c.identity, points)
 		return err
 	})
 	if len(lost) > 0 {
@@ -198,16 +203,18 @@ func (c *copyFile) fetch(t *loop.Task, points []point) (batches [][]byte, err er
 		c.save(t)
 		c.store.onMiss(c.id)
 	}
-	return batches, err
+	return batches, holder, err
 }
 
 // readPoints reads the batches of points that [index.locate] returned. Those
-// that are damaged are nil, and are listed in lost.
-func readPoints(file File, i identity, points []point) (batches [][]byte, lost []point, err error) {
+// that are damaged are nil, and are listed in lost. The others lie in holder, to which the caller gets a reference.
+func readPoints(file File, i identity, points []point) (batches [][]byte, holder *buffer.Buffer, lost []point, err error) {
 	first, last := points[0], points[len(points)-1]
-	buf := aligned(last.end() - first.position)
+	size := last.end() - first.position
+	holder = buffer.Get(int(size + blockSize))
+	buf := align(holder.B, size)
 	if err := salvage(file, buf, first.position); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	batches = make([][]byte, last.To-first.From)
 	for _, p := range points {
@@ -215,7 +222,7 @@ func readPoints(file File, i identity, points []point) (batches [][]byte, lost [
 			rest := buf[position-first.position : p.end()-first.position]
 			h, ok, err := i.decodeHeader(rest, position)
 			if err != nil {
-				return nil, nil, err
+				return nil, nil, nil, err
 			}
 			if !ok || h.end() > p.end() {
 				position += blockSize
@@ -236,7 +243,7 @@ func readPoints(file File, i identity, points []point) (batches [][]byte, lost [
 			lost = append(lost, point{Range: r, position: p.position, size: p.size})
 		}
 	}
-	return batches, lost, nil
+	return batches, holder, lost, nil
 }
 
 // salvage fills buf from position at, with zeros for blocks that the disk cannot read.

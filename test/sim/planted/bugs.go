@@ -312,8 +312,8 @@ var bugs = []bug{
 	}},
 	{"read-past-the-end", "BUG_READ_PAST_END", []edit{
 		{
-			"internal/log/virtuallog/fetch.go", "store.Read(t, s.Placement.Of(s.ID), r)",
-			"func() ([][]byte, error) { if s.End != nil && r.To == s.End.Offset { r.To++ }; return store.Read(t, s.Placement.Of(s.ID), r) }()",
+			"internal/log/virtuallog/fetch.go", "batch.Borrow(t, store, s.Placement.Of(s.ID), r)",
+			"func() ([][]byte, buffer.Refs, error) { if s.End != nil && r.To == s.End.Offset { r.To++ }; return batch.Borrow(t, store, s.Placement.Of(s.ID), r) }()",
 		},
 	}},
 	{"trim-stops-a-reader-at-its-point", "", []edit{
