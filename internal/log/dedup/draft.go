@@ -185,10 +185,13 @@ func (d *Draft) hasRoom(r *batch.Record, w *writer, stranger bool) bool {
 		return true // A writer that never settles has a sliding window of answers.
 	}
 	const recordBytes = writerBytes + answerBytes // the most that an uncommitted record can add
-	principal := r.Writer.Principal()
 	free := t.limits.Bytes - t.Bytes() - (d.records+1)*recordBytes
-	used := t.used[account{principal, w.named}] + d.reserved[principal]*recordBytes
 	fits := d.Ceiling == 0 || t.limits.Bytes-free <= d.Ceiling
+	if fits && t.limits.Bytes-free < 3*(free-t.limits.Bytes/8) {
+		return true // Even an account that held everything might grow, so this one need not be looked up among thousands.
+	}
+	principal := r.Writer.Principal()
+	used := t.used[account{principal, w.named}] + d.reserved[principal]*recordBytes
 	room := fits && used < 3*(free-t.limits.Bytes/8) || used <= t.limits.Bytes/4096 && free >= 0
 	if !room && d.OnFull != nil {
 		d.OnFull()
@@ -201,7 +204,7 @@ const idleWriters = 32 * blockWriters
 
 // Commit moves the oldest batch of decisions into the table.
 func (d *Draft) Commit(b batch.Heads) {
-	d.table.apply(b, func(r *batch.Record) {
+	d.table.apply(b, &d.pending, func(r *batch.Record) {
 		d.records--
 		if principal := r.Writer.Principal(); d.reserved[principal] == 1 {
 			delete(d.reserved, principal)

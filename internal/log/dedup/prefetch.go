@@ -16,7 +16,7 @@ const prefetchGroup = 32
 // It has a result, and is not inlined, so that the compiler keeps the reads.
 //
 //go:noinline
-func (t *Table) prefetch(group []batch.Record, changing bool) (sum uint64) {
+func (r *roster) prefetch(group []batch.Record, changing bool) (sum uint64) {
 	var (
 		hashes [prefetchGroup]uint64
 		room   [prefetchGroup]*writer
@@ -26,11 +26,11 @@ func (t *Table) prefetch(group []batch.Record, changing bool) (sum uint64) {
 		hashes[i] = hashOf(group[i].Writer)
 	}
 	for _, hash := range hashes[:len(group)] {
-		shard := t.writers.shard(hash)
+		shard := r.shard(hash)
 		sum += shard.slots[shard.wrap(hash)].hash
 	}
 	for _, hash := range hashes[:len(group)] {
-		if w := t.writers.shard(hash).guess(hash); w != nil {
+		if w := r.shard(hash).guess(hash); w != nil {
 			found = append(found, w)
 		}
 	}
@@ -51,6 +51,7 @@ func (t *Table) prefetch(group []batch.Record, changing bool) (sum uint64) {
 // Prefetch makes it quicker to decide these records soon after.
 func (d *Draft) Prefetch(records []batch.Record) {
 	for group := range slices.Chunk(records, prefetchGroup) {
-		d.table.prefetch(group, false)
+		d.table.writers.prefetch(group, false)
+		d.pending.prefetch(group, false)
 	}
 }

@@ -110,10 +110,10 @@ func (t *Table) FingerprintBytes() int { return t.forgotten.bytes }
 func (t *Table) Limits() Limits { return t.limits }
 
 // Apply moves the table past the next committed batch. One without records changes nothing.
-func (t *Table) Apply(b batch.Heads) { t.apply(b, func(*batch.Record) {}) }
+func (t *Table) Apply(b batch.Heads) { t.apply(b, nil, func(*batch.Record) {}) }
 
-// apply is Apply, and calls applied after each record that is an append.
-func (t *Table) apply(b batch.Heads, applied func(*batch.Record)) {
+// apply is Apply, and calls applied after each record that is an append. If that looks its writer up in a roster, pending is the roster.
+func (t *Table) apply(b batch.Heads, pending *roster, applied func(*batch.Record)) {
 	if len(b) == 0 {
 		return
 	}
@@ -122,7 +122,9 @@ func (t *Table) apply(b batch.Heads, applied func(*batch.Record)) {
 			t.group = append(t.group, batch.Record{})
 			b = b.Next(&t.group[len(t.group)-1])
 		}
-		t.prefetch(t.group, true)
+		if t.writers.prefetch(t.group, true); pending != nil {
+			pending.prefetch(t.group, false)
+		}
 		for i := range t.group {
 			if r := &t.group[i]; r.Verdict == batch.Tick {
 				t.tick(r)
