@@ -21,6 +21,8 @@ var (
 	EmptySegment  = rareEvent("a segment was sealed empty")
 	Ghosts        = rareEvent("a chain left out batches that had been sent")
 	Adopted       = rareEvent("a chain took in batches that had not committed")
+	OpenedBare    = rareEvent("a successor was opened that had no files yet")
+	ToldEarly     = rareEvent("a seal told of its tail, and then failed")
 	TailsDiffer   = rareEvent("two sealers found different tails")
 	LowerTailWon  = rareEvent("the lower of two tails won")
 	Repaired      = rareEvent("a sealer repaired a replica")

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -26,6 +27,8 @@ type dossier struct {
 	batches   []batch.Batch
 	committed loglet.Offset
 	tails     []loglet.Offset // that seals returned
+	// withoutFiles is set if the replicas make their files only at the first write.
+	withoutFiles bool
 	// While the sequencer of a successor is voting, what its loglet commits is only held: it may never take it.
 	successor *sequencer.Sequencer
 	held      loglet.Offset
@@ -55,11 +58,26 @@ type dossier struct {
 func (a *auditor) isMoved(p loglet.Placement) bool { return a.dossiers[p.ID] == nil && a.moved[p.ID] }
 
 func (s spy) Prepare(t *loop.Task, p loglet.Placement) error {
+	s.propose(p)
+	return s.Loglet.Prepare(t, p)
+}
+
+// PrepareForLater lets a simulated standby record a successor that has no files yet, as a real one does among many logs.
+func (s spy) PrepareForLater(t *loop.Task, p loglet.Placement) error {
+	q, ok := s.Loglet.(*quorum.Loglet)
+	if !ok {
+		return s.Prepare(t, p)
+	}
+	s.propose(p).withoutFiles = true
+	return q.PrepareForLater(t, p)
+}
+
+func (s spy) propose(p loglet.Placement) *dossier {
 	a := s.p.w.audit
 	d := &dossier{placement: p}
 	a.dossiers[p.ID], a.proposals = d, append(a.proposals, d)
 	a.handingOver.Broadcast()
-	return s.Loglet.Prepare(t, p)
+	return d
 }
 
 func (s spy) Open(p loglet.Placement) loglet.Appender {
@@ -68,6 +86,7 @@ func (s spy) Open(p loglet.Placement) loglet.Appender {
 		s.p.w.violate("%s opens a segment that has been opened before, or that no chain has", s.p.name)
 	}
 	d.opened = true
+	s.p.w.reachIf(OpenedBare, d.withoutFiles)
 	if n := s.p.w.machine(s.p.name).node; n != nil && n.process == s.p && n.engine != nil {
 		if own := n.engine.Sequencers.Successor(n.engine.Logs.Get(d.log)); own != nil && own.Segment.Placement.ID == p.ID {
 			d.successor = own
@@ -126,12 +145,26 @@ func (s spy) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) ([]logle
 }
 
 func (s spy) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+	return s.SealAndTell(t, p, func(loglet.Offset) {})
+}
+
+// SealAndTell lets a simulated takeover read the last batch during the seal, as a real one does.
+func (s spy) SealAndTell(t *loop.Task, p loglet.Placement, tell func(loglet.Offset)) (loglet.Offset, error) {
+	seal := s.Loglet.Seal
+	if q, ok := s.Loglet.(*quorum.Loglet); ok {
+		seal = func(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+			told := false
+			tail, err := q.SealAndTell(t, p, func(tail loglet.Offset) { told = true; tell(tail) })
+			s.p.w.reachIf(ToldEarly, told && err != nil)
+			return tail, err
+		}
+	}
 	w, d := s.p.w, s.p.w.audit.dossiers[p.ID]
 	if w.audit.isMoved(p) {
-		return s.Loglet.Seal(t, p)
+		return seal(t, p)
 	}
 	w.store.checkSeal(s.p, d)
-	tail, err := s.Loglet.Seal(t, p)
+	tail, err := seal(t, p)
 	w.tracef(Calls, s.p.name, "seal: tail %d, error %v", tail, err)
 	w.reachIf(SealFailed, err != nil)
 	if err == nil && !w.audit.condemned(d) {

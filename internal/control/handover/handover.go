@@ -46,6 +46,8 @@ type Driver struct {
 	// votes has this node's latest for each log, as a guard. See guard.go.
 	votes map[*virtuallog.Log]vote
 
+	// FewLogs is how many logs may all have files for their standbys' successors.
+	FewLogs int
 	// BeforeEnd, if set, must succeed before the open segment of the log with an ID is ended for a successor.
 	BeforeEnd func(t *loop.Task, log uint64, next *chain.Successor) error
 	// OnHandover, if set, is told of each handover that this node wins.
@@ -56,7 +58,7 @@ type Driver struct {
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers *sequencer.Host, witnesses func() int, logger *slog.Logger) *Driver {
 	d := &Driver{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, witnesses: witnesses, logger: logger,
-		brokenSeals: map[string]string{}, votes: map[*virtuallog.Log]vote{},
+		brokenSeals: map[string]string{}, votes: map[*virtuallog.Log]vote{}, FewLogs: 64,
 	}
 	voteMethod.Handle(e, d.serveVote)
 	logs.OnChange(d.forgetVote)

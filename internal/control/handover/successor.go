@@ -82,15 +82,12 @@ func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor
 	return ErrRival
 }
 
-// fewLogs is how many logs may all have files for their standbys' successors.
-const fewLogs = 64
-
 // prepareSegment spares the standbys of thousands of quiet logs the making of files, which would only be removed again unused.
 func (d *Driver) prepareSegment(t *loop.Task, log *virtuallog.Log, protocol loglet.Loglet, next *chain.Successor) error {
 	lazy, ok := protocol.(interface {
 		PrepareForLater(*loop.Task, loglet.Placement) error
 	})
-	if logs, _ := d.logs.Store.Counts(); ok && logs > fewLogs && next.Origin.Kind == "" && !log.Busy() {
+	if logs, _ := d.logs.Store.Counts(); ok && logs > d.FewLogs && next.Origin.Kind == "" && !log.Busy() {
 		return lazy.PrepareForLater(t, next.Placement)
 	}
 	return protocol.Prepare(t, next.Placement)
