@@ -263,7 +263,10 @@ func (w *Witness) save() {
 	})
 }
 
-func (w *Witness) ask(name string) {
+func (w *Witness) ask(name string) { w.askThen(name, func(error) {}) }
+
+// askThen calls done once this very question has been answered, or has failed. Several may be out to one node.
+func (w *Witness) askThen(name string, done func(error)) {
 	asked, timeout := w.Now(), restTicks*w.tick()
 	w.asking[name] = true
 	askMethod.Go(w.Endpoint, name, w.state.Ask(name), timeout, func(answer *Message, err error) {
@@ -275,15 +278,14 @@ func (w *Witness) ask(name string) {
 			w.state.Hear(name, answer)
 		}
 		w.settle()
+		done(err)
 	})
 }
 
 // SaveCountOf asks a node for its count, and returns once the disk has all that was heard, or has failed to take it.
 func (w *Witness) SaveCountOf(t *loop.Task, name string) {
-	for w.ask(name); w.asking[name]; {
-		w.Changed.Wait(t)
-	}
-	if w.saving { // That save may have begun before the answer.
+	_ = t.Wait(func(done func(error)) { w.askThen(name, done) }) // A node that is silent has no count to save.
+	if w.saving {                                                // That save may have begun before the answer.
 		w.saved.Wait(t)
 	}
 	w.save()
