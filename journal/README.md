@@ -225,6 +225,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 |---|---|---|
 | [One node on an older copy of its directory loses acknowledged entries, and forks Raft](bugs/older-disk-decides.md) | LIM1, a loss | Fixed |
 | [A machine that was replaced starts again, and ends or refutes its replacement](bugs/replaced-machine-returns.md) | Found by a tester, an outage | Fixed |
+| [A moved node's address is saved before its count](bugs/address-saved-before-count.md) | Found in a review, a hang | Fixed |
 | [0.1.0 opens a later build's directories, and refuses a true retry](bugs/old-build-opens-new-directories.md) | Found in a review, a wrong answer | Fixed |
 | [Two builds that are both called "unknown" pass for one](bugs/unnamed-builds-pass-for-one.md) | Found in a review, a wrong answer | Fixed |
 | [After a confirmation that was cut short, `status` still offers the way back](bugs/confirmation-cut-short.md) | Found by a tester, a wrong status | Fixed |
@@ -540,8 +541,10 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [After a disk fails during a scrub, the node's next member never gets its vote](bugs/scrub-outlives-member.md) | Found later, a hang | Fixed |
 | [A node retires with the only intact copy of a segment](bugs/retirement-drops-the-only-copy.md) | Found in a review, a loss | Fixed |
 | [Lowering a log's replicas deletes the only intact copy](bugs/thinning-trusts-memory.md) | Found by a fault test, a loss | Fixed |
+| [During an upgrade, a copy is deleted on the word of another node's memory](bugs/old-build-answers-from-memory.md) | Found in a review, a loss | Fixed |
 | [A restart retires a node that has the only intact copy of a segment](bugs/restart-ends-a-retirement.md) | Found by a tester, a loss | Fixed |
 | [A dead node retires with the only intact copy, if the others are damaged in place](bugs/dead-node-retires-unchecked.md) | Found in a review, a loss | Fixed |
+| [A dead node retires although all the live replicas have the same damage](bugs/dead-node-retires-despite-shared-damage.md) | Found in a review, a loss | Fixed |
 | [A restore forgets that a log is a copy of another](bugs/restore-forgets-a-source.md) | Found in a review, a wrong answer | Fixed |
 | [A drain lets a node stop although that costs a majority, or the only intact copy](bugs/drain-costs-a-majority.md) | Found by a tester, an outage | Fixed |
 | [The balancer puts two copies in one zone if a holder is full or slow](bugs/balancer-forgets-a-zone.md) | Found by a tester, a broken promise | Fixed |

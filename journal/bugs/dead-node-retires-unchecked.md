@@ -6,5 +6,5 @@ Found in a review, a loss. **Fixed.**
 - **Cause.** Garbage did not say which segment it was. To bound the reads, the node that checks for a dead one read only unmirrored archives, but all of those. While one failed, it read the others again every half second: 2,156 batches a minute for a log of three segments.
 - **Fix.** The key of garbage names its segment, in a part that earlier versions pass on unread. Only those segments are checked, and each is read unless two whole copies are in reach. The segment that failed last is read first. Garbage that names no segment has every segment checked in that way.
 - **Rejected.** Reading every segment that the node held takes two hours for a terabyte at the default rate, just after repair has copied it. Matching garbage by its placement's ID cannot tell a trimmed copy from an archived one, so one trim would have the whole archive read.
-- **Limit.** If every live replica of a segment is damaged in the same batch, there are two or more, and no scrub or read has noticed, the node still retires.
+- **Later.** To trust two whole copies was [a bug too](dead-node-retires-despite-shared-damage.md), so every segment that the node held is now read after all.
 - **Tests.** `absent_test.go` in `internal/control/repair`.

@@ -99,19 +99,43 @@ func TestARetirementThatWaitsForOneArchivedSegmentReadsNoOtherAgain(t *testing.T
 	})
 }
 
-// At this rate it takes ten seconds to read a segment. Of n4's garbage, one copy was trimmed and two were repaired.
-func TestADeadNodeRetiresWithoutAReadOfWhatWasRepaired(t *testing.T) {
+// The chain says that the three copies are whole, since no scrub has come by. The damage follows the repair at once, or much later.
+func TestADeadNodeDoesNotRetireWhileAllLiveReplicasShareDamage(t *testing.T) {
+	for _, after := range []time.Duration{2 * repairAfter, time.Minute} {
+		t.Run(after.String(), func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(4), func(r *rig) {
+				r.growWithCaches()
+				r.kill("n4")
+				r.Sleep(after)
+				r.awaitRepaired()
+				for _, name := range r.sealed()[0].Placement.Nodes() {
+					require.NoError(t, r.readFirst(r.sealed()[0].Placement.On(name)))
+					r.nodes[name].damage(20)
+				}
+				require.True(t, r.sealed()[0].Whole)
+				r.requireN4Stays()
+				progress, err := r.home().Repairer.Retirement(r.Task, "n4")
+				require.NoError(t, err)
+				require.Contains(t, fmt.Sprint(progress.Stuck), "in case its own is the only one intact")
+			})
+		})
+	}
+}
+
+// At this rate it takes ten seconds to read a segment. Of n4's garbage, three copies were trimmed and three were repaired.
+func TestTheLiveReplicasShareTheReadsForADeadNodesRetirement(t *testing.T) {
 	scenario(t, repair.Options{Rate: entryBytes}, nodes(4), func(r *rig) {
 		r.create(chain.Layout{}, "n2", "n3", "n4")
-		r.grow(3, 10, "n2", "n3", "n4")
+		r.grow(6, 10, "n2", "n3", "n4")
+		r.swap("n1", "n2", "n3")
 		r.awaitRepaired()
 		r.kill("n4")
 		r.Sleep(2 * time.Second)
-		r.trim(10)
+		r.trim(30)
 		r.Sleep(3 * time.Minute)
 		require.NotEmpty(t, r.garbage())
 		require.NoError(t, r.home().Repairer.Retire(r.Task, "n4"))
-		r.Sleep(3 * time.Second)
+		r.Sleep(13 * time.Second)
 		require.True(t, r.n4HasRetired())
 	})
 }

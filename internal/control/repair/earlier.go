@@ -81,15 +81,14 @@ func (k *Repairer) checkReplaced(t *loop.Task, id uint64) error {
 	return err
 }
 
-// checkReadable returns errStillNeeded if some batch of a sealed segment cannot be read.
+// checkReadable returns errStillNeeded if some batch of a sealed segment cannot be read from a disk or an archive.
 func (k *Repairer) checkReadable(t *loop.Task, c *chain.Chain, s *chain.Segment) error {
-	if err := k.evictLive(t, s.Placement); err != nil {
-		return fmt.Errorf("%w: segment %d of log %q: %v", errStillNeeded, s.Number, c.Name, err)
-	}
+	stored := *s
+	stored.Placement = k.evicted(t, s.Placement)
 	// The batch that failed last time comes first, so that a retry which fails again is cheap.
 	for _, span := range []loglet.Span{{From: k.unreadable[s.ID], To: s.End.Offset}, {To: min(k.unreadable[s.ID], s.End.Offset)}} {
 		for at := span.From; at < span.To; {
-			batches, err := k.read(t, s, loglet.Range{From: at, To: span.To, Limit: chunkBytes}, c.ID)
+			batches, err := k.read(t, &stored, loglet.Range{From: at, To: span.To, Limit: chunkBytes}, c.ID)
 			if err != nil {
 				k.unreadable[s.ID] = at
 				return fmt.Errorf("%w: segment %d of log %q: %v", errStillNeeded, s.Number, c.Name, err)

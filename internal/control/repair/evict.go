@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -26,11 +25,13 @@ func (k *Repairer) evict(t *loop.Task, p loglet.Placement) error {
 	})
 }
 
-// evictLive is [Repairer.evict] for the members that are not down. Until an upgrade is confirmed, some of those may not know the call.
-func (k *Repairer) evictLive(t *loop.Task, p loglet.Placement) error {
-	err := k.evict(t, p.Filter(func(m loglet.Member) bool { return !k.peers.Get(m.Node).Down }))
-	if k.logs.Store.ClusterVersion() < version.V2 {
+// evicted has the members of a placement drop its batches from memory, and returns the placement with only those that have.
+// The others are down, or run a build that does not know the call, and nothing shows that an answer of theirs comes from a disk.
+func (k *Repairer) evicted(t *loop.Task, p loglet.Placement) loglet.Placement {
+	done := map[string]bool{}
+	_ = loop.Each(t, p.Nodes(), func(t *loop.Task, _ int, node string) error {
+		done[node] = !k.peers.Get(node).Down && k.evict(t, p.On(node)) == nil
 		return nil
-	}
-	return err
+	})
+	return p.Filter(func(m loglet.Member) bool { return done[m.Node] })
 }

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -54,6 +56,23 @@ func TestAReplacedCopyStaysIfTheOthersAreIntactOnlyInMemory(t *testing.T) {
 		r.start("n4")
 		r.Sleep(time.Minute)
 		require.Contains(t, r.nodes["n4"].copies(), replaced)
+	})
+}
+
+// Before an upgrade is confirmed, the other holders may run a build that cannot be told to read from its disk.
+func TestAReplacedCopyStaysUntilAHolderCanDropItsMemory(t *testing.T) {
+	scenarioAt(t, version.V1, repair.Options{}, nodes(4), func(r *rig) {
+		r.growWithCaches()
+		require.Equal(t, version.V1, r.home().Store.ClusterVersion())
+		replaced := fmt.Sprintf("%016x", r.sealed()[0].Placement.On("n4").Members[0].Copy)
+		r.kill("n4")
+		r.Sleep(time.Minute)
+		r.lost = "repair.evict"
+		r.start("n4")
+		r.Sleep(time.Minute)
+		require.Contains(t, r.nodes["n4"].copies(), replaced)
+		r.lost = ""
+		r.awaitTidy()
 	})
 }
 

@@ -164,6 +164,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	disk.OnMiss(k.suspect)
 	verifyMethod.Serve(e, k.serveVerify)
 	evictMethod.Handle(e, k.serveEvict)
+	readableMethod.Serve(e, k.serveReadable)
 	crampedMethod.Handle(e, k.serveCramped)
 	probeMethod.Serve(e, k.serveProbe)
 	spaceMethod.Serve(e, k.serveSpace)

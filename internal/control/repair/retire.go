@@ -94,7 +94,6 @@ func (k *Repairer) spareWithout(t *loop.Task, name string, unchecked []metastore
 // uncheckedCopies lists the garbage that a node has yet to check and delete. A copy that was replaced while the node was away may be
 // the only one that is intact (see earlier.go), so the machine is not yet safe to remove. A disk that has failed has none to offer.
 func (k *Repairer) uncheckedCopies(t *loop.Task, name string) ([]metastore.Garbage, error) {
-	down := k.unheard(name)
 	if k.view.nodes[name].failed {
 		return nil, nil
 	}
@@ -103,8 +102,7 @@ func (k *Repairer) uncheckedCopies(t *loop.Task, name string) ([]metastore.Garba
 		return nil, err
 	}
 	own, err := k.logs.Store.Garbage(t, metastore.NodeBin(name))
-	all := append(own, slices.DeleteFunc(unsorted, func(g metastore.Garbage) bool { return !slices.Contains(g.Placement.Nodes(), name) })...)
-	return slices.DeleteFunc(all, func(g metastore.Garbage) bool { return down && t.Since(g.Condemned()).Abs() <= staleAfter }), err
+	return append(own, slices.DeleteFunc(unsorted, func(g metastore.Garbage) bool { return !slices.Contains(g.Placement.Nodes(), name) })...), err
 }
 
 func (k *Repairer) mayRetire(t *loop.Task, name string) bool {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -49,6 +50,7 @@ type rig struct {
 	*loop.Task
 	t       *testing.T
 	options repair.Options
+	version version.Version
 	store   metastoretest.Store
 	nodes   map[string]*node
 	// requests counts the calls to the metadata store, and wholeReads those for which etcd reads every segment's key.
@@ -116,10 +118,14 @@ func (m mounts) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) ([]lo
 
 // scenario starts a node for each zone given, named n1, n2 and so on.
 func scenario(t *testing.T, options repair.Options, zones []string, body func(*rig)) {
+	scenarioAt(t, version.Newest, options, zones, body)
+}
+
+func scenarioAt(t *testing.T, v version.Version, options repair.Options, zones []string, body func(*rig)) {
 	t.Parallel()
 	looptest.Run(t, func(task *loop.Task) {
 		options.RepairAfter = repairAfter
-		r := &rig{Task: task, t: t, options: options, nodes: map[string]*node{}}
+		r := &rig{Task: task, t: t, options: options, version: v, nodes: map[string]*node{}}
 		for i, zone := range zones {
 			name := fmt.Sprint("n", i+1)
 			r.nodes[name] = &node{name: name, zone: zone, fs: memfs.New(), identity: task.NewID()}
@@ -232,6 +238,7 @@ func (r *rig) start(name string) {
 			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": mounts{archives, n}}
 		},
 	})
+	n.Store.InitialVersion = r.version
 	require.NoError(r.t, n.Join(r.Task))
 }
 
