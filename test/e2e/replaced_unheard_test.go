@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -78,16 +79,32 @@ func startMissedMove(t *testing.T, config localcluster.Config) *missedMove {
 	return c
 }
 
+// savedRecord returns what a node last saved with its count.
+func savedRecord(t *testing.T, p *localcluster.Process) vouch.Record {
+	file, found, err := vouch.OpenFile(filepath.Join(p.Dir, "counter"))
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	return must(vouch.Parse(found))(t)
+}
+
 // refutes reports whether a witness has saved a count that a node's directory lacks.
 func refutes(t *testing.T, witness, p *localcluster.Process) bool {
-	record := func(p *localcluster.Process) vouch.Record {
-		file, found, err := vouch.OpenFile(filepath.Join(p.Dir, "counter"))
-		require.NoError(t, err)
-		require.NoError(t, file.Close())
-		return must(vouch.Parse(found))(t)
+	own := savedRecord(t, p)
+	return own.Lacks(own.Own[0].Disk, 0, savedRecord(t, witness).Counters()[p.Name])
+}
+
+// wouldMissItsCopy reports whether a stopped node would notice that its copy of the log's last entries is gone.
+// A node records its copies with its count, so it has no record of a copy that was begun less than a tick before it stopped.
+func (c *missedMove) wouldMissItsCopy(t *testing.T, p *localcluster.Process) (misses bool) {
+	recorded, next := savedRecord(t, p).Parts[vouch.SegmentsPart], c.acknowledged.Load()
+	for _, file := range must(filepath.Glob(filepath.Join(p.Dir, "segments", "*.copy")))(t) {
+		if fileHas(file, entryAt(next-1)) || fileHas(file, entryAt(next)) {
+			if misses = recorded[must(strconv.ParseUint(filepath.Base(file)[:16], 16, 64))(t)] > 0; !misses {
+				return false
+			}
+		}
 	}
-	own := record(p)
-	return own.Lacks(own.Own[0].Disk, 0, record(witness).Counters()[p.Name])
+	return misses
 }
 
 // meet has the old machine tell n5 its count. The two must answer nothing, and the old machine must end once n4 is up.
@@ -131,6 +148,8 @@ func TestNothingIsLostIfAReplacedMachineMeetsOnlyAPeerThatMissedTheMove(t *testi
 		t.Parallel()
 		c := startMissedMove(t, localcluster.Config{})
 		c.meet(t)
+		// A replica that has no record of its copy has acknowledged only what all three had synced. The log may then rightly end where n3's copy does.
+		undecidable := c.wouldMissItsCopy(t, c.Node("n1")) && c.wouldMissItsCopy(t, c.Node("n2"))
 		// The last entries may have been acknowledged by n1 and n2 alone.
 		copies := must(filepath.Glob(filepath.Join(c.Node("n3").Dir, "segments", "*.copy")))(t)
 		for !slices.ContainsFunc(copies, func(file string) bool { return fileHas(file, entryAt(c.acknowledged.Load()-1)) }) {
@@ -145,9 +164,11 @@ func TestNothingIsLostIfAReplacedMachineMeetsOnlyAPeerThatMissedTheMove(t *testi
 		await(t, "accept-loss says what to run", func() (found bool) {
 			output, _, _ := c.command(t).run([]string{"log", "accept-loss", "orders", "--from", "0"})
 			_, advice, found = strings.Cut(output, "  switchyard ")
-			return found
+			return found || !undecidable && strings.HasPrefix(output, "nothing is lost")
 		})
-		c.command(t).ok(strings.Fields(advice)...)
+		if advice != "" {
+			c.command(t).ok(strings.Fields(advice)...)
+		}
 		c.client = c.dial(t, c.Endpoints()...)
 		c.requireAcknowledged(t)
 	})
