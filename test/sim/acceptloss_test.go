@@ -58,6 +58,7 @@ func (s *scenario) runningBystander() *machine {
 }
 
 func TestALogGoesOnAfterItsSuccessorIsGivenUp(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		for _, m := range []*machine{s.standby(), s.n2, s.n3} {
@@ -71,6 +72,7 @@ func TestALogGoesOnAfterItsSuccessorIsGivenUp(t *testing.T) {
 }
 
 func TestARetryOfAnAcceptedLossSaysWhatWasLost(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		for _, m := range []*machine{s.standby(), s.n2, s.n3} {
@@ -89,6 +91,7 @@ func TestARetryOfAnAcceptedLossSaysWhatWasLost(t *testing.T) {
 }
 
 func TestASuccessorThatWasGivenUpForgetsWhatItHadDecided(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		successor := s.standby()
@@ -123,6 +126,7 @@ func TestASuccessorThatWasGivenUpForgetsWhatItHadDecided(t *testing.T) {
 }
 
 func TestAskingWhatALossWouldCostDoesNotStopALog(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		// A swap's nodes all lose power once its successor is recorded.
 		doomed := []*machine{s.n4, s.n5, s.machine("n6")}
@@ -145,6 +149,7 @@ func TestAskingWhatALossWouldCostDoesNotStopALog(t *testing.T) {
 }
 
 func TestASequencerWhoseRollWasGivenUpRejoinsTheLog(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		mend := func() {}
@@ -170,6 +175,7 @@ func TestASequencerWhoseRollWasGivenUpRejoinsTheLog(t *testing.T) {
 }
 
 func TestAReaderOfASuccessorThatWasGivenUpIsToldOfTheGap(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		successor := s.standby()
@@ -234,6 +240,7 @@ func (s *scenario) giveUpUnrecordedHandover() (given uint64, _ *machine) {
 }
 
 func TestASecondAcceptedLossGivesNoPositionAfterTheFirstGapAgain(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 9}, func(s *scenario) {
 		s.readAll(s.n1)
 		allowHandovers := s.drop(messages("quorum.prepare", "", ""))
@@ -253,10 +260,12 @@ func TestASecondAcceptedLossGivesNoPositionAfterTheFirstGapAgain(t *testing.T) {
 }
 
 func TestASecondAcceptedLossKeepsNoBatchThatTheSuccessorLeftOut(t *testing.T) {
+	t.Parallel()
 	secondLossAfterALoneBatch(t, false)
 }
 
 func TestASecondAcceptedLossKeepsNoBatchThatTheSuccessorLeftOutThoughItCanBeRead(t *testing.T) {
+	t.Parallel()
 	secondLossAfterALoneBatch(t, true)
 }
 
@@ -289,6 +298,7 @@ func secondLossAfterALoneBatch(t *testing.T, readable bool) {
 
 // A client renews its writer if it is told that the append cannot have landed, which a gateway that had sent it twice could not say.
 func TestAnAppendAfterAnAcceptedLossIsKnownNotToHaveLandedEvenInAFailover(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		for _, m := range []*machine{s.standby(), s.n2, s.n3} {

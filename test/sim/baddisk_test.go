@@ -25,6 +25,7 @@ func (s *scenario) diskState(m *machine) health.DiskState {
 
 // The log is idle, so nothing but the node's own count touches the disk.
 func TestABadDiskLosesItsLogsAtOnceAndItsCopiesAfterRepairAfter(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*scenario) func(){
 		"hung": func(s *scenario) func() { return s.n1.node.stalled.close(&s.clock) },
 		"dead": func(s *scenario) func() { return s.n1.killDisk() },
@@ -47,6 +48,7 @@ func TestABadDiskLosesItsLogsAtOnceAndItsCopiesAfterRepairAfter(t *testing.T) {
 }
 
 func TestTwoSlowDisksAreLeftWithoutAStormOfHandovers(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.mending(s.n1.slowDisk(250 * time.Millisecond))
 		s.mending(s.n2.slowDisk(250 * time.Millisecond))
@@ -58,6 +60,7 @@ func TestTwoSlowDisksAreLeftWithoutAStormOfHandovers(t *testing.T) {
 }
 
 func TestADiskIsSlowOnlyBesideTwoFasterOnes(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		var mends []func()
 		for _, m := range s.machines[:3] {
@@ -73,6 +76,7 @@ func TestADiskIsSlowOnlyBesideTwoFasterOnes(t *testing.T) {
 }
 
 func TestStorageThatSlowsDownForEveryNodeMovesNothing(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(5 * time.Second)
 		s.trickle(s.n1, 2*time.Second)
@@ -87,6 +91,7 @@ func TestStorageThatSlowsDownForEveryNodeMovesNothing(t *testing.T) {
 }
 
 func TestAPassingFaultMovesNoCopiesAndItsNodeIsPassedOverForAWhile(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		mend := s.mending(s.n3.killDisk())
 		s.trickle(s.n1, 3*time.Second)
@@ -105,6 +110,7 @@ func TestAPassingFaultMovesNoCopiesAndItsNodeIsPassedOverForAWhile(t *testing.T)
 // A deletion seals the log, has the nodes record it, and then swaps the chain for a tombstone. If it waited
 // for a bad disk in between, the log would be handed over meanwhile, and the deletion would begin again for ever.
 func TestALogIsDeletedThoughOneNodesDiskIsBad(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*scenario) func(){
 		"hung": func(s *scenario) func() { return s.stallDisk(s.n4) },
 		"slow": func(s *scenario) func() { return s.n4.slowDisk(800 * time.Millisecond) },

@@ -52,6 +52,7 @@ func (s *scenario) expectRest() {
 }
 
 func TestBusySequencersSpreadOverTheNodesAndComeToRest(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{balance: quickBalance, busy: true, large: true}, func(s *scenario) {
 		logs := []*client{s.busyLog("pinned", true)}
 		for i := range 5 {
@@ -70,6 +71,7 @@ func TestBusySequencersSpreadOverTheNodesAndComeToRest(t *testing.T) {
 }
 
 func TestOneBusyLogIsNeverHandedOverForBalance(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, balance: quickBalance, busy: true, large: true}, func(s *scenario) {
 		c := s.busyLog("busy", false)
 		s.expectRest()
@@ -96,6 +98,7 @@ func (s *scenario) pileUp() (copies func(node string) int) {
 }
 
 func TestSealedCopiesSpreadOverTheNodesAndComeToRest(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, balance: quickBalance}, func(s *scenario) {
 		copies := s.pileUp()
 		s.soon(8*time.Second, "the nodes hold about 6 copies each", func() bool {
@@ -106,6 +109,7 @@ func TestSealedCopiesSpreadOverTheNodesAndComeToRest(t *testing.T) {
 }
 
 func TestACopyThatCannotBeReadBackReplacesNone(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4, balance: quickBalance, large: true}, func(s *scenario) {
 		tried := false
 		mend := s.drop(func(m *message) bool {
@@ -123,6 +127,7 @@ func TestACopyThatCannotBeReadBackReplacesNone(t *testing.T) {
 }
 
 func TestAMoveForBalanceIsCalledOffIfItsTargetDies(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4, balance: quickBalance, upkeep: repair.Options{RepairAfter: 300 * time.Millisecond}}, func(s *scenario) {
 		copies := s.pileUp()
 		s.at(messages("quorum.fill", "", "n4"), func() bool { s.n4.cutPower(); return true })

@@ -11,6 +11,7 @@ import (
 
 // Each batch costs its own acknowledgements, commit point and message to every reader, so a calm sequencer cuts at most one in 0.6 ms.
 func TestAppendsThatArriveCloseTogetherShareABatch(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{busy: true}, func(s *scenario) {
 		const load = 60 * time.Millisecond
 		before := len(s.open().batches)
@@ -25,6 +26,7 @@ func TestAppendsThatArriveCloseTogetherShareABatch(t *testing.T) {
 
 // On a saturated machine a turn of the loop takes milliseconds, so a sequencer that cut a fixed amount in each would fall behind its load for good.
 func TestABacklogIsCutInAFewTurnsOfTheLoopAndNotInOne(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{busy: true}, func(s *scenario) {
 		const appends, entryBytes = 16, 150 << 10 // Each fills a batch.
 		m := s.sequencer()

@@ -32,6 +32,7 @@ func (s *scenario) loseUnheardWrites(first func()) (last sending) {
 
 // The appends commit by turns on three bare acknowledgements, and on two firm ones while n3 gets nothing. n2 goes back to before any of them.
 func TestAnOlderDiskLosesNoEntryWhileAFollowerIsLateByTurns(t *testing.T) {
+	t.Parallel()
 	for _, turns := range []string{"late", "late prompt", "prompt late", "late prompt late", "prompt late prompt"} {
 		late := strings.Fields(turns)
 		for from := range late {
@@ -65,6 +66,7 @@ func TestAnOlderDiskLosesNoEntryWhileAFollowerIsLateByTurns(t *testing.T) {
 
 // Only n3 has the entry. Once the sealed segment is called whole, it must be able to do without n3.
 func TestRepairGivesAVouchedDiskTheBatchThatItLost(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, upkeep: quickRepair}, func(s *scenario) {
 		last := s.loseUnheardWrites(func() {})
 		s.soon(20*time.Second, "the segment is whole without n1", func() bool {
@@ -79,6 +81,7 @@ func TestRepairGivesAVouchedDiskTheBatchThatItLost(t *testing.T) {
 
 // n2 is vouched for and lacks the whole segment, and both replicas that have it are gone. The log must wait, and an accepted loss must not give its position again.
 func TestOneVouchedDiskDoesNotEndASegment(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		last := s.loseUnheardWrites(func() { s.swapToLayout(chain.Layout{Replicas: 3}) })
 		s.drop(func(m *message) bool { // n3 stays only to be a witness for n2.
@@ -98,6 +101,7 @@ func TestOneVouchedDiskDoesNotEndASegment(t *testing.T) {
 
 // The backup is from before the swap, and so names the other rule.
 func TestARestoreKeepsTheLatestCommitRule(t *testing.T) {
+	t.Parallel()
 	for rule, earlier := range map[string]string{api.CommitFast: api.CommitWitnessed, api.CommitWitnessed: api.CommitFast} {
 		for _, backedUp := range []bool{false, true} {
 			tell(t, setting{nodes: 5, commit: earlier}, func(s *scenario) {

@@ -37,6 +37,7 @@ func (s *scenario) swapToLayout(layout chain.Layout) {
 }
 
 func TestAnEntryThatNoWitnessHeardOfSurvivesAPowerCutWithOneOlderDiskAndOneMachineGone(t *testing.T) {
+	t.Parallel()
 	onEveryLayout(t, func(s *scenario, _ chain.Layout) {
 		mend, earlier, open := s.silenceWitnesses(), s.n2.backUp(), s.chain().Open().Number
 		s.write(s.n1)
@@ -57,6 +58,7 @@ func TestAnEntryThatNoWitnessHeardOfSurvivesAPowerCutWithOneOlderDiskAndOneMachi
 
 // The begin commits on bare acknowledgements, and n2 then forgets the whole segment.
 func TestABeginThatNoWitnessHeardOfSurvivesASecondHandover(t *testing.T) {
+	t.Parallel()
 	onEveryLayout(t, func(s *scenario, layout chain.Layout) {
 		mend, earlier := s.silenceWitnesses(), s.n2.backUp()
 		s.swapToLayout(layout)
@@ -73,6 +75,7 @@ func TestABeginThatNoWitnessHeardOfSurvivesASecondHandover(t *testing.T) {
 
 // The store is lost too, with n1. With three replicas, only n3 has any trace of the last segment.
 func TestARestoreWithoutOneMachineFindsASegmentThatAVouchedDiskLacks(t *testing.T) {
+	t.Parallel()
 	onEveryLayout(t, func(s *scenario, layout chain.Layout) {
 		s.wait(17 * time.Second)
 		mend, earlier := s.silenceWitnesses(), s.n2.backUp()
@@ -90,6 +93,7 @@ func TestARestoreWithoutOneMachineFindsASegmentThatAVouchedDiskLacks(t *testing.
 
 // Whether the others were down from the start, have died or are only late, a bare majority must not commit.
 func TestABareMajorityWaitsForItsWitnesses(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*scenario, *machine){
 		"late": func(s *scenario, m *machine) { s.drop(messages("quorum.append", "", m.name)) },
 		"dead": func(_ *scenario, m *machine) { m.cutPower() },
@@ -122,6 +126,7 @@ func TestABareMajorityWaitsForItsWitnesses(t *testing.T) {
 
 // n1's own acknowledgement is firm, and n2's is not.
 func TestOneFirmAcknowledgementBesideABareOneCommitsNothing(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to != "n1" && m.to != "n2" })
 		s.drop(messages("vouch.keep", "n2", ""))
@@ -133,6 +138,7 @@ func TestOneFirmAcknowledgementBesideABareOneCommitsNothing(t *testing.T) {
 
 // With n3 late, the request for a firm acknowledgement overtakes the batch. A count from before the sync would pass a disk that lacks the batch.
 func TestWitnessesAreToldOfACountFromAfterTheSync(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to != "n1" && m.to != "n2" })
 		s.write(s.n1)
@@ -147,6 +153,7 @@ func TestWitnessesAreToldOfACountFromAfterTheSync(t *testing.T) {
 }
 
 func TestALogWithOneReplicaWaitsForItsWitnesses(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, replicas: 1}, func(s *scenario) {
 		mend := s.drop(messages("vouch.keep", "", ""))
 		a := s.send(s.n1)
@@ -159,6 +166,7 @@ func TestALogWithOneReplicaWaitsForItsWitnesses(t *testing.T) {
 
 // Two disks lose their last writes together, and the third replica is gone. Only the witnessed rule has told anyone of those writes.
 func TestTheWitnessedRuleNoticesTwoDisksThatLoseTheirLastWrites(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, commit: api.CommitWitnessed}, func(s *scenario) {
 		s.wait(2 * time.Second)
 		second, third := s.n2.backUp(), s.n3.backUp()
@@ -179,6 +187,7 @@ func TestTheWitnessedRuleNoticesTwoDisksThatLoseTheirLastWrites(t *testing.T) {
 }
 
 func TestALogKeepsItsCommitRuleUntilASwapNamesAnother(t *testing.T) {
+	t.Parallel()
 	for rule, other := range map[string]string{api.CommitFast: api.CommitWitnessed, api.CommitWitnessed: api.CommitFast} {
 		tell(t, setting{nodes: 5, commit: rule}, func(s *scenario) {
 			has := func(want, when string) {
@@ -223,6 +232,7 @@ func (s *scenario) steadyLatency(length, gap time.Duration) (median, worst float
 }
 
 func TestACalmAppendWaitsForOneFsyncAndNoWitness(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		tell(t, setting{nodes: 5, replicas: replicas, timed: true}, func(s *scenario) {
 			s.slowFsyncs()
@@ -246,6 +256,7 @@ func TestACalmAppendWaitsForOneFsyncAndNoWitness(t *testing.T) {
 
 // Only the first append waits to see whether the follower is late. The rest cost what they do under the witnessed rule, until it is back.
 func TestALateFollowerCostsThePatienceOnce(t *testing.T) {
+	t.Parallel()
 	later := map[string]float64{}
 	for _, rule := range []string{api.CommitWitnessed, api.CommitFast} {
 		tell(t, setting{nodes: 5, timed: true, commit: rule}, func(s *scenario) {

@@ -19,6 +19,7 @@ func (s *scenario) changeCursor(t *loop.Task, m *machine, change cursorChange) e
 
 // The transaction of a deletion is held up. The reader retries at another node, and goes on.
 func TestADeletionThatWasHeldUpSparesTheCursorThatIsSetAfterIt(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.succeed(s.changeCursor(s.task, s.n1, cursorChange{Name: "reader"}))
 		arrive := s.hold(messages("store.commit", "n1", ""))
@@ -35,6 +36,7 @@ func TestADeletionThatWasHeldUpSparesTheCursorThatIsSetAfterIt(t *testing.T) {
 }
 
 func TestOfATrimAndACursorThatRaceOnlyOneWins(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		arrive, refusal := s.hold(messages("store.commit", "n1", "")), error(nil)
 		s.inBackground(func(t *loop.Task) error {
@@ -51,6 +53,7 @@ func TestOfATrimAndACursorThatRaceOnlyOneWins(t *testing.T) {
 
 // On a slow store many callers give up and call again, and that must not send their commits all at once.
 func TestANewCursorThatIsGivenUpLetsNoOtherGoEarly(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		commits, isCommit := 0, messages("store.commit", "n1", "")
 		s.hold(func(m *message) bool {
@@ -79,6 +82,7 @@ func TestANewCursorThatIsGivenUpLetsNoOtherGoEarly(t *testing.T) {
 }
 
 func TestASwapDoesNotCompeteWithCursors(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		version, moves := s.chain().Version, 0
 		for i := range 64 {

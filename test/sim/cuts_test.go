@@ -14,6 +14,7 @@ import (
 // The other four nodes are all in touch, with the store and a majority of the open segment.
 // Nobody may defer to the one node that still hears the sequencer.
 func TestFourNodesServeWhileTheSequencerKeepsOneLink(t *testing.T) {
+	t.Parallel()
 	for _, kept := range []string{"the standby", "n2", "n3"} {
 		t.Run("to "+kept, func(t *testing.T) {
 			tell(t, setting{nodes: 5}, func(s *scenario) {
@@ -32,6 +33,7 @@ func TestFourNodesServeWhileTheSequencerKeepsOneLink(t *testing.T) {
 // The sequencer has begun a handover to itself, which cannot commit, and which it tries again and again.
 // The one node that hears it must not wait for that.
 func TestFourNodesServeWhileTheSequencerKeepsOneLinkInMidSwap(t *testing.T) {
+	t.Parallel()
 	for _, protocol := range []string{"quorum", "striped"} {
 		for _, kept := range []string{"n2", "n3", "n4", "n5"} {
 			for into := time.Duration(0); into < 12*time.Millisecond; into += 2 * time.Millisecond {
@@ -56,6 +58,7 @@ func TestFourNodesServeWhileTheSequencerKeepsOneLinkInMidSwap(t *testing.T) {
 
 // The sequencer reaches three of five replicas. But one of those reaches nobody else, and so has too few witnesses.
 func TestASequencerWhoseMajorityHasNoWitnessesIsReplaced(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, replicas: 5}, func(s *scenario) {
 		s.cutFrom("n1", "n3", "n4")
 		s.cutFrom("n5", "n2", "n3", "n4")
@@ -66,6 +69,7 @@ func TestASequencerWhoseMajorityHasNoWitnessesIsReplaced(t *testing.T) {
 
 // Two nodes cannot commit, since each needs two witnesses. If they recorded a successor on themselves, the other three could never end it.
 func TestASequencerThatIsCutOffWithItsStandbyLeavesTheLogToTheOthers(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		standby := s.standby().name
 		s.drop(func(m *message) bool { return across("n1", standby)(m) && m.from != storeName && m.to != storeName })
@@ -79,6 +83,7 @@ func TestASequencerThatIsCutOffWithItsStandbyLeavesTheLogToTheOthers(t *testing.
 
 // With the store down and the standby gone, no node could take over. The sequencer must then still be there when its links return.
 func TestASequencerWithoutItsQuorumClosesNothingBeforeAnotherCanTakeOver(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.standby().kill()
 		s.drop(across(storeName))
@@ -91,6 +96,7 @@ func TestASequencerWithoutItsQuorumClosesNothingBeforeAnotherCanTakeOver(t *test
 }
 
 func TestNothingMovesWhenTheWholeClusterFreezesAndResumesNodeByNode(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.keepBusy(s.n2)
 		s.trickle(s.n2, 200*time.Millisecond)
@@ -109,6 +115,7 @@ func TestNothingMovesWhenTheWholeClusterFreezesAndResumesNodeByNode(t *testing.T
 }
 
 func TestABatchInFlightOutlastsALongFreezeOfTheWholeCluster(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.write(s.n1)
 		release := s.hold(messages("quorum.append.reply", "", "n1"))
@@ -132,6 +139,7 @@ func TestABatchInFlightOutlastsALongFreezeOfTheWholeCluster(t *testing.T) {
 
 // A sweep of seeds reaches the cuts only at the end of some runs. This goes straight to them.
 func TestRandomCutsHeldInPlace(t *testing.T) {
+	t.Parallel()
 	for seed := *firstFlag; seed < *firstFlag+*seedsFlag; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -55,6 +55,7 @@ func (s *scenario) delayLink(m *machine, delay time.Duration) {
 const limp = 15 * time.Millisecond
 
 func TestALogIsBackToOneFsyncWithinASecond(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*scenario){
 		"a killed follower":           func(s *scenario) { s.n3.kill() },
 		"a frozen follower":           func(s *scenario) { s.pause(s.n3) },
@@ -79,6 +80,7 @@ func TestALogIsBackToOneFsyncWithinASecond(t *testing.T) {
 }
 
 func TestALogStaysWhereAHandoverWouldNotMakeItFaster(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		fault func(*scenario)
 		most  uint64
@@ -122,6 +124,7 @@ func TestALogStaysWhereAHandoverWouldNotMakeItFaster(t *testing.T) {
 
 // Between two appends the slow follower has every batch, and the sequencer keeps none.
 func TestALightLogLeavesAFollowerThatLimps(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, busy: true}, func(s *scenario) {
 		s.mending(s.n3.slowDisk(limp))
 		s.trickle(s.n1, 3*time.Second)
@@ -132,6 +135,7 @@ func TestALightLogLeavesAFollowerThatLimps(t *testing.T) {
 
 // The follower is alone in its zone, so the log stays on it. No later batch shows that it has recovered.
 func TestAFollowerThatLimpedIsNotBlamedAgainByALogThatHasGoneIdle(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, zones: 3, busy: true}, func(s *scenario) {
 		mend := s.mending(s.n3.slowDisk(limp))
 		s.trickle(s.n1, 2*time.Second)

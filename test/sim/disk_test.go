@@ -12,6 +12,7 @@ import (
 
 // bookkeeper#2908, and Kafka's KIP-966.
 func TestAReplicaThatLostAnEntryCannotCutItOff(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(m *machine, earlier dataDir){
 		"an empty disk":  func(m *machine, _ dataDir) { m.wipe() },
 		"an older disk":  (*machine).restore,
@@ -42,6 +43,7 @@ func TestAReplicaThatLostAnEntryCannotCutItOff(t *testing.T) {
 
 // No later write and no sidecar proves that the entry was synced, and the disk is vouched for.
 func TestDamageToTheLastWriteBeforeAPowerCutCannotCutItOff(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		last := s.write(s.n1)
@@ -62,6 +64,7 @@ func TestDamageToTheLastWriteBeforeAPowerCutCannotCutItOff(t *testing.T) {
 }
 
 func TestAnOlderDiskIsRefutedByAWitnessThatLacksTheEntry(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		earlier := s.n2.backUp()
@@ -90,6 +93,7 @@ func (s *scenario) writeAfterARest(phase int) (earlier dataDir) {
 }
 
 func TestADiskThatLosesItsFirstWriteAfterARestIsRefuted(t *testing.T) {
+	t.Parallel()
 	for phase := range 8 {
 		tell(t, setting{}, func(s *scenario) {
 			earlier := s.writeAfterARest(phase)
@@ -104,6 +108,7 @@ func TestADiskThatLosesItsFirstWriteAfterARestIsRefuted(t *testing.T) {
 }
 
 func TestAnIdleWitnessKeepsWhatItHeardThroughAPowerCut(t *testing.T) {
+	t.Parallel()
 	for phase := range 8 {
 		tell(t, setting{}, func(s *scenario) {
 			earlier := s.writeAfterARest(phase)
@@ -122,6 +127,7 @@ func TestAnIdleWitnessKeepsWhatItHeardThroughAPowerCut(t *testing.T) {
 // Jepsen on NATS 2.12.1, and Kafka's KIP-101: no hint on any disk says that the last entry is committed.
 // Without witnesses the two that return hold the same bytes as if one had been down and the other had gone back.
 func TestAllLosePowerAndOneNeverReturns(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 4, 5} {
 		tell(t, setting{nodes: nodes}, func(s *scenario) {
 			s.drop(messages("quorum.append", "n1", "n3"))
@@ -143,6 +149,7 @@ func TestAllLosePowerAndOneNeverReturns(t *testing.T) {
 
 // n3 was sealed from the start, so it has no say in what n1 and n2 acknowledged, and they need none from it.
 func TestTwoWritersThatLosePowerResumeWithoutAReplicaThatWasBornSealed(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.n3.cutPower()
 		s.wait(removedAfter)
@@ -157,6 +164,7 @@ func TestTwoWritersThatLosePowerResumeWithoutAReplicaThatWasBornSealed(t *testin
 }
 
 func TestAReplicaThatWasBornSealedCannotVouchForAWriter(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.n3.kill()
 		s.wait(20 * time.Millisecond)
@@ -176,6 +184,7 @@ func TestAReplicaThatWasBornSealedCannotVouchForAWriter(t *testing.T) {
 }
 
 func TestAWriteAfterOneThatFailedAcknowledgesNeither(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		s.n2.fs.SetCapacity(0)
@@ -196,6 +205,7 @@ func TestAWriteAfterOneThatFailedAcknowledgesNeither(t *testing.T) {
 
 // Everything loses power and n1 stays away, so n2 would be vouched for: its count is intact.
 func TestAPartThatIsPutBackAloneCannotCutOffAnEntry(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(m *machine, earlier dataDir){
 		"the segments": (*machine).restoreSegments,
 		"one copy":     (*machine).restoreCopy,
@@ -228,6 +238,7 @@ func TestAPartThatIsPutBackAloneCannotCutOffAnEntry(t *testing.T) {
 }
 
 func TestASealedCopyThatIsPutBackIsMadeWholeAgain(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		earlier, id := s.n2.backUp(), s.chain().Open().Placement.Filter(func(m loglet.Member) bool { return m.Node == "n2" }).Members[0].Copy
 		s.write(s.n1)
@@ -247,6 +258,7 @@ func TestASealedCopyThatIsPutBackIsMadeWholeAgain(t *testing.T) {
 }
 
 func TestAnOlderDiskIsRefutedAfterAnyNumberOfRestarts(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		earlier := s.n2.backUp()
 		s.write(s.n1)

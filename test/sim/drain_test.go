@@ -36,6 +36,7 @@ func (s *scenario) drainAndStop(d time.Duration) (holds func() bool) {
 }
 
 func TestADrainedNodesCopiesWaitForItUntilTheTimeIsUp(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, upkeep: quickRepair}, func(s *scenario) {
 		holds := s.drainAndStop(4 * time.Second)
 		s.wait(2 * time.Second)
@@ -45,6 +46,7 @@ func TestADrainedNodesCopiesWaitForItUntilTheTimeIsUp(t *testing.T) {
 }
 
 func TestADrainedNodesCopyIsMadeAgainOnceAnotherIsLost(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, upkeep: quickRepair}, func(s *scenario) {
 		holds := s.drainAndStop(20 * time.Second)
 		s.wait(time.Second)
@@ -54,6 +56,7 @@ func TestADrainedNodesCopyIsMadeAgainOnceAnotherIsLost(t *testing.T) {
 }
 
 func TestADrainedNodeGetsNoWorkAfterARestartUntilItIsUndrained(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{upkeep: quickRepair}, func(s *scenario) {
 		s.drainAndStop(time.Hour)
 		s.n1.start()
@@ -69,6 +72,7 @@ func TestADrainedNodeGetsNoWorkAfterARestartUntilItIsUndrained(t *testing.T) {
 }
 
 func TestOfTwoDrainsThatTogetherCostAMajorityOnlyOneIsGranted(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		var refusals []error
 		_ = loop.Each(s.task, []*machine{s.n2, s.n3}, func(t *loop.Task, _ int, m *machine) error {
@@ -82,6 +86,7 @@ func TestOfTwoDrainsThatTogetherCostAMajorityOnlyOneIsGranted(t *testing.T) {
 }
 
 func TestADrainCountsTheNodesThatAreDown(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.succeed(s.drain(s.task, s.n1, s.n2, 5*time.Second))
 		s.n3.cutPower()
@@ -93,6 +98,7 @@ func TestADrainCountsTheNodesThatAreDown(t *testing.T) {
 }
 
 func TestADrainCountsTheCopiesThatAMoveIsAboutToLeave(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, balance: quickBalance, large: true}, func(s *scenario) {
 		s.hold(func(m *message) bool { return m.method == "quorum.fill" && (m.to == "n4" || m.to == "n5") })
 		s.pileUp()
@@ -120,6 +126,7 @@ func TestADrainCountsTheCopiesThatAMoveIsAboutToLeave(t *testing.T) {
 }
 
 func TestADrainWaitsWhileTheNodeMayHaveTheOnlyIntactCopy(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{upkeep: repair.Options{ScrubEvery: time.Second}, large: true}, func(s *scenario) {
 		victim := s.writeBatch()
 		s.swapTo("quorum")

@@ -13,6 +13,7 @@ import (
 )
 
 func TestALogIsDeletedThoughOneSoundDiskIsSlowerThanTheRest(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.readAll(s.n1)
 		for _, m := range s.machines[:4] {
@@ -30,6 +31,7 @@ func TestALogIsDeletedThoughOneSoundDiskIsSlowerThanTheRest(t *testing.T) {
 
 // The nodes have recorded a deletion whose node dies before it seals the log. A restore, however much later, must not take the log for deleted.
 func TestADeletionThatWasAbandonedDoesNotStopARestore(t *testing.T) {
+	t.Parallel()
 	for name, restarts := range map[string]bool{"the others run on": false, "the only other that knows restarts": true} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{nodes: 6}, func(s *scenario) {
@@ -59,6 +61,7 @@ func TestADeletionThatWasAbandonedDoesNotStopARestore(t *testing.T) {
 
 // The store is lost before the log has rolled. Nothing shows whether the deletion happened, but once an operator says that it did not, no entry is lost.
 func TestALogKeepsItsTailIfItsDeletionWasAbandonedJustBeforeARestore(t *testing.T) {
+	t.Parallel()
 	for name, oneMissing := range map[string]bool{"all answer": false, "one machine is missing": true} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{nodes: 6}, func(s *scenario) {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestALogThatNobodyAppendsToStopsRolling(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, timed: true}, func(s *scenario) {
 		layout := chain.Layout{Protocol: "striped", Stripes: 12, SegmentBytes: 4 << 10}
 		if s.swap(s.task, s.n1, chain.SwapRequest{Layout: layout}, forever) != nil {

@@ -31,6 +31,7 @@ func (s *scenario) appendAsLeader(m *machine, token int, record batch.Record) de
 }
 
 func TestAFenceThatWasRaisedBeforeALostSegmentOutlivesIt(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		s.expect(!s.appendUnderFence(s.n1, 1, 7).Failed(), "the fence was not raised")
@@ -53,6 +54,7 @@ func TestAFenceThatWasRaisedBeforeALostSegmentOutlivesIt(t *testing.T) {
 
 // The metadata store is lost with every copy of the log, so only the other nodes' manifests know of the fence.
 func TestAFenceOutlivesALostSegmentThatARestoreCannotFind(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		s.expect(!s.appendUnderFence(s.n1, 1, 7).Failed(), "the fence was not raised")
@@ -71,6 +73,7 @@ func TestAFenceOutlivesALostSegmentThatARestoreCannotFind(t *testing.T) {
 
 // The lost segment has a raise of the fence, a reset, and a raise in the generation after that.
 func TestALostEndShutsEveryOldLeaderOut(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		s.expect(!s.appendUnderFence(s.n1, 1, 3).Failed(), "the fence was not raised")

@@ -34,6 +34,7 @@ func (s *scenario) takeSpace(bytes int64) (free func()) {
 }
 
 func TestASequencerThatIsLostWhileEveryDiskIsNearlyFullHasASuccessor(t *testing.T) {
+	t.Parallel()
 	for name, before := range map[string]func(*scenario){
 		"with nothing in flight": func(*scenario) {},
 		"with a batch that the seal must repair": func(s *scenario) {
@@ -78,10 +79,12 @@ func (s *scenario) requireTailAfterFailover(bytes int64) {
 }
 
 func TestASuccessorsBeginMayTakeTheLastOfTheReserve(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{timed: true}, func(s *scenario) { s.requireTailAfterFailover(memfs.SmallOptions().Reserve/8 - 1) })
 }
 
 func TestTailChecksOutliveTheSequencerOnDisksWithNoByteFree(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{timed: true}, func(s *scenario) { s.requireTailAfterFailover(0) })
 }
 
@@ -101,6 +104,7 @@ func (s *scenario) swapAsTheDisksFill(alsoThen func()) (free func()) {
 }
 
 func TestReadsOutlastAHandoverThatBeginsAsTheDisksFill(t *testing.T) {
+	t.Parallel()
 	for name, before := range map[string]func(*scenario){
 		"every node has the chain": func(*scenario) {},
 		"the store stops before it has told n3 of the successor": func(s *scenario) {
@@ -122,6 +126,7 @@ func TestReadsOutlastAHandoverThatBeginsAsTheDisksFill(t *testing.T) {
 
 // A retry finds room for its segment, and would end the successor that answers.
 func TestASuccessorThatStandsInIsKeptWhileTheStoreTakesNoWrites(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{timed: true}, func(s *scenario) {
 		s.swapAsTheDisksFill(func() { s.mending(s.store.fill()) })()
 		s.wait(5 * time.Second)
@@ -130,6 +135,7 @@ func TestASuccessorThatStandsInIsKeptWhileTheStoreTakesNoWrites(t *testing.T) {
 }
 
 func TestASuccessorThatStandsInIsSilentOnceItHasBeenReplaced(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, timed: true}, func(s *scenario) {
 		var mend func()
 		free := s.swapAsTheDisksFill(func() { mend = s.drop(across(storeName)) })
@@ -145,6 +151,7 @@ func TestASuccessorThatStandsInIsSilentOnceItHasBeenReplaced(t *testing.T) {
 
 // The seal finds a batch that n1 never published. The next successor could have n1's word, and end the segment before it.
 func TestASuccessorDoesNotStandInAtABoundaryThatWasNotPublished(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{timed: true}, func(s *scenario) {
 		s.hold(messages("quorum.append.reply", "", "n1"))
 		s.send(s.n1)
@@ -158,6 +165,7 @@ func TestASuccessorDoesNotStandInAtABoundaryThatWasNotPublished(t *testing.T) {
 
 // The standby has lost its successor with its restart, and the store, which is on those disks too, cannot record another.
 func TestTailChecksOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, "no-space-stops-reads") {
 		return
 	}
@@ -172,6 +180,7 @@ func TestTailChecksOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree(t *test
 
 // One node is lost, with no append in flight. Its successor had taken the place of the standby's, and only the store could name another.
 func TestTailChecksOutliveASuccessorThatStandsInOnDisksWithNoByteFree(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, "no-space-stops-reads") {
 		return
 	}

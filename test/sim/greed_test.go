@@ -32,6 +32,7 @@ func (s *scenario) bytesRead() (n int64) {
 }
 
 func TestAShortReadOfOldEntriesCostsLittleOfTheDisks(t *testing.T) {
+	t.Parallel()
 	for _, layout := range []chain.Layout{{Protocol: "quorum"}, {Protocol: "striped", Stripes: 2}, {Protocol: "striped", Stripes: 5}} {
 		tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 			s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: layout}, forever))
@@ -53,6 +54,7 @@ func TestAShortReadOfOldEntriesCostsLittleOfTheDisks(t *testing.T) {
 }
 
 func TestStalledReadersHoldBoundedMemoryAndStopNoOtherClient(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4, large: true}, func(s *scenario) {
 		s.writeBatches(8, 250)
 		s.swapTo("quorum", "n1", "n2", "n3")
@@ -79,6 +81,7 @@ func TestStalledReadersHoldBoundedMemoryAndStopNoOtherClient(t *testing.T) {
 
 // The storm never lets up, and asks for far more than the node can find to have stalled.
 func TestANewReaderIsNeitherRefusedNorQueuedBehindAStormOfStalledReads(t *testing.T) {
+	t.Parallel()
 	for name, storm := range map[string]func(i int) string{
 		"on one connection of its own host": func(int) string { return "here:1" },
 		"on many of another host":           func(i int) string { return fmt.Sprint("there:", i) },
@@ -109,6 +112,7 @@ func TestANewReaderIsNeitherRefusedNorQueuedBehindAStormOfStalledReads(t *testin
 }
 
 func TestTailChecksThatWaitForALogAreBounded(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{large: true}, func(s *scenario) {
 		s.drop(across("n3"))
 		refused := 0

@@ -13,6 +13,7 @@ import (
 )
 
 func TestALogGoesOnThoughOneMachineIsLostWhileARestoreCopiesItsLastBatches(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{busy: true}, func(s *scenario) {
 		s.wait(3 * time.Second)
 		s.write(s.n1)

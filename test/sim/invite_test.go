@@ -73,6 +73,7 @@ func smallTable() dedup.Limits {
 
 // The sequencer's refusal comes after the append was sent to the successor, which lands it when there is room again.
 func TestAnAppendThatASuccessorHoldsIsNotRefused(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, limits: smallTable()}, func(s *scenario) {
 		standby := s.standby()
 		release := s.falseAlarm()
@@ -95,6 +96,7 @@ func TestAnAppendThatASuccessorHoldsIsNotRefused(t *testing.T) {
 // A copy that waited for a later takeover could outlast the log's memory of its writer. The writer's
 // fingerprint would still keep it from landing again, so the scenario also counts the standby's answers.
 func TestAStandbyThatGivesUpATakeoverKeepsNoAppends(t *testing.T) {
+	t.Parallel()
 	for _, late := range []bool{false, true} {
 		tell(t, setting{nodes: 5, limits: smallTable()}, func(s *scenario) {
 			successor := s.chain().SuccessorID()
@@ -131,6 +133,7 @@ func TestAStandbyThatGivesUpATakeoverKeepsNoAppends(t *testing.T) {
 
 // The old sequencer's refusal arrives when the gateway has sent the append to the new one, which has room.
 func TestARefusalOnAnOldStreamIsNoAnswer(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{limits: smallTable()}, func(s *scenario) {
 		s.fillTable(s.n3)
 		refuse := s.hold(messages("sequencer.submit.reply", "n1", "n2"))

@@ -79,6 +79,7 @@ func TestStatusAsksTheReplicasOfOnlyAFewLogs(t *testing.T) {
 }
 
 func TestStatusNamesEveryIdleLogWhoseReplicasDoNotAnswer(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{large: true, timed: true}, func(s *scenario) {
 		s.crowd(10, 0)
 		s.drop(messages("quorum.check", "", ""))

@@ -24,6 +24,7 @@ func (s *scenario) keepsEntryOnceAllAreBack(last sending) {
 
 // n3 is down for maintenance while n2's disk is copied. Later n1 and n2 stop, n2 gets that copy, and n1 is the last to start.
 func TestAnOlderDiskFromWhileItsWitnessWasDownCutsNothingOff(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.n3.kill()
 		s.awaitSegment(1)
@@ -45,6 +46,7 @@ func TestAnOlderDiskFromWhileItsWitnessWasDownCutsNothingOff(t *testing.T) {
 
 // The three witnesses run all along, and are in touch. n3 is only behind.
 func TestABusyReplicaThatGoesBackAMomentCutsNothingOff(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		for range 30 {
 			s.write(s.n1)
@@ -72,6 +74,7 @@ func TestABusyReplicaThatGoesBackAMomentCutsNothingOff(t *testing.T) {
 
 // n1 and n2 are cut off under load. No later count of n2's gets out, however long they then run.
 func TestABusyReplicaThatGoesBackToACutCutsNothingOff(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		var last sending
 		for range 30 {
@@ -125,6 +128,7 @@ func (m *machine) zeroLastWrite(earlier dataDir) (blocks int) {
 
 // Only a count from after the sync, with the extents that its record has, proves that the write was there.
 func TestAReplicaWhoseLastWriteReadsAsZerosCutsNothingOff(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			for phase := range 8 {
@@ -151,6 +155,7 @@ func TestAReplicaWhoseLastWriteReadsAsZerosCutsNothingOff(t *testing.T) {
 // n3, n4 and n5 run all along, and each has heard enough to refute both disks. But the seal gets there before their answers do.
 // The log must wait, and give no position twice.
 func TestTwoOlderDisksThatEveryWitnessCanRefuteDecideNoTail(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		first, second := s.n1.backUp(), s.n2.backUp()
 		s.wait(2 * time.Second)
@@ -174,6 +179,7 @@ func TestTwoOlderDisksThatEveryWitnessCanRefuteDecideNoTail(t *testing.T) {
 
 // The two other nodes can refute the disk. The log must wait for an operator, and give no position twice.
 func TestTheOlderDiskOfALogsOnlyReplicaDecidesNoTail(t *testing.T) {
+	t.Parallel()
 	for phase := range 8 {
 		tell(t, setting{replicas: 1}, func(s *scenario) {
 			earlier := s.n1.backUp()

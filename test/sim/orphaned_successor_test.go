@@ -32,6 +32,7 @@ func (s *scenario) abandonSwap(lost int, nodes ...string) {
 
 // A log whose only copy is at its sequencer has no standby's successor, like one on the etcd protocol.
 func TestASuccessorWhoseDriverDiedKeepsNoNodeFromRetiring(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, replicas: 1}, func(s *scenario) {
 		resume := s.hold(messages("controller.takeover.reply", "", ""))
 		mend := s.hold(func(m *message) bool { return messages("", storeName, "n1")(m) && s.chain().Successor != nil })
@@ -55,6 +56,7 @@ func TestASuccessorWhoseDriverDiedKeepsNoNodeFromRetiring(t *testing.T) {
 
 // The successor never began, and the open segment and the metadata store have all their nodes. Its guards say so.
 func TestALogFailsOverThoughASwapHasLostItsNewNodes(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.abandonSwap(2, "n4", "n5", "n6")
 		s.write(s.n2)
@@ -66,6 +68,7 @@ func TestALogFailsOverThoughASwapHasLostItsNewNodes(t *testing.T) {
 
 // The guards no longer know whether they have voted.
 func TestALogFailsOverThoughASwapHasLostItsNewNodesAndItsGuardsRestart(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, "successor-lost-in-swap") {
 		return
 	}
@@ -81,6 +84,7 @@ func TestALogFailsOverThoughASwapHasLostItsNewNodesAndItsGuardsRestart(t *testin
 
 // n4 is cut off with n5 and n6, where its begin commits. Its guards hear from it only once they have been asked to drop it.
 func TestASuccessorThatItsGuardsHaveVotedAgainstNeverAnswers(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		var rejoin func()
 		s.at(messages("handover.vote", "n4", ""), func() bool {
@@ -99,6 +103,7 @@ func TestASuccessorThatItsGuardsHaveVotedAgainstNeverAnswers(t *testing.T) {
 }
 
 func TestASuccessorThatHasBegunIsNotVotedOut(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		var rejoin func()
 		s.at(messages("quorum.append", "n4", "n5"), func() bool {
@@ -114,6 +119,7 @@ func TestASuccessorThatHasBegunIsNotVotedOut(t *testing.T) {
 
 // No vote arrives. The open segment has ended by then, so the next attempt has no guards.
 func TestASwapOutlivesItsGuards(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.drop(messages("handover.vote", "", ""))
 		s.swapToNewNodes()
@@ -139,6 +145,7 @@ func (s *scenario) isolateNewNodes() (rejoin func()) {
 
 // n2's write times out, its watch then says that the successor is recorded, and it hears no more from the store. It asks without end.
 func TestASuccessorThatIsStuckIsNotWaitedForWithoutEnd(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		recorded := func() bool {
 			next := s.chain().Successor
@@ -163,6 +170,7 @@ func TestASuccessorThatIsStuckIsNotWaitedForWithoutEnd(t *testing.T) {
 
 // The protocol stores its commit point with each write. A restore would take that for a handover which the guards may yet refuse.
 func TestNothingFollowsABeginDuringItsVote(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.hold(messages("handover.vote.reply", "", ""))
 		release := s.hold(messages("central.append.reply", "", ""))
@@ -180,6 +188,7 @@ func TestNothingFollowsABeginDuringItsVote(t *testing.T) {
 
 // The request is lost with the machine, which is back before anybody takes it for down. The sequencer mends nothing while it waits.
 func TestASequencerDoesNotWaitForANodeThatRestartedAsItWasAskedToTakeOver(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.write(s.n1)
 		s.wait(time.Second)

@@ -41,6 +41,7 @@ func TestCombinationsOfDeathsAndRestarts(t *testing.T) {
 }
 
 func TestAReplicaOfThreeMayRestartOnceTheSegmentDoesWithoutADeadOne(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.n3.cutPower()
 		s.wait(removedAfter)
@@ -51,6 +52,7 @@ func TestAReplicaOfThreeMayRestartOnceTheSegmentDoesWithoutADeadOne(t *testing.T
 }
 
 func TestAReplicaThatIsToldToStopMayRestartWithItsSequencerWhileAThirdIsDead(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.n3.cutPower()
 		s.wait(noticedAfter)
@@ -64,6 +66,7 @@ func TestAReplicaThatIsToldToStopMayRestartWithItsSequencerWhileAThirdIsDead(t *
 }
 
 func TestASequencerThatIsToldToStopFirstHasTheSegmentDoWithoutADeadOne(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.n3.cutPower()
 		s.wait(noticedAfter)

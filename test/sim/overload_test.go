@@ -59,20 +59,24 @@ func (s *scenario) shareLinks(rate int) {
 
 // Every link is alike and no node has failed, so no handover can help.
 func TestAnOverloadOfSlowLinksCausesNoHandover(t *testing.T) {
+	t.Parallel()
 	overloadLinks(t, 100_000_000/8, 24, 256<<10)
 }
 
 func TestAnOverloadOfVerySlowLinksDrains(t *testing.T) {
+	t.Parallel()
 	overloadLinks(t, 10_000_000/8, 4, 256<<10)
 }
 
 // The copies of two such batches take longer than a stall, and would for every successor.
 func TestTheLargestEntriesGetThroughVerySlowLinks(t *testing.T) {
+	t.Parallel()
 	overloadLinks(t, 20_000_000/8, 5, 1000<<10)
 }
 
 // Each such batch takes a second or two, so a window may not admit one more than fits, and a replica is late for longer than usual.
 func TestTheLargestEntriesCauseNoHandoverOnTheSlowestLinks(t *testing.T) {
+	t.Parallel()
 	overloadLinks(t, 10_000_000/8, 4, 1000<<10)
 	overloadLinks(t, 10_000_000/8, 8, 1000<<10)
 	overloadLinks(t, 8_000_000/8, 6, 500<<10)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestPackingChangesNoByte(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 100 {
 		stored := append(new(checker.History).Log("log").Entries(7, 1, random.IntN(200<<10))[0], make([]byte, random.IntN(10<<10))...)

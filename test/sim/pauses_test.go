@@ -52,6 +52,7 @@ func (s *scenario) added(gateway *machine, unit time.Duration, event func(*loop.
 }
 
 func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
+	t.Parallel()
 	swapTo := func(nodes ...string) func(*scenario, *loop.Task) error {
 		return func(s *scenario, t *loop.Task) error {
 			return s.swap(t, s.n1, chain.SwapRequest{Nodes: nodes}, forever)
@@ -121,6 +122,7 @@ func (s *scenario) failsOverPromptly() {
 }
 
 func TestASequencerIsMissedWithinTenMilliseconds(t *testing.T) {
+	t.Parallel()
 	for name, before := range map[string]func(*scenario){
 		"of a busy log":                        func(s *scenario) { s.keepBusy(s.n2) },
 		"of a quiet log, written on that node": func(s *scenario) { s.trickle(s.n1, 300*time.Millisecond) },
@@ -139,6 +141,7 @@ func TestASequencerIsMissedWithinTenMilliseconds(t *testing.T) {
 }
 
 func TestASequencerThatOnlyItsStandbyMissesForAMomentKeepsTheLog(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, timed: true}, func(s *scenario) {
 		s.keepBusy(s.n2)
 		release := s.hold(messages("", "n1", s.standby().name))

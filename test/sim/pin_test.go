@@ -28,6 +28,7 @@ func (s *scenario) pinWarnings(m *machine) (n int) {
 }
 
 func TestAPinOutlastsSwapsUntilItIsLifted(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 6, zones: 3}, func(s *scenario) {
 		s.succeed(s.tryPin(new(true), "", "n4", "n3", "n5"))
 		for _, protocol := range []string{"quorum", "striped", "quorum", "quorum"} {
@@ -46,6 +47,7 @@ func TestAPinOutlastsSwapsUntilItIsLifted(t *testing.T) {
 }
 
 func TestAPinDoesNotPutAMajorityInOneZone(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 6, zones: 3}, func(s *scenario) {
 		s.succeed(s.tryPin(new(true), "", "n4", "n1", "n5"))
 		s.trickle(s.n2, time.Second)
@@ -57,6 +59,7 @@ func TestAPinDoesNotPutAMajorityInOneZone(t *testing.T) {
 }
 
 func TestALogOutlivesItsPinnedNodesAndReturnsToThem(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []string{"n1", "n3"} {
 		tell(t, setting{nodes: 5}, func(s *scenario) {
 			s.succeed(s.tryPin(new(true), "", "n1", "n2", "n3"))
@@ -79,6 +82,7 @@ func TestALogOutlivesItsPinnedNodesAndReturnsToThem(t *testing.T) {
 }
 
 func TestAPinnedLogThatIsTooMuchForItsNodesStaysOnThem(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.succeed(s.tryPin(new(true), "", "n1", "n4", "n5"))
 		s.throttle(messages("", "n1", ""), 4<<20)

@@ -26,6 +26,7 @@ func (s *scenario) traffic(d time.Duration, match func(*message) bool) (count, b
 }
 
 func TestFollowersOfABusyLogCostNoRequestForEachBatch(t *testing.T) {
+	t.Parallel()
 	for name, start := range map[string]func(*scenario, *machine) *follower{"by stripes": followByAnyStripes, "by one stream": (*scenario).follow} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -89,6 +90,7 @@ func TestTheLogCrossesIntoEachZoneOnce(t *testing.T) {
 
 // The batch has reached the follower's node, but the sequencer does not hear that it is synced.
 func TestABatchThatWasPushedIsNotShownBeforeItCommits(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		follower := s.follow(s.n4)
 		defer follower.task.Cancel()
@@ -115,6 +117,7 @@ func TestABatchThatWasPushedIsNotShownBeforeItCommits(t *testing.T) {
 }
 
 func TestPushesStopWhenTheReadersLeaveOrTheirNodeFreezes(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*scenario, *follower){
 		"the reader leaves": func(_ *scenario, f *follower) { f.task.Cancel() },
 		"its node freezes":  func(s *scenario, f *follower) { s.task.After(2*loglet.FeedLease, s.pause(f.machine)) },

@@ -14,6 +14,7 @@ import (
 )
 
 func TestALogThatFillsTheDisksStopsNoOther(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{busy: true, large: true}, func(s *scenario) {
 		appended := func(c *client, bytes int) bool {
 			w := c.newWriter(true)
@@ -163,6 +164,7 @@ func TestAFullTenantWritesNothingUntilItTrims(t *testing.T) {
 
 // A refusal is answered after a tail check and not a commit, so a sequencer that has been replaced unawares must give none.
 func TestAReplacedSequencerRefusesNoAppendThatHasLanded(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.setQuota("log", 1, 0)
 		s.write(s.n1)

@@ -17,6 +17,7 @@ import (
 
 // pulsar#7490, and restate#2680 for the trim.
 func TestAReaderNeverSeesAGhost(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		mend := s.drop(across("n1"))
 		ghosts := []sending{s.send(s.n1), s.send(s.n1)} // They are on n1's disk, at positions 1 and 2.
@@ -36,6 +37,7 @@ func TestAReaderNeverSeesAGhost(t *testing.T) {
 
 // etcd#741.
 func TestADeposedSequencerAnswersNoTailCheck(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.hold(across("n1"))
 		s.write(s.n2)
@@ -46,6 +48,7 @@ func TestADeposedSequencerAnswersNoTailCheck(t *testing.T) {
 
 // etcd#20418. The later check has a round of its own, or it finds so many rounds out that it must wait for one to end.
 func TestALateConfirmationDoesNotServeALaterTailCheck(t *testing.T) {
+	t.Parallel()
 	for _, earlier := range []int{1, rounds.MaxOut} {
 		tell(t, setting{nodes: 4}, func(s *scenario) {
 			confirm := s.hold(messages("quorum.check.reply", "", "n1"))
@@ -67,6 +70,7 @@ func TestALateConfirmationDoesNotServeALaterTailCheck(t *testing.T) {
 
 // etcd#20418, at the gateway.
 func TestALateAnswerDoesNotServeALaterTailCheck(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		answer := s.hold(messages("sequencer.tail.reply", "n1", "n3"))
 		s.inBackground(func(t *loop.Task) error { _, err := s.checkTail(t, s.n3, forever); return err })
@@ -81,6 +85,7 @@ func TestALateAnswerDoesNotServeALaterTailCheck(t *testing.T) {
 
 // restate#5049.
 func TestAParkedReaderIsToldOfATrim(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		var (
 			next batch.Position
@@ -101,6 +106,7 @@ func TestAParkedReaderIsToldOfATrim(t *testing.T) {
 }
 
 func TestAParkedReaderAtTheTrimPointGoesOn(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		var next batch.Position
 		reader := s.inBackground(func(t *loop.Task) error { return s.read(t, s.n4, gateway.Range{Follow: true}, forever, &next) })
@@ -117,6 +123,7 @@ func TestAParkedReaderAtTheTrimPointGoesOn(t *testing.T) {
 }
 
 func TestASlowReaderIsToldTheCurrentTrimPoint(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.write(s.n2)
 		for range 2 { // A reader reads further ahead with each page that it takes.
@@ -160,6 +167,7 @@ func TestASlowReaderIsToldTheCurrentTrimPoint(t *testing.T) {
 
 // restate#4463.
 func TestAParkedReaderStopsAskingADeadMachine(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		follower := s.follow(s.n4)
 		s.wait(3 * time.Second)
@@ -171,6 +179,7 @@ func TestAParkedReaderStopsAskingADeadMachine(t *testing.T) {
 }
 
 func TestANodeThatHasNotHeardOfADeletionServesNothingOfTheOldLog(t *testing.T) {
+	t.Parallel()
 	for _, wanted := range []gateway.Range{{To: new(batch.Position(1))}, {Follow: true}} {
 		tell(t, setting{nodes: 4}, func(s *scenario) {
 			const name = "scratch"
@@ -197,6 +206,7 @@ func TestANodeThatHasNotHeardOfADeletionServesNothingOfTheOldLog(t *testing.T) {
 }
 
 func TestASuccessorAnswersNoTailCheckBeforeItsBeginHasCommitted(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		// The standby's seal finds a batch that is on its own disk alone. Its begin stalls, so the batch may yet be left out.
 		mend := s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to == "n3" })

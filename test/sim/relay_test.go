@@ -11,6 +11,7 @@ import (
 
 // The sequencer waits for about a commit's time before it goes round the relay, and the append then takes another.
 func TestARelayThatFreezesCostsAFewMilliseconds(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		for _, in := range []setting{withoutWitnesses(5), {nodes: 5}} {
 			in.replicas, in.relaying = replicas, true
@@ -34,6 +35,7 @@ func TestARelayThatFreezesCostsAFewMilliseconds(t *testing.T) {
 
 // The sequencer takes the relay for silent, and sends n3 a batch that n3 is syncing already.
 func TestABatchThatComesAgainDuringItsSyncIsNotAcknowledgedEarly(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{relaying: true}, func(s *scenario) {
 		s.stallDisk(s.n2)
 		resume := s.stallDisk(s.n3)
@@ -48,6 +50,7 @@ func TestABatchThatComesAgainDuringItsSyncIsNotAcknowledgedEarly(t *testing.T) {
 
 // A batch overtakes another, and both are being synced when the seal comes.
 func TestABatchThatCameEarlyIsNotAcknowledgedAfterASeal(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{relaying: true}, func(s *scenario) {
 		var first *byte
 		arrive := s.hold(func(m *message) bool {

@@ -17,6 +17,7 @@ func (s *scenario) moveAll(m *machine, protocol string) {
 }
 
 func TestADiskThatIsReplacedInTheMiddleOfARoundIsRefilled(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		answer := s.hold(messages("quorum.stored.reply", "n3", ""))
 		for range 8 {
@@ -37,6 +38,7 @@ func TestADiskThatIsReplacedInTheMiddleOfARoundIsRefilled(t *testing.T) {
 
 // restate#5049.
 func TestAReaderFindsASegmentThatHasMoved(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.wait(time.Second)
@@ -58,6 +60,7 @@ func TestAReaderFindsASegmentThatHasMoved(t *testing.T) {
 
 // pulsar#17736, and bookkeeper#4668.
 func TestACopyThatLandsAfterItsSegmentIsTrimmedIsDeletedToo(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		land := s.hold(messages("central.fill", "", ""))
 		s.moveAll(s.n1, archiveName)
@@ -75,6 +78,7 @@ func TestACopyThatLandsAfterItsSegmentIsTrimmedIsDeletedToo(t *testing.T) {
 }
 
 func TestASegmentIsArchivedThoughOneOfItsCopiesCannotBeFilled(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.n3.cutPower()
 		s.write(s.n1)

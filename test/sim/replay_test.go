@@ -8,6 +8,7 @@ import (
 )
 
 func TestAStandbyThatIsReplacedDuringItsReplayAppliesNoBatchTwice(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		// The standby's table falls behind. It and the replicas then take n1 for lost, and is slow to read what it lacks.
 		noDelta := s.drop(messages("sequencer.delta", "n4", "n1"))
@@ -46,6 +47,7 @@ func TestAStandbyThatIsReplacedDuringItsReplayAppliesNoBatchTwice(t *testing.T) 
 }
 
 func TestAStandbyReplaysWithoutReadingTheEntries(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.write(s.n2)
 		s.wait(100 * time.Millisecond)

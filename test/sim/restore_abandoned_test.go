@@ -18,6 +18,7 @@ import (
 
 // Two restores of one backup share no machine, and each accepts a loss. The first had more segments. Its one old machine then returns.
 func TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"it rejoins", "it comes to the next restore", "it comes to the next restore, which has a backup"} {
 		t.Run(kind, func(t *testing.T) { returnFromALostRestore(t, kind, 1) })
 	}
@@ -25,6 +26,7 @@ func TestAMachineOfARestoreThatWasLostBringsNoneOfItsHistoryBack(t *testing.T) {
 
 // Each accepted loss takes the log further on than the clock does in two days. So the live history is the lower one.
 func TestAMachineOfALostRestoreThatHadAcceptedTwoLossesBringsNoneOfItsHistoryBack(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"it rejoins", "it comes to the next restore", "it comes to the next restore, which has a backup", "it answers first"} {
 		t.Run(kind, func(t *testing.T) { returnFromALostRestore(t, kind, 2) })
 	}
@@ -136,6 +138,7 @@ func asRehearsed(backup *metastore.Backup) *chain.Chain {
 
 // The rehearsal ran on copies of the disks, trimmed the log and gave up a part of it. Its backup is given to the live nodes by mistake.
 func TestARehearsalsBackupDoesNotTrimTheLiveLog(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{
 		"the log is idle", "the log is written afterwards", "the rehearsal had not gone on", "the operator names the rehearsal, and takes that back",
 	} {
@@ -178,6 +181,7 @@ func TestARehearsalsBackupDoesNotTrimTheLiveLog(t *testing.T) {
 
 // A restore had only rebuilt the log when a backup was taken. Only a disk that joined it can show that it got no further afterwards.
 func TestABackupOfARestoreThatHadNotGoneOnNeedsADiskOfThatRestore(t *testing.T) {
+	t.Parallel()
 	for kind, joined := range map[string]bool{"one disk had joined it": true, "all the disks are from before it": false} {
 		t.Run(kind, func(t *testing.T) {
 			tell(t, setting{}, func(s *scenario) {
@@ -208,6 +212,7 @@ func TestABackupOfARestoreThatHadNotGoneOnNeedsADiskOfThatRestore(t *testing.T) 
 
 // The backup's history had gone on with one log, and had only rebuilt the other. It may have gone on with that too, and none of its disks is here.
 func TestALogThatALostHistoryHadOnlyRebuiltDoesNotGoOnFromOlderDisks(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		other := &scenario{client: s.newClient("other"), task: s.task}
 		s.succeed(other.create(s.task, s.n1, chain.SwapRequest{ID: 2, Layout: chain.Layout{Replicas: 3}}))

@@ -16,6 +16,7 @@ import (
 
 // The power fails just after the last answer, and the node that gave it never returns.
 func TestARestoreKeepsTheCursorsAndThePolicyThatWereAcknowledged(t *testing.T) {
+	t.Parallel()
 	for name, withBackup := range map[string]bool{"with no backup": false, "with an older backup": true} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{}, func(s *scenario) {
@@ -65,6 +66,7 @@ func TestARestoreKeepsTheCursorsAndThePolicyThatWereAcknowledged(t *testing.T) {
 
 // The move back is not acknowledged. The one after it is, and goes forwards, but not as far as the manifests have the cursor.
 func TestACursorIsNotAcknowledgedBelowWhereTheManifestsHaveIt(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		set := func(p batch.Position) error {
 			_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) {
@@ -81,6 +83,7 @@ func TestACursorIsNotAcknowledgedBelowWhereTheManifestsHaveIt(t *testing.T) {
 
 // As above, but the move forwards goes to another node, whose manifest is the only one with the move back.
 func TestACursorIsNotAcknowledgedOnOneManifest(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.succeed(s.setCursorAt(s.n2, 9))
 		s.wait(11 * time.Second)
@@ -102,6 +105,7 @@ func (s *scenario) setCursorAt(m *machine, p batch.Position) error {
 }
 
 func TestTheFirstAttemptAtACursorOutlastsASlowMoment(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		for _, m := range s.machines {
 			s.mending(m.slowDisk(1500 * time.Millisecond))
@@ -111,6 +115,7 @@ func TestTheFirstAttemptAtACursorOutlastsASlowMoment(t *testing.T) {
 }
 
 func TestACursorIsSetThoughEveryManifestIsSlowToSave(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.write(s.n1)
 		for _, m := range s.machines {
@@ -131,6 +136,7 @@ func TestACursorIsSetThoughEveryManifestIsSlowToSave(t *testing.T) {
 
 // A log that is being written makes each manifest differ from the last, so none is found saved already.
 func TestANodeIsAdmittedAndASharedSegmentDeletedThoughEveryManifestIsSlowToSave(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{large: true}, func(s *scenario) {
 		for _, m := range s.machines {
 			s.mending(m.slowDisk(1500 * time.Millisecond))

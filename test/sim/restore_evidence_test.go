@@ -11,6 +11,7 @@ import (
 // In these scenarios a rebuild has little to go on, and must neither overlook it nor take it for more.
 
 func TestANodeThatRemembersOnlyAnUnfinishedRestoreDoesNotEndTheNext(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.record.Restored(s.now, forever)
 		s.n1.cutPower()
@@ -30,6 +31,7 @@ func TestANodeThatRemembersOnlyAnUnfinishedRestoreDoesNotEndTheNext(t *testing.T
 }
 
 func TestARestoreFindsTheOnlyBatchOfACopyInTheMiddleOfItsStripe(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.stored", "", "")) // Repair has not got round to it.
 		mend := s.drop(messages("quorum.append", "", "n3"))
@@ -63,6 +65,7 @@ func TestARestoreFindsTheOnlyBatchOfACopyInTheMiddleOfItsStripe(t *testing.T) {
 }
 
 func TestATrimOutlivesTheDiskOfTheNodeThatDeletedASharedSegment(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.swapTo(centralName)
 		s.write(s.n1)
@@ -91,6 +94,7 @@ func TestATrimOutlivesTheDiskOfTheNodeThatDeletedASharedSegment(t *testing.T) {
 }
 
 func TestASharedSegmentIsNotDeletedWhileOnlyOneNodeKnowsOfItsTrim(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.swapTo(centralName)
 		s.write(s.n1)
@@ -111,6 +115,7 @@ func TestASharedSegmentIsNotDeletedWhileOnlyOneNodeKnowsOfItsTrim(t *testing.T) 
 
 // A new node begins its round while it is alone in the store. Before it has listed the archives, another has stored a chain.
 func TestANewNodeDoesNotEndARestoreThatBeganAroundIt(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.record.Restored(s.now, forever)
 		newcomer := s.addMachine()

@@ -16,16 +16,19 @@ import (
 )
 
 func TestARestoreWaitsForNewcomersThatJoinedWhileTheFirstNodesWereDown(t *testing.T) {
+	t.Parallel()
 	restoreAfterNewcomers(t, 2, 3, func(*scenario) {}, func(*scenario) {})
 }
 
 // Only n2 could record the newcomer, and its disk is lost with the store.
 func TestARestoreWaitsForAThirdNodeThatJoinedWhileTheFirstWasDown(t *testing.T) {
+	t.Parallel()
 	restoreAfterNewcomers(t, 1, 1, func(*scenario) {}, func(s *scenario) { s.machine("n2").wipe() })
 }
 
 // The same, with a restore in between, in which n1 hears of the newcomer and does not get to save that.
 func TestARestoreDoesNotAdmitAThirdNodeThatOnlyTheSecondHadRecorded(t *testing.T) {
+	t.Parallel()
 	restoreAfterNewcomers(t, 1, 1, func(s *scenario) {
 		n1 := s.machines[0]
 		s.replaceStore(s.fillStore(s.task, nil))
@@ -88,6 +91,7 @@ func restoreAfterNewcomers(t *testing.T, down, joining int, meanwhile, harm func
 }
 
 func TestTheThirdOfThreeNodesIsAdmittedThoughOneOfTheOthersIsDown(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		mend := s.drop(messages("rebuild.flush", "n3", ""))
 		s.restore(nil)

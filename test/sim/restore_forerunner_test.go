@@ -13,6 +13,7 @@ import (
 )
 
 func TestAManifestNamesALogsForerunnerThroughARestore(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		scratch := s.newClient("scratch")
 		create := func(request uint64) uint64 {
@@ -37,6 +38,7 @@ func TestAManifestNamesALogsForerunnerThroughARestore(t *testing.T) {
 
 // Only n3 has recorded the second log with the name, and n3 misses a restore. So the restored cluster cannot record that log's deletion.
 func TestALogThatARestoreNeverKnewIsDisabledOnceItsNameHasBeenDeleted(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		scratch := s.newClient("scratch")
 		remove := func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) }
@@ -67,6 +69,7 @@ func TestALogThatARestoreNeverKnewIsDisabledOnceItsNameHasBeenDeleted(t *testing
 
 // Only n3 still has the record of a deletion. A later round hears n5 for the first time, and does not hear n3.
 func TestARoundThatDoesNotHearOfADeletionKeepsTheLogDisabled(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(15 * time.Second)
 		deletion, n5 := recovery.Deletion{Log: s.chain().ID, Number: s.chain().Open().Number}, s.machines[4]

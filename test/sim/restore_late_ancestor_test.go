@@ -25,6 +25,7 @@ func (m *machine) hasSetAside(prefix string) bool {
 // The operator names a rehearsal as the parent by mistake, and the one live disk comes after the log has gone on. The live log had
 // run on in the segment that the rehearsal ended, and into another. The two clusters are runs of the same seeds until the rehearsal begins.
 func TestALateDiskKeepsWhatItWroteAfterTheChosenHistoryBegan(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"a trim before it comes", "a repair before it comes", "a trim after it has come", "another restore"} {
 		t.Run(kind, func(t *testing.T) {
 			type liveDisk struct {

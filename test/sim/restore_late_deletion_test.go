@@ -11,6 +11,7 @@ import (
 
 // A rehearsal does without n5, and removes entries that only n5 holds. The live n5 then joins it, since it has the bytes of a disk that is just late.
 func TestALateDiskKeepsTheOnlyCopyOfWhatWasRemovedWithoutIt(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"a deletion", "a trim"} {
 		t.Run(kind, func(t *testing.T) {
 			tell(t, setting{nodes: 5}, func(s *scenario) {

@@ -31,6 +31,7 @@ func (s *scenario) goOnWithoutTheAbsent() {
 }
 
 func TestNodesThatListedACopyAtDifferentTimesSettleOnOneChain(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.write(s.n1)
@@ -70,6 +71,7 @@ func (s *scenario) loseABatchWithoutEntries() {
 }
 
 func TestALostBatchWithoutEntriesIsGivenUpToo(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.loseABatchWithoutEntries()
 		withTheBatch := s.chain().Segment(1).End.Offset
@@ -79,6 +81,7 @@ func TestALostBatchWithoutEntriesIsGivenUpToo(t *testing.T) {
 }
 
 func TestStatusNamesTheLossThatAHandoverWaitsFor(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		// The last batch only records a refusal. Neither its append nor a repair reaches n3.
 		s.drop(func(m *message) bool { return strings.HasPrefix(m.method, "quorum.") && m.to == "n3" })
@@ -111,6 +114,7 @@ func TestStatusNamesTheLossThatAHandoverWaitsFor(t *testing.T) {
 }
 
 func TestStatusNamesALostBatchWithoutEntries(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.loseABatchWithoutEntries()
 		kept := s.tail
@@ -210,6 +214,7 @@ func (s *scenario) readsAllBut(lost ...batch.Position) {
 }
 
 func TestASegmentWithAHoleOutlivesARestore(t *testing.T) {
+	t.Parallel()
 	for name, restoresFirst := range map[string]bool{"accepted before it": false, "accepted during it": true} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
@@ -234,6 +239,7 @@ func TestASegmentWithAHoleOutlivesARestore(t *testing.T) {
 
 // The last segment's description still links to the one that was given up, and no other says where the one before that ends.
 func TestARestoreKeepsToALossThatWasAcceptedBeforeIt(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"no backup", "a backup from before the loss", "a trim into the gap", "a segment that keeps its start"} {
 		t.Run(kind, func(t *testing.T) {
 			tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
@@ -270,6 +276,7 @@ func TestARestoreKeepsToALossThatWasAcceptedBeforeIt(t *testing.T) {
 }
 
 func TestWhatWasGivenUpDoesNotComeBackWithAMachineThatReturnsInARestore(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"no backup", "a backup from before the loss", "it is late"} {
 		t.Run(kind, func(t *testing.T) {
 			tell(t, setting{nodes: 5}, func(s *scenario) {
@@ -313,6 +320,7 @@ func TestWhatWasGivenUpDoesNotComeBackWithAMachineThatReturnsInARestore(t *testi
 
 // The rehearsal ran on copies of the disks. It sealed the segment that the live log still has open, and archived it.
 func TestARehearsalsCopyOfTheOpenSegmentDoesNotStopARestoreWithoutOneMachine(t *testing.T) {
+	t.Parallel()
 	for _, since := range []int{0, 3} {
 		t.Run(fmt.Sprint(since, " appends since"), func(t *testing.T) {
 			tell(t, setting{nodes: 5}, func(s *scenario) {
@@ -340,6 +348,7 @@ func TestARehearsalsCopyOfTheOpenSegmentDoesNotStopARestoreWithoutOneMachine(t *
 
 // The rehearsal's seal found a batch that only the missing machine has.
 func TestARehearsalsCopyThatIsLongerThanEveryNodesDoesNotStopARestore(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.swapTo("quorum", "n2", "n1", "n3")
 		s.write(s.n1)
@@ -365,6 +374,7 @@ func TestARehearsalsCopyThatIsLongerThanEveryNodesDoesNotStopARestore(t *testing
 }
 
 func TestASegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
 		s.swapToOnly(s.n1)
 		unproven := s.write(s.n1).position() // Only the lost description said that this is final, so it is saved to a file.
@@ -389,6 +399,7 @@ func TestASegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {
 }
 
 func TestATrimmedSegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
 		s.swapToOnly(s.n2)
 		damaged := s.write(s.n1).position()

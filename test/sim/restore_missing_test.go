@@ -41,6 +41,7 @@ func (s *scenario) expectRecovering(because string) {
 }
 
 func TestARestoreWithoutAnyOneMachineLosesNothing(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		nodes int
 		lost  string
@@ -70,6 +71,7 @@ func TestARestoreWithoutAnyOneMachineLosesNothing(t *testing.T) {
 }
 
 func TestALogGoesOnFiveSecondsAfterAllButOneNodeHaveAnswered(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(3 * time.Second)
 		lost := s.machine("n5")
@@ -81,6 +83,7 @@ func TestALogGoesOnFiveSecondsAfterAllButOneNodeHaveAnswered(t *testing.T) {
 }
 
 func TestARestoreWithoutTwoMachinesSavesWhatItGivesUp(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(15 * time.Second)
 		s.write(s.n1)
@@ -94,6 +97,7 @@ func TestARestoreWithoutTwoMachinesSavesWhatItGivesUp(t *testing.T) {
 
 // The last entry is on n1, whose chain says so. That is replaced by the chain of a node that cannot list n1's copies.
 func TestWhatOnlyAnEarlierRoundHasFoundIsSavedToo(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(15 * time.Second)
 		s.drop(messages("quorum.append", "", "n3"))
@@ -108,6 +112,7 @@ func TestWhatOnlyAnEarlierRoundHasFoundIsSavedToo(t *testing.T) {
 }
 
 func TestALogCannotGoDownToOneReplica(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (*chain.Segment, error) {
 			return n.engine.Swap(t, s.name, chain.SwapRequest{ID: t.NewID(), Layout: chain.Layout{Replicas: 1}})
@@ -117,6 +122,7 @@ func TestALogCannotGoDownToOneReplica(t *testing.T) {
 }
 
 func TestALogWithOneReplicaWaitsForEveryMachine(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
 		s.wait(15 * time.Second)
 		s.swapToOnly(s.n4)
@@ -130,6 +136,7 @@ func TestALogWithOneReplicaWaitsForEveryMachine(t *testing.T) {
 
 // The last segment was on n1 and n2 alone. One is gone, and the other is back from a snapshot that only the first could refute.
 func TestARestoreWithoutOneMachineNeedsTheOthersVouchedFor(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(func(m *message) bool { return across("n3")(m) })
 		s.wait(5 * time.Second)
@@ -151,6 +158,7 @@ func TestARestoreWithoutOneMachineNeedsTheOthersVouchedFor(t *testing.T) {
 
 // A begin reaches only n1, which misses the restore. The log goes on with another segment of the same number.
 func TestABeginThatAMissingMachineHidDoesNotWinTheNextRestore(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.wait(3 * time.Second)
 		hidden := s.chain().Successor
@@ -175,6 +183,7 @@ func TestABeginThatAMissingMachineHidDoesNotWinTheNextRestore(t *testing.T) {
 }
 
 func TestANodeTakesNoCopyUntilAMajorityHasNotedIt(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		mend := s.drop(func(m *message) bool { return m.method == "rebuild.flush" && (m.to == "n2" || m.to == "n3") })
 		newcomers := []*machine{s.addMachine(), s.addMachine()}
@@ -202,6 +211,7 @@ func TestANodeTakesNoCopyUntilAMajorityHasNotedIt(t *testing.T) {
 }
 
 func TestALogIsNotDeletedWhileOnlyOneNodeWouldRememberIt(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.operate(func(t *loop.Task, e *engine.Engine) error {
 			return e.CreateLog(t, "scratch", chain.SwapRequest{ID: t.NewID()})
@@ -214,6 +224,7 @@ func TestALogIsNotDeletedWhileOnlyOneNodeWouldRememberIt(t *testing.T) {
 }
 
 func TestANodeThatCannotSaveADeletionHasNotRecordedIt(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.operate(func(t *loop.Task, e *engine.Engine) error {
 			return e.CreateLog(t, "scratch", chain.SwapRequest{ID: t.NewID()})
@@ -228,6 +239,7 @@ func TestANodeThatCannotSaveADeletionHasNotRecordedIt(t *testing.T) {
 }
 
 func TestARestoreKeepsTheRepairedCopiesOfANodeThatStartsAMomentLate(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4, upkeep: repair.Options{RepairAfter: time.Second}}, func(s *scenario) {
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.n3.kill()
@@ -245,6 +257,7 @@ func TestARestoreKeepsTheRepairedCopiesOfANodeThatStartsAMomentLate(t *testing.T
 // Two begins never committed. The one on n3 ends the segment before an entry, and the one on n2 after it. A restore
 // without n3 shows that entry. The store is lost again before any manifest has been saved, and now n2 is missing.
 func TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(3 * time.Second)
 		appendsTo, noSealAt := "n2", "n2"
@@ -313,6 +326,7 @@ func TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry(t *testing.T) {
 
 // Every entry is on n2, which has answered, and the missing machine has none.
 func TestALogWithOneReplicaGoesOnWithoutAMachineThatHoldsNoneOfIt(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
 		s.swapToOnly(s.n2)
 		s.write(s.n1)
@@ -324,6 +338,7 @@ func TestALogWithOneReplicaGoesOnWithoutAMachineThatHoldsNoneOfIt(t *testing.T) 
 
 // Only one node's manifest is saved before the power fails, apart from that of the machine which the log has moved to.
 func TestALogWithOneReplicaDoesNotGoOnWithoutTheMachineThatItHasJustMovedTo(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, replicas: 1}, func(s *scenario) {
 		s.wait(15 * time.Second)
 		s.n1.manifestFails, s.n2.manifestFails, s.n3.manifestFails, s.n5.manifestFails = true, true, true, true
@@ -347,6 +362,7 @@ func (s *scenario) present() []*machine {
 
 // The first segment was on the missing machine alone. To give that up costs none of the log's last entries.
 func TestALogThatLacksOlderEntriesKeepsItsLastOnes(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, replicas: 1}, func(s *scenario) {
 		s.swapToOnly(s.n2)
 		s.wait(15 * time.Second)
@@ -372,6 +388,7 @@ func TestALogThatLacksOlderEntriesKeepsItsLastOnes(t *testing.T) {
 // The last entry is on n1 alone. A restore that hears every node copies it to n4, since n3 is not yet admitted and n2 does not
 // take it, and shows it. The store is lost again before the log has gone on, and now n1 is missing.
 func TestALogGoesOnWithAllThatAnInterruptedRestoreHadCopiedElsewhere(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.drop(func(m *message) bool {
 			return strings.HasPrefix(m.method, "quorum.") && m.method != "quorum.prepare" && m.to == "n3"
@@ -410,6 +427,7 @@ func TestALogGoesOnWithAllThatAnInterruptedRestoreHadCopiedElsewhere(t *testing.
 
 // Its first begin is on the missing machine alone, so it has no entry to lose.
 func TestALogThatWasNeverWrittenGoesOnWithoutOneMachine(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n4", ""))
 		s.drop(messages("quorum.seal", "", ""))
@@ -435,6 +453,7 @@ func TestALogThatWasNeverWrittenGoesOnWithoutOneMachine(t *testing.T) {
 
 // The manifests are too old to show its entry.
 func TestALogWithOneReplicaIsNotTakenForUnwrittenWithoutItsMachine(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
 		only := s.machine(s.chain().Open().Placement.Nodes()[0])
 		s.restore(nil, only)

@@ -12,6 +12,7 @@ import (
 // A log is made and takes an append before any node has saved its manifest, which takes longer the more logs there are.
 // Then the metadata store is lost with the sequencer's machine. No commit point on the other disks covers the entry.
 func TestARestoreWithoutOneMachineKeepsALogThatNoManifestNamesYet(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(*scenario){
 		"in its first segment": func(*scenario) {},
 		"in its second":        func(s *scenario) { s.swapTo("quorum", "n1", "n2", "n3") },

@@ -9,6 +9,7 @@ import (
 
 // n3 has been away for so long that the archive no longer leads back to its last segment. It is the first to start.
 func TestARestoreDoesNotAskAboutItsOwnArchiveThoughAStaleDiskAnswersFirst(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.moveAll(s.n1, api.ArchiveProtocol)
 		s.write(s.n1)

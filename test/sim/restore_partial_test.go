@@ -11,6 +11,7 @@ import (
 
 // A restore never ends while a machine that it left out is neither back nor retired. The cluster changes meanwhile.
 func TestARestoreKnowsOfTheDisksAndRetirementsSinceOneThatLeftAMachineOut(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*scenario){
 		"a new machine": func(*scenario) {},
 		"a new disk": func(s *scenario) {
@@ -48,6 +49,7 @@ func TestARestoreKnowsOfTheDisksAndRetirementsSinceOneThatLeftAMachineOut(t *tes
 
 // The absent machine may have a log that nobody else knows of, and the lost disk may have had more of it.
 func TestADiskThatARestoreNeverHeardCountsAsLostWhileAMachineIsLeftOut(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(3 * time.Second)
 		wiped, lost := s.machine("n4"), s.machine("n5")

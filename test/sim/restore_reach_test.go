@@ -15,6 +15,7 @@ import (
 // The last restore shares no machine with the first two, has the backup from before them, and has no archive. Nothing that is left knows how far
 // they got, so it goes on below their positions. Their followers come while the log is recovering, and afterwards.
 func TestAFollowerOfALostClusterThatHadAcceptedTwoLossesIsTold(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		backup := s.backUpMetadata(s.task)
 		restore := func(old *machine) {

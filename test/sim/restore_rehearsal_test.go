@@ -8,6 +8,7 @@ import (
 // A machine of a rehearsal is not wiped, and is given to a real restore. It has heard counts from the copies of the live disks, which those lack.
 // The two clusters are runs of the same seeds, so they have the same disks until the rehearsal begins.
 func TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{
 		"it is a copy", "it was new", "its original never ran again", "it is an older copy", "a live disk is an older copy", "it comes late",
 	} {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestARestoreWithoutOneOfFiveMachinesGoesOnThoughAnotherRestarts(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, "restart-in-restore-needs-vouch") {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 // Copies of the disks are started without a restore, so they keep the cluster's ID. Their n3 then stands in for the live one in a restore.
 // Once it has been taken away, the next restore needs no loss to be accepted.
 func TestTheLiveDisksGoOnOnceAClonesMachineHasBeenTakenAway(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"the live log is idle", "a new machine hears both", "a later machine gives it a new identity first"} {
 		t.Run(kind, func(t *testing.T) {
 			cloned := map[uint64]dataDir{}

@@ -90,6 +90,7 @@ func (s *scenario) keptOfARemnant(lost ...batch.Position) {
 }
 
 func TestASegmentThatWasKeptFromARemnantKeepsItsEntriesInALaterLoss(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
 		third := s.restoreARemnant(1)
 		s.giveUp(1, 0)
@@ -104,6 +105,7 @@ func TestASegmentThatWasKeptFromARemnantKeepsItsEntriesInALaterLoss(t *testing.T
 }
 
 func TestARemnantIsKeptThoughTheFirstCopyOfItWasCutShortByARestore(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
 		s.restoreARemnant(3)
 		begun := false
@@ -125,6 +127,7 @@ func TestARemnantIsKeptThoughTheFirstCopyOfItWasCutShortByARestore(t *testing.T)
 
 // Only its first batch tells a rebuild that a copy has fillers, and is yet to be accepted.
 func TestACopyWithFillersNeverLacksItsFirstBatch(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
 		s.restoreARemnant(3)
 		var target loglet.Member
@@ -146,6 +149,7 @@ func TestACopyWithFillersNeverLacksItsFirstBatch(t *testing.T) {
 }
 
 func TestAMachineThatAnswersARestoreDoesNotCancelACopyWithFillers(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
 		lost := s.loseTheMiddleOfASegment()
 		s.restore(nil, s.n3)
@@ -166,6 +170,7 @@ func TestAMachineThatAnswersARestoreDoesNotCancelACopyWithFillers(t *testing.T) 
 }
 
 func TestARemnantKeepsTheBatchThatHasTheTrimPoint(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
 		s.swapToOnly(s.n2)
 		damaged := s.write(s.n1).position()
@@ -191,6 +196,7 @@ func TestARemnantKeepsTheBatchThatHasTheTrimPoint(t *testing.T) {
 
 // The manifests are from before these appends, so only the copy's own commit point proves them.
 func TestTheLastSegmentOfARestoredLogKeepsWhatCommittedBehindALostBatch(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
 		s.swapToOnly(s.n2)
 		victim := s.writeBatch()
@@ -215,6 +221,7 @@ func (s *scenario) damageAndRestore(m *machine, victims ...batch.Batch) {
 
 // Only the lost description proved position 2 final, and nothing proves position 5.
 func TestALastSegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"no backup", "a backup from before its first append"} {
 		t.Run(kind, func(t *testing.T) {
 			tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
@@ -252,6 +259,7 @@ func TestALastSegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {
 }
 
 func TestASegmentBeforeAMissingOneKeepsWhatIsIntactBehindALostBatch(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
 		s.swapToOnly(s.n2)
 		victim := s.writeBatch()
@@ -280,6 +288,7 @@ func TestASegmentBeforeAMissingOneKeepsWhatIsIntactBehindALostBatch(t *testing.T
 }
 
 func TestALossThatIsAcceptedDuringARestoreOutlivesTheNext(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, replicas: 1}, func(s *scenario) {
 		s.swapToOnly(s.n4)
 		lost := s.write(s.n1).position()
@@ -299,6 +308,7 @@ func TestALossThatIsAcceptedDuringARestoreOutlivesTheNext(t *testing.T) {
 
 // The segment had been moved, so no description names the stripe that the returning machine has.
 func TestWhatWasGivenUpDoesNotComeBackWithAStripe(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.swapTo("quorum")
 		victim := s.writeBatch()
@@ -335,6 +345,7 @@ func TestWhatWasGivenUpDoesNotComeBackWithAStripe(t *testing.T) {
 }
 
 func TestNothingIsGivenUpUnsavedThatTheOperatorWasToldWouldBeSaved(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.swapTo("quorum", "n2", "n3", "n1")
 		s.wait(15 * time.Second)
@@ -369,6 +380,7 @@ func TestNothingIsGivenUpUnsavedThatTheOperatorWasToldWouldBeSaved(t *testing.T)
 
 // Another seal may have ended the segment sooner, and given the last batch's position to another entry, on the machines that are gone.
 func TestARemnantDoesNotEndWhereADroppedSuccessorSays(t *testing.T) {
+	t.Parallel()
 	for name, proven := range map[string]int{"no entry of it is proven": 0, "some are": 2} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{nodes: 5}, func(s *scenario) {
@@ -409,6 +421,7 @@ func TestARemnantDoesNotEndWhereADroppedSuccessorSays(t *testing.T) {
 }
 
 func TestTheHolesOfAnOpenSegmentAreFilledThoughItIsRevisedMeanwhile(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 3, replicas: 1}, func(s *scenario) {
 		s.swapToOnly(s.n2)
 		victim := s.writeBatch()

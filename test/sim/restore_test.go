@@ -49,6 +49,7 @@ func (s *scenario) swapToOnly(m *machine) {
 }
 
 func TestARestoreFindsASegmentThatHasMovedSinceTheBackup(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		first := s.chain().Open().Placement
 		s.swapTo("quorum")
@@ -61,6 +62,7 @@ func TestARestoreFindsASegmentThatHasMovedSinceTheBackup(t *testing.T) {
 }
 
 func TestARestoreRightAfterATrimDoesNotMissWhatWasTrimmed(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		first := s.chain().Open().Placement
 		s.swapTo("quorum")
@@ -74,6 +76,7 @@ func TestARestoreRightAfterATrimDoesNotMissWhatWasTrimmed(t *testing.T) {
 }
 
 func TestAReaderOfARecoveringLogGoesOnWhenALateNodeHasTheRest(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
 		s.write(s.n1)
 		s.swapToOnly(s.n4)
@@ -93,6 +96,7 @@ func TestAReaderOfARecoveringLogGoesOnWhenALateNodeHasTheRest(t *testing.T) {
 }
 
 func TestARecoveringLogShowsNoOtherBoundsThanItsSegmentsHad(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
 		for range 2 {
 			s.write(s.n1)
@@ -125,6 +129,7 @@ func TestARecoveringLogShowsNoOtherBoundsThanItsSegmentsHad(t *testing.T) {
 }
 
 func TestARecoveringLogDoesNotEndASegmentWhereADroppedSuccessorSays(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		next := s.standby()
 		// One batch is on n2 alone, and the standby's seal finds it. So is the standby's begin.
@@ -150,6 +155,7 @@ func TestARecoveringLogDoesNotEndASegmentWhereADroppedSuccessorSays(t *testing.T
 }
 
 func TestSegmentsThatWereGivenUpDoNotReturnInASecondRestore(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
 		for range 4 { // Their numbers are higher than any that the log will have reached again.
 			s.swapToOnly(s.n4)
@@ -167,6 +173,7 @@ func TestSegmentsThatWereGivenUpDoNotReturnInASecondRestore(t *testing.T) {
 }
 
 func TestNodesThatComeLateToARestoreCostTheOthersNoRestart(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		late := []*machine{s.n3, s.n4, s.n5}
 		s.restore(nil, late...)
@@ -180,6 +187,7 @@ func TestNodesThatComeLateToARestoreCostTheOthersNoRestart(t *testing.T) {
 }
 
 func TestARecoveringLogDoesNotTellAWriterThatANewerOneIsDeleted(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		create := func(t *loop.Task, e *engine.Engine) error {
 			return e.CreateLog(t, "scratch", chain.SwapRequest{ID: t.NewID(), Layout: chain.Layout{Replicas: 3}})
@@ -211,6 +219,7 @@ func TestARecoveringLogDoesNotTellAWriterThatANewerOneIsDeleted(t *testing.T) {
 }
 
 func TestARestorePrefersAnArchiveToTheCopiesThatWereBeingDeletedForIt(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, replicas: 5}, func(s *scenario) {
 		first := s.chain().Open()
 		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{Replicas: 3}, Nodes: []string{"n1", "n2", "n3"}}, forever))
@@ -229,6 +238,7 @@ func TestARestorePrefersAnArchiveToTheCopiesThatWereBeingDeletedForIt(t *testing
 }
 
 func TestNoCursorIsSetWhereALateNodeShowsTheLogToBeTrimmed(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.swapTo("quorum")
 		s.write(s.n1)
@@ -253,6 +263,7 @@ func TestNoCursorIsSetWhereALateNodeShowsTheLogToBeTrimmed(t *testing.T) {
 }
 
 func TestADeletedLogStaysDisabledWhenTheNodesThatRememberedItAreGone(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.operate(func(t *loop.Task, e *engine.Engine) error {
 			return e.CreateLog(t, "scratch", chain.SwapRequest{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
@@ -278,6 +289,7 @@ func TestADeletedLogStaysDisabledWhenTheNodesThatRememberedItAreGone(t *testing.
 }
 
 func TestARestoreDoesNotForgetARetirementThatTheManifestsHave(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.replace(s.n3)
 		s.plan.Nodes++
@@ -293,6 +305,7 @@ func TestARestoreDoesNotForgetARetirementThatTheManifestsHave(t *testing.T) {
 }
 
 func TestARestoreDoesNotGoOnFromAnOlderDiskThatOnlyALateNodeRefutes(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{replicas: 1}, func(s *scenario) {
 		earlier := s.n1.backUp()
 		s.n2.kill() // It hears no more of n1's disk.
@@ -318,6 +331,7 @@ func TestARestoreDoesNotGoOnFromAnOlderDiskThatOnlyALateNodeRefutes(t *testing.T
 }
 
 func TestARestoreThatFindsAReplacedCopyMakesNoGroupOfFour(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, upkeep: repair.Options{RepairAfter: time.Second}}, func(s *scenario) {
 		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{Replicas: 5}}, forever))
 		s.soon(time.Minute, "the segment is whole", func() bool { return s.chain().Segment(0).Whole })
@@ -331,6 +345,7 @@ func TestARestoreThatFindsAReplacedCopyMakesNoGroupOfFour(t *testing.T) {
 }
 
 func TestTheCopiesThatARebuildNamedAreNoTestOfASeal(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, replicas: 5}, func(s *scenario) {
 		earlier := s.n5.backUp()
 		s.wait(3 * vouch.Tick)
@@ -358,6 +373,7 @@ func TestTheCopiesThatARebuildNamedAreNoTestOfASeal(t *testing.T) {
 }
 
 func TestANodeThatHadNotJoinedTheRestoredStoreIsNotTakenToHaveLostData(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		reconnect := s.drop(messages("", "n3", storeName)) // It lists its copies, and the store never learns of its disk.
 		s.restore(nil)
@@ -380,6 +396,7 @@ func TestANodeThatHadNotJoinedTheRestoredStoreIsNotTakenToHaveLostData(t *testin
 }
 
 func TestARestoreDoesNotReviveALogWhoseCopiesOutlivedItsDeletion(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.operate(func(t *loop.Task, e *engine.Engine) error {
 			return e.CreateLog(t, "scratch", chain.SwapRequest{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
@@ -398,6 +415,7 @@ func TestARestoreDoesNotReviveALogWhoseCopiesOutlivedItsDeletion(t *testing.T) {
 }
 
 func TestANodeThatRemembersNothingDoesNotTakeItselfForTheWholeCluster(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.n1.cutPower()
 		s.n1.wipe()
@@ -415,6 +433,7 @@ func TestANodeThatRemembersNothingDoesNotTakeItselfForTheWholeCluster(t *testing
 
 // A replica removes the file of a stripe that has had no batch for a minute.
 func TestAStripedLogThatHasBeenIdleSinceItsLastHandoverGoesOnAfterARestore(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.swapTo("striped")
 		s.wait(90 * time.Second)
@@ -424,6 +443,7 @@ func TestAStripedLogThatHasBeenIdleSinceItsLastHandoverGoesOnAfterARestore(t *te
 }
 
 func TestAPolicyOutlivesARestoreThatANodeWhichMissedItAnswersFirst(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.n3.kill()
 		policy := chain.Policy{Retain: chain.Limit{Age: time.Hour}}
@@ -436,6 +456,7 @@ func TestAPolicyOutlivesARestoreThatANodeWhichMissedItAnswersFirst(t *testing.T)
 }
 
 func TestARestoredLogIsTrimmedOnlyOnceItIsConfirmed(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.write(s.n1)
 		s.wait(time.Second)

@@ -29,6 +29,7 @@ func (s *scenario) goOnWith(m *machine) {
 }
 
 func TestANodeWhoseCopiesHaveVanishedCountsAsAMissingMachine(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		earlier := s.writeWithoutN2()
 		s.n1.cutPower()
@@ -45,6 +46,7 @@ func TestANodeWhoseCopiesHaveVanishedCountsAsAMissingMachine(t *testing.T) {
 }
 
 func TestARestoreWithEveryMachineLosesNothingThatHasVanishedFromOne(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		earlier := s.writeWithoutN2()
 		s.n1.cutPower()
@@ -56,6 +58,7 @@ func TestARestoreWithEveryMachineLosesNothingThatHasVanishedFromOne(t *testing.T
 }
 
 func TestACopyThatWasDeletedJustBeforeAPowerCutHasNotVanished(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.wait(5 * time.Second)
 		old := s.chain().Open().Placement

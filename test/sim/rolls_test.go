@@ -11,6 +11,7 @@ import (
 
 // The sequencer's node holds a copy of every segment, so its disk would be the first to fill up.
 func TestAFullSegmentTakesTheLogToANodeWithTwiceTheRoom(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		capacity int64
 		moves    bool
@@ -39,6 +40,7 @@ func TestAFullSegmentTakesTheLogToANodeWithTwiceTheRoom(t *testing.T) {
 
 // A new standby has no deduplication table at first, and would have to replay the segment in a failover.
 func TestRollsKeepTheStandby(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{SegmentBytes: 128 << 10}, Nodes: []string{"n1"}}, forever))
 		w, first := s.newWriter(true), s.chain().Open()
@@ -90,6 +92,7 @@ func (s *scenario) swapWithoutAcknowledgements() *dossier {
 
 // A window that started small would take several fsyncs over what has gathered during the swap.
 func TestTheBacklogOfASwapSharesTheFsyncOfItsBegin(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
 		sent := 0
 		for _, b := range s.swapWithoutAcknowledgements().batches {
@@ -101,6 +104,7 @@ func TestTheBacklogOfASwapSharesTheFsyncOfItsBegin(t *testing.T) {
 
 // The batches of the attempt that failed may still be queued on the links. More of them would stall this attempt too.
 func TestAHandoverThatIsTriedAgainSendsNothingBehindItsBegin(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
 		first := s.swapWithoutAcknowledgements()
 		var retry *dossier
@@ -122,6 +126,7 @@ func TestAHandoverThatIsTriedAgainSendsNothingBehindItsBegin(t *testing.T) {
 // After each roll the standby prepares a successor of its own. Here the sequencer records the next roll's
 // meanwhile, and the standby hears of that before the sequencer does.
 func TestAStandbyLeavesAloneASuccessorThatAppearsWhileItPreparesItsOwn(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{SegmentBytes: 128 << 10}, Nodes: []string{"n1"}}, forever))
 		s.wait(100 * time.Millisecond)

@@ -22,6 +22,7 @@ func (s *scenario) cutFrom(name string, from ...string) {
 }
 
 func TestANodeThatIsCutOffNamesTheOthers(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"n1", "n2"} { // the sequencer, and another
 		tell(t, setting{nodes: 3}, func(s *scenario) {
 			m := map[string]*machine{"n1": s.n1, "n2": s.n2}[name]
@@ -36,6 +37,7 @@ func TestANodeThatIsCutOffNamesTheOthers(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffTogetherWithTheSequencerNamesTheOthers(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.write(s.n5)
 		s.drop(across("n1", "n5"))
@@ -45,6 +47,7 @@ func TestANodeThatIsCutOffTogetherWithTheSequencerNamesTheOthers(t *testing.T) {
 }
 
 func TestANodeThatHasLostOnlyTheSequencerNamesThoseThatHaveNot(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		m, want := s.n5, []string{"n2", "n3", "n4"}
 		if s.chain().Open().Standby == m.name { // It would take the log over.
@@ -59,6 +62,7 @@ func TestANodeThatHasLostOnlyTheSequencerNamesThoseThatHaveNot(t *testing.T) {
 
 // Otherwise every failover would have all the clients of all the nodes connect to one another.
 func TestNobodyIsAdvisedToLeaveWhileASequencerIsReplaced(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.write(s.n2)
 		s.hold(messages("quorum.seal", "", ""))

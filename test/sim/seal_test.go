@@ -14,6 +14,7 @@ import (
 
 // bookkeeper#2614.
 func TestAWriteThatArrivesAfterTheSealIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		arrive := s.hold(messages("quorum.append", "n1", ""))
 		late := s.send(s.n1)
@@ -33,6 +34,7 @@ func TestAWriteThatArrivesAfterTheSealIsNotAcknowledged(t *testing.T) {
 
 // BookKeeper without its journal.
 func TestAReplicaThatRestartsStaysSealed(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		arrive := s.hold(messages("quorum.append", "n1", ""))
 		late := s.send(s.n1)
@@ -53,6 +55,7 @@ func TestAReplicaThatRestartsStaysSealed(t *testing.T) {
 
 // bookkeeper#1067.
 func TestAHungReplicaDoesNotHoldUpAHandover(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, replicas: 5}, func(s *scenario) {
 		s.pause(s.n5)
 		s.hold(messages("quorum.append", "n1", "n3"))
@@ -66,6 +69,7 @@ func TestAHungReplicaDoesNotHoldUpAHandover(t *testing.T) {
 
 // restate#2094.
 func TestAWriteThatSyncsAfterTheSealIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		sync2, sync3 := s.stallDisk(s.n2), s.stallDisk(s.n3)
 		a := s.send(s.n1)
@@ -82,6 +86,7 @@ func TestAWriteThatSyncsAfterTheSealIsNotAcknowledged(t *testing.T) {
 }
 
 func TestARepairedCopyIsNoAcknowledgement(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		arrive := s.hold(messages("quorum.append", "n1", ""))
 		a := s.send(s.n1)
@@ -98,6 +103,7 @@ func TestARepairedCopyIsNoAcknowledgement(t *testing.T) {
 }
 
 func TestWhatASealTakesInSurvivesItsOnlyHolder(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		s.stallDisk(s.n1)
@@ -116,6 +122,7 @@ func TestWhatASealTakesInSurvivesItsOnlyHolder(t *testing.T) {
 }
 
 func TestAHalfDoneRepairIsNotTakenForACommit(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, replicas: 5}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", ""))
 		a := s.send(s.n1)
@@ -136,6 +143,7 @@ func TestAHalfDoneRepairIsNotTakenForACommit(t *testing.T) {
 }
 
 func TestASealerThatWakesAfterItsSegmentIsDeletedDoesNoHarm(t *testing.T) {
+	t.Parallel()
 	t.Run("it has seen a commit point", func(t *testing.T) { tellOfALateSealer(t, "n4") })
 	t.Run("it knows only the trim point", func(t *testing.T) { tellOfALateSealer(t, "n2") })
 }
@@ -178,6 +186,7 @@ func tellOfALateSealer(t *testing.T, trimmer string) {
 
 // restate#2680.
 func TestASegmentThatIsSealedEmptyLosesNoToken(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		first := s.write(s.n3)
 		// The begin reaches the disks, where a seal finds it. But n2 never hears so, and closes its segment at offset 0.
@@ -203,6 +212,7 @@ func TestASegmentThatIsSealedEmptyLosesNoToken(t *testing.T) {
 
 // restate#2689.
 func TestASealRepairsAboveATrimPoint(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		s.write(s.n2)
@@ -216,6 +226,7 @@ func TestASealRepairsAboveATrimPoint(t *testing.T) {
 }
 
 func TestASequencerLeavesALogletThatHasDied(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.swapTo(centralName)
 		s.write(s.n2)
@@ -228,6 +239,7 @@ func TestASequencerLeavesALogletThatHasDied(t *testing.T) {
 }
 
 func TestASequencerThatHasClosedItsSegmentNeverResumes(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.seal", "", ""))
 		commit := s.hold(messages("quorum.append.reply", "", "n1"))
@@ -251,6 +263,7 @@ func TestASequencerThatHasClosedItsSegmentNeverResumes(t *testing.T) {
 
 // restate#5033.
 func TestASwapWhoseDriverDiesIsFinishedAsRequested(t *testing.T) {
+	t.Parallel()
 	recorded := func(s *scenario) bool { return s.chain().Successor != nil && s.chain().Successor.Sequencer == "n1" }
 	for step, last := range map[string]func(*scenario, *message) bool{
 		"before it records its successor": func(_ *scenario, m *message) bool { return m.method == "store.commit" },
@@ -272,6 +285,7 @@ func TestASwapWhoseDriverDiesIsFinishedAsRequested(t *testing.T) {
 
 // restate#5033.
 func TestASealThatNobodyFollowsUpIsFinished(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.seal(s.n3)
 		_, err := s.checkTail(s.task, s.n2, time.Second)
@@ -281,6 +295,7 @@ func TestASealThatNobodyFollowsUpIsFinished(t *testing.T) {
 
 // restate#5033.
 func TestALogWithOnlyReadersIsHandedOver(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		follower := s.follow(s.n3)
 		s.wait(20 * time.Millisecond)
@@ -293,6 +308,7 @@ func TestALogWithOnlyReadersIsHandedOver(t *testing.T) {
 }
 
 func TestASwapThatWinsAfterItsTimeoutIsTheOneThatCounts(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		// n2's first seal reaches n3 but not n1, which alone has the last batch.
 		s.hold(messages("quorum.append", "n1", ""))
@@ -312,6 +328,7 @@ func TestASwapThatWinsAfterItsTimeoutIsTheOneThatCounts(t *testing.T) {
 
 // restate#4940.
 func TestAPartitionCostsLittleMoreThanItLasts(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		follower := s.follow(s.n3)
 		s.wait(20 * time.Millisecond)
@@ -325,6 +342,7 @@ func TestAPartitionCostsLittleMoreThanItLasts(t *testing.T) {
 }
 
 func TestALogIsNotDeletedWhileItMayStillAcknowledge(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.drop(func(m *message) bool { // It does reach the nodes that record a deletion, or it would fail for want of those.
 			return m.from == "n4" && (strings.HasPrefix(m.method, "quorum.") || strings.HasPrefix(m.method, "sequencer."))

@@ -12,6 +12,7 @@ import (
 )
 
 func TestALogIsHandedOverThoughItsSequencerCannotReachTheStore(t *testing.T) {
+	t.Parallel()
 	cutFromStore := func(s *scenario) {
 		s.drop(func(m *message) bool { return across(storeName)(m) && across(s.n1.name)(m) })
 		s.wait(time.Second)

@@ -85,6 +85,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := *firstFlag; seed < *firstFlag+max(*seedsFlag/200, 2); seed++ {
 		var first, second bytes.Buffer
 		traced := Run(seed, &first, Everything)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestALogServesOnStorageThatIsSlowForEveryNode(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		nodes        int
 		fsync, limit time.Duration
@@ -37,6 +38,7 @@ func TestALogServesOnStorageThatIsSlowForEveryNode(t *testing.T) {
 
 // No fsync for a count shows this slowness, so only the begins that time out can.
 func TestALogServesThoughEveryCommitOutlastsAStall(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{busy: true}, func(s *scenario) {
 		s.mending(s.net.addRule(func(m *message) bool {
 			if m.method == "quorum.append.reply" {

@@ -51,6 +51,7 @@ func (s *scenario) handovers(kind chain.Kind) (n int) {
 }
 
 func TestALogLeavesASequencerWhoseLinkIsSlow(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.throttle(messages("", "n1", ""), 4<<20)
 		s.flood(s.n2, 16)
@@ -74,6 +75,7 @@ func (s *scenario) slowToReceive(match func(*message) bool, rate int) {
 
 // Its own batches never queue, and its heartbeats are on time.
 func TestALogLeavesASequencerThatIsSlowToReceive(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{256 << 10, 2 << 20} {
 		tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 			s.perRequest = 1
@@ -86,6 +88,7 @@ func TestALogLeavesASequencerThatIsSlowToReceive(t *testing.T) {
 }
 
 func TestALogStaysIfEveryNodeIsSlowToReceiveOrOnlyAGatewayToSend(t *testing.T) {
+	t.Parallel()
 	for _, slow := range []func(*message) bool{messages("", "", ""), messages("", "n4", "")} {
 		tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 			s.perRequest = 1
@@ -96,6 +99,7 @@ func TestALogStaysIfEveryNodeIsSlowToReceiveOrOnlyAGatewayToSend(t *testing.T) {
 }
 
 func TestABriefBacklogMovesNothing(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.throttle(messages("", "n1", ""), 16<<20)
 		for range 2 {
@@ -123,6 +127,7 @@ func (s *scenario) floodFor(m *machine, d time.Duration) {
 }
 
 func TestALoadThatIsTooMuchForAnyLinkMovesNothing(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		tests := 0
 		s.mending(s.net.addRule(func(m *message) bool {
@@ -141,6 +146,7 @@ func TestALoadThatIsTooMuchForAnyLinkMovesNothing(t *testing.T) {
 // The sequencer's queue is first come, first served. If it were longer than a gateway waits, a
 // gateway would send its appends again, to the back of that queue, and might never get through.
 func TestAnOverloadQueuesAtTheBusyGatewaysAndNotAtTheSequencer(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
 		s.perRequest = 16 // That is 4 MiB, about the most that a node takes. A window cannot split a request.
 		var floods []*loop.Task
@@ -164,6 +170,7 @@ func TestAnOverloadQueuesAtTheBusyGatewaysAndNotAtTheSequencer(t *testing.T) {
 
 // Its batches queue, but a load test shows that its link has room.
 func TestASequencerWhoseReplicasAreBothSlowStays(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.throttle(messages("quorum.append", "n1", ""), 4<<20)
 		s.floodFor(s.n2, 8*time.Second)
@@ -173,6 +180,7 @@ func TestASequencerWhoseReplicasAreBothSlowStays(t *testing.T) {
 
 // Its link seems slow only because its process is so often kept from running. That load would follow the log.
 func TestASequencerThatIsShortOfProcessorTimeStays(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.throttle(messages("", "n1", ""), 4<<20)
 		// The pauses build up. One of 9 ms out of the blue is how a freeze begins, and is taken for one.
@@ -197,6 +205,7 @@ func (s *scenario) loseFrames(name string, share float64) {
 }
 
 func TestALossyNetworkMovesNoLogForSlowness(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		for _, m := range s.machines {
 			s.loseFrames(m.name, 0.005)
@@ -208,6 +217,7 @@ func TestALossyNetworkMovesNoLogForSlowness(t *testing.T) {
 }
 
 func TestAQuietLogLeavesASequencerWhoseLinkIsLossy(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.loseFrames("n1", 0.01)
 		s.mending(s.task.Every(20*time.Millisecond, func() { s.start(s.n2) }).Cancel)
@@ -216,6 +226,7 @@ func TestAQuietLogLeavesASequencerWhoseLinkIsLossy(t *testing.T) {
 }
 
 func TestASequencerThatStarvesOneReplicaAfterAnotherIsBlamedItself(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.drop(func(m *message) bool {
 			return messages("quorum.append", "n1", s.chain().Open().Placement.Members[2].Node)(m)
@@ -228,6 +239,7 @@ func TestASequencerThatStarvesOneReplicaAfterAnotherIsBlamedItself(t *testing.T)
 
 // As above, but no more than two of the dropouts are ever within the 8 s for which one counts.
 func TestDropoutsThatAreFarApartAreNotTheSequencersFault(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		dropouts := 0
 		s.drop(func(m *message) bool {
@@ -243,6 +255,7 @@ func TestDropoutsThatAreFarApartAreNotTheSequencersFault(t *testing.T) {
 }
 
 func TestASlowReplicaIsTriedEverMoreRarely(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.drop(messages("quorum.append", "", "n3"))
 		for began := s.now; s.now-began < time.Minute; {
@@ -255,6 +268,7 @@ func TestASlowReplicaIsTriedEverMoreRarely(t *testing.T) {
 }
 
 func TestASlowReplicaIsStillBetterThanNone(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "", "n3"))
 		s.trickle(s.n2, 15*time.Second)
@@ -264,6 +278,7 @@ func TestASlowReplicaIsStillBetterThanNone(t *testing.T) {
 
 // A virtual machine whose processor is taken for a moment misses its pings, and then catches up.
 func TestAReplicaThatPausesBrieflyIsKeptAndOneThatStaysSilentIsNot(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.trickle(s.n1, time.Second)
 		resume := s.pause(s.n3)
@@ -280,6 +295,7 @@ func TestAReplicaThatPausesBrieflyIsKeptAndOneThatStaysSilentIsNot(t *testing.T)
 }
 
 func TestAStandbyThatFallsFarBehindFetchesTheTable(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{large: true}, func(s *scenario) {
 		fetched := false
 		s.at(messages("sequencer.table.reply", "n1", "n2"), func() bool { fetched = true; return false })

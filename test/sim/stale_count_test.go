@@ -9,6 +9,7 @@ import (
 // n1 and n2 acknowledge an entry, and n2 comes back without it before its next count has reached anyone. n1 answers it
 // with the count that it has, which refutes nothing, and then dies. Only n1's copy could have shown what n2 lacks.
 func TestAPartnersStaleCountVouchesForNoReplica(t *testing.T) {
+	t.Parallel()
 	for name, in := range map[string]setting{"three nodes": {}, "four nodes": {nodes: 4}, "lopsided zones": withoutWitnesses(5)} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, in, func(s *scenario) {
@@ -38,6 +39,7 @@ func TestAPartnersStaleCountVouchesForNoReplica(t *testing.T) {
 // Without witnesses, nothing but its partners' copies can clear a replica that has restarted. So its segment is
 // replaced while they are there, even if no other node could take its place.
 func TestThreeNodesOutliveADeathJustAfterARestart(t *testing.T) {
+	t.Parallel()
 	for _, dies := range []string{"n1", "n2"} {
 		t.Run(fmt.Sprint(dies, " dies"), func(t *testing.T) {
 			tell(t, setting{}, func(s *scenario) {

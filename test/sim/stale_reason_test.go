@@ -10,6 +10,7 @@ import (
 )
 
 func TestARestoreAsksForAVouchThoughItHadHeardFromTheMachineThatIsLost(t *testing.T) {
+	t.Parallel()
 	for name, holdUp := range map[string]func(*scenario){
 		"each node had heard only itself": func(s *scenario) {
 			s.drop(func(m *message) bool { return s.machine(m.from) != nil && s.machine(m.to) != nil && m.from != m.to })

@@ -87,6 +87,7 @@ func compareWithSource(t *loop.Task, log engine.Log, p batch.Position) (batch.Po
 }
 
 func TestAStandbyLogIsAPrefixOfItsSourceUntilItsPromotion(t *testing.T) {
+	t.Parallel()
 	for round := range uint64(2) {
 		tell(t, setting{nodes: 5, firstSeed: 3 * round}, func(s *scenario) {
 			_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) {

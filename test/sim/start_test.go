@@ -28,6 +28,7 @@ func (s *scenario) createOther(m *machine, nodes ...string) *chain.Segment {
 }
 
 func TestANodeThatHasJustStartedWaitsToHearFromAMajority(t *testing.T) {
+	t.Parallel()
 	for name, late := range map[string]time.Duration{"not yet heard": 30 * time.Millisecond, "taken to be down": 250 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{nodes: 4}, func(s *scenario) {
@@ -41,6 +42,7 @@ func TestANodeThatHasJustStartedWaitsToHearFromAMajority(t *testing.T) {
 }
 
 func TestANewLogDoesNotPassOverANodeThatIsYetToAnswer(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.restart(s.n4, "n2", 30*time.Millisecond)
 		first := s.createOther(s.n4, "n2")
@@ -49,6 +51,7 @@ func TestANewLogDoesNotPassOverANodeThatIsYetToAnswer(t *testing.T) {
 }
 
 func TestOnlyAMissingMajorityDelaysANewLogAndNotForLong(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.pause(s.n3)
 		s.wait(time.Second)
@@ -66,6 +69,7 @@ func TestOnlyAMissingMajorityDelaysANewLogAndNotForLong(t *testing.T) {
 }
 
 func TestAStoppingSequencerHandsOverToNodesThatHaveJustReturned(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		for _, m := range []*machine{s.n2, s.n3} {
 			s.restart(m, "", 0)

@@ -10,6 +10,7 @@ import (
 
 // All nodes are back, with their copies, and no client asks for anything. So only the log's own state can tell status that it cannot be served.
 func TestStatusIsNotHealthyAfterABlackoutUntilTheLogCanBeServed(t *testing.T) {
+	t.Parallel()
 	for _, step := range []string{"quorum.seal", "quorum.append"} {
 		t.Run("no "+step+" arrives", func(t *testing.T) {
 			tell(t, setting{nodes: 5}, func(s *scenario) {

@@ -176,6 +176,7 @@ func TestNoReaderStartsAgainBecauseTheLogMoves(t *testing.T) {
 }
 
 func TestALostServerOrReplicaCostsReadersLessThan100ms(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*scenario, *machine){
 		"killed":  func(_ *scenario, m *machine) { m.kill() },
 		"frozen":  func(s *scenario, m *machine) { s.pause(m) },
@@ -211,6 +212,7 @@ func TestReadersGoAroundAServerThatAnswersButFetchesNothing(t *testing.T) {
 }
 
 func TestAWeakMachineGetsLessToSend(t *testing.T) {
+	t.Parallel()
 	for name, choose := range map[string]func(*busyLog) *machine{
 		"a stripe server":  func(b *busyLog) *machine { return b.machine("n9") },
 		"the last replica": (*busyLog).lastReplica,
@@ -288,6 +290,7 @@ func TestAQuietLogIsReadByOneStreamAgain(t *testing.T) {
 
 // Every link carries the log three times, and twelve readers at different places want all that they can get.
 func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave(t *testing.T) {
+	t.Parallel()
 	for name, start := range map[string]func(*scenario, *machine) *follower{
 		"by stripes":    followByAnyStripes,
 		"by one stream": (*scenario).follow,
@@ -302,15 +305,21 @@ func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave(t *testing.T) {
 func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveWithOtherSeeds(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(7) {
-		readersBehindOnFullLinks(t, 1+seed, 2*time.Second, (*scenario).follow)
+		t.Run(fmt.Sprint(1+seed), func(t *testing.T) {
+			t.Parallel()
+			readersBehindOnFullLinks(t, 1+seed, 2*time.Second, (*scenario).follow)
+		})
 	}
 }
 
 func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveFromTheirStart(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
-		readersBehindOnFullLinks(t, seed, 0, (*scenario).follow)
-		readersBehindOnFullLinks(t, seed, 0, followByAnyStripes)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			readersBehindOnFullLinks(t, seed, 0, (*scenario).follow)
+			readersBehindOnFullLinks(t, seed, 0, followByAnyStripes)
+		})
 	}
 }
 

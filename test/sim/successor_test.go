@@ -26,6 +26,7 @@ func (s *scenario) readAll(m *machine) {
 }
 
 func TestAStandbyTakesOverWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 5} {
 		tell(t, setting{nodes: nodes}, func(s *scenario) {
 			first := s.write(s.n3)
@@ -46,6 +47,7 @@ func TestAStandbyTakesOverWhileTheStoreIsDown(t *testing.T) {
 
 // The history's check of an open segment rests on this: a chain that was never confirmed would always pass.
 func TestAChainIsConfirmedUnlessItsSuccessorIsSilent(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		confirmed := func() bool {
 			confirmed, err := ask(s.task, s.n3, forever, func(t *loop.Task, n *node) (bool, error) {
@@ -62,6 +64,7 @@ func TestAChainIsConfirmedUnlessItsSuccessorIsSilent(t *testing.T) {
 }
 
 func TestAHandoverThatOnlyItsBeginKnowsOfIsKept(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		successor := s.standby()
 		s.drop(func(m *message) bool {
@@ -85,6 +88,7 @@ func TestAHandoverThatOnlyItsBeginKnowsOfIsKept(t *testing.T) {
 }
 
 func TestAStandbyWhoseSuccessorWasReplacedAnswersNothing(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		stale := s.standby()
 		// It hears nothing of the chain, of handovers or of the sequencer, and can reach only replicas.
@@ -102,6 +106,7 @@ func TestAStandbyWhoseSuccessorWasReplacedAnswersNothing(t *testing.T) {
 }
 
 func TestAPlannedHandoverDoesNotWaitForTheStore(t *testing.T) {
+	t.Parallel()
 	for _, to := range []string{"n1", "n3"} {
 		tell(t, setting{}, func(s *scenario) {
 			s.at(func(m *message) bool {
@@ -119,6 +124,7 @@ func TestAPlannedHandoverDoesNotWaitForTheStore(t *testing.T) {
 }
 
 func TestARollSendsNothingTwice(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		submissions, appends := 0, 0
 		s.mending(s.net.addRule(func(m *message) bool {
@@ -140,6 +146,7 @@ func TestARollSendsNothingTwice(t *testing.T) {
 }
 
 func TestASequencerLeavesReplicasThatAreAllGone(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.n2.kill()
 		s.n3.kill()
@@ -150,6 +157,7 @@ func TestASequencerLeavesReplicasThatAreAllGone(t *testing.T) {
 }
 
 func TestAnAcceptedLossKeepsNothingThatALostSuccessorMayHaveOverwritten(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7}, func(s *scenario) {
 		successor := s.standby()
 		s.write(s.n1)
@@ -175,6 +183,7 @@ func TestAnAcceptedLossKeepsNothingThatALostSuccessorMayHaveOverwritten(t *testi
 }
 
 func TestASealThatDoesNothingIsReportedAtTheFirstSwap(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.swapTo(centralName)
 		s.write(s.n2)
@@ -188,6 +197,7 @@ func TestASealThatDoesNothingIsReportedAtTheFirstSwap(t *testing.T) {
 }
 
 func TestANodeThatClearsItsDataDirKeepsASuccessorsCopy(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		// It has had a new identity, and the store has not heard that it cleared its directory then.
 		_, err := ask(s.task, s.n3, forever, func(t *loop.Task, n *node) (any, error) {
@@ -214,6 +224,7 @@ func TestANodeThatClearsItsDataDirKeepsASuccessorsCopy(t *testing.T) {
 }
 
 func TestAStandbyTakesOverLongAfterItsSuccessorWasPrepared(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{large: true}, func(s *scenario) {
 		s.wait(70 * time.Second) // The replicas have removed its empty files by now.
 		s.drop(across(storeName))
@@ -229,6 +240,7 @@ func (s *scenario) onlyHandsOver(successor *machine) (release func()) {
 }
 
 func TestABeginThatIsFoundAfterItsSuccessorWasReplacedIsNotRecorded(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		successor, first := s.standby(), s.chain().Successor
 		release := s.onlyHandsOver(successor)
@@ -262,6 +274,7 @@ func TestABeginThatIsFoundAfterItsSuccessorWasReplacedIsNotRecorded(t *testing.T
 }
 
 func TestAFailedTakeoverForgetsTheBatchesThatOnlyItsSealFound(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		successor, first := s.standby(), s.chain().Successor
 		s.onlyHandsOver(successor)
@@ -285,6 +298,7 @@ func TestAFailedTakeoverForgetsTheBatchesThatOnlyItsSealFound(t *testing.T) {
 }
 
 func TestAStandbyLetsAPlannedHandoverReplaceItsSuccessor(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(2 * time.Second)
 		standby, attempts := s.standby(), s.chain().Attempts
@@ -305,6 +319,7 @@ func TestAStandbyLetsAPlannedHandoverReplaceItsSuccessor(t *testing.T) {
 
 // The standby records a successor in which n3 can take no appends, though it does in the open segment. That one could not take over from n1.
 func TestAStandbyReplacesASuccessorThatLeavesOutAReplica(t *testing.T) {
+	t.Parallel()
 	for name, down := range map[string]bool{"it took the replica for down": true, "it had not heard of its restart": false} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{}, func(s *scenario) {

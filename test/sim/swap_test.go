@@ -19,6 +19,7 @@ func (s *scenario) awaitProblemWith(m *machine, text string) {
 }
 
 func TestALogIsNotSealedByChoiceWhileTheStoreOnlyAnswersReads(t *testing.T) {
+	t.Parallel()
 	choices := map[string]func(*scenario){
 		"a swap": func(s *scenario) {
 			s.at(messages("quorum.prepare", "n1", ""), func() bool { s.mending(s.store.fill()); return false })
@@ -43,6 +44,7 @@ func TestALogIsNotSealedByChoiceWhileTheStoreOnlyAnswersReads(t *testing.T) {
 }
 
 func TestASwapToADeadProtocolHoldsUpNoOtherHandover(t *testing.T) {
+	t.Parallel()
 	for name, victim := range map[string]string{"the sequencer is lost": "n1", "a replica is lost": "n3"} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{nodes: 4}, func(s *scenario) {
@@ -66,6 +68,7 @@ func TestASwapToADeadProtocolHoldsUpNoOtherHandover(t *testing.T) {
 
 // The swap has yet to fail, so nothing has set it aside.
 func TestTheFirstTryAtADeadProtocolHoldsUpNoOtherHandover(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.drop(across(centralName))
 		s.inBackground(func(t *loop.Task) error {
@@ -79,6 +82,7 @@ func TestTheFirstTryAtADeadProtocolHoldsUpNoOtherHandover(t *testing.T) {
 }
 
 func TestADeletionSealsNothingIfTheStoreFillsWhileItWaitsForTheStandby(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.at(messages("sequencer.progress", "n1", "n2"), func() bool { s.mending(s.store.fill()); return true })
 		_, err := ask(s.task, s.n1, 3*time.Second, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, s.name, 1) })

@@ -14,6 +14,7 @@ import (
 
 // pulsar#5218.
 func TestARetryIsNoDuplicateOfAWriteThatNeverCommits(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", ""))
 		a := s.send(s.n2)
@@ -29,6 +30,7 @@ func TestARetryIsNoDuplicateOfAWriteThatNeverCommits(t *testing.T) {
 
 // redpanda#3039.
 func TestARetryThroughAnotherNodeAfterAHandoverLandsOnce(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("sequencer.submit.reply", "n1", "n3"))
 		a := s.send(s.n3)
@@ -44,6 +46,7 @@ func TestARetryThroughAnotherNodeAfterAHandoverLandsOnce(t *testing.T) {
 
 // redpanda#5026.
 func TestATokenIsRefusedForOtherBytes(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		a := s.write(s.n2)
 		s.swapTo(centralName, "n3")
@@ -54,6 +57,7 @@ func TestATokenIsRefusedForOtherBytes(t *testing.T) {
 
 // redpanda#5356.
 func TestATokenOutlivesItsEntry(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		a := s.write(s.n2)
 		s.swapTo("quorum")
@@ -69,6 +73,7 @@ func TestATokenOutlivesItsEntry(t *testing.T) {
 }
 
 func TestAForgottenWriterIsNeverAppendedAgain(t *testing.T) {
+	t.Parallel()
 	limits := dedup.DefaultLimits
 	limits.Window, limits.Bytes = time.Second, 64<<10 // It has no room for idle writers.
 	tell(t, setting{limits: limits}, func(s *scenario) {
@@ -87,6 +92,7 @@ func TestAForgottenWriterIsNeverAppendedAgain(t *testing.T) {
 
 // The retry is sent inside the window, but only after the pause can it follow another writer's append.
 func TestAPauseOfAllNodesDoesNotCountAgainstTheWindow(t *testing.T) {
+	t.Parallel()
 	limits := dedup.DefaultLimits
 	limits.Window, limits.Bytes = time.Second, 64<<10
 	tell(t, setting{limits: limits}, func(s *scenario) {
@@ -122,6 +128,7 @@ func (s *scenario) manyWriters() {
 
 // pulsar#23003.
 func TestASlowRebuildOfTheWritersTableIsLeftToFinish(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, replicas: 5, large: true}, func(s *scenario) {
 		s.manyWriters()
 		s.wait(time.Second)
@@ -151,6 +158,7 @@ func TestASlowRebuildOfTheWritersTableIsLeftToFinish(t *testing.T) {
 }
 
 func TestASegmentThatEndsInsideItsCheckpointKeepsItsEntriesAndTheCheckpointBefore(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{large: true}, func(s *scenario) {
 		first := s.write(s.n2)
 		s.manyWriters()

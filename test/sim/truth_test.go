@@ -32,6 +32,7 @@ func (s *scenario) says(text string, machines ...*machine) {
 }
 
 func TestStatusNamesTwoNodesThatCannotConnect(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.says("", s.machines...)
 		mend := s.drop(messages("", "n4", "n5"))
@@ -44,6 +45,7 @@ func TestStatusNamesTwoNodesThatCannotConnect(t *testing.T) {
 }
 
 func TestANodeThatHasLostOnlyItsOwnLinksToALogAdvisesNoLoss(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.cutFrom("n5", "n1", "n2")
@@ -57,6 +59,7 @@ func TestANodeThatHasLostOnlyItsOwnLinksToALogAdvisesNoLoss(t *testing.T) {
 
 // An append waits at n5 for as long as the cut lasts, while every other node's are answered at once.
 func TestStatusDoesNotBlameALogForOneNodesLinkToIt(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.swapTo("quorum", "n1", "n2", "n3")
 		n5 := s.machines[4]
@@ -75,6 +78,7 @@ func TestStatusDoesNotBlameALogForOneNodesLinkToIt(t *testing.T) {
 }
 
 func TestStatusNamesANodeThatCannotReachTheStore(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("", "n3", storeName))
 		s.says("node n3 cannot reach the metadata store", s.n1)
@@ -82,6 +86,7 @@ func TestStatusNamesANodeThatCannotReachTheStore(t *testing.T) {
 }
 
 func TestStatusNamesAnIdleLogWhoseLogletIsGone(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.swapTo(centralName)
 		s.wait(time.Second)
@@ -92,6 +97,7 @@ func TestStatusNamesAnIdleLogWhoseLogletIsGone(t *testing.T) {
 }
 
 func TestStatusNamesALogThatCannotKeepUpButNotABurst(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{large: true}, func(s *scenario) {
 		s.throttle(messages("", "", ""), 2<<20)
 		burst := s.inBackground(func(t *loop.Task) error { return (&scenario{client: s.client, task: t}).flooding(s.n2, 1) })
@@ -114,6 +120,7 @@ func (s *scenario) flooding(m *machine, mebibytes int) error {
 }
 
 func TestStatusNamesSegmentsThatOneZoneCouldStop(t *testing.T) {
+	t.Parallel()
 	tell(t, sixInThreeZones, func(s *scenario) {
 		for _, m := range s.inZone(s.n3.zone) {
 			m.kill()
@@ -127,6 +134,7 @@ func TestStatusNamesSegmentsThatOneZoneCouldStop(t *testing.T) {
 }
 
 func TestTwoZonesAreAWarningAndNoProblem(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{zones: 2}, func(s *scenario) {
 		s.says("", s.n1)
 		s.expect(len(s.clusterStatus(s.n1).Warnings) == 1, "there is no warning")
@@ -134,6 +142,7 @@ func TestTwoZonesAreAWarningAndNoProblem(t *testing.T) {
 }
 
 func TestStatusIsNotHealthyUntilARestartedNodeHasJoined(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		release := s.hold(messages("store.commit", "n4", ""))
 		s.hold(messages("store.range", "n4", ""))
@@ -147,6 +156,7 @@ func TestStatusIsNotHealthyUntilARestartedNodeHasJoined(t *testing.T) {
 
 // The store still answers reads. A roll that took that for enough would end the standby's successor, and could record no other.
 func TestARollThatTheStoreCannotRecordLeavesTheLogItsFailover(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{SegmentBytes: 1 << 20}}, forever))
 		s.awaitSegment(1)
@@ -161,6 +171,7 @@ func TestARollThatTheStoreCannotRecordLeavesTheLogItsFailover(t *testing.T) {
 
 // With no successor to replace, a handover makes no test write, and its own write is retried without end.
 func TestStatusSaysThatAHandoverWaitsForAStoreThatTakesNoWrites(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		standby := s.standby()
 		s.hold(messages("store.commit", standby.name, storeName))
@@ -176,6 +187,7 @@ func TestStatusSaysThatAHandoverWaitsForAStoreThatTakesNoWrites(t *testing.T) {
 
 // The log serves, but it has no successor, and so would not survive another failure.
 func TestStatusSaysThatAFailoverIsNotRecordedInAStoreThatTakesNoWrites(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.write(s.n2)
 		s.soon(time.Second, "the standby has recorded its successor", func() bool { return s.chain().Successor != nil })

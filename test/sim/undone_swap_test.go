@@ -12,6 +12,7 @@ import (
 )
 
 func TestASwapThatNamesOnlyNodesDoesNotUndoAnother(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		release := s.hold(messages("store.commit", "n2", ""))
 		var moved error

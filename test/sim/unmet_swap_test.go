@@ -25,6 +25,7 @@ func (s *scenario) askForSwapOntoBadDisks(harm func(*machine) func()) {
 }
 
 func TestASwapOntoBadDisksHoldsUpNoOtherHandover(t *testing.T) {
+	t.Parallel()
 	harms := map[string]func(*scenario, *machine) func(){
 		"dead": func(_ *scenario, m *machine) func() { return m.killDisk() },
 		"hung": func(s *scenario, m *machine) func() { return m.node.stalled.close(&s.clock) },
@@ -54,6 +55,7 @@ func TestASwapOntoBadDisksHoldsUpNoOtherHandover(t *testing.T) {
 }
 
 func TestASwapThatCannotBeginDoesNotStopTheLogOverAndOver(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7, busy: true}, func(s *scenario) {
 		s.askForSwapOntoBadDisks(func(m *machine) func() { return m.slowDisk(1600 * time.Millisecond) })
 		s.trickle(s.n2, 30*time.Second) // Its first attempts may fail.
@@ -73,6 +75,7 @@ func TestASwapThatCannotBeginDoesNotStopTheLogOverAndOver(t *testing.T) {
 
 // Nothing shows what is wrong with n6 and n7 until a begin is sent to them.
 func TestASwapThatKeepsFailingIsSetAsideForEverLonger(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 7, busy: true}, func(s *scenario) {
 		mend := s.drop(func(m *message) bool { return m.method == "quorum.append" && (m.to == "n6" || m.to == "n7") })
 		s.inBackground(func(t *loop.Task) error {

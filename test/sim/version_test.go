@@ -8,6 +8,7 @@ import (
 )
 
 func TestARepairersDecisionDoesNotOutliveARebuild(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.write(s.n1)

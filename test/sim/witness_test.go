@@ -10,6 +10,7 @@ import (
 )
 
 func TestAReplicaThatRestartsAsItsSequencerDiesIsVouchedForByAQuorum(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		last := s.write(s.n1)
@@ -24,6 +25,7 @@ func TestAReplicaThatRestartsAsItsSequencerDiesIsVouchedForByAQuorum(t *testing.
 
 // The other three could vouch for any disk of n2's from after the cut, so it must acknowledge nothing.
 func TestTwoQuietReplicasThatAreCutOffAcknowledgeNothing(t *testing.T) {
+	t.Parallel()
 	for phase := range 4 {
 		tell(t, setting{nodes: 5}, func(s *scenario) {
 			s.wait(time.Duration(phase) * vouch.Tick / 3)
@@ -45,6 +47,7 @@ func TestTwoQuietReplicasThatAreCutOffAcknowledgeNothing(t *testing.T) {
 }
 
 func TestTwoBusyReplicasThatAreCutOffAcknowledgeNothing(t *testing.T) {
+	t.Parallel()
 	for _, rule := range []string{api.CommitWitnessed, api.CommitFast} {
 		tell(t, setting{nodes: 5, commit: rule}, func(s *scenario) {
 			for range 30 {
@@ -63,6 +66,7 @@ func TestTwoBusyReplicasThatAreCutOffAcknowledgeNothing(t *testing.T) {
 
 // A segment names n2's new incarnation before that has read the metadata store, and so before it could choose its witnesses.
 func TestFourOfFiveServeThoughAReplicaDiesAgainAsItStarts(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.n2.kill()
 		mend := s.drop(messages("", storeName, "n2"))
@@ -83,6 +87,7 @@ func TestFourOfFiveServeThoughAReplicaDiesAgainAsItStarts(t *testing.T) {
 
 // n4 is the only other node that hears n2 acknowledge an entry, and then cannot say so.
 func TestAnOlderDiskIsNotVouchedForWithoutTwoOfItsWitnesses(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*machine){
 		"one is down":           (*machine).cutPower,
 		"one has an empty disk": func(m *machine) { m.cutPower(); m.wipe(); m.start() },
@@ -106,6 +111,7 @@ func TestAnOlderDiskIsNotVouchedForWithoutTwoOfItsWitnesses(t *testing.T) {
 }
 
 func TestANodeWhoseWitnessesWereAllReplacedAcknowledgesAgain(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		mend := s.drop(across("n5"))
 		for _, m := range []*machine{s.n4, s.n3, s.n2} {
@@ -124,6 +130,7 @@ func TestANodeWhoseWitnessesWereAllReplacedAcknowledgesAgain(t *testing.T) {
 
 // This is the remedy that the guarantees give for a cluster with an operator's own etcd.
 func TestTwoOfFiveServeOnceTheRestRetireAndTheyRestart(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		gone := []*machine{s.n3, s.n4, s.n5}
 		for _, m := range gone {

@@ -19,6 +19,7 @@ func (s *scenario) spreadEverywhere() bool {
 }
 
 func TestSegmentsAreSpreadAgainAfterAZoneHasBeenAway(t *testing.T) {
+	t.Parallel()
 	for name, away := range map[string]time.Duration{"for a restart": 1500 * time.Millisecond, "until it was repaired": 2 * repair.Defaults.RepairAfter} {
 		for _, protocol := range []string{"quorum", "striped"} {
 			t.Run(name+", "+protocol, func(t *testing.T) {
@@ -45,6 +46,7 @@ func TestSegmentsAreSpreadAgainAfterAZoneHasBeenAway(t *testing.T) {
 
 // Two nodes have no two witnesses, so a cluster that one zone could reduce to two must do without.
 func TestTwoOfFiveNodesServeOnceTheZoneOfTheOtherThreeIsLost(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5, zones: 3, lopsided: true}, func(s *scenario) {
 		for _, m := range s.inZone(s.n1.zone) {
 			m.cutPower()
@@ -55,6 +57,7 @@ func TestTwoOfFiveNodesServeOnceTheZoneOfTheOtherThreeIsLost(t *testing.T) {
 
 // An overload makes replicas drop out, and earns their nodes long penalties.
 func TestAPenaltyDoesNotCostALogItsThirdZone(t *testing.T) {
+	t.Parallel()
 	tell(t, sixInThreeZones, func(s *scenario) {
 		mend := s.drop(func(m *message) bool { return m.method == "quorum.append" && s.machine(m.to).zone == s.n3.zone })
 		for began := s.now; s.now-began < 15*time.Second; s.wait(100 * time.Millisecond) {
@@ -66,6 +69,7 @@ func TestAPenaltyDoesNotCostALogItsThirdZone(t *testing.T) {
 }
 
 func TestANodeThatIsBackFromACutTakesNothing(t *testing.T) {
+	t.Parallel()
 	// Either of two nodes may be chosen as the standby, and the other is then a bystander.
 	sides := map[string]map[string][]string{
 		"the standby":        {"n5": {"n5"}, "n6": {"n6"}},
@@ -105,6 +109,7 @@ func TestANodeThatIsBackFromACutTakesNothing(t *testing.T) {
 
 // While the store is down nobody can replace the standby's successor, so the standby comes back with the means to take over.
 func TestAStandbyThatIsBackFromACutLeavesItsSuccessorUnused(t *testing.T) {
+	t.Parallel()
 	tell(t, sixInThreeZones, func(s *scenario) {
 		standby, successor := s.standby().name, s.audit.dossiers[s.chain().Successor.Placement.ID]
 		s.drop(across(storeName))
@@ -120,6 +125,7 @@ func TestAStandbyThatIsBackFromACutLeavesItsSuccessorUnused(t *testing.T) {
 }
 
 func TestTwoNodesThatReachEverythingButEachOtherDoNotDuel(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("", "n1", "n2"))
 		s.drop(messages("", "n2", "n1"))
@@ -129,6 +135,7 @@ func TestTwoNodesThatReachEverythingButEachOtherDoNotDuel(t *testing.T) {
 }
 
 func TestALostSequencerIsReplacedPromptlyOnceTheStoreIsBack(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		mend := s.drop(across(storeName))
 		s.n1.cutPower()
@@ -140,6 +147,7 @@ func TestALostSequencerIsReplacedPromptlyOnceTheStoreIsBack(t *testing.T) {
 }
 
 func TestTheStandbyIsNoMemberOfTheMetadataStoreIfAnotherNodeIsFree(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{nodes: 6}, func(s *scenario) {
 		for _, m := range s.machines[:5] {
 			_, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (any, error) {
