@@ -33,12 +33,16 @@ func (r *rig) moveTo(to chain.Destination) {
 	})
 }
 
-// objectsIn returns the contents of a directory's objects, by name.
-func objectsIn(t *testing.T, dir string) map[string]string {
+func objectFiles(t *testing.T, dir string) []string {
 	files, err := filepath.Glob(filepath.Join(dir, "[0-9a-f]*", "*"))
 	require.NoError(t, err)
+	return files
+}
+
+// objectsIn returns the contents of a directory's objects, by name.
+func objectsIn(t *testing.T, dir string) map[string]string {
 	objects := map[string]string{}
-	for _, file := range files {
+	for _, file := range objectFiles(t, dir) {
 		data, err := os.ReadFile(file)
 		require.NoError(t, err)
 		objects[strings.TrimPrefix(file, dir)] = string(data)
@@ -104,7 +108,7 @@ func TestDamageToAnArchiveIsRepairedFromItsMirror(t *testing.T) {
 				}
 
 				r.trim(r.tail)
-				r.await("both are empty", func() bool { return len(objectsIn(t, dirs[0]))+len(objectsIn(t, dirs[1])) == 0 })
+				r.await("both are empty", func() bool { return len(objectFiles(t, dirs[0]))+len(objectFiles(t, dirs[1])) == 0 })
 			})
 		})
 	}
