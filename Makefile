@@ -4,7 +4,7 @@ BUILD   := CGO_ENABLED=0 go build -trimpath
 LDFLAGS := -X main.version=$(VERSION)
 
 # Every target with a description is a command, and not a file.
-.PHONY: $(shell sed -n 's/^\([a-z0-9-]*\):.*\#\# .*/\1/p' Makefile) computing quick-unit quick-sim rust-build rust-tests
+.PHONY: $(shell sed -n 's/^\([a-z0-9-]*\):.*\#\# .*/\1/p' Makefile) clusters compile computing modules unit-simulated unit-timed quick-unit quick-sim rust-build rust-tests
 
 ##@ Using it
 
@@ -31,12 +31,18 @@ release: ## Build an archive of the stripped binary for each of PLATFORMS, and t
 ##@ Checking a change
 
 # Many tests start a cluster, and its nodes rightly take a starved peer for a dead one. So few of those run at once,
-# what they need is compiled before the first starts, and the tests from outside have the machine to themselves.
+# what they need is compiled before the first starts, and no other cluster runs beside the tests from outside.
 CORES    ?= $(shell tools/cores.sh)
 PACKAGES ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
 PARALLEL ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 BESIDE   ?= $(shell echo $$(( $(CORES) < 8 ? 1 : 3 )))
-RACE     := test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 45m
+TIMEOUT  := $(shell echo $$(( 30 + 240 / $(PARALLEL) )))m
+RACE     := test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout $(TIMEOUT)
+
+# Some checks only compute, so no delay can fail them. A large machine runs those beside the clusters, on a quarter of
+# its cores and at the lowest priority. A small machine runs them afterwards, on all its cores.
+LANES     := $(shell echo $$(( $(CORES) < 24 ? 1 : 2 )))
+COMPUTING := $(shell echo $$(( $(CORES) < 24 ? $(CORES) : $(CORES) / 4 )))
 
 # These modules have dependencies that the binary does without. The test rigs are one too, in test/.
 MODULES := replica/raftfsm examples/pebblekv examples/raftloglet
@@ -57,21 +63,29 @@ quick-sim:
 	go -C test test ./layers
 	go -C test test ./sim -run 'TestSeeds$$' -seeds 100
 
-# stages runs some targets in turn, even after one has failed. It ends with the tests of open bugs that failed as expected.
+# stages runs some targets in turn, even after one has failed. report then lists the tests of open bugs that failed as expected.
 test test-load: export KNOWN_BUGS_REPORT = $(CURDIR)/bin/known-bugs.txt
-stages = mkdir -p bin && : > $(KNOWN_BUGS_REPORT); status=0; \
-	for stage in $(1); do began=$$(date +%s); $(MAKE) --no-print-directory $$stage || status=1; echo "make $$stage took $$(($$(date +%s) - began)) s"; done; \
-	sort $(KNOWN_BUGS_REPORT); exit $$status
+stages = export MAKEFLAGS=k; status=0; \
+	for stage in $(1); do began=$$(date +%s); $(2) $(MAKE) --no-print-directory $$stage || status=1; echo "make $$stage took $$(($$(date +%s) - began)) s"; done; \
+	exit $$status
+report = mkdir -p bin && : > $(KNOWN_BUGS_REPORT); trap 'sort $(KNOWN_BUGS_REPORT)' EXIT; $(stages)
 
 test: tools build ## Run every test of behavior. It first says what it needs to install.
-	go build -race ./...
-	@$(call stages,rust-build e2e conformance '-j $(BESIDE) unit python computing rust-tests')
+	@$(call report,'-j $(BESIDE) rust-build compile' '-j $(LANES) clusters computing')
 
 test-load: tools build ## Run the floods, and the tests that bound waits and memory. They need a large, idle machine.
-	@$(call stages,floods e2e-plain)
+	@$(call report,floods e2e-plain)
+
+compile:
+	@for module in . test $(MODULES); do go -C $$module list -race -export -test ./... >/dev/null || exit 1; done
+	go build ./...
+	python/check.sh install
+
+clusters:
+	@$(call stages,e2e conformance '-j $(BESIDE) unit-timed python rust-tests modules')
 
 computing:
-	@nice -n 19 $(MAKE) --no-print-directory -j 1 lint scenarios sim spec
+	@export GOMAXPROCS=$(COMPUTING); $(call stages,spec unit-simulated lint scenarios sim,nice -n 19)
 
 tools: ## Install what 'make test' needs. With INSTALL=no, system packages are only listed.
 	@echo "The checks build pinned Go tools into Go's cache (etcd, buf, staticcheck and a rule checker), and put Python packages in python/.venv and crates in cargo's cache."
@@ -87,8 +101,21 @@ lint: ## Check the format of the code, vet it, and check the .proto files agains
 	$(TOOL) buf lint api
 	$(TOOL) buf breaking api --against api/released.binpb
 
-unit: ## Test the packages, with the race detector.
-	@status=0; for module in . $(MODULES); do go -C $$module $(RACE) ./... || status=1; done; go -C tools/squeezefs test . || status=1; exit $$status
+unit: unit-timed unit-simulated modules ## Test the packages, with the race detector.
+
+# The tests of these packages take minutes, and all of them run on a simulated clock.
+SIMULATED := $(addprefix ./internal/,control/repair cluster/health log/virtuallog flow/headroom)
+# Of the other packages, these take longest, and so they start first.
+LONGEST := ./configdb ./internal/meta/embedded ./client ./internal/loglets/quorum ./docs ./internal/harness/verify
+
+unit-timed:
+	@go $(RACE) -p $$(( $(PACKAGES) + $(PACKAGES) / 4 )) $$(go list $(LONGEST) ./... | grep -vxF "$$(go list $(SIMULATED))")
+
+unit-simulated:
+	go test -race -p $$(( ($(COMPUTING) + 1) / 2 )) -timeout $(TIMEOUT) $(SIMULATED)
+
+modules:
+	@status=0; for module in $(MODULES); do go -C $$module $(RACE) ./... || status=1; done; go -C tools/squeezefs test . || status=1; exit $$status
 
 FLOODS := ^($(shell sed -n 's/^func \(Test[A-Za-z0-9_]*\).*/\1/p' test/e2e/flood_test.go test/e2e/greed_test.go | paste -s -d '|' -))$$
 
@@ -100,7 +127,7 @@ e2e: ## Test the binary from outside, with the race detector.
 
 conformance: ## Check the Go, Python and Rust clients against real nodes under faults, or another client with DRIVER='COMMAND'.
 	$(if $(DRIVER),,python/check.sh install && clients/rust/check.sh driver)
-	go -C test test -race -count 1 -parallel $$(( 2 * $(PARALLEL) )) ./conformance $(if $(DRIVER),-driver '$(DRIVER)') $(ARGS)
+	go -C test test -race -count 1 -parallel $$(( 2 * $(PARALLEL) )) -timeout $(TIMEOUT) ./conformance $(if $(DRIVER),-driver '$(DRIVER)') $(ARGS)
 
 e2e-plain: ## Run the tests from outside that bound waits and memory, without the race detector.
 	JOBS=$${JOBS:-$$(( $(PACKAGES) + $(PACKAGES) / 2 ))} test/e2e/plain.sh
@@ -111,7 +138,7 @@ bin/switchyard-%:
 	cd $@.src && $(BUILD) -buildvcs=false -o $(CURDIR)/$@ ./cmd/switchyard
 	rm -r $@.src
 
-upgrade-from = go -C test test ./e2e -v -count 1 -parallel $(PARALLEL) -timeout 45m -upgrade-from $(CURDIR)/bin/switchyard-$(1) -run 'AColdUpgrade|AnOlderBuildIsRefused|$(2)'
+upgrade-from = go -C test test ./e2e -v -count 1 -parallel $(PARALLEL) -timeout $(TIMEOUT) -upgrade-from $(CURDIR)/bin/switchyard-$(1) -run 'AColdUpgrade|AnOlderBuildIsRefused|$(2)'
 
 upgrade-check: bin/switchyard-66ff66f bin/switchyard-110b5a70 ## Upgrade from the earlier releases, which it builds from git: cold, and from the latest also under load and back.
 	$(call upgrade-from,66ff66f,DoesNotJoinTheFirstRelease)
@@ -120,8 +147,8 @@ upgrade-check: bin/switchyard-66ff66f bin/switchyard-110b5a70 ## Upgrade from th
 # A simulated cluster runs one goroutine at a time, so the race detector can find only what clusters share, which the
 # sweep shows. The simulator's other tests run without it: with it they take over eight minutes and 20 GB.
 scenarios: ## Run the simulator's scenario tests.
-	go -C test test -race ./sim -run 'TestSeeds$$' -timeout 45m
-	go -C test test ./sim -timeout 45m
+	go -C test test -race ./sim -run 'TestSeeds$$' -timeout $(TIMEOUT)
+	go -C test test ./sim -timeout $(TIMEOUT)
 
 SEEDS ?= 2000
 

@@ -2,6 +2,9 @@ module github.com/switchyard-log/switchyard
 
 go 1.26.0
 
+// A pattern such as ./... fails if cargo removes a directory while the go command is walking it.
+ignore ./clients/rust/target
+
 require (
 	filippo.io/age v1.4.0
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
