@@ -60,6 +60,7 @@ type conn struct {
 	heard                uint64
 	silentFrom, silentTo time.Time
 	outage               outage
+	turn                 turn
 }
 
 // connect returns a new conn, which must be closed. It does not wait for the network.

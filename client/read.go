@@ -165,7 +165,7 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 	defer checks.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	dog := watchdog{conn: from, cancel: cancel}
+	dog := watchdog{conn: from, cancel: cancel, mayIdle: true}
 	defer dog.stop()
 
 	request := &api.ReadRequest{Log: r.log.name, Follow: r.follow, LogId: r.response.logID, Since: r.since, Last: r.last, Limit: r.limit}

@@ -17,7 +17,7 @@ import (
 // other nodes can. So a client keeps an idle spare connection to a second node, which says when the first is lost.
 // Until then, waiting is free: it causes no connection, and no packet but a keepalive each second.
 //
-// There is one way to move, which is that the spare becomes the active connection. A new spare is made later, at a random time.
+// There is one way to move, which is that the spare becomes the active connection. A new spare is made later, at a random time: see [turn].
 //
 //	idle ──> connecting ──> settled ──> asking ──> leaving ──> settled, at the spare
 //	                                      │           ^
@@ -307,11 +307,14 @@ func (r *router) settle() {
 		return
 	}
 	r.sparePause = min(max(2*r.sparePause, linger), maxSparePause)
-	r.enter(settled, jitter(r.sparePause)+r.randomSpread())
+	now, pause, wait := time.Now(), jitter(r.sparePause), r.randomSpread()
+	r.active.setTurn(turn{opens: now.Add(pause + r.nodes.currentSpread()/backlogShare), due: now.Add(pause + wait)})
+	r.enter(settled, pause+wait)
 }
 
 // improve gets a settled router the spare that it should have. If that is at the sequencer, the router moves there.
 func (r *router) improve() {
+	r.active.setTurn(turn{})
 	to := r.preferredSpare()
 	if to == nil && r.spare == nil && r.active.awaited.Load() == 0 {
 		to = r.nodes.spareFor(r.active)
@@ -447,9 +450,11 @@ func (r *router) drop(c **conn) {
 	}
 }
 
-// randomSpread is how long to put off what thousands of clients must do when a node is lost, and no call waits for. A handshake
-// costs as much as ten appends, so the first eighth of the spread is left to the appends that the failover has held up.
+// A handshake costs as much as ten appends, so the first eighth of the spread is left to the appends that a failover has held up.
+const backlogShare = 8
+
+// randomSpread is how long to put off what thousands of clients must do when a node is lost, and no call waits for.
 func (r *router) randomSpread() time.Duration {
 	spread := r.nodes.currentSpread()
-	return spread - rand.N(spread-spread/8+1)
+	return spread - rand.N(spread-spread/backlogShare+1)
 }

@@ -10,6 +10,8 @@ import (
 type watchdog struct {
 	conn   *conn
 	cancel context.CancelCauseFunc
+	// mayIdle is set if the node may have nothing to send but keepalives, so that a short silence says nothing of it.
+	mayIdle bool
 
 	// Guarded by the connection's lock.
 	timer   *time.Timer
@@ -44,9 +46,18 @@ func (d *watchdog) start(timeout time.Duration) {
 		uncounted := max(now.Sub(c.silentTo)-silence/2, 0)
 		d.began = c.silentFrom.Add(uncounted)
 	}
-	if due := d.began.Add(timeout); d.alarm.IsZero() || due.Before(d.alarm) {
+	if due := d.nextAlarm(); d.alarm.IsZero() || due.Before(d.alarm) {
 		d.setAlarm(due)
 	}
+}
+
+// nextAlarm is when the wait times out, or brings the connection's turn forward. The connection's lock is held.
+func (d *watchdog) nextAlarm() time.Time {
+	due := d.began.Add(d.timeout)
+	if early, ok := d.conn.turn.early(d.began); ok && !d.mayIdle && early.Before(due) {
+		return early
+	}
+	return due
 }
 
 // setAlarm sets the timer. The connection's lock is held.
@@ -87,6 +98,9 @@ func (d *watchdog) stop() {
 func (d *watchdog) answered() {
 	d.conn.mu.Lock()
 	defer d.conn.mu.Unlock()
+	if d.running {
+		d.conn.turn.answered(d.began)
+	}
 	d.running = false
 }
 
@@ -95,18 +109,24 @@ func (d *watchdog) expire() {
 	c.mu.Lock()
 	waited, alive := time.Since(d.began), c.heard != d.heard
 	due := d.running && waited >= d.timeout
+	hurry := d.running && !due && !time.Now().Before(d.nextAlarm())
+	if hurry {
+		c.turn = turn{}
+	}
 	switch {
 	case due:
 		d.heard = c.heard
 		d.setAlarm(time.Now().Add(silence))
 	case d.running:
-		d.setAlarm(d.began.Add(d.timeout))
+		d.setAlarm(d.nextAlarm())
 	default:
 		d.alarm = time.Time{}
 	}
 	stalled := waited >= d.timeout+stall
 	c.mu.Unlock()
 	switch {
+	case hurry:
+		c.router.hurry(c)
 	case !due:
 	case alive && stalled: // The node answers other calls, so it is this one's connection or its log that is stuck.
 		d.cancel(errStalled)

@@ -1,0 +1,57 @@
+package client
+
+import "time"
+
+// When a node is lost, thousands of clients need a new spare, and each waits for its turn, which may be seconds away.
+// Suppose that a second node freezes meanwhile. Nobody can tell its clients that have no spare, and a new spare's first response would.
+// So a client whose answer is overdue takes its turn early. That makes no connection which was not due anyway.
+//
+// A slow cluster must not bring all the turns forward at once. So the further off a turn is, the longer the answer must be overdue.
+const (
+	// overdueAnswer is the shortest wait that brings a turn forward. Beyond that, a wait counts hurryFactor times towards the turn.
+	overdueAnswer = 40 * time.Millisecond
+	hurryFactor   = 32
+	// After an answer, the node may be silent for slowFactor times as long as that took.
+	slowFactor = 3
+)
+
+// A turn is when a router will make a spare for its active connection. The zero value is no turn.
+type turn struct {
+	// A wait that began before opens is the failover's own doing, and does not count.
+	opens, due time.Time
+	// Until excused, silence only shows that the node is as slow as it was.
+	excused time.Time
+}
+
+// early returns when to take the turn if an answer that has been owed since a time has still not come.
+func (t *turn) early(owed time.Time) (at time.Time, ok bool) {
+	if t.due.IsZero() || owed.Before(t.opens) {
+		return at, false
+	}
+	if at = owed.Add(overdueAnswer + t.due.Sub(owed)/hurryFactor); at.Before(t.excused) {
+		return t.excused, true
+	}
+	return at, true
+}
+
+// answered notes an answer that had been owed since a time.
+func (t *turn) answered(owed time.Time) {
+	if !t.due.IsZero() {
+		t.excused = time.Now().Add(slowFactor * time.Since(owed))
+	}
+}
+
+func (c *conn) setTurn(t turn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.turn = t
+}
+
+// hurry takes a connection's turn now.
+func (r *router) hurry(c *conn) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c == r.active && r.state == settled && r.spare == nil && r.candidate == nil {
+		r.improve()
+	}
+}
