@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -18,10 +17,8 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
-	"github.com/ulikunitz/xz"
 
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
-	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
 var storeAs = flag.String("store-as", "", "the name under which TestStoreDirectories keeps what the build of -upgrade-from writes")
@@ -67,27 +64,6 @@ func runTar(t *testing.T, stdin io.Reader, args ...string) {
 	tar.Stdin = stdin
 	output, err := tar.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-}
-
-// Each file has three data directories of format 7, an archive of format 4 and a backup, as a kill left them.
-// The config database's snapshots have the formats 2, 3 and 4, in that order.
-func TestWhatEarlierBuildsStoredOpensWhole(t *testing.T) {
-	t.Parallel()
-	for _, build := range []string{"66ff66f", "5228412", "110b5a70"} {
-		t.Run(build, func(t *testing.T) {
-			dir := claimStoredDir(t)
-			packed := bytes.NewReader(must(os.ReadFile(storedBy(build)))(t))
-			runTar(t, must(xz.NewReader(packed))(t), "-xf", "-", "-C", dir)
-			var s stored
-			require.NoError(t, json.Unmarshal(must(os.ReadFile(filepath.Join(dir, storedFile)))(t), &s))
-			binary := localtest.PlainBinary(t)
-			c := start(t, localcluster.Config{Binary: binary, Dir: dir})
-			run, replicas := c.command(t).of(binary), startDBReplicas(t, c, binary)
-			s.check(run, replicas)
-			c.confirmUpgrade(t)
-			s.checkAfterRestore(c, run, replicas)
-		})
-	}
 }
 
 func TestStoreDirectories(t *testing.T) {

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -31,10 +30,7 @@ func replay(t *testing.T, log *client.Log, name string, n int, opts ...client.Wr
 				positions = append(positions, position)
 			}
 		}
-		// A context from bounded lasts until the test ends, and half a million of them take tens of gigabytes under the race detector.
-		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-		assert.NoError(t, w.Send(ctx, entry(fmt.Sprint(name, " ", i)), done))
-		cancel()
+		assert.NoError(t, w.Send(bounded(t), entry(fmt.Sprint(name, " ", i)), done))
 	}
 	assert.NoError(t, w.Flush(bounded(t)))
 	return positions, failures
