@@ -22,16 +22,16 @@ import (
 const (
 	nodes       = 5
 	allNodes    = Set(1<<nodes - 1)
-	nearAddress = "10.77.0.2"
-	farAddress  = "10.77.0.3"
+	nearAddress = "10.88.0.2"
+	farAddress  = "10.88.0.3"
 	// strangeAddress is that of callers without a credential.
-	strangeAddress = "10.77.0.4"
+	strangeAddress = "10.88.0.4"
 	// diskMiB is the size of each node's tmpfs, of which a run uses about half.
 	diskMiB = 1600
 )
 
 func name(n int) string     { return "n" + strconv.Itoa(n+1) }
-func address(n int) string  { return fmt.Sprintf("10.77.%d.2", n+1) }
+func address(n int) string  { return fmt.Sprintf("10.88.%d.2", n+1) }
 func endpoint(n int) string { return address(n) + ":7400" }
 
 func numberOf(node string) int {
@@ -110,15 +110,15 @@ func (r *rig) build() {
 	router, there := namespace("router"), r.in("router")
 	line("%s bash -c 'echo 1 > /proc/sys/net/ipv4/ip_forward'", there)
 	line("ip link set lo up; ip link add eth0 type veth peer name clients netns %s", router)
-	line("ip addr add %s/24 dev eth0; ip addr add %s/24 dev eth0; ip link set eth0 up; ip route add default via 10.77.0.1", nearAddress, farAddress)
+	line("ip addr add %s/24 dev eth0; ip addr add %s/24 dev eth0; ip link set eth0 up; ip route add default via 10.88.0.1", nearAddress, farAddress)
 	line("ip addr add %s/24 dev eth0", strangeAddress)
 	line("echo 8000 65000 > /proc/sys/net/ipv4/ip_local_port_range; echo 1 > /proc/sys/net/ipv4/tcp_tw_reuse") // The clients stand for many machines.
-	line("%s ip addr add 10.77.0.1/24 dev clients; %[1]s ip link set clients up", there)
+	line("%s ip addr add 10.88.0.1/24 dev clients; %[1]s ip link set clients up", there)
 	for n := range nodes {
 		own, here := namespace(name(n)), r.in(name(n))
 		line("%s ip link add %s type veth peer name eth0 netns %s", there, name(n), own)
-		line("%s ip addr add 10.77.%d.1/24 dev %s; %[1]s ip link set %[3]s up", there, n+1, name(n))
-		line("%s ip addr add %s/24 dev eth0; %[1]s ip link set eth0 up; %[1]s ip route add default via 10.77.%[3]d.1", here, address(n), n+1)
+		line("%s ip addr add 10.88.%d.1/24 dev %s; %[1]s ip link set %[3]s up", there, n+1, name(n))
+		line("%s ip addr add %s/24 dev eth0; %[1]s ip link set eth0 up; %[1]s ip route add default via 10.88.%[3]d.1", here, address(n), n+1)
 		if r.linkMbit > 0 {
 			line("%s tc qdisc add dev eth0 root tbf rate %dmbit burst 128k latency 20ms", here, r.linkMbit)
 		}
@@ -175,9 +175,9 @@ func (r *rig) route(s State) {
 
 // dropSome drops the packets that match, both ways between a node and the other nodes or the clients. Without a match it drops none.
 func (r *rig) dropSome(n int, clients bool, match string) {
-	others, rules := "!= 10.77.0.0/24", ""
+	others, rules := "!= 10.88.0.0/24", ""
 	if clients {
-		others = "10.77.0.0/24"
+		others = "10.88.0.0/24"
 	}
 	if match != "" {
 		rules = fmt.Sprintf("add rule ip cuts some ip saddr %s ip daddr %s %s drop\nadd rule ip cuts some ip daddr %[1]s ip saddr %[2]s %[3]s drop\n", address(n), others, match)
