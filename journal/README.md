@@ -214,6 +214,8 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The headline after the losses were ended](runs/headline-after-the-losses.md) | Whether those fixes slowed 60,000 TLS clients |
 | [The pooled data path, attacked](runs/pooled-path-attacked.md) | What a reading and the recorder found in the pollers, buffers, credit and shares, and what was not run |
 | [An attack on limping followers, slower heartbeats and resting logs](runs/degraded-attacked.md) | Whether handovers flap or faults go unnoticed, in the simulator and on real processes |
+| [What changed in `110b5a70`](runs/release-110b5a70.md) | That release's changes of behaviour |
+| [The rebuilt data path on separate machines](runs/peak-on-separate-machines.md) | 60,000 TLS clients beside twelve writers and a bare relay, and real losses of power |
 | [The headline, many logs, copies and clients](runs/quiet-machine.md) | Every run of `eb374785` on a machine that ran nothing else |
 
 ## The bugs
