@@ -1373,8 +1373,10 @@ type StatusResponse struct {
 	// Set if the request's limit has left logs out.
 	MoreLogs bool `protobuf:"varint,30,opt,name=more_logs,json=moreLogs,proto3" json:"more_logs,omitempty"`
 	// How many logs the caller may see, listed or not, and how many segments those have.
-	LogCount      uint64 `protobuf:"varint,31,opt,name=log_count,json=logCount,proto3" json:"log_count,omitempty"`
-	SegmentCount  uint64 `protobuf:"varint,32,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	LogCount     uint64 `protobuf:"varint,31,opt,name=log_count,json=logCount,proto3" json:"log_count,omitempty"`
+	SegmentCount uint64 `protobuf:"varint,32,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	// The problems, then the consequences, and then the warnings, each with its code. An older build sends none.
+	Findings      []*Finding `protobuf:"bytes,33,rep,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1507,6 +1509,104 @@ func (x *StatusResponse) GetSegmentCount() uint64 {
 	return 0
 }
 
+func (x *StatusResponse) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+// One thing that is wrong. After the first few of a code, one finding stands for all the others.
+type Finding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as NODE_DOWN. The runbooks have an entry for each. Match this and not the sentences, which may change.
+	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	// One of problem, consequence and warning.
+	Severity string `protobuf:"bytes,2,opt,name=severity,proto3" json:"severity,omitempty"`
+	// What the subjects are: one of node, log, protocol and quota. Or cluster, and then there are none.
+	Scope string `protobuf:"bytes,3,opt,name=scope,proto3" json:"scope,omitempty"`
+	// The subject's name. A finding that stands for others has all their names, up to the request's limit.
+	Subjects []string `protobuf:"bytes,4,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	// What is wrong.
+	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	// What to do, or which other finding to deal with first.
+	Action        string `protobuf:"bytes,6,opt,name=action,proto3" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Finding) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Finding) GetSeverity() string {
+	if x != nil {
+		return x.Severity
+	}
+	return ""
+}
+
+func (x *Finding) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *Finding) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
+func (x *Finding) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *Finding) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1533,7 +1633,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1645,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1658,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1655,7 +1755,7 @@ type ConfirmUpgradeRequest struct {
 
 func (x *ConfirmUpgradeRequest) Reset() {
 	*x = ConfirmUpgradeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1767,7 @@ func (x *ConfirmUpgradeRequest) String() string {
 func (*ConfirmUpgradeRequest) ProtoMessage() {}
 
 func (x *ConfirmUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1780,7 @@ func (x *ConfirmUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfirmUpgradeRequest) GetConfirmed() bool {
@@ -1699,7 +1799,7 @@ type ConfirmUpgradeResponse struct {
 
 func (x *ConfirmUpgradeResponse) Reset() {
 	*x = ConfirmUpgradeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1811,7 @@ func (x *ConfirmUpgradeResponse) String() string {
 func (*ConfirmUpgradeResponse) ProtoMessage() {}
 
 func (x *ConfirmUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1824,7 @@ func (x *ConfirmUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfirmUpgradeResponse) GetClusterVersion() uint32 {
@@ -1746,7 +1846,7 @@ type VouchNodeRequest struct {
 
 func (x *VouchNodeRequest) Reset() {
 	*x = VouchNodeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1858,7 @@ func (x *VouchNodeRequest) String() string {
 func (*VouchNodeRequest) ProtoMessage() {}
 
 func (x *VouchNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1871,7 @@ func (x *VouchNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchNodeRequest.ProtoReflect.Descriptor instead.
 func (*VouchNodeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VouchNodeRequest) GetNode() string {
@@ -1798,7 +1898,7 @@ type VouchNodeResponse struct {
 
 func (x *VouchNodeResponse) Reset() {
 	*x = VouchNodeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1910,7 @@ func (x *VouchNodeResponse) String() string {
 func (*VouchNodeResponse) ProtoMessage() {}
 
 func (x *VouchNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1923,7 @@ func (x *VouchNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchNodeResponse.ProtoReflect.Descriptor instead.
 func (*VouchNodeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VouchNodeResponse) GetRun() uint64 {
@@ -1843,7 +1943,7 @@ type BackupMetadataRequest struct {
 
 func (x *BackupMetadataRequest) Reset() {
 	*x = BackupMetadataRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1955,7 @@ func (x *BackupMetadataRequest) String() string {
 func (*BackupMetadataRequest) ProtoMessage() {}
 
 func (x *BackupMetadataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1968,7 @@ func (x *BackupMetadataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupMetadataRequest.ProtoReflect.Descriptor instead.
 func (*BackupMetadataRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupMetadataRequest) GetStoreLost() bool {
@@ -1887,7 +1987,7 @@ type BackupMetadataResponse struct {
 
 func (x *BackupMetadataResponse) Reset() {
 	*x = BackupMetadataResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1999,7 @@ func (x *BackupMetadataResponse) String() string {
 func (*BackupMetadataResponse) ProtoMessage() {}
 
 func (x *BackupMetadataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2012,7 @@ func (x *BackupMetadataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupMetadataResponse.ProtoReflect.Descriptor instead.
 func (*BackupMetadataResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BackupMetadataResponse) GetPart() []byte {
@@ -1934,7 +2034,7 @@ type RetireNodeRequest struct {
 
 func (x *RetireNodeRequest) Reset() {
 	*x = RetireNodeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2046,7 @@ func (x *RetireNodeRequest) String() string {
 func (*RetireNodeRequest) ProtoMessage() {}
 
 func (x *RetireNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2059,7 @@ func (x *RetireNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodeRequest.ProtoReflect.Descriptor instead.
 func (*RetireNodeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetireNodeRequest) GetNode() string {
@@ -1991,7 +2091,7 @@ type RetireNodeResponse struct {
 
 func (x *RetireNodeResponse) Reset() {
 	*x = RetireNodeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2103,7 @@ func (x *RetireNodeResponse) String() string {
 func (*RetireNodeResponse) ProtoMessage() {}
 
 func (x *RetireNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2116,7 @@ func (x *RetireNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodeResponse.ProtoReflect.Descriptor instead.
 func (*RetireNodeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type DrainNodeRequest struct {
@@ -2035,7 +2135,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2147,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2160,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2106,7 +2206,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2218,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2231,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type MoveSegmentsRequest struct {
@@ -2155,7 +2255,7 @@ type MoveSegmentsRequest struct {
 
 func (x *MoveSegmentsRequest) Reset() {
 	*x = MoveSegmentsRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2267,7 @@ func (x *MoveSegmentsRequest) String() string {
 func (*MoveSegmentsRequest) ProtoMessage() {}
 
 func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2280,7 @@ func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MoveSegmentsRequest) GetLog() string {
@@ -2244,7 +2344,7 @@ type MoveSegmentsResponse struct {
 
 func (x *MoveSegmentsResponse) Reset() {
 	*x = MoveSegmentsResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2356,7 @@ func (x *MoveSegmentsResponse) String() string {
 func (*MoveSegmentsResponse) ProtoMessage() {}
 
 func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2369,7 @@ func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MoveSegmentsResponse) GetBefore() uint64 {
@@ -2303,7 +2403,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2415,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2428,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Move) GetLogId() uint64 {
@@ -2390,7 +2490,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2502,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2515,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetProgressRequest) GetOf() isGetProgressRequest_Of {
@@ -2496,7 +2596,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2608,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2621,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Progress) GetDone() bool {
@@ -2567,7 +2667,7 @@ type GetRedundancyRequest struct {
 
 func (x *GetRedundancyRequest) Reset() {
 	*x = GetRedundancyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2679,7 @@ func (x *GetRedundancyRequest) String() string {
 func (*GetRedundancyRequest) ProtoMessage() {}
 
 func (x *GetRedundancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2692,7 @@ func (x *GetRedundancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRedundancyRequest.ProtoReflect.Descriptor instead.
 func (*GetRedundancyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 // A Policy says what becomes of a log's history. It acts on whole segments, so a
@@ -2621,7 +2721,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2733,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2746,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Policy) GetRetainBytes() uint64 {
@@ -2727,7 +2827,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2839,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2852,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetPolicyRequest) GetLog() string {
@@ -2798,7 +2898,7 @@ type SetPolicyResponse struct {
 
 func (x *SetPolicyResponse) Reset() {
 	*x = SetPolicyResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2910,7 @@ func (x *SetPolicyResponse) String() string {
 func (*SetPolicyResponse) ProtoMessage() {}
 
 func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2923,7 @@ func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type ConfirmLogRequest struct {
@@ -2838,7 +2938,7 @@ type ConfirmLogRequest struct {
 
 func (x *ConfirmLogRequest) Reset() {
 	*x = ConfirmLogRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2950,7 @@ func (x *ConfirmLogRequest) String() string {
 func (*ConfirmLogRequest) ProtoMessage() {}
 
 func (x *ConfirmLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[37]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2963,7 @@ func (x *ConfirmLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLogRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLogRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ConfirmLogRequest) GetLog() string {
@@ -2895,7 +2995,7 @@ type ConfirmLogResponse struct {
 
 func (x *ConfirmLogResponse) Reset() {
 	*x = ConfirmLogResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3007,7 @@ func (x *ConfirmLogResponse) String() string {
 func (*ConfirmLogResponse) ProtoMessage() {}
 
 func (x *ConfirmLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[38]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3020,7 @@ func (x *ConfirmLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLogResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLogResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type TakeArchivesRequest struct {
@@ -2936,7 +3036,7 @@ type TakeArchivesRequest struct {
 
 func (x *TakeArchivesRequest) Reset() {
 	*x = TakeArchivesRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3048,7 @@ func (x *TakeArchivesRequest) String() string {
 func (*TakeArchivesRequest) ProtoMessage() {}
 
 func (x *TakeArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[39]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3061,7 @@ func (x *TakeArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeArchivesRequest.ProtoReflect.Descriptor instead.
 func (*TakeArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TakeArchivesRequest) GetFrom() string {
@@ -2993,7 +3093,7 @@ type TakeArchivesResponse struct {
 
 func (x *TakeArchivesResponse) Reset() {
 	*x = TakeArchivesResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3105,7 @@ func (x *TakeArchivesResponse) String() string {
 func (*TakeArchivesResponse) ProtoMessage() {}
 
 func (x *TakeArchivesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[40]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3118,7 @@ func (x *TakeArchivesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeArchivesResponse.ProtoReflect.Descriptor instead.
 func (*TakeArchivesResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type PurgeArchivesRequest struct {
@@ -3032,7 +3132,7 @@ type PurgeArchivesRequest struct {
 
 func (x *PurgeArchivesRequest) Reset() {
 	*x = PurgeArchivesRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3144,7 @@ func (x *PurgeArchivesRequest) String() string {
 func (*PurgeArchivesRequest) ProtoMessage() {}
 
 func (x *PurgeArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[41]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3157,7 @@ func (x *PurgeArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeArchivesRequest.ProtoReflect.Descriptor instead.
 func (*PurgeArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PurgeArchivesRequest) GetConfirmed() bool {
@@ -3082,7 +3182,7 @@ type PurgeArchivesResponse struct {
 
 func (x *PurgeArchivesResponse) Reset() {
 	*x = PurgeArchivesResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3194,7 @@ func (x *PurgeArchivesResponse) String() string {
 func (*PurgeArchivesResponse) ProtoMessage() {}
 
 func (x *PurgeArchivesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[42]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3207,7 @@ func (x *PurgeArchivesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeArchivesResponse.ProtoReflect.Descriptor instead.
 func (*PurgeArchivesResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 // A GivenUp is a directory under given-up/ on a node, or stands for the copies of a
@@ -3129,7 +3229,7 @@ type GivenUp struct {
 
 func (x *GivenUp) Reset() {
 	*x = GivenUp{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3241,7 @@ func (x *GivenUp) String() string {
 func (*GivenUp) ProtoMessage() {}
 
 func (x *GivenUp) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[43]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3254,7 @@ func (x *GivenUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
 func (*GivenUp) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GivenUp) GetName() string {
@@ -3200,7 +3300,7 @@ type ListGivenUpRequest struct {
 
 func (x *ListGivenUpRequest) Reset() {
 	*x = ListGivenUpRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3312,7 @@ func (x *ListGivenUpRequest) String() string {
 func (*ListGivenUpRequest) ProtoMessage() {}
 
 func (x *ListGivenUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[44]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3325,7 @@ func (x *ListGivenUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGivenUpRequest.ProtoReflect.Descriptor instead.
 func (*ListGivenUpRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type ListGivenUpResponse struct {
@@ -3239,7 +3339,7 @@ type ListGivenUpResponse struct {
 
 func (x *ListGivenUpResponse) Reset() {
 	*x = ListGivenUpResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3351,7 @@ func (x *ListGivenUpResponse) String() string {
 func (*ListGivenUpResponse) ProtoMessage() {}
 
 func (x *ListGivenUpResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[45]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3364,7 @@ func (x *ListGivenUpResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGivenUpResponse.ProtoReflect.Descriptor instead.
 func (*ListGivenUpResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListGivenUpResponse) GetItems() []*GivenUp {
@@ -3290,7 +3390,7 @@ type SaveGivenUpRequest struct {
 
 func (x *SaveGivenUpRequest) Reset() {
 	*x = SaveGivenUpRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3402,7 @@ func (x *SaveGivenUpRequest) String() string {
 func (*SaveGivenUpRequest) ProtoMessage() {}
 
 func (x *SaveGivenUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[46]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3415,7 @@ func (x *SaveGivenUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveGivenUpRequest.ProtoReflect.Descriptor instead.
 func (*SaveGivenUpRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SaveGivenUpRequest) GetName() string {
@@ -3336,7 +3436,7 @@ type SaveGivenUpResponse struct {
 
 func (x *SaveGivenUpResponse) Reset() {
 	*x = SaveGivenUpResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3448,7 @@ func (x *SaveGivenUpResponse) String() string {
 func (*SaveGivenUpResponse) ProtoMessage() {}
 
 func (x *SaveGivenUpResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[47]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3461,7 @@ func (x *SaveGivenUpResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveGivenUpResponse.ProtoReflect.Descriptor instead.
 func (*SaveGivenUpResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SaveGivenUpResponse) GetEntries() uint64 {
@@ -3389,7 +3489,7 @@ type PurgeGivenUpRequest struct {
 
 func (x *PurgeGivenUpRequest) Reset() {
 	*x = PurgeGivenUpRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3501,7 @@ func (x *PurgeGivenUpRequest) String() string {
 func (*PurgeGivenUpRequest) ProtoMessage() {}
 
 func (x *PurgeGivenUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[48]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3514,7 @@ func (x *PurgeGivenUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeGivenUpRequest.ProtoReflect.Descriptor instead.
 func (*PurgeGivenUpRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PurgeGivenUpRequest) GetName() string {
@@ -3439,7 +3539,7 @@ type PurgeGivenUpResponse struct {
 
 func (x *PurgeGivenUpResponse) Reset() {
 	*x = PurgeGivenUpResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[49]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3551,7 @@ func (x *PurgeGivenUpResponse) String() string {
 func (*PurgeGivenUpResponse) ProtoMessage() {}
 
 func (x *PurgeGivenUpResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[49]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3564,7 @@ func (x *PurgeGivenUpResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeGivenUpResponse.ProtoReflect.Descriptor instead.
 func (*PurgeGivenUpResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type AcceptLossRequest struct {
@@ -3486,7 +3586,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[50]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3598,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[50]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3611,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -3583,7 +3683,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[51]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +3695,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[51]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +3708,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -3695,7 +3795,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[52]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3807,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[52]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3820,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Quota) GetLogs() string {
@@ -3780,7 +3880,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[53]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3892,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[53]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3905,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetQuotaRequest) GetLogs() string {
@@ -3845,7 +3945,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[54]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +3957,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[54]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +3970,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SetQuotaResponse) GetQuota() *Quota {
@@ -3890,7 +3990,7 @@ type DeleteQuotaRequest struct {
 
 func (x *DeleteQuotaRequest) Reset() {
 	*x = DeleteQuotaRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[55]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +4002,7 @@ func (x *DeleteQuotaRequest) String() string {
 func (*DeleteQuotaRequest) ProtoMessage() {}
 
 func (x *DeleteQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[55]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +4015,7 @@ func (x *DeleteQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteQuotaRequest.ProtoReflect.Descriptor instead.
 func (*DeleteQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DeleteQuotaRequest) GetLogs() string {
@@ -3940,7 +4040,7 @@ type DeleteQuotaResponse struct {
 
 func (x *DeleteQuotaResponse) Reset() {
 	*x = DeleteQuotaResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[56]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4052,7 @@ func (x *DeleteQuotaResponse) String() string {
 func (*DeleteQuotaResponse) ProtoMessage() {}
 
 func (x *DeleteQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[56]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4065,7 @@ func (x *DeleteQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteQuotaResponse.ProtoReflect.Descriptor instead.
 func (*DeleteQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 type ListQuotasRequest struct {
@@ -3976,7 +4076,7 @@ type ListQuotasRequest struct {
 
 func (x *ListQuotasRequest) Reset() {
 	*x = ListQuotasRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[57]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3988,7 +4088,7 @@ func (x *ListQuotasRequest) String() string {
 func (*ListQuotasRequest) ProtoMessage() {}
 
 func (x *ListQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[57]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4001,7 +4101,7 @@ func (x *ListQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotasRequest.ProtoReflect.Descriptor instead.
 func (*ListQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 type ListQuotasResponse struct {
@@ -4014,7 +4114,7 @@ type ListQuotasResponse struct {
 
 func (x *ListQuotasResponse) Reset() {
 	*x = ListQuotasResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[58]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4126,7 @@ func (x *ListQuotasResponse) String() string {
 func (*ListQuotasResponse) ProtoMessage() {}
 
 func (x *ListQuotasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[58]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4139,7 @@ func (x *ListQuotasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotasResponse.ProtoReflect.Descriptor instead.
 func (*ListQuotasResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListQuotasResponse) GetQuotas() []*Quota {
@@ -4177,7 +4277,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
-	"\abusiest\x18\x04 \x01(\bR\abusiest\"\xa7\x04\n" +
+	"\abusiest\x18\x04 \x01(\bR\abusiest\"\xdb\x04\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12:\n" +
 	"\x19under_replicated_segments\x18\x02 \x01(\x04R\x17underReplicatedSegments\x12'\n" +
@@ -4193,7 +4293,15 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\tbalancing\x18\v \x03(\tR\tbalancing\x12\x1b\n" +
 	"\tmore_logs\x18\x1e \x01(\bR\bmoreLogs\x12\x1b\n" +
 	"\tlog_count\x18\x1f \x01(\x04R\blogCount\x12#\n" +
-	"\rsegment_count\x18  \x01(\x04R\fsegmentCount\"\xa1\x03\n" +
+	"\rsegment_count\x18  \x01(\x04R\fsegmentCount\x122\n" +
+	"\bfindings\x18! \x03(\v2\x16.switchyard.v1.FindingR\bfindings\"\x9b\x01\n" +
+	"\aFinding\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
+	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x14\n" +
+	"\x05scope\x18\x03 \x01(\tR\x05scope\x12\x1a\n" +
+	"\bsubjects\x18\x04 \x03(\tR\bsubjects\x12\x16\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x16\n" +
+	"\x06action\x18\x06 \x01(\tR\x06action\"\xa1\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -4422,7 +4530,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -4441,154 +4549,156 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Segment)(nil),                // 14: switchyard.v1.Segment
 	(*StatusRequest)(nil),          // 15: switchyard.v1.StatusRequest
 	(*StatusResponse)(nil),         // 16: switchyard.v1.StatusResponse
-	(*NodeStatus)(nil),             // 17: switchyard.v1.NodeStatus
-	(*ConfirmUpgradeRequest)(nil),  // 18: switchyard.v1.ConfirmUpgradeRequest
-	(*ConfirmUpgradeResponse)(nil), // 19: switchyard.v1.ConfirmUpgradeResponse
-	(*VouchNodeRequest)(nil),       // 20: switchyard.v1.VouchNodeRequest
-	(*VouchNodeResponse)(nil),      // 21: switchyard.v1.VouchNodeResponse
-	(*BackupMetadataRequest)(nil),  // 22: switchyard.v1.BackupMetadataRequest
-	(*BackupMetadataResponse)(nil), // 23: switchyard.v1.BackupMetadataResponse
-	(*RetireNodeRequest)(nil),      // 24: switchyard.v1.RetireNodeRequest
-	(*RetireNodeResponse)(nil),     // 25: switchyard.v1.RetireNodeResponse
-	(*DrainNodeRequest)(nil),       // 26: switchyard.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 27: switchyard.v1.DrainNodeResponse
-	(*MoveSegmentsRequest)(nil),    // 28: switchyard.v1.MoveSegmentsRequest
-	(*MoveSegmentsResponse)(nil),   // 29: switchyard.v1.MoveSegmentsResponse
-	(*Move)(nil),                   // 30: switchyard.v1.Move
-	(*GetProgressRequest)(nil),     // 31: switchyard.v1.GetProgressRequest
-	(*Progress)(nil),               // 32: switchyard.v1.Progress
-	(*GetRedundancyRequest)(nil),   // 33: switchyard.v1.GetRedundancyRequest
-	(*Policy)(nil),                 // 34: switchyard.v1.Policy
-	(*SetPolicyRequest)(nil),       // 35: switchyard.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),      // 36: switchyard.v1.SetPolicyResponse
-	(*ConfirmLogRequest)(nil),      // 37: switchyard.v1.ConfirmLogRequest
-	(*ConfirmLogResponse)(nil),     // 38: switchyard.v1.ConfirmLogResponse
-	(*TakeArchivesRequest)(nil),    // 39: switchyard.v1.TakeArchivesRequest
-	(*TakeArchivesResponse)(nil),   // 40: switchyard.v1.TakeArchivesResponse
-	(*PurgeArchivesRequest)(nil),   // 41: switchyard.v1.PurgeArchivesRequest
-	(*PurgeArchivesResponse)(nil),  // 42: switchyard.v1.PurgeArchivesResponse
-	(*GivenUp)(nil),                // 43: switchyard.v1.GivenUp
-	(*ListGivenUpRequest)(nil),     // 44: switchyard.v1.ListGivenUpRequest
-	(*ListGivenUpResponse)(nil),    // 45: switchyard.v1.ListGivenUpResponse
-	(*SaveGivenUpRequest)(nil),     // 46: switchyard.v1.SaveGivenUpRequest
-	(*SaveGivenUpResponse)(nil),    // 47: switchyard.v1.SaveGivenUpResponse
-	(*PurgeGivenUpRequest)(nil),    // 48: switchyard.v1.PurgeGivenUpRequest
-	(*PurgeGivenUpResponse)(nil),   // 49: switchyard.v1.PurgeGivenUpResponse
-	(*AcceptLossRequest)(nil),      // 50: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 51: switchyard.v1.AcceptLossResponse
-	(*Quota)(nil),                  // 52: switchyard.v1.Quota
-	(*SetQuotaRequest)(nil),        // 53: switchyard.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),       // 54: switchyard.v1.SetQuotaResponse
-	(*DeleteQuotaRequest)(nil),     // 55: switchyard.v1.DeleteQuotaRequest
-	(*DeleteQuotaResponse)(nil),    // 56: switchyard.v1.DeleteQuotaResponse
-	(*ListQuotasRequest)(nil),      // 57: switchyard.v1.ListQuotasRequest
-	(*ListQuotasResponse)(nil),     // 58: switchyard.v1.ListQuotasResponse
-	nil,                            // 59: switchyard.v1.GetChainResponse.CursorsEntry
-	(*Attempt)(nil),                // 60: switchyard.v1.Attempt
-	(*Source)(nil),                 // 61: switchyard.v1.Source
-	(*durationpb.Duration)(nil),    // 62: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 63: google.protobuf.Timestamp
+	(*Finding)(nil),                // 17: switchyard.v1.Finding
+	(*NodeStatus)(nil),             // 18: switchyard.v1.NodeStatus
+	(*ConfirmUpgradeRequest)(nil),  // 19: switchyard.v1.ConfirmUpgradeRequest
+	(*ConfirmUpgradeResponse)(nil), // 20: switchyard.v1.ConfirmUpgradeResponse
+	(*VouchNodeRequest)(nil),       // 21: switchyard.v1.VouchNodeRequest
+	(*VouchNodeResponse)(nil),      // 22: switchyard.v1.VouchNodeResponse
+	(*BackupMetadataRequest)(nil),  // 23: switchyard.v1.BackupMetadataRequest
+	(*BackupMetadataResponse)(nil), // 24: switchyard.v1.BackupMetadataResponse
+	(*RetireNodeRequest)(nil),      // 25: switchyard.v1.RetireNodeRequest
+	(*RetireNodeResponse)(nil),     // 26: switchyard.v1.RetireNodeResponse
+	(*DrainNodeRequest)(nil),       // 27: switchyard.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 28: switchyard.v1.DrainNodeResponse
+	(*MoveSegmentsRequest)(nil),    // 29: switchyard.v1.MoveSegmentsRequest
+	(*MoveSegmentsResponse)(nil),   // 30: switchyard.v1.MoveSegmentsResponse
+	(*Move)(nil),                   // 31: switchyard.v1.Move
+	(*GetProgressRequest)(nil),     // 32: switchyard.v1.GetProgressRequest
+	(*Progress)(nil),               // 33: switchyard.v1.Progress
+	(*GetRedundancyRequest)(nil),   // 34: switchyard.v1.GetRedundancyRequest
+	(*Policy)(nil),                 // 35: switchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 36: switchyard.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),      // 37: switchyard.v1.SetPolicyResponse
+	(*ConfirmLogRequest)(nil),      // 38: switchyard.v1.ConfirmLogRequest
+	(*ConfirmLogResponse)(nil),     // 39: switchyard.v1.ConfirmLogResponse
+	(*TakeArchivesRequest)(nil),    // 40: switchyard.v1.TakeArchivesRequest
+	(*TakeArchivesResponse)(nil),   // 41: switchyard.v1.TakeArchivesResponse
+	(*PurgeArchivesRequest)(nil),   // 42: switchyard.v1.PurgeArchivesRequest
+	(*PurgeArchivesResponse)(nil),  // 43: switchyard.v1.PurgeArchivesResponse
+	(*GivenUp)(nil),                // 44: switchyard.v1.GivenUp
+	(*ListGivenUpRequest)(nil),     // 45: switchyard.v1.ListGivenUpRequest
+	(*ListGivenUpResponse)(nil),    // 46: switchyard.v1.ListGivenUpResponse
+	(*SaveGivenUpRequest)(nil),     // 47: switchyard.v1.SaveGivenUpRequest
+	(*SaveGivenUpResponse)(nil),    // 48: switchyard.v1.SaveGivenUpResponse
+	(*PurgeGivenUpRequest)(nil),    // 49: switchyard.v1.PurgeGivenUpRequest
+	(*PurgeGivenUpResponse)(nil),   // 50: switchyard.v1.PurgeGivenUpResponse
+	(*AcceptLossRequest)(nil),      // 51: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 52: switchyard.v1.AcceptLossResponse
+	(*Quota)(nil),                  // 53: switchyard.v1.Quota
+	(*SetQuotaRequest)(nil),        // 54: switchyard.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),       // 55: switchyard.v1.SetQuotaResponse
+	(*DeleteQuotaRequest)(nil),     // 56: switchyard.v1.DeleteQuotaRequest
+	(*DeleteQuotaResponse)(nil),    // 57: switchyard.v1.DeleteQuotaResponse
+	(*ListQuotasRequest)(nil),      // 58: switchyard.v1.ListQuotasRequest
+	(*ListQuotasResponse)(nil),     // 59: switchyard.v1.ListQuotasResponse
+	nil,                            // 60: switchyard.v1.GetChainResponse.CursorsEntry
+	(*Attempt)(nil),                // 61: switchyard.v1.Attempt
+	(*Source)(nil),                 // 62: switchyard.v1.Source
+	(*durationpb.Duration)(nil),    // 63: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 64: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
-	60, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 2: switchyard.v1.CreateLogRequest.source:type_name -> switchyard.v1.Source
-	60, // 3: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 1: switchyard.v1.CreateLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	62, // 2: switchyard.v1.CreateLogRequest.source:type_name -> switchyard.v1.Source
+	61, // 3: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
 	7,  // 4: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
 	8,  // 5: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	62, // 6: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	62, // 7: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	63, // 6: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	63, // 7: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
 	0,  // 8: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
-	60, // 9: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 9: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
 	14, // 10: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	14, // 11: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	59, // 12: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	34, // 13: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
+	60, // 12: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	35, // 13: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
 	14, // 14: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
 	0,  // 15: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
 	13, // 16: switchyard.v1.GetChainResponse.older:type_name -> switchyard.v1.SegmentTotals
-	63, // 17: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	62, // 18: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
-	17, // 19: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
+	64, // 17: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	63, // 18: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	18, // 19: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 20: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	62, // 21: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	63, // 22: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
-	60, // 23: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	62, // 24: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
-	60, // 25: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	60, // 26: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
-	30, // 27: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
-	30, // 28: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
-	62, // 29: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	62, // 30: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	62, // 31: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	62, // 32: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	34, // 33: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	60, // 34: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
-	60, // 35: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	60, // 36: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	60, // 37: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	43, // 38: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
-	60, // 39: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
-	60, // 40: switchyard.v1.SetQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
-	52, // 41: switchyard.v1.SetQuotaResponse.quota:type_name -> switchyard.v1.Quota
-	60, // 42: switchyard.v1.DeleteQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
-	52, // 43: switchyard.v1.ListQuotasResponse.quotas:type_name -> switchyard.v1.Quota
-	1,  // 44: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 45: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 46: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 47: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 48: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	15, // 49: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	18, // 50: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
-	20, // 51: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	22, // 52: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	24, // 53: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	26, // 54: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
-	28, // 55: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	31, // 56: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	33, // 57: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	35, // 58: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	53, // 59: switchyard.v1.Admin.SetQuota:input_type -> switchyard.v1.SetQuotaRequest
-	55, // 60: switchyard.v1.Admin.DeleteQuota:input_type -> switchyard.v1.DeleteQuotaRequest
-	57, // 61: switchyard.v1.Admin.ListQuotas:input_type -> switchyard.v1.ListQuotasRequest
-	50, // 62: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	44, // 63: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
-	46, // 64: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
-	48, // 65: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
-	37, // 66: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	39, // 67: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	41, // 68: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
-	2,  // 69: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 70: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 71: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 72: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 73: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	16, // 74: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	19, // 75: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
-	21, // 76: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	23, // 77: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	25, // 78: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	27, // 79: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
-	29, // 80: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	32, // 81: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	32, // 82: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	36, // 83: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	54, // 84: switchyard.v1.Admin.SetQuota:output_type -> switchyard.v1.SetQuotaResponse
-	56, // 85: switchyard.v1.Admin.DeleteQuota:output_type -> switchyard.v1.DeleteQuotaResponse
-	58, // 86: switchyard.v1.Admin.ListQuotas:output_type -> switchyard.v1.ListQuotasResponse
-	51, // 87: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	45, // 88: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
-	47, // 89: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
-	49, // 90: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
-	38, // 91: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	40, // 92: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	42, // 93: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
-	69, // [69:94] is the sub-list for method output_type
-	44, // [44:69] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	17, // 21: switchyard.v1.StatusResponse.findings:type_name -> switchyard.v1.Finding
+	63, // 22: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	64, // 23: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
+	61, // 24: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	63, // 25: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
+	61, // 26: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 27: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
+	31, // 28: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
+	31, // 29: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
+	63, // 30: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	63, // 31: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	63, // 32: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	63, // 33: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	35, // 34: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	61, // 35: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 36: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 37: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 38: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	44, // 39: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
+	61, // 40: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 41: switchyard.v1.SetQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 42: switchyard.v1.SetQuotaResponse.quota:type_name -> switchyard.v1.Quota
+	61, // 43: switchyard.v1.DeleteQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 44: switchyard.v1.ListQuotasResponse.quotas:type_name -> switchyard.v1.Quota
+	1,  // 45: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 46: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 47: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 48: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 49: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	15, // 50: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	19, // 51: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
+	21, // 52: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	23, // 53: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	25, // 54: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	27, // 55: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
+	29, // 56: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	32, // 57: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	34, // 58: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	36, // 59: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	54, // 60: switchyard.v1.Admin.SetQuota:input_type -> switchyard.v1.SetQuotaRequest
+	56, // 61: switchyard.v1.Admin.DeleteQuota:input_type -> switchyard.v1.DeleteQuotaRequest
+	58, // 62: switchyard.v1.Admin.ListQuotas:input_type -> switchyard.v1.ListQuotasRequest
+	51, // 63: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	45, // 64: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
+	47, // 65: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
+	49, // 66: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
+	38, // 67: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	40, // 68: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	42, // 69: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
+	2,  // 70: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 71: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 72: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 73: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 74: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	16, // 75: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	20, // 76: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
+	22, // 77: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	24, // 78: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	26, // 79: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	28, // 80: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
+	30, // 81: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	33, // 82: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	33, // 83: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	37, // 84: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	55, // 85: switchyard.v1.Admin.SetQuota:output_type -> switchyard.v1.SetQuotaResponse
+	57, // 86: switchyard.v1.Admin.DeleteQuota:output_type -> switchyard.v1.DeleteQuotaResponse
+	59, // 87: switchyard.v1.Admin.ListQuotas:output_type -> switchyard.v1.ListQuotasResponse
+	52, // 88: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	46, // 89: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
+	48, // 90: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
+	50, // 91: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
+	39, // 92: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	41, // 93: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	43, // 94: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
+	70, // [70:95] is the sub-list for method output_type
+	45, // [45:70] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }
@@ -4602,23 +4712,23 @@ func file_switchyard_v1_admin_proto_init() {
 	file_switchyard_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[20].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[28].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[31].OneofWrappers = []any{
+	file_switchyard_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[32].OneofWrappers = []any{
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
 		(*GetProgressRequest_DrainedNode)(nil),
 	}
-	file_switchyard_v1_admin_proto_msgTypes[43].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[50].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[53].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[44].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[51].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -99,17 +99,7 @@ func printStatus(w io.Writer, status *api.StatusResponse, all bool) {
 	} else {
 		fmt.Fprintln(w, "The cluster is NOT healthy:")
 	}
-	for _, problem := range status.Problems {
-		fmt.Fprintln(w, "  -", problem)
-	}
-	if all && len(status.Consequences) > 0 {
-		fmt.Fprintln(w, "As a consequence:\n  -", strings.Join(status.Consequences, "\n  - "))
-	} else if len(status.Consequences) > 0 {
-		fmt.Fprintf(w, "That has %d consequences, which --all lists.\n", len(status.Consequences))
-	}
-	for _, warning := range status.Warnings {
-		fmt.Fprintln(w, "Warning:", warning)
-	}
+	printFindings(w, status, all)
 	for _, line := range status.Balancing {
 		fmt.Fprintln(w, "Balancing:", line)
 	}
@@ -124,6 +114,33 @@ func printStatus(w io.Writer, status *api.StatusResponse, all bool) {
 	}
 	if status.MoreLogs {
 		fmt.Fprintf(w, "These are %d of the %s logs, chosen from those that have stopped and then the busiest. See --prefix and --all.\n", len(status.Logs), humanize.Comma(int64(status.LogCount)))
+	}
+}
+
+func printFindings(w io.Writer, status *api.StatusResponse, all bool) {
+	// The findings are in the order of these lines. A node of 110b5a70 sends only the lines.
+	lines := slices.Concat(status.Problems, status.Consequences, status.Warnings)
+	coded := len(lines) > 0 && len(lines) == len(status.Findings)
+	if coded {
+		for i, f := range status.Findings {
+			lines[i] += " [" + f.Code + "]"
+		}
+	}
+	problems, rest := lines[:len(status.Problems)], lines[len(status.Problems):]
+	consequences, warnings := rest[:len(status.Consequences)], rest[len(status.Consequences):]
+	for _, problem := range problems {
+		fmt.Fprintln(w, "  -", problem)
+	}
+	if all && len(consequences) > 0 {
+		fmt.Fprintln(w, "As a consequence:\n  -", strings.Join(consequences, "\n  - "))
+	} else if len(consequences) > 0 {
+		fmt.Fprintf(w, "That has %d consequences, which --all lists.\n", len(consequences))
+	}
+	for _, warning := range warnings {
+		fmt.Fprintln(w, "Warning:", warning)
+	}
+	if coded {
+		fmt.Fprintln(w, "docs/runbooks.md explains each code.")
 	}
 }
 

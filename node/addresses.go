@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"net"
 	"slices"
 	"sync/atomic"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/transport/dial"
 	"github.com/switchyard-log/switchyard/internal/transport/mesh"
 	"github.com/switchyard-log/switchyard/loop"
@@ -97,23 +97,22 @@ func (r *incarnation) askAt(t *loop.Task, address string) {
 }
 
 // addressProblems tells the operator what to do for a node that has moved, and cannot say so in the store.
-func (r *incarnation) addressProblems() []string {
+func (r *incarnation) addressProblems() []finding.Finding {
 	c := &r.config
 	if was := r.book.recorded[c.Name]; was != "" && was != c.Advertise && r.members.Lost() {
-		return []string{fmt.Sprintf("node %s has moved from %s to %s, and finds no majority of the metadata store: "+
-			"if other nodes have moved too, give each --join with the new addresses", c.Name, was, c.Advertise)}
+		return finding.NodeMoved.Only(c.Name, was, c.Advertise)
 	}
 	return nil
 }
 
 // lookupProblems names the nodes whose host names this one cannot resolve.
-func (r *incarnation) lookupProblems() (problems []string) {
+func (r *incarnation) lookupProblems() (problems []finding.Finding) {
 	for _, p := range r.engine.Peers.All() {
 		err := dial.LookupFailure(r.addressOf(p.Name))
 		// A machine's name often goes with the machine. That is a fault of its own only if the node still runs.
 		failure, _ := errors.AsType[*net.DNSError](err)
 		if gone := failure != nil && failure.IsNotFound && !p.Up && len(r.engine.Peers.HeardBy(p.Name)) == 0; err != nil && !gone && p.Name != r.config.Name {
-			problems = append(problems, fmt.Sprintf("node %s cannot find the address of node %s (%v): check its name servers, and that host name", r.config.Name, p.Name, err))
+			problems = append(problems, finding.LookupFailed.With(r.config.Name, p.Name, err))
 		}
 	}
 	return problems

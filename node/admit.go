@@ -1,10 +1,10 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -61,7 +61,7 @@ func (r *incarnation) followAdmitted(t *loop.Task) {
 }
 
 // admissionProblems names the nodes of the old cluster about which the operator has yet to decide.
-func (r *incarnation) admissionProblems() []string {
+func (r *incarnation) admissionProblems() []finding.Finding {
 	var waiting []string
 	admitted := r.admittedWith(r.engine.Store.Admitted())
 	for _, n := range r.engine.Store.Nodes() {
@@ -72,6 +72,5 @@ func (r *incarnation) admissionProblems() []string {
 	if len(waiting) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("the restored cluster refuses the certificates of nodes that you have not named: "+
-		"retire any that has left for good, and let the others in with 'switchyard node admit %s'", strings.Join(waiting, " "))}
+	return finding.NodesUnadmitted.Only(strings.Join(waiting, " "))
 }

@@ -5,7 +5,7 @@ import (
 	"context"
 	"math"
 
-	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
 	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/embedded"
@@ -47,9 +47,9 @@ func (r *incarnation) startEtcdProtocol() error {
 		},
 	}
 	return r.loop.Do(context.Background(), func(*loop.Task) error {
-		r.engine.AddProblems(engine.Fault, r.etcdCluster.Problems)
+		r.engine.AddFindings(r.etcdCluster.Problems)
 		r.engine.Repairer.UnopenedEtcd = func() string { return r.etcdCluster.Host().Unopened(r.engine.Now()) }
-		r.engine.AddProblems(engine.Symptom, func() []string { return r.etcdCluster.Host().Shortfall() })
+		r.engine.AddFindings(func() []finding.Finding { return r.etcdCluster.Host().Shortfall() })
 		r.engine.AddLead(func() bool { return r.etcdCluster.Host().Leads() })
 		r.engine.AddMargin(func(t *loop.Task) error { return r.etcdCluster.Host().CheckMargin(t) })
 		return r.etcdCluster.Start(config)

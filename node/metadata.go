@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
@@ -44,7 +43,7 @@ func (r *incarnation) dialMetadata() (err error) {
 // startMembers starts this node's part in the embedded metadata store, or its watch on an operator's own.
 func (r *incarnation) startMembers() error {
 	c, self := &r.config, r.dataDir.get()
-	r.loop.Post(func() { r.engine.AddProblems(engine.Cause, r.lookupProblems) })
+	r.loop.Post(func() { r.engine.AddFindings(r.lookupProblems) })
 	if len(self.Metadata) > 0 {
 		r.loop.Post(func() { r.loop.Go(r.watchOwnEtcd) })
 		return nil
@@ -68,11 +67,11 @@ func (r *incarnation) startMembers() error {
 
 			Client: r.kv.Client(), Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Logger: c.Logger,
 		})
-		r.engine.AddProblems(engine.Fault, r.members.Problems)
-		r.engine.AddProblems(engine.Symptom, r.members.Shortfall)
+		r.engine.AddFindings(r.members.Problems)
+		r.engine.AddFindings(r.members.Shortfall)
 		r.engine.AddMargin(r.members.CheckMargin)
 		r.engine.AddLead(r.members.Leads)
-		r.engine.AddProblems(engine.Cause, r.addressProblems)
+		r.engine.AddFindings(r.addressProblems)
 		r.loop.Go(r.search)
 		return nil
 	})

@@ -3,13 +3,12 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 	"github.com/switchyard-log/switchyard/loop"
@@ -20,8 +19,6 @@ const (
 	fullnessEvery = 2 * time.Second
 	// From these percentages of its quota, the size of that etcd is a warning, and a problem.
 	fullnessWarning, fullnessProblem = 50, 80
-
-	seeOwnEtcd = `as "Your own etcd" in docs/production.md shows`
 )
 
 // checkOwnEtcd waits until an operator's own etcd answers, and fails if its settings do not suit.
@@ -43,41 +40,35 @@ func (r *incarnation) checkOwnEtcd() error {
 
 // watchOwnEtcd reports an operator's own etcd that is filling up. By default etcd keeps every revision for ever.
 func (r *incarnation) watchOwnEtcd(t *loop.Task) {
-	var problems, warnings []string
-	r.engine.AddProblems(engine.Cause, func() []string { return problems })
-	r.engine.AddWarnings(func() []string { return warnings })
+	var found []finding.Finding
+	r.engine.AddFindings(func() []finding.Finding { return found })
 	for ; ; t.Sleep(t.UntilBeat(fullnessEvery)) {
 		members, _ := loop.Block(t, time.Minute, func(ctx context.Context) ([]etcd.Fullness, error) { return r.kv.Client().Fullness(ctx), nil })
-		known := slices.Concat(problems, warnings)
-		problems, warnings = judgeFullness(members)
-		for _, finding := range slices.Concat(problems, warnings) {
-			if !slices.Contains(known, finding) {
-				r.config.Logger.Warn(finding)
+		known := finding.Lines(found)
+		found = judgeFullness(members)
+		for _, line := range finding.Lines(found) {
+			if !slices.Contains(known, line) {
+				r.config.Logger.Warn(line)
 			}
 		}
 	}
 }
 
 // judgeFullness gives no exact sizes, so that every node's lines are the same and a status shows them once.
-func judgeFullness(members []etcd.Fullness) (problems, warnings []string) {
+func judgeFullness(members []etcd.Fullness) (found []finding.Finding) {
 	if slices.ContainsFunc(members, func(f etcd.Fullness) bool { return f.Full }) {
-		return []string{"the metadata store is full: etcd has reached its quota, so no log can be changed or survive a second failover; " +
-			"compact it, defragment it and disarm its alarm, " + seeOwnEtcd}, nil
+		return finding.OwnEtcdFull.Only()
 	}
 	for _, f := range members {
-		over := func(percent int) string {
-			return fmt.Sprintf("etcd at %s has used over %d%% of its quota of %s, and takes no writes once it is full: compact and defragment it, %s",
-				f.Endpoint, percent, humanize.IBytes(f.Quota), seeOwnEtcd)
-		}
 		switch {
 		case f.Err != nil:
-			warnings = append(warnings, fmt.Sprintf("etcd at %s does not say how full it is (%v): watch its size yourself, %s", f.Endpoint, f.Err, seeOwnEtcd))
+			found = append(found, finding.OwnEtcdUnmeasured.With(f.Endpoint, f.Err))
 		case f.Quota == 0:
 		case 100*f.Bytes > fullnessProblem*f.Quota:
-			problems = append(problems, over(fullnessProblem))
+			found = append(found, finding.OwnEtcdNearlyFull.With(f.Endpoint, fullnessProblem, humanize.IBytes(f.Quota)))
 		case 100*f.Bytes > fullnessWarning*f.Quota:
-			warnings = append(warnings, over(fullnessWarning))
+			found = append(found, finding.OwnEtcdFilling.With(f.Endpoint, fullnessWarning, humanize.IBytes(f.Quota)))
 		}
 	}
-	return problems, warnings
+	return found
 }

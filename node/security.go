@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/serve/admission"
@@ -133,10 +134,10 @@ func (r *incarnation) refuseRetired(t *loop.Task) {
 }
 
 // rejoinedProblems names the retired nodes that have joined a restored cluster, through initial members that knew nothing of that.
-func (r *incarnation) rejoinedProblems() (problems []string) {
+func (r *incarnation) rejoinedProblems() (problems []finding.Finding) {
 	for _, name := range r.dataDir.get().Retired {
 		if n, _ := r.engine.Store.Node(name); n.Swept != 0 && n.State == metastore.Serving {
-			problems = append(problems, fmt.Sprintf("%s had retired before the restore, so %s refuses its certificate, but others do not: run 'switchyard node retire %[1]s'", name, r.config.Name))
+			problems = append(problems, finding.NodeRejoined.With(name, r.config.Name))
 		}
 	}
 	return problems

@@ -3,13 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
-	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -55,39 +54,36 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 		for r.witness.Rival() == "" {
 			r.witness.Changed.Wait(t)
 		}
-		r.config.Logger.Error(r.rivalry())
+		r.config.Logger.Error(r.rivalry().String())
 	})
 	r.witness.TrackChanges(vouch.SegmentsPart, store.ChangedExtents)
 	store.BeforeRemove(func(t *loop.Task) { _ = r.witness.Flush(t) }) // A full disk is freed only by deleting.
 	r.witness.Track(memoryFile, r.dataDir.extents)
 	r.witness.SetNodes(slices.Collect(maps.Keys(r.dataDir.get().Nodes)))
-	r.engine.AddPassingProblem(func() string {
+	r.engine.AddPassingFindings(func() []finding.Finding {
 		if r.witness.Settled() {
-			return ""
+			return nil
 		}
-		return fmt.Sprintf("%s is still changing the nodes that keep its count: wait for that, and bring back any node that is down", r.config.Name)
+		return finding.WitnessesChanging.Only(r.config.Name)
 	})
-	r.engine.AddProblems(engine.Cause, func() []string {
-		if r.witness.Rival() != "" {
-			return []string{r.rivalry()}
-		}
-		if err := r.witness.Err(); err != nil {
-			return []string{fmt.Sprintf("an older copy of the data directory of %s would go unnoticed (%v): check its disk", r.config.Name, err)}
-		}
-		return nil
-	})
-	r.engine.AddProblems(engine.Symptom, func() []string {
-		if held := r.witness.Unwitnessed(); held > 4*vouch.Tick {
-			return []string{fmt.Sprintf("%s has acknowledged no append for %v, as fewer than two other nodes keep its count: bring back a third node",
-				r.config.Name, held.Round(time.Second))}
-		}
-		return nil
-	})
+	r.engine.AddFindings(r.witnessProblems)
 	return nil
 }
 
-func (r *incarnation) rivalry() string {
-	return fmt.Sprintf("%s answers for nothing, because %s", r.config.Name, r.witness.Verdict(vouch.Group{}).Why)
+func (r *incarnation) witnessProblems() (problems []finding.Finding) {
+	if r.witness.Rival() != "" {
+		problems = append(problems, r.rivalry())
+	} else if err := r.witness.Err(); err != nil {
+		problems = append(problems, finding.CountUnsaved.With(r.config.Name, err))
+	}
+	if held := r.witness.Unwitnessed(); held > 4*vouch.Tick {
+		problems = append(problems, finding.WitnessesMissing.With(r.config.Name, held.Round(time.Second)))
+	}
+	return problems
+}
+
+func (r *incarnation) rivalry() finding.Finding {
+	return finding.DiskOfOtherHistory.With(r.config.Name, r.witness.Verdict(vouch.Group{}).Why)
 }
 
 func (r *incarnation) vouched(incarnation, copyID uint64) bool {

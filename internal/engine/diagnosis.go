@@ -1,11 +1,11 @@
 package engine
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
@@ -15,63 +15,61 @@ import (
 // metadata store has no majority. Each of those findings has its own advice, and none of it can work until the nodes are
 // back. So a status report lists the deepest cause as the problem, and what follows from it as consequences.
 
-// A Depth says what can explain a finding.
-type Depth int
-
-const (
-	// A Cause is always a problem. It may be why nodes seem to be down, as an expired certificate is.
-	Cause Depth = iota
-	// A Fault has its own remedy, which needs the metadata store. It is a consequence while the store's majority is down.
-	Fault
-	// A Symptom is a consequence while any node is down, or the store does not answer.
-	Symptom
-
-	depths
-)
-
-// findings are lines that each say what is wrong and what to do, by depth.
-type findings [depths][]string
-
-func (f *findings) add(depth Depth, lines ...string) { f[depth] = append(f[depth], lines...) }
-
-func (f *findings) say(depth Depth, format string, args ...any) {
-	f.add(depth, fmt.Sprintf(format, args...))
-}
-
-// diagnose sorts a status report's findings into problems and consequences.
+// diagnose sorts a status report's findings into problems, consequences and warnings.
 func (e *Engine) diagnose(t *loop.Task, s *ClusterStatus, down []*health.Peer, storeAnswers bool) {
-	var outages []string
+	var absences, problems, consequences []finding.Finding
+	var names []string
 	for _, p := range down {
-		if away := e.Since(p.Since).Round(time.Second); storeAnswers && e.replaced(t, p.Name) {
-			s.Warnings = append(s.Warnings, fmt.Sprintf("node %s has been down for %v, and nothing depends on it any more: start it again, or retire it", p.Name, away))
-		} else {
-			outages = append(outages, fmt.Sprintf("node %s has been down for %v: start it again, or retire it", p.Name, away))
-		}
+		absences, names = append(absences, e.describeAbsence(t, p, storeAnswers)), append(names, p.Name)
 	}
-	causes, faults, symptoms := s.found[Cause], s.found[Fault], s.found[Symptom]
+	outages := atDepth(absences, finding.Fault)
+	causes, faults, symptoms := atDepth(s.found, finding.Cause), atDepth(s.found, finding.Fault), atDepth(s.found, finding.Symptom)
 	switch {
 	case !storeAnswers && e.Store.Refusal() != nil: // Before 3.5, a full etcd refuses reads too. The refusal is among the causes.
-		s.Problems, s.Consequences = slices.Concat(causes, outages, faults), symptoms
+		problems, consequences = slices.Concat(causes, outages, faults), symptoms
 	case !storeAnswers && e.lacksMajority(down):
-		var names []string
-		for _, p := range down {
-			names = append(names, p.Name)
-		}
-		s.Problems = append(causes, fmt.Sprintf("the metadata store does not answer, because too many nodes are down (%s): "+
-			"start them, or if they are gone for good see \"A lost majority\" in docs/restore.md", strings.Join(names, ", ")))
-		s.Consequences = slices.Concat(outages, faults, symptoms)
+		problems, consequences = append(causes, finding.StoreWithoutMajority.With(strings.Join(names, ", "))), slices.Concat(outages, faults, symptoms)
+	case !storeAnswers && len(down) > 0: // One may be half of the voters, which a node that has restarted since does not know.
+		problems, consequences = slices.Concat(causes, outages, faults, finding.StoreSilentWithNodesDown.Only()), symptoms
 	case !storeAnswers:
-		silent := "the metadata store does not answer, so no log can be swapped or repaired: check its members and the network between them"
-		if len(down) > 0 { // One may be half of the voters, which a node that has restarted since does not know.
-			silent += `, or if half of its voters are gone for good see "A lost majority" in docs/restore.md`
-		}
-		s.Problems, s.Consequences = slices.Concat(causes, outages, faults, []string{silent}), symptoms
+		problems, consequences = slices.Concat(causes, faults, finding.StoreSilent.Only()), symptoms
 	case len(outages) > 0:
-		s.Problems, s.Consequences = slices.Concat(causes, outages, faults), symptoms
+		problems, consequences = slices.Concat(causes, outages, faults), symptoms
 	default:
-		s.Problems = slices.Concat(causes, faults, symptoms)
+		problems = slices.Concat(causes, faults, symptoms)
 	}
-	s.Problems, s.Consequences, s.Warnings = tidy(s.Problems), tidy(s.Consequences), tidy(s.Warnings)
+	warnings := append(atDepth(s.found, finding.Risk), atDepth(absences, finding.Risk)...)
+	s.Findings, s.found = finding.Arrange(t.Breathe, problems, consequences, warnings), nil
+	lines := map[finding.Severity][]string{}
+	for _, f := range s.Findings {
+		lines[f.Severity] = append(lines[f.Severity], f.String())
+	}
+	s.Problems, s.Consequences, s.Warnings = lines[finding.Problem], lines[finding.Consequence], lines[finding.Warning]
+}
+
+func atDepth(all []finding.Finding, depth finding.Depth) (some []finding.Finding) {
+	for _, f := range all {
+		if f.Depth == depth {
+			some = append(some, f)
+		}
+	}
+	return some
+}
+
+// describeAbsence advises retiring a node that is down only if that can work, and the operator has not said that it will be back.
+func (e *Engine) describeAbsence(t *loop.Task, p *health.Peer, storeAnswers bool) finding.Finding {
+	away := e.Since(p.Since).Round(time.Second)
+	switch _, drained := e.Store.Drains()[p.Name]; {
+	case !storeAnswers:
+		return finding.NodeDownAndNeeded.With(p.Name, away)
+	case e.replaced(t, p.Name):
+		return finding.NodeReplaced.With(p.Name, away)
+	case drained:
+		return finding.NodeDownAndDrained.With(p.Name, away)
+	case len(e.Peers.All()) <= 3:
+		return finding.NodeDownWithoutSpare.With(p.Name, away)
+	}
+	return finding.NodeDown.With(p.Name, away)
 }
 
 // lacksMajority reports whether the nodes that are down are at least half of the embedded store's members.

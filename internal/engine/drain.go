@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/flow/background"
@@ -184,8 +185,7 @@ func (e *Engine) describeDrains(s *ClusterStatus) {
 	drains := e.Store.Drains()
 	for _, n := range e.Store.Nodes() {
 		if d, drained := drains[n.Name]; drained {
-			s.Warnings = append(s.Warnings, fmt.Sprintf("node %s is drained until %s, so it gets no work and its copies wait for it: "+
-				"end that with 'switchyard node undrain %[1]s'", n.Name, d.Until.Format(time.RFC3339)))
+			s.add(finding.NodeDrained.With(n.Name, d.Until.Format(time.RFC3339)))
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -25,11 +26,15 @@ var reportMethod = rpc.Method[reportRequest, nodeReport]{Name: "engine.report"}
 type reportRequest struct {
 	// Brief leaves out the dormant logs that are well.
 	Brief bool `cbor:",omitempty"`
+	// Coded says that the caller reads Findings. A node of 110b5a70 ignores it, and never sets it.
+	Coded bool `cbor:",omitempty"`
 }
 
 // A nodeReport is what only one node can know, for another's [ClusterStatus].
 type nodeReport struct {
-	Found     findings
+	Findings []finding.Finding `cbor:",omitempty"`
+	// Found, by depth, and Warnings are the findings as the bare lines that a node of 110b5a70 sends and expects.
+	Found     [finding.Risk][]string
 	Warnings  []string
 	Balancing []string `cbor:",omitempty"`
 	// NoStore is set if the metadata store does not answer it.
@@ -37,6 +42,25 @@ type nodeReport struct {
 	Unreachable []string
 	// Logs are those that it sequences, or that its clients use.
 	Logs []logReport
+}
+
+// findings returns those of a node of either build.
+func (r *nodeReport) findings() []finding.Finding {
+	all := r.Findings
+	for depth, lines := range append(r.Found[:], r.Warnings) {
+		for _, line := range lines {
+			all = append(all, finding.FromOlderBuild(finding.Depth(depth), line))
+		}
+	}
+	return all
+}
+
+// dropCodes rewrites the report for a node of 110b5a70.
+func (r *nodeReport) dropCodes() {
+	for depth := range r.Found {
+		r.Found[depth] = finding.Lines(atDepth(r.Findings, finding.Depth(depth)))
+	}
+	r.Findings, r.Warnings = nil, finding.Lines(atDepth(r.Findings, finding.Risk))
 }
 
 type logReport struct {
@@ -64,31 +88,28 @@ func (e *Engine) serveReport(t *loop.Task, _ string, req *reportRequest) (*nodeR
 	})
 	began := t.Now()
 	own := &nodeReport{Logs: e.reportOnLogs(t, req.Brief), Balancing: e.Balancer.Doing()}
-	own.Warnings = e.Repairer.DirWarnings(t)
+	add := func(found ...finding.Finding) { own.Findings = append(own.Findings, found...) }
+	add(e.Repairer.DirWarnings(t)...)
 	_, err := store.Wait(t)
 	own.NoStore = err != nil
 	for _, source := range e.passing {
-		for source() != "" && t.Since(began) < stuckAfter {
+		for len(source()) > 0 && t.Since(began) < stuckAfter {
 			t.Sleep(stuckAfter / 20)
 		}
-		if problem := source(); problem != "" {
-			own.Found.add(Symptom, problem)
-		}
+		add(source()...)
 	}
 	if err := e.Store.Refusal(); err != nil {
-		own.Found.say(Cause, "%v, so no log can be changed: if it is an etcd of your own, see \"Your own etcd\" in docs/production.md", err)
+		add(finding.StoreRefusing.With(err))
 	}
 	if !e.joined {
-		own.Found.say(Symptom, "node %s is starting, and has not yet joined the cluster: wait for it, or see its log", e.Name)
+		add(finding.NodeJoining.With(e.Name))
 	}
-	own.Found.add(Symptom, slices.Concat(e.Controller.Problems(t), e.Gateway.Problems(), e.Repairer.Problems())...)
-	for depth, sources := range e.problems {
-		for _, source := range sources {
-			own.Found.add(Depth(depth), source()...)
-		}
+	add(slices.Concat(e.Controller.Problems(t), e.Gateway.Problems(), e.Repairer.Problems())...)
+	for _, source := range e.sources {
+		add(source()...)
 	}
-	for _, source := range e.warnings {
-		own.Warnings = append(own.Warnings, source()...)
+	if !req.Coded {
+		own.dropCodes()
 	}
 	for _, p := range e.Peers.All() {
 		if p.Down && e.Since(p.Since) > stuckAfter {

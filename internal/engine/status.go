@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
@@ -17,25 +18,22 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// maxLines bounds the problems, and the warnings, since one fault can hit a thousand logs.
-const maxLines = 100
-
 // A ClusterStatus is the state of the whole cluster, as one node and those that it reaches see it.
 // `status`, /healthz and the metrics all show a status report, which is why they agree.
 // It needs no metadata store: without one, the chains are those that the node last heard of.
 type ClusterStatus struct {
-	// Problems make the cluster unhealthy. Warnings are about what will go wrong, or would at
-	// the next fault, and no waiting cures them. Each is one line that says what to do.
-	Problems, Warnings []string
-	// Consequences are what else is wrong, but follows from the problems. See [Depth].
-	Consequences []string
+	// Findings is all that is wrong: the problems, then their consequences, and then the warnings.
+	Findings []finding.Entry
+	// These are the same findings by severity, each as one line that says what to do.
+	Problems, Consequences, Warnings []string
 	// Balancing says what the balancer is doing.
 	Balancing []string
 	// Logs has those that are in use or have a fault, and few others. See [Engine.LogStatuses].
 	Logs   map[string]*LogStatus
 	Repair repair.Progress
 
-	found findings
+	// found is what [Engine.diagnose] makes the findings from.
+	found []finding.Finding
 	// brief names the nodes that have answered, and may have left dormant logs out.
 	brief []string
 }
@@ -51,6 +49,8 @@ type LogStatus struct {
 	// Stopped is set if some clients get no service.
 	Stopped bool
 }
+
+func (s *ClusterStatus) add(found ...finding.Finding) { s.found = append(s.found, found...) }
 
 // Healthy reports whether there are no problems.
 func (s *ClusterStatus) Healthy() bool { return len(s.Problems) == 0 }
@@ -77,39 +77,35 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 	})
 	storeAnswers, _ := store.Wait(t)
 	if storeAnswers {
-		_ = t.Within(stuckAfter, func(t *loop.Task) error { s.Warnings = e.Repairer.KeptWarnings(t); return nil })
+		_ = t.Within(stuckAfter, func(t *loop.Task) error { s.add(e.Repairer.KeptWarnings(t)...); return nil })
 	}
 	if storeAnswers && e.Store.Guarded() {
 		if t.Within(stuckAfter, e.Store.CheckMarks) != nil {
-			s.found.say(Cause, "no log can be changed until a majority of the nodes confirm that etcd has lost no write: "+
-				"start or retire those that are down, unless their logs say that it has gone back")
+			s.add(finding.StoreUnverified.With())
 		}
 	}
 
-	if err := e.Store.Inventoried(); err != nil {
-		s.found.say(Fault, "%v: wait for that", err)
+	if e.Store.Inventoried() != nil {
+		s.add(finding.Rebuilding.With())
 	}
 	if disabled := len(e.Store.DisabledAccessTokens(t)); disabled > 0 {
-		s.found.say(Fault, "%d access tokens come from a backup, and are disabled: start or retire any node that is down; "+
-			"see 'switchyard access list', give the IDs of those that you still want to 'switchyard access confirm', and revoke the others", disabled)
+		s.add(finding.TokensDisabled.With(disabled))
 	}
 	down := e.describeNodes(s, nodes, heard)
 	for i, h := range heard {
 		if h != nil && h.NoStore && storeAnswers {
-			s.found.say(Cause, "node %s cannot reach the metadata store, though others can, so it can take over no log: "+
-				"check the network and the certificates between it and the members", nodes[i].Name)
+			s.add(finding.StoreOutOfReach.With(nodes[i].Name))
 		}
 	}
 	heard = slices.DeleteFunc(heard, func(h *nodeReport) bool { return h == nil })
 	e.describeLogs(t, s, heard)
 	for _, h := range heard {
-		for depth, lines := range h.Found {
-			s.found.add(Depth(depth), lines...)
-		}
-		s.Warnings, s.Balancing = append(s.Warnings, h.Warnings...), append(s.Balancing, h.Balancing...)
+		s.add(h.findings()...)
+		s.Balancing = append(s.Balancing, h.Balancing...)
 	}
 	e.describeUpgrade(s)
 	e.describeDrains(s)
+	e.describeQuotas(t, s)
 	e.describeCopies(t, s)
 	e.diagnose(t, s, down, storeAnswers)
 	return s
@@ -121,7 +117,7 @@ func (e *Engine) hear(t *loop.Task, p *health.Peer, brief bool) *nodeReport {
 		return nil
 	}
 	call := loop.Spawn(t, func(t *loop.Task) (*nodeReport, error) {
-		return reportMethod.Call(t, e.Endpoint, p.Name, &reportRequest{brief}, 2*stuckAfter)
+		return reportMethod.Call(t, e.Endpoint, p.Name, &reportRequest{Brief: brief, Coded: true}, 2*stuckAfter)
 	})
 	for !call.DoneWithin(t, stuckAfter/20) {
 		e.Peers.Quicken()
@@ -135,34 +131,33 @@ func (e *Engine) hear(t *loop.Task, p *health.Peer, brief bool) *nodeReport {
 
 // describeNodes returns those that are down.
 func (e *Engine) describeNodes(s *ClusterStatus, nodes []*health.Peer, heard []*nodeReport) (down []*health.Peer) {
-	const checkLink = "check the network, the addresses and the certificates between them"
 	for i, p := range nodes {
 		switch {
 		case p.Down && e.Since(p.Since) > stuckAfter && len(e.Peers.HeardBy(p.Name)) > 0:
-			s.found.say(Cause, "nodes %s and %s cannot connect: %s", min(e.Name, p.Name), max(e.Name, p.Name), checkLink)
+			s.add(finding.LinkDown.With(min(e.Name, p.Name), max(e.Name, p.Name)))
 		case !p.Up:
 			down = append(down, p)
 		case heard[i] == nil:
-			s.found.say(Cause, "node %s answers pings but not questions: see its log, and restart it if that lasts", p.Name)
+			s.add(finding.NodeUnresponsive.With(p.Name))
 		case p.DiskState == health.DiskSlow || p.DiskState == health.DiskFailed:
-			s.found.say(Cause, "the disk of node %s is bad, as %s: its work moves to other nodes, if there are any to spare; replace the disk, or retire the node", p.Name, p.Degraded)
+			s.add(finding.DiskBad.With(p.Name, p.Degraded))
 		case p.DiskState == health.DiskFull:
-			s.found.say(Fault, "node %s gets no new segments: %s", p.Name, p.Degraded)
+			s.add(finding.DiskFull.With(p.Name))
 		case p.Degraded != "":
-			s.found.say(Fault, "node %s gets no new segments for now, after %s: check its disk", p.Name, p.Degraded)
+			s.add(finding.DiskErred.With(p.Name, p.Degraded))
 		}
 		if heard[i] == nil {
 			continue
 		}
 		for _, name := range heard[i].Unreachable {
 			if other := e.Peers.Get(name); other.Up && e.Since(other.Since) > stuckAfter {
-				s.found.say(Cause, "nodes %s and %s cannot connect: %s", min(p.Name, name), max(p.Name, name), checkLink)
+				s.add(finding.LinkDown.With(min(p.Name, name), max(p.Name, name)))
 			}
 		}
 	}
-	s.found.add(Fault, e.Peers.ClockProblems()...)
+	s.add(e.Peers.ClockProblems()...)
 	if e.Store.NearlyFull() {
-		s.found.add(Fault, e.Store.OverShareError().Error())
+		s.add(e.Store.FullnessProblem())
 	}
 	return down
 }
@@ -190,7 +185,7 @@ func (e *Engine) describeLogs(t *loop.Task, s *ClusterStatus, heard []*nodeRepor
 				l.Tail = part.Tail
 			}
 			if part.TableFull {
-				s.found.add(Fault, TableFull(part.Name))
+				s.add(finding.TableFull.With(part.Name))
 			}
 			commits[part.Name] = commits[part.Name] || part.Tail != nil && !part.SequencerFault
 			if part.Fault != "" && (part.SequencerFault || faults[part.Name] == "") { // The sequencer knows best.
@@ -222,69 +217,58 @@ func (e *Engine) diagnoseLog(s *ClusterStatus, c *chain.Chain, fault string, com
 	l, open, log := s.Logs[c.Name], c.Open(), e.Logs.Get(c.Name)
 	l.Stopped = true
 	if c.Recovering() {
-		s.found.say(Fault, "%v", c.Refusal())
+		s.add(c.RecoveryProblem())
 	} else if others := e.Peers.HeardBy(open.Sequencer); e.Peers.Get(open.Sequencer).Down && len(others) > 0 {
-		s.found.say(Symptom, "log %q takes no appends at %s, which cannot reach its sequencer on %s, though %s can: mend that link", c.Name, e.Name, open.Sequencer, others[0])
+		s.add(finding.SequencerCutOff.With(c.Name, e.Name, open.Sequencer, others[0]))
 	} else if e.Peers.Lost(open.Sequencer, open.Incarnation, log.Opened) {
-		s.found.say(Symptom, "log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet; if that lasts, bring back the nodes that are down", c.Name, open.Sequencer)
-	} else if err := e.Gateway.NoRoom(log); err != nil {
-		s.found.say(Fault, "%v", err)
+		if p := e.Peers.Get(open.Sequencer); p.Up && p.Incarnation != open.Incarnation {
+			s.add(finding.SequencerRestarted.With(c.Name, open.Sequencer))
+		} else {
+			s.add(finding.SequencerLost.With(c.Name, open.Sequencer))
+		}
+	} else if full := e.Gateway.RoomProblems(log); len(full) > 0 {
+		s.add(full...)
 	} else if commits && len(unserved) > 0 {
 		l.Stopped = slices.Contains(unserved, e.Name)
-		s.found.say(Symptom, "log %q takes no appends at %s, though its sequencer on %s is working: check the links between them, and the load",
-			c.Name, strings.Join(unserved, ", "), open.Sequencer)
+		s.add(finding.GatewaysUnserved.With(c.Name, strings.Join(unserved, ", "), open.Sequencer))
 	} else if fault != "" {
-		s.found.say(Symptom, "log %q does not serve, as %s: mend the nodes that are named here, or swap it to other nodes or another protocol", c.Name, fault)
+		s.add(finding.LogStopped.With(c.Name, fault))
 	} else {
 		l.Stopped = false
 	}
 	// In a severe overload a gateway can go without an answer for seconds, though the sequencer commits.
 	if l.Saturated && (!l.Stopped || commits) {
-		s.found.say(Fault, "log %q cannot keep up, and %s entries wait at the nodes alone: send it less, or swap it from %s to a faster protocol or faster nodes",
-			c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol)
+		s.add(finding.LogOverloaded.With(c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol))
 	}
 	if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimTarget > c.Trim) {
-		s.found.say(Fault, "log %q is not trimmed, since a restore may have set back its policy or lost a cursor: check those, and run 'switchyard log confirm %[1]s'", c.Name)
+		s.add(finding.TrimPaused.With(c.Name))
 	}
-	if warning := e.Placer.PinWarning(c); warning != "" {
-		s.Warnings = append(s.Warnings, warning)
-	}
+	s.add(e.Placer.PinWarnings(c)...)
 	if c.Swap != nil {
-		s.found.say(Symptom, "log %q has not finished its swap to %s: if that lasts, swap it back with 'switchyard swap %[1]s --to %[3]s'", c.Name, c.Swap.Layout.Protocol, open.Placement.Protocol)
+		s.add(finding.SwapPending.With(c.Name, c.Swap.Layout.Protocol, open.Placement.Protocol))
 	}
 }
 
-// TableFull is the problem of a log whose deduplication table refuses appends.
-func TableFull(log string) string {
-	return fmt.Sprintf("log %q refuses appends, because its deduplication table is full: have its clients reuse their writers and settle their answers, "+
-		"or run 'switchyard log policy %[1]s' with more --dedup-bytes or a shorter --dedup-window; "+
-		"if many logs' tables are large, give the nodes more --memory", log)
+// describeQuotas gives only warnings, since a tenant that has reached its quota is no fault of the cluster's.
+func (e *Engine) describeQuotas(t *loop.Task, s *ClusterStatus) {
+	for i, pattern := range e.Sequencers.Quotas.Patterns() {
+		t.Breathe(i)
+		if use := e.Sequencers.Quotas.Use(pattern); use.StoredBytes > 0 && use.Stored >= use.StoredBytes {
+			s.add(finding.QuotaReached.With(pattern, humanize.IBytes(use.Stored), humanize.IBytes(use.StoredBytes)))
+		}
+	}
 }
 
 func (e *Engine) describeCopies(t *loop.Task, s *ClusterStatus) {
 	s.Repair = e.Repairer.Repair(t)
-	s.found.add(Fault, s.Repair.Stuck...)
-	if !s.Repair.Done {
-		s.found.say(Symptom, "%d segments are under-replicated, with %s to repair: bring back any node that is down, or wait for the repair",
-			s.Repair.Segments, humanize.IBytes(s.Repair.Bytes))
+	s.add(s.Repair.Findings...)
+	drains := e.Store.Drains()
+	awayForMaintenance := func(p *health.Peer) bool { _, drained := drains[p.Name]; return drained && !p.Up }
+	if !s.Repair.Done && slices.ContainsFunc(e.Peers.All(), awayForMaintenance) {
+		s.add(finding.UnderReplicatedByDrain.With(s.Repair.Segments, humanize.IBytes(s.Repair.Bytes)))
+	} else if !s.Repair.Done {
+		s.add(finding.UnderReplicated.With(s.Repair.Segments, humanize.IBytes(s.Repair.Bytes)))
 	}
 	redundancy := e.Repairer.Redundancy(t)
-	s.found.add(Fault, redundancy.SingleCopies...)
-	s.found.add(Symptom, redundancy.Exposures...)
-	s.Warnings = append(s.Warnings, redundancy.Warnings...)
-}
-
-// tidy puts each on one line, and drops those that several nodes have reported.
-func tidy(lines []string) (unique []string) {
-	seen := map[string]bool{}
-	for _, line := range lines {
-		line = strings.ReplaceAll(line, "\n", "; ")
-		if !seen[line] {
-			seen[line], unique = true, append(unique, line)
-		}
-	}
-	if more := len(unique) - maxLines; more > 0 {
-		unique = append(unique[:maxLines], fmt.Sprintf("there are %d more: mend those above first", more))
-	}
-	return unique
+	s.add(slices.Concat(redundancy.SingleCopies, redundancy.Exposures, redundancy.Warnings)...)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
@@ -110,17 +111,18 @@ func (e *Engine) requireAt(t *loop.Task, names []string, v version.Version) erro
 // describeUpgrade gives only a warning for an unfinished upgrade, since each step of one waits for a healthy cluster.
 func (e *Engine) describeUpgrade(s *ClusterStatus) {
 	for _, name := range e.unsupportedPeers() {
-		s.found.say(Cause, "node %s runs 0.1.0, which cannot serve beside this build: stop it, and upgrade it", name)
+		s.add(finding.BuildTooOld.With(name))
 	}
 	current := e.Store.ClusterVersion()
 	if !e.Store.Loaded() || current >= version.Newest {
 		return
 	}
-	if obstacles := e.upgradeObstacles(); obstacles != "" {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("the cluster version is %d, and cannot rise to %d yet: %s", current, version.Newest, obstacles)+e.cutShort())
+	if e.cutShort() != "" {
+		s.add(finding.UpgradeCutShort.With(current))
+	} else if obstacles := e.upgradeObstacles(); obstacles != "" {
+		s.add(finding.UpgradeBlocked.With(current, version.Newest, obstacles))
 	} else {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("the cluster version is %d, and every node supports %d, which some fixes wait for: "+
-			"once you are sure not to go back, run 'switchyard upgrade confirm'", current, version.Newest)+e.cutShort())
+		s.add(finding.UpgradeUnconfirmed.With(current, version.Newest))
 	}
 }
 

@@ -50,6 +50,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -371,8 +372,8 @@ func (r *Rebuilder) enrol(t *loop.Task, e *evidence) error {
 }
 
 // Problems says what keeps this node's manifest or its rebuild from getting on.
-func (r *Rebuilder) Problems() []string {
-	var problems []string
+func (r *Rebuilder) Problems() []finding.Finding {
+	var problems []finding.Finding
 	if r.manifest.Disk != r.disk {
 		r.ask() // An operator who finds the repair done may rely on that at once.
 	}
@@ -381,18 +382,17 @@ func (r *Rebuilder) Problems() []string {
 		for _, nodes := range r.Admitters() {
 			groups = append(groups, strings.Join(nodes, ", "))
 		}
-		problems = append(problems, fmt.Sprintf("%s takes no copies until a majority of %s have recorded it: start or retire those that are down",
-			r.Name, strings.Join(groups, " and of ")))
+		problems = append(problems, finding.NodeUnrecorded.With(r.Name, strings.Join(groups, " and of ")))
 	}
 	if r.err != nil {
-		problems = append(problems, fmt.Sprintf("%s cannot save the manifest that a restore would need: %v", r.Name, r.err))
+		problems = append(problems, finding.ManifestUnsaved.With(r.Name, r.err))
 	}
 	if r.failure != nil && !errors.Is(r.failure, metastore.ErrChanged) {
-		problems = append(problems, fmt.Sprintf("%s cannot rebuild the logs: %v", r.Name, r.failure))
+		problems = append(problems, finding.RebuildFailing.With(r.Name, r.failure))
 	}
 	for _, place := range slices.SortedFunc(maps.Keys(r.places), comparePlaces) {
 		if err := r.places[place].err; err != nil && r.logs.Store.Holding() {
-			problems = append(problems, fmt.Sprintf("%s cannot list %s: %v", r.Name, PlaceName(place), err))
+			problems = append(problems, finding.ListingFailing.With(r.Name, PlaceName(place), err))
 		}
 	}
 	return problems

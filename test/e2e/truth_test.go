@@ -60,6 +60,7 @@ func (c *cluster) awaitAllSay(t *testing.T, text string) {
 			for _, problem := range status.Problems {
 				require.NotContains(t, problem, "\n")
 			}
+			require.Len(t, status.Findings, len(status.Problems)+len(status.Consequences)+len(status.Warnings))
 			if text == "" {
 				return status.Healthy && code == http.StatusOK && metric(t, node, "switchyard_stuck") == 0
 			}
@@ -258,4 +259,7 @@ func TestADeadNodeIsOnlyAWarningOnceNothingDependsOnIt(t *testing.T) {
 	require.Zero(t, status.UnderReplicatedSegments)
 	require.Len(t, status.Warnings, 1)
 	require.Contains(t, status.Warnings[0], "node n5 has been down")
+	f := status.Findings[len(status.Findings)-1]
+	require.Equal(t, []string{"NODE_REPLACED", "warning", "node", "n5"}, append([]string{f.Code, f.Severity, f.Scope}, f.Subjects...))
+	require.Equal(t, status.Warnings[0], f.Detail+": "+f.Action)
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -277,7 +278,7 @@ func (o *ordeal) clusterStatus(t *loop.Task, m *machine) (*engine.ClusterStatus,
 	return ask(t, m, forever, func(t *loop.Task, n *node) (*engine.ClusterStatus, error) {
 		report := n.engine.ClusterStatus(t)
 		for _, l := range o.loads { // Some plans fill the table on purpose, and that must not hide a status that is wrongly healthy.
-			report.Problems = slices.DeleteFunc(report.Problems, func(problem string) bool { return problem == engine.TableFull(l.name) })
+			report.Problems = slices.DeleteFunc(report.Problems, func(problem string) bool { return problem == finding.TableFull.With(l.name).String() })
 		}
 		return report, nil
 	})

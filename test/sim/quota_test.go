@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/log/metering"
@@ -228,5 +229,18 @@ func TestIdleLogsUnderAQuotaAreNotReported(t *testing.T) {
 		s.setQuota("*", 0, 0)
 		calls, _ := s.traffic(time.Second, messages("metering.readings", "", ""))
 		s.expect(calls == 0, "with no quota, the nodes still ask each other %d times a second", calls)
+	})
+}
+
+func TestAFullTenantIsAWarningAndNoProblem(t *testing.T) {
+	tell(t, setting{busy: true, large: true}, func(s *scenario) {
+		s.setQuota("acme-*", 0, 128<<10)
+		s.expect(len(s.clusterStatus(s.n1).Warnings) == 0, "an unused quota is a warning")
+		s.newTenant(s.n2)
+		s.wait(4 * time.Second)
+		found := s.clusterStatus(s.n1).Findings
+		s.expect(len(found) == 1 && found[0].Code == "QUOTA_REACHED" && found[0].Subject == "acme-*" && found[0].Severity == finding.Warning, "status says %v", found)
+		s.setQuota("acme-*", 0, 1<<30)
+		s.soon(time.Second, "the warning is gone", func() bool { return len(s.clusterStatus(s.n1).Warnings) == 0 })
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
@@ -93,6 +94,23 @@ func TestStatusNamesAnIdleLogWhoseLogletIsGone(t *testing.T) {
 		s.drop(across(centralName))
 		s.says(`log "log" does not serve`, s.machines...)
 		s.expect(s.clusterStatus(s.n2).Logs["log"].Stopped, "the log counts as serving")
+	})
+}
+
+func TestStatusAdvisesNoSwapWhileTheStoreIsDown(t *testing.T) {
+	tell(t, setting{}, func(s *scenario) {
+		s.swapTo(centralName)
+		s.wait(time.Second)
+		s.drop(across(centralName))
+		s.drop(across(storeName))
+		s.wait(3 * time.Second)
+		s.says("no log can be swapped", s.n2)
+		advice := map[finding.Code]string{}
+		for _, f := range s.clusterStatus(s.n2).Findings {
+			advice[f.Code] = f.Action
+			s.expect(!strings.Contains(f.Action, "swap"), "status says %v", f)
+		}
+		s.expect(advice["LOG_STOPPED"] == "first deal with STORE_SILENT", "the advice is %q", advice)
 	})
 }
 

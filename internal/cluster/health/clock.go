@@ -1,9 +1,10 @@
 package health
 
 import (
-	"fmt"
 	"slices"
 	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 )
 
 // A machine can come back from a reboot with a date that is a month out. If it applied
@@ -61,22 +62,21 @@ func (t *Table) majorityTime(since time.Time) (earliest, latest time.Time) {
 }
 
 // ClockProblems names the nodes whose clocks disagree with the majority's.
-func (t *Table) ClockProblems() []string {
+func (t *Table) ClockProblems() []finding.Finding {
 	// A node that has just woken from a pause holds answers of very different ages.
 	recently := t.endpoint.Now().Add(-pingTimeout)
 	earliest, latest := t.majorityTime(recently)
 	if apart := latest.Sub(earliest); apart > maxSkew {
-		return []string{fmt.Sprintf("the clocks of the nodes that answer are %v apart, and no majority agrees, so retention by age may wait: set the clocks with NTP",
-			apart.Round(maxSkew))}
+		return finding.ClocksApart.Only(apart.Round(maxSkew))
 	}
-	var problems []string
+	var problems []finding.Finding
 	for _, p := range t.peers {
 		if off := time.Unix(0, p.Clock).Sub(latest); p.Up && p.Asked.After(recently) && !latest.IsZero() && off.Abs() > maxSkew {
 			direction := "ahead of"
 			if off < 0 {
 				direction = "behind"
 			}
-			problems = append(problems, fmt.Sprintf("the clock of node %s is %v %s the majority's: set it with NTP", p.Name, off.Abs().Round(maxSkew), direction))
+			problems = append(problems, finding.ClockOff.With(p.Name, off.Abs().Round(maxSkew), direction))
 		}
 	}
 	return problems

@@ -7,11 +7,11 @@ package controller
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/handover"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
@@ -246,43 +246,40 @@ func (s *logState) startAttempt(u urgency, assess func() *cause, failed func(err
 }
 
 // Problems describes the handovers that this node has been failing to make.
-func (c *Controller) Problems(t *loop.Task) []string {
+func (c *Controller) Problems(t *loop.Task) []finding.Finding {
 	problems := c.Handovers.Problems()
 	c.troubled.Visit(t, "", func(log *virtuallog.Log) bool {
 		s := c.byLog[log]
-		if problem := s.preflightProblem(); problem != "" {
-			problems = append(problems, problem)
-		}
+		problems = append(problems, s.preflightProblems()...)
 		if err := c.logs.Store.WriteFailure(); err != nil && !c.logs.Store.Recorded(s.log.Name()) && c.Since(s.log.Opened) > timeouts.Stall {
-			problems = append(problems, fmt.Sprintf("log %q serves, but cannot fail over again until its last handover is recorded, and %v; check the store's members and their disks", s.log.Name(), err))
+			problems = append(problems, finding.HandoverUnrecorded.With(s.log.Name(), err))
 		}
 		stuck := s.stuck
 		if stuck == nil && s.handover.Running() && c.Since(s.neededSince) > timeouts.Stall {
 			stuck = c.logs.Store.WriteFailure()
 		}
 		if stuck != nil && s.assess() != nil {
-			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v; %s",
-				s.log.Name(), c.Since(s.neededSince).Round(time.Second), c.Name, stuck, remedy(s.log.Chain, stuck)))
+			problems = append(problems, s.describeStuck(stuck))
 		}
 		return !s.hasWork() && c.logs.Store.Recorded(log.Name())
 	})
 	return problems
 }
 
-// remedy says what ends a handover's failure. No swap helps a replay that cannot read a sealed segment,
+// describeStuck says what ends a handover's failure. No swap helps a replay that cannot read a sealed segment,
 // since every sequencer needs the same batches, nor an open segment whose end its replicas cannot tell.
-func remedy(c *chain.Chain, failure error) string {
-	const bringBack = "bring back the nodes that are down, or "
+func (s *logState) describeStuck(failure error) finding.Finding {
+	c, waited := s.log.Chain, s.Since(s.neededSince).Round(time.Second)
 	if errors.Is(failure, loglet.ErrUndecidable) && !errors.Is(failure, handover.ErrUnended) {
-		return fmt.Sprintf("unless those disks can be put back as they were, see 'switchyard log accept-loss %s --from %d'", c.Name, c.Open().Start)
+		return finding.HandoverUndecidable.With(c.Name, waited, s.Name, failure, c.Open().Start)
 	}
 	if errors.Is(failure, chain.ErrOutOfReach) {
-		return "mend the way from the nodes to the archive"
+		return finding.HandoverWithoutArchive.With(c.Name, waited, s.Name, failure)
 	}
 	if unread, ok := errors.AsType[*virtuallog.ReplayError](failure); ok {
-		if s := c.Segment(unread.Segment); s != nil && s.End != nil {
-			return fmt.Sprintf(bringBack+"if they are gone for good see 'switchyard log accept-loss %s --from %d --to %d'", c.Name, s.Start, s.End.Position)
+		if sealed := c.Segment(unread.Segment); sealed != nil && sealed.End != nil {
+			return finding.HandoverWithoutHistory.With(c.Name, waited, s.Name, failure, sealed.Start, sealed.End.Position)
 		}
 	}
-	return bringBack + "swap the log to other nodes or another protocol"
+	return finding.HandoverStuck.With(c.Name, waited, s.Name, failure)
 }

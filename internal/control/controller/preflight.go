@@ -2,10 +2,10 @@ package controller
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
@@ -114,14 +114,13 @@ func (s *logState) try(t *loop.Task, request *chain.SwapRequest) error {
 	return protocol.Prepare(t, scratch.Placement)
 }
 
-// preflightProblem says why a swap is not being made, or is empty.
-func (s *logState) preflightProblem() string {
+// preflightProblems says why a swap is not being made, if it is not.
+func (s *logState) preflightProblems() []finding.Finding {
 	c, err := s.log.Chain, s.preflight.err
 	if s.hasFailed(c.Swap) {
 		err = s.setback.err
 	} else if !s.needsPreflight() || !s.preflight.task.Running() || err == nil {
-		return ""
+		return nil
 	}
-	return fmt.Sprintf("log %q cannot swap to %s, and stays on %s meanwhile: %v; to call the swap off: switchyard swap %[1]s --to %[3]s",
-		c.Name, c.Swap.Layout.Protocol, c.Open().Placement.Protocol, err)
+	return finding.SwapFailing.Only(c.Name, c.Swap.Layout.Protocol, c.Open().Placement.Protocol, err)
 }

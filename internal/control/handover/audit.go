@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -42,12 +43,16 @@ func (d *Driver) auditSeal(t *loop.Task, log *virtuallog.Log, s *chain.Segment) 
 		return
 	}
 	if now := log.Chain.Segment(s.Number); now != nil && now.Version == s.Version && now.Placement.ID == s.Placement.ID {
-		problem := fmt.Sprintf("a seal of segment %d of log %q %s, so a failover on protocol %s can lose entries: swap to another protocol, and report this to its authors",
-			s.Number, log.Name(), mismatch, s.Placement.Protocol)
-		d.logger.Error(problem)
+		problem := finding.SealBroken.With(s.Placement.Protocol, s.Number, log.Name(), mismatch)
+		d.logger.Error(problem.String())
 		d.brokenSeals[s.Placement.Protocol] = problem
 	}
 }
 
 // Problems describes the protocols whose seal has failed its audit.
-func (d *Driver) Problems() []string { return slices.Sorted(maps.Values(d.brokenSeals)) }
+func (d *Driver) Problems() (problems []finding.Finding) {
+	for _, protocol := range slices.Sorted(maps.Keys(d.brokenSeals)) {
+		problems = append(problems, d.brokenSeals[protocol])
+	}
+	return problems
+}

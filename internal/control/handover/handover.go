@@ -22,6 +22,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -42,7 +43,7 @@ type Driver struct {
 	witnesses  func() int // as in [health.Quorum]
 
 	// brokenSeals says what is wrong with each protocol whose seal has failed its audit.
-	brokenSeals map[string]string
+	brokenSeals map[string]finding.Finding
 	// votes has this node's latest for each log, as a guard. See guard.go.
 	votes map[*virtuallog.Log]vote
 
@@ -58,7 +59,7 @@ type Driver struct {
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers *sequencer.Host, witnesses func() int, logger *slog.Logger) *Driver {
 	d := &Driver{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, witnesses: witnesses, logger: logger,
-		brokenSeals: map[string]string{}, votes: map[*virtuallog.Log]vote{}, FewLogs: 64,
+		brokenSeals: map[string]finding.Finding{}, votes: map[*virtuallog.Log]vote{}, FewLogs: 64,
 	}
 	voteMethod.Handle(e, d.serveVote)
 	logs.OnChange(d.forgetVote)

@@ -1,11 +1,11 @@
 package placement
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 )
@@ -49,8 +49,8 @@ func (pl *Placer) Pinned(pin chain.Pin) []string {
 	return nodes
 }
 
-// PinWarning says so if a log cannot be where it is pinned.
-func (pl *Placer) PinWarning(log *chain.Chain) string {
+// PinWarnings says so if a log cannot be where it is pinned.
+func (pl *Placer) PinWarnings(log *chain.Chain) []finding.Finding {
 	pin, open := log.Layout.Pin, log.Open()
 	var gone, absent []string
 	for _, name := range pin.Nodes() {
@@ -63,11 +63,9 @@ func (pl *Placer) PinWarning(log *chain.Chain) string {
 	others := slices.DeleteFunc(open.Nodes(), func(name string) bool { return PinAllows(pin, name) })
 	switch {
 	case len(gone) > 0:
-		return fmt.Sprintf("log %q is pinned to %s, which takes no segments any more: choose other nodes with 'switchyard swap %[1]s --nodes NODES --pin'",
-			log.Name, strings.Join(gone, ","))
+		return finding.PinRetired.Only(log.Name, strings.Join(gone, ","))
 	case len(absent) > 0 && len(others) > 0:
-		return fmt.Sprintf("log %q uses %s in place of the pinned %s: it returns by itself once that is well, unless it shares a zone with another copy",
-			log.Name, strings.Join(others, ","), strings.Join(absent, ","))
+		return finding.PinAway.Only(log.Name, strings.Join(others, ","), strings.Join(absent, ","))
 	}
-	return ""
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -58,15 +59,15 @@ func (k *Repairer) damagedInArchive(s *chain.Segment) bool {
 
 // describeDamage is the problem for the first of some segments that are damaged in an archive. The chain does not say why a scrub
 // failed, so this never offers to accept a loss. The segment's caretaker does that, if its repair finds batches missing at every location.
-func describeDamage(c *chain.Chain, s *chain.Segment, count int) string {
-	problem := fmt.Sprintf("positions %d to %d of log %q are damaged or out of reach in the archive", s.Start, s.End.Position, c.Name)
+func describeDamage(c *chain.Chain, s *chain.Segment, count int) finding.Finding {
+	var others string
 	if count > 1 {
-		problem += fmt.Sprintf(", as are %d more segments", count-1)
+		others = fmt.Sprintf(", as are %d more segments", count-1)
 	}
 	if p := chain.DestinationOf(s.Placement); p.Mirror != "" {
-		return fmt.Sprintf("%s: they will be repaired from the intact copy once every node reaches both %s and %s", problem, p.Location, p.Mirror)
+		return finding.MirroredArchiveDamaged.With(c.Name, s.Start, s.End.Position, others, p.Location, p.Mirror)
 	}
-	return fmt.Sprintf("%s: %s has the only copy, so see that the nodes reach it, and that its objects %016x.* are intact", problem, s.Placement.Location, s.Placement.ID)
+	return finding.ArchiveDamaged.With(c.Name, s.Start, s.End.Position, others, s.Placement.Location, s.Placement.ID)
 }
 
 func (k *Repairer) inArchive(p loglet.Placement) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -58,8 +59,6 @@ const (
 	fileTimeout = 10 * time.Minute
 	// listTimeout bounds a listing, and statusPatience is how long a status report waits for one before it shows the last.
 	listTimeout, statusPatience = 10 * time.Second, 200 * time.Millisecond
-
-	givenUpAdvice = "'switchyard given-up' lists, saves and purges them"
 )
 
 var (
@@ -229,7 +228,7 @@ type givenUpListing struct {
 }
 
 // DirWarnings says if this node has anything under given-up/.
-func (k *Repairer) DirWarnings(t *loop.Task) []string {
+func (k *Repairer) DirWarnings(t *loop.Task) []finding.Finding {
 	l := &k.givenUp
 	if l.dirs == nil {
 		return nil
@@ -249,15 +248,14 @@ func (k *Repairer) DirWarnings(t *loop.Task) []string {
 	for _, g := range l.latest {
 		bytes += g.Bytes
 	}
-	return []string{fmt.Sprintf("node %s has set aside %s of copies that were given up: %s", k.Name, humanize.IBytes(bytes), givenUpAdvice)}
+	return finding.NodeKeepsGivenUp.Only(k.Name, humanize.IBytes(bytes))
 }
 
 // KeptWarnings names the logs that have records.
-func (k *Repairer) KeptWarnings(t *loop.Task) (warnings []string) {
+func (k *Repairer) KeptWarnings(t *loop.Task) (warnings []finding.Finding) {
 	records, _ := k.logs.Store.Kept(t) // Status reports a silent store by itself.
 	for _, r := range records {
-		warnings = append(warnings, fmt.Sprintf("log %q has given up entries, and any copies of those are kept: %s", r.Log, givenUpAdvice))
+		warnings = append(warnings, finding.LogKeepsGivenUp.With(r.Log))
 	}
-	slices.Sort(warnings)
-	return slices.Compact(warnings)
+	return warnings
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -79,7 +80,7 @@ func TestStatusOffersToAcceptALossOnlyForAnArchiveThatAnswers(t *testing.T) {
 		says := func(text string) bool {
 			problems := r.home().Repairer.Repair(r.Task).Stuck
 			for _, n := range r.nodes {
-				problems = append(problems, n.Repairer.Problems()...)
+				problems = append(problems, finding.Lines(n.Repairer.Problems())...)
 			}
 			return strings.Contains(strings.Join(problems, "\n"), text)
 		}
@@ -112,7 +113,7 @@ func TestANodeThatLacksAnArchivesMountDoesNotOfferToAcceptItsLoss(t *testing.T) 
 				var problems string
 				r.await("the segment has moved, or cannot", func() bool {
 					for _, n := range r.nodes {
-						problems += strings.Join(n.Repairer.Problems(), "")
+						problems += strings.Join(finding.Lines(n.Repairer.Problems()), "")
 					}
 					return problems != "" || !from.Holds(r.sealed()[0].Placement)
 				})

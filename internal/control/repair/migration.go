@@ -94,7 +94,7 @@ func (k *Repairer) Following(t *loop.Task, log *virtuallog.Log, order Order) (Pr
 		}
 		p.add(s)
 		if k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {
-			p.Stuck = append(p.Stuck, k.describeMissing(c, s, s))
+			p.Stuck = append(p.Stuck, k.describeMissing(c, s, s).String())
 		}
 	}
 	p.Done = p.Segments == 0

@@ -2,12 +2,12 @@ package repair
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -224,10 +224,9 @@ func (k *Repairer) object(t *loop.Task, archive chain.Archive) (made []objection
 	return made
 }
 
-func (o objection) String() string {
-	problem := fmt.Sprintf("a cluster that runs on copies of this one's disks has given notice that it will delete segments of log %q from %s", o.log, o.site.Location)
+func (o objection) describe() finding.Finding {
 	if o.failure != nil {
-		return fmt.Sprintf("%s, and no objection can be written there (%v): stop that cluster", problem, o.failure)
+		return finding.ObjectionUnwritten.With(o.log, o.site.Location, o.failure)
 	}
-	return fmt.Sprintf("%s, so neither cluster writes or deletes them there now: %s", problem, disputeAdvice)
+	return finding.ArchiveDisputed.With(o.log, o.site.Location)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -17,7 +18,7 @@ import (
 var minutesNotice = repair.Options{ArchiveDeleteAfter: time.Minute}
 
 func (r *rig) reportsDispute() bool {
-	return strings.Contains(strings.Join(r.home().Repairer.Problems(), ""), "take-archives")
+	return strings.Contains(strings.Join(finding.Lines(r.home().Repairer.Problems()), ""), "take-archives")
 }
 
 func TestATrimmedSegmentLeavesTheArchiveOnlyAfterItsNoticeWhateverRestarts(t *testing.T) {
@@ -84,7 +85,7 @@ func TestAnObjectionStopsADeletionAndAPurgeUntilAnOperatorDecides(t *testing.T) 
 		require.ErrorContains(t, archive.New(r.Loop, "cluster").Object(r.Task, site), "copies of the same disks")
 		r.Sleep(time.Minute)
 		require.ErrorContains(t, purge(), "take-archives")
-		require.Contains(t, strings.Join(repairer.Warnings(), ""), "take-archives")
+		require.Contains(t, strings.Join(finding.Lines(repairer.Warnings()), ""), "take-archives")
 
 		_, err := repairer.ClaimArchives(r.Task, "cluster"+chain.DisputedSuffix)
 		require.NoError(t, err)

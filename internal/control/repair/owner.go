@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
@@ -15,11 +16,9 @@ import (
 // A restored cluster reads its archives, but the cluster that it was restored from still owns them: see
 // [chain.Archive]. Only an operator knows whether that one is gone for good, or whether this is a rehearsal.
 
-const disputeAdvice = "stop the cluster that is the copy, and run 'switchyard metadata take-archives' in the other"
-
 func ownerAdvice(other *chain.NotOwnerError) string {
 	if other.Disputed() {
-		return disputeAdvice
+		return finding.EndDispute
 	}
 	return "if that cluster is gone for good, see 'switchyard metadata take-archives'"
 }
@@ -125,9 +124,9 @@ func (k *Repairer) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 }
 
 // Warnings says if this node leaves garbage in an archive because another cluster owns it.
-func (k *Repairer) Warnings() (warnings []string) {
-	if k.notOwned != nil {
-		warnings = append(warnings, fmt.Sprintf("segments that were trimmed or deleted stay in %s, because cluster %s owns them: %s", k.notOwned.Location, k.notOwned.Owner, ownerAdvice(k.notOwned)))
+func (k *Repairer) Warnings() []finding.Finding {
+	if k.notOwned == nil {
+		return nil
 	}
-	return warnings
+	return finding.ArchiveNotOwned.Only(k.notOwned.Location, k.notOwned.Owner, ownerAdvice(k.notOwned))
 }

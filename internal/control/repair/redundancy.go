@@ -1,8 +1,7 @@
 package repair
 
 import (
-	"fmt"
-
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/control/zones"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -12,13 +11,12 @@ import (
 // Redundancy is what the cluster could lose, beyond the repairs that [Repairer.Repair] counts.
 type Redundancy struct {
 	// SingleCopies are the problems of logs that one disk would destroy, and Exposures those that one zone would stop.
-	SingleCopies, Exposures, Warnings []string
+	SingleCopies, Exposures, Warnings []finding.Finding
 }
 
 // Redundancy finds the logs that the loss of one machine or one zone would stop.
 func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 	var r Redundancy
-	say := func(format string, args ...any) { r.Exposures = append(r.Exposures, fmt.Sprintf(format, args...)) }
 	var members []string
 	for _, n := range k.logs.Store.Nodes() {
 		if n.Metadata {
@@ -28,9 +26,9 @@ func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 	// With fewer than three zones no placement survives the loss of each, so there is nothing to wait for.
 	count := k.servingZones()
 	if count == 2 {
-		r.Warnings = append(r.Warnings, "the nodes are in only two zones, and the loss of one can stop logs: add a node in a third")
+		r.Warnings = append(r.Warnings, finding.TwoZones.With())
 	} else if zone := zones.Fatal(members); zone != "" && count > 2 {
-		say("the loss of zone %s would stop the metadata store: bring back the nodes of the other zones, and its members move there", zone)
+		r.Exposures = append(r.Exposures, finding.StoreInOneZone.With(zone))
 	}
 
 	var single, short []string
@@ -60,14 +58,13 @@ func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 		}
 	}
 	for _, name := range single {
-		r.SingleCopies = append(r.SingleCopies, fmt.Sprintf(
-			"log %q has entries with only one copy, which one lost disk destroys: run 'switchyard swap %[1]s --replicas 3', and wait for the copies", name))
+		r.SingleCopies = append(r.SingleCopies, finding.SingleCopy.With(name))
 	}
-	for _, name := range short[:min(len(short), maxProblems)] {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("%d older segments of log %q have fewer copies than it has replicas: wait for the copies, which need five nodes to be up", fewer[name], name))
+	for _, name := range short {
+		r.Warnings = append(r.Warnings, finding.FewerCopies.With(name, fewer[name]))
 	}
 	if concentrated > 0 {
-		say("%d segments have most of their copies in one zone, such as %s: bring back or add nodes in the other zones, and wait for the copies to move", concentrated, fatal)
+		r.Exposures = append(r.Exposures, finding.SegmentsInOneZone.With(concentrated, fatal))
 	}
 	return r
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/handover"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
@@ -171,7 +172,9 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	readsMethod.Serve(e, func(t *loop.Task, _ string, some *someBatches) (*bool, error) { return new(k.readsAny(t, some)), nil })
 	unopenedMethod.Handle(e, k.serveUnopened)
 	lacksMethod.Handle(e, k.takeLack)
-	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) { reply(new(k.problems(*about)), nil) })
+	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) {
+		reply(new(finding.Lines(k.problems(*about))), nil)
+	})
 	e.Go(k.watchPeers)
 	e.Go(k.scrub)
 	e.Go(k.settleExtents)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -32,7 +33,7 @@ func TestTheHistoryFollowsTheNumberOfReplicas(t *testing.T) {
 				r.create(chain.Layout{Protocol: protocol})
 				r.grow(6, 5)
 				r.setReplicas(5, false)
-				require.Contains(t, r.home().Repairer.Redundancy(r.Task).Warnings[0], "fewer copies than it has replicas")
+				require.Contains(t, finding.Lines(r.home().Repairer.Redundancy(r.Task).Warnings)[0], "fewer copies than it has replicas")
 				r.await("the history has five copies", func() bool { return r.historyHas(5) })
 				r.awaitTidy()
 				require.Empty(t, r.home().Repairer.Redundancy(r.Task).Warnings)
@@ -152,7 +153,7 @@ func TestADormantLogIsStillSaidToLackCopies(t *testing.T) {
 		for range 2 {
 			r.Sleep(time.Minute)
 			require.Len(t, r.sealed()[0].Placement.Members, 3)
-			require.Contains(t, strings.Join(r.home().Repairer.Redundancy(r.Task).Warnings, "\n"), "fewer copies than it has replicas")
+			require.Contains(t, strings.Join(finding.Lines(r.home().Repairer.Redundancy(r.Task).Warnings), "\n"), "fewer copies than it has replicas")
 		}
 	})
 }

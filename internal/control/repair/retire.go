@@ -157,7 +157,7 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 	if outOfReach { // Only the chain itself says which positions are.
 		for c, s := range k.segments(t, about.covers) {
 			if !anyGroup(s.Placement, stranded) && k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {
-				p.Stuck = append(p.Stuck, k.describeMissing(c, s, s))
+				p.Stuck = append(p.Stuck, k.describeMissing(c, s, s).String())
 			}
 		}
 	}

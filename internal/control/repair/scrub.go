@@ -2,11 +2,11 @@ package repair
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
@@ -71,20 +71,20 @@ func (k *Repairer) scrub(t *loop.Task) {
 
 // ScrubProblems describes the copies that the scrub could not read to their ends. Nothing shows
 // that they are whole, or which batches they lack, so each is tried again in every slot.
-func (k *Repairer) ScrubProblems() []string {
+func (k *Repairer) ScrubProblems() []finding.Finding {
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(k.unscrubbed)), func(id uint64) bool { return !k.disk.Has(id) })
 	if len(ids) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("node %s cannot read %d of its copies, such as %016x (%v): check its disk, or retire the node", k.Name, len(ids), ids[0], k.unscrubbed[ids[0]])}
+	return finding.CopiesUnreadable.Only(k.Name, len(ids), ids[0], k.unscrubbed[ids[0]])
 }
 
-// Unchecked is a problem until this node has compared its copies with the chains, and "" from then on.
-func (k *Repairer) Unchecked() string {
+// Unchecked is a problem until this node has compared its copies with the chains.
+func (k *Repairer) Unchecked() []finding.Finding {
 	if k.checked {
-		return ""
+		return nil
 	}
-	return fmt.Sprintf("node %s has not yet checked that it still has its copies: wait for that", k.Name)
+	return finding.NodeUnchecked.Only(k.Name)
 }
 
 // takeStock compares the disk with the chains, once after each start.

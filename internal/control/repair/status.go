@@ -3,13 +3,13 @@ package repair
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -31,6 +31,8 @@ type Progress struct {
 	// Bytes is the size of those that are sealed.
 	Bytes uint64
 	Stuck []string
+	// Findings is what Stuck summarizes. Only [Repairer.Repair] sets it.
+	Findings []finding.Finding
 	// Impossible, if set, says why the work cannot finish until an operator acts.
 	Impossible string
 }
@@ -120,19 +122,17 @@ func (k *Repairer) Repair(t *loop.Task) Progress {
 			}
 		}
 	}
-	for _, m := range missing[:min(len(missing), maxProblems)] {
-		p.Stuck = append(p.Stuck, k.describeMissing(m.c, m.first, m.last))
-	}
-	if more := len(missing) - maxProblems; more > 0 {
-		p.Stuck = append(p.Stuck, fmt.Sprintf("%d more ranges of positions are out of reach: mend those above first", more))
+	for i, m := range missing {
+		t.Breathe(i)
+		p.Findings = append(p.Findings, k.describeMissing(m.c, m.first, m.last))
 	}
 	if len(damaged) > 0 {
-		p.Stuck = append(p.Stuck, describeDamage(damaged[0].c, damaged[0].first, len(damaged)))
+		p.Findings = append(p.Findings, describeDamage(damaged[0].c, damaged[0].first, len(damaged)))
 	}
 	if short > 0 {
-		p.Stuck = append(p.Stuck, fmt.Sprintf("%d segments cannot be repaired, as only %d nodes take copies: add a node", short, len(k.view.targets)))
+		p.Findings = append(p.Findings, finding.NoSpareNode.With(short, len(k.view.targets)))
 	}
-	p.Done = p.Segments == 0
+	p.Done, p.Stuck = p.Segments == 0, finding.Summarize(t.Breathe, p.Findings)
 	return p
 }
 
@@ -182,35 +182,23 @@ func (k *Repairer) HistoryInReach(t *loop.Task, c *chain.Chain) bool {
 	return err == nil
 }
 
-func (k *Repairer) describeMissing(c *chain.Chain, first, last *chain.Segment) string {
+func (k *Repairer) describeMissing(c *chain.Chain, first, last *chain.Segment) finding.Finding {
 	nodes := strings.Join(k.Nodes(first), ", ")
 	if p := last.Remnant; p != nil && first.Unplaced() {
-		return fmt.Sprintf("log %q cannot read positions %d to %d, because the first batch of segment %d is damaged (%s), though what follows may be intact: "+
-			"restore again with a sound copy, %s", c.Name, first.Start, last.End.Position, last.Number, cmp.Or(p.Location, strings.Join(p.Nodes(), ", ")), remedy(c, first, last))
+		return finding.RestoredDamaged.With(c.Name, first.Start, last.End.Position, last.Number, cmp.Or(p.Location, strings.Join(p.Nodes(), ", ")))
 	}
 	if first.Unplaced() && last.End != nil {
-		return fmt.Sprintf("log %q is missing positions %d to %d, because its restore found no copy of them: restore again with the node or archive that has one, %s",
-			c.Name, first.Start, last.End.Position, remedy(c, first, last))
+		return finding.NotRestored.With(c.Name, first.Start, last.End.Position)
 	}
 	for _, node := range k.Nodes(first) {
 		if others := k.peers.HeardBy(node); k.peers.Get(node).Down && len(others) > 0 { // Nothing is lost, so nothing should be given up.
-			return fmt.Sprintf("%s cannot reach positions from %d on of log %q, though %s reaches their copy on %s: mend that link", k.Name, first.Start, c.Name, others[0], node)
+			return finding.CopyCutOff.With(c.Name, k.Name, first.Start, others[0], node)
 		}
 	}
 	if last.End == nil {
-		return fmt.Sprintf("log %q may be missing positions from %d on, because too few of their copies answer (%s): bring those nodes back, %s",
-			c.Name, first.Start, nodes, remedy(c, first, last))
+		return finding.OpenMissing.With(c.Name, first.Start, nodes)
 	}
-	return fmt.Sprintf("log %q is missing positions %d to %d, because none of their copies answers (%s): bring one of those nodes back, %s",
-		c.Name, first.Start, last.End.Position, nodes, remedy(c, first, last))
-}
-
-func remedy(c *chain.Chain, first, last *chain.Segment) string {
-	command := fmt.Sprintf("switchyard log accept-loss %s --from %d", c.Name, first.Start)
-	if last.End != nil {
-		command += fmt.Sprint(" --to ", last.End.Position)
-	}
-	return fmt.Sprintf("or if they are gone for good see '%s'", command)
+	return finding.SealedMissing.With(c.Name, first.Start, last.End.Position, nodes)
 }
 
 // A topic narrows problems to one log's segments, or one node's.
@@ -237,15 +225,15 @@ func (k *Repairer) gather(t *loop.Task, about topic) []string {
 }
 
 // Problems describes this node's objections to deletions, and the copying that it keeps failing at, one segment for each log.
-func (k *Repairer) Problems() (problems []string) {
+func (k *Repairer) Problems() (problems []finding.Finding) {
 	for _, o := range k.objections[:min(len(k.objections), maxProblems)] {
-		problems = append(problems, o.String())
+		problems = append(problems, o.describe())
 	}
 	return append(problems, k.problems(topic{})...)
 }
 
-func (k *Repairer) problems(about topic) []string {
-	var problems []string
+func (k *Repairer) problems(about topic) []finding.Finding {
+	var problems []finding.Finding
 	for _, w := range k.retryingLogs() {
 		for _, number := range slices.Sorted(maps.Keys(w.retryStates)) {
 			s, b := w.Chain.Segment(number), w.retryStates[number]
@@ -253,21 +241,24 @@ func (k *Repairer) problems(about topic) []string {
 				!about.covers(w.Chain, s) || k.nextAction(w, s) == rest {
 				continue
 			}
-			problem := fmt.Sprintf("%s cannot copy positions %d to %d of log %q: %v", k.Name, s.Start, s.End.Position, w.Name(), b.err)
-			if errors.Is(b.err, chain.ErrOutOfReach) {
-				problem += "; mend the way from that node to the archive"
-			} else if errors.Is(b.err, errUnreadable) {
-				problem += "; bring its copies back, " + remedy(w.Chain, s, s)
-			} else if errors.Is(b.err, errCramped) {
-				problem += "; trim a log, free some space or add a node"
-			} else if other, ok := errors.AsType[*chain.NotOwnerError](b.err); ok {
-				problem += "; " + ownerAdvice(other)
-			} else {
-				problem += "; check the disks or the archive that they are copied to"
-			}
-			problems = append(problems, strings.ReplaceAll(problem, "\n", "; "))
+			problems = append(problems, k.describeFailure(w.Name(), s, b.err))
 			break
 		}
 	}
 	return problems[:min(len(problems), maxProblems)]
+}
+
+func (k *Repairer) describeFailure(log string, s *chain.Segment, err error) finding.Finding {
+	from, to := s.Start, s.End.Position
+	switch other, foreign := errors.AsType[*chain.NotOwnerError](err); {
+	case errors.Is(err, chain.ErrOutOfReach):
+		return finding.CopyWithoutArchive.With(log, from, to, k.Name, err)
+	case errors.Is(err, errUnreadable):
+		return finding.CopyWithoutSource.With(log, from, to, k.Name, err)
+	case errors.Is(err, errCramped):
+		return finding.CopyWithoutRoom.With(log, from, to, k.Name, err)
+	case foreign:
+		return finding.CopyToForeignArchive.With(log, from, to, k.Name, err, ownerAdvice(other))
+	}
+	return finding.CopyFailing.With(log, from, to, k.Name, err)
 }

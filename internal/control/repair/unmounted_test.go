@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -82,7 +83,7 @@ func TestAnArchiveThatNoNodeHasMountedIsOutOfReach(t *testing.T) {
 				r.grow(1, 1) // The policy sends it to the bare mount point.
 			}
 			for _, n := range r.nodes {
-				problems += strings.Join(n.Repairer.Problems(), "\n")
+				problems += strings.Join(finding.Lines(n.Repairer.Problems()), "\n")
 			}
 			require.NotContains(t, problems, "accept-loss")
 		}
@@ -106,7 +107,7 @@ func TestAnArchiveWithoutARecordOfTheLogIsOutOfReach(t *testing.T) {
 		var problems string
 		for began := r.Now(); r.Since(began) < 2*time.Minute; r.Sleep(time.Second) {
 			for _, n := range r.nodes {
-				problems += strings.Join(n.Repairer.Problems(), "\n")
+				problems += strings.Join(finding.Lines(n.Repairer.Problems()), "\n")
 			}
 			require.NotContains(t, problems, "accept-loss")
 		}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
@@ -134,7 +134,7 @@ func (w *workload) status(within time.Duration) map[string]*api.StatusResponse {
 // excuseChurn removes the one problem that the workload causes on purpose.
 // Otherwise no status would be healthy, and none could be caught saying so wrongly.
 func (w *workload) excuseChurn(status *api.StatusResponse) *api.StatusResponse {
-	if i := slices.Index(status.GetProblems(), engine.TableFull(w.churn.name)); i >= 0 && !status.Healthy {
+	if i := slices.Index(status.GetProblems(), finding.TableFull.With(w.churn.name).String()); i >= 0 && !status.Healthy {
 		status.Problems = slices.Delete(status.Problems, i, i+1)
 		status.Healthy = len(status.Problems) == 0
 	}

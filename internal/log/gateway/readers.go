@@ -1,13 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"container/list"
-	"fmt"
 	"iter"
 	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
@@ -90,10 +91,10 @@ func (g *Gateway) reviewReaders() {
 }
 
 // Problems describes the readers that this node is failing. One that is slow by itself is not among them.
-func (g *Gateway) Problems() []string {
-	var problems []string
+func (g *Gateway) Problems() []finding.Finding {
+	var problems []finding.Finding
 	say := func(log *virtuallog.Log, p batch.Position, why any) {
-		problems = append(problems, fmt.Sprintf("%s cannot read log %q at position %d (%v): bring back the nodes that hold it, or mend its archive", g.endpoint.Name, log.Name(), p, why))
+		problems = append(problems, finding.ReadFailing.With(log.Name(), g.endpoint.Name, p, why))
 	}
 	for r := range g.Readers() {
 		if r.waiting > stuckSeconds {
@@ -105,6 +106,6 @@ func (g *Gateway) Problems() []string {
 			say(log, f.position, f.err)
 		}
 	}
-	slices.Sort(problems)
-	return slices.Compact(problems)
+	slices.SortFunc(problems, func(a, b finding.Finding) int { return cmp.Compare(a.Detail, b.Detail) })
+	return slices.CompactFunc(problems, func(a, b finding.Finding) bool { return a.Detail == b.Detail })
 }

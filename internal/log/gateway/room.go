@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -16,21 +17,28 @@ import (
 // NoRoom says that too few disks have room for a log's appends, if that is so. While enough
 // others have room, the log is about to move to those, and its appends can wait for that.
 func (g *Gateway) NoRoom(log *virtuallog.Log) error {
+	if found := g.RoomProblems(log); len(found) > 0 {
+		return api.Errorf(api.Error_REFUSED, "%v", found[0])
+	}
+	return nil
+}
+
+// RoomProblems is [Gateway.NoRoom] for a status report.
+func (g *Gateway) RoomProblems(log *virtuallog.Log) []finding.Finding {
 	if len(g.full) == 0 && !g.crowded {
 		return nil
 	}
 	p := log.Chain.Open().Placement
 	if store, ok := g.logs.Protocols[p.Protocol].(loglet.SelfRepairing); ok {
 		if full := store.Holders(p).Full; full != "" {
-			return api.Errorf(api.Error_REFUSED, "log %q takes no appends, because the %s protocol is full (%s): trim a log, free some space or swap to another protocol",
-				log.Name(), p.Protocol, full)
+			return finding.ProtocolFull.Only(log.Name(), p.Protocol, full)
 		}
 	}
 	nodes := p.Nodes()
 	if g.roomy > log.Chain.Layout.Replicas/2 || !slices.ContainsFunc(nodes, func(name string) bool { return slices.Contains(g.full, name) }) {
 		return nil
 	}
-	return api.Errorf(api.Error_REFUSED, "log %q takes no appends, because the disks of %v are full: trim a log, free some space or add nodes", log.Name(), g.full)
+	return finding.DisksFull.Only(log.Name(), g.full)
 }
 
 func (g *Gateway) reviewDisks() {

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
@@ -319,19 +320,17 @@ func (p *Part) Holders(generation uint64) loglet.Holders {
 func (p *Part) Swamped() bool { return p.Host() != nil && p.Host().AnySwamped() }
 
 // Problems says what is wrong with the cluster, as this node sees it.
-func (p *Part) Problems() []string {
-	var problems []string
+func (p *Part) Problems() []finding.Finding {
+	var problems []finding.Finding
 	if p.failure != nil && !errors.Is(p.failure, metastore.ErrUnreachable) {
-		problems = append(problems, fmt.Sprintf("%s cannot take part in the etcd protocol: %v; check its disk and its ports", p.config.Members.Member.Name, p.failure))
+		problems = append(problems, finding.MemberFailed.With(p.config.Members.Member.Name, p.failure))
 	}
 	host := p.Host()
 	if host == nil {
 		return problems
 	}
 	if host.Lost() {
-		problems = append(problems, fmt.Sprintf("the etcd protocol takes no appends, because no majority of its members (%s) answers %s: "+
-			"bring them back, or move its logs with 'switchyard migrate LOG --to quorum'",
-			strings.Join(p.Holders(p.followed.Generation).Nodes, ", "), p.config.Members.Member.Name))
+		problems = append(problems, finding.EtcdProtocolDown.With(p.config.Members.Member.Name, strings.Join(p.Holders(p.followed.Generation).Nodes, ", ")))
 	}
 	return append(problems, host.Problems()...)
 }

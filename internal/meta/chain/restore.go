@@ -2,11 +2,11 @@ package chain
 
 import (
 	"cmp"
-	"fmt"
 	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 )
@@ -174,35 +174,32 @@ func (c *Chain) Refusal() error {
 	if !c.Recovering() {
 		return nil
 	}
-	var text string
+	return api.Errorf(api.Error_REFUSED, "%v", c.RecoveryProblem())
+}
+
+// RecoveryProblem says what a log that is recovering waits for.
+func (c *Chain) RecoveryProblem() finding.Finding {
 	switch h, open := c.Recovery, c.Open(); {
 	case h.Forked != "", h.Unchosen != "":
-		text = "is not rebuilt, because " + cmp.Or(h.Forked, h.Unchosen)
+		return finding.HistoryUnchosen.With(c.Name, cmp.Or(h.Forked, h.Unchosen))
 	case !h.Inventoried:
-		text = "is being rebuilt from its copies"
+		return finding.LogRebuilding.With(c.Name)
 	case h.Disabled != "":
-		text = fmt.Sprintf("is disabled, because %s: if you still want it, run 'switchyard log confirm %s', and otherwise delete it", h.Disabled, c.Name)
+		return finding.LogDisabled.With(c.Name, h.Disabled)
 	case len(h.SilentArchives) > 0:
 		why := strings.Join(h.Unanswered, " or ") + " may hold a later part of it, and has not answered"
 		if h.Misfit {
 			why += ", and " + h.Undecided
 		}
-		text = fmt.Sprintf("was restored, and is read-only up to position %d, because %s: see that every node can read the archive. "+
-			"If it is gone for good, or no longer has any of the log, stop every node and run 'switchyard metadata restore' again with --without-archive %s",
-			open.Restored.Position, why, h.SilentArchives[0].Location)
+		return finding.RestoredWithoutArchive.With(c.Name, open.Restored.Position, why, h.SilentArchives[0].Location)
 	case h.Sealable && h.Missing != nil:
-		text = fmt.Sprintf("was restored without one machine, and is read-only, because no copy was found of some entries from position %d on: "+
-			"if neither that machine nor an archive can bring them back, see 'switchyard log accept-loss %s --from %[1]d'", *h.Missing, c.Name)
+		return finding.RestoredWithoutMachine.With(c.Name, *h.Missing)
 	case h.Undecided != "":
-		text = fmt.Sprintf("was restored, and is read-only up to position %d, because %s: if that cannot be put right, see 'switchyard log accept-loss %s --from %d'",
-			open.Restored.Position, h.Undecided, c.Name, *cmp.Or(h.Missing, &open.Restored.Position))
+		return finding.RestoredUndecided.With(c.Name, open.Restored.Position, h.Undecided, *cmp.Or(h.Missing, &open.Restored.Position))
 	case h.Missing != nil:
-		text = fmt.Sprintf("was restored, and is read-only, because no copy was found of some entries from position %d on: "+
-			"if they are in an archive, see that every node can read it, and otherwise see 'switchyard log accept-loss %s --from %[1]d'", *h.Missing, c.Name)
-	default:
-		text = "is about to go on after its restore"
+		return finding.RestoredWithoutEntries.With(c.Name, *h.Missing)
 	}
-	return api.Errorf(api.Error_REFUSED, "log %q %s", c.Name, text)
+	return finding.LogResuming.With(c.Name)
 }
 
 // Unsettled fails while a change to the log's policy or its cursors might not last. A node that has yet to answer may

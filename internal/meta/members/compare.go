@@ -3,7 +3,6 @@ package members
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -131,14 +130,13 @@ func (h *Host) overcome(t *loop.Task, waited time.Duration) {
 	if waited > patience || c.Floor == nil && !slices.ContainsFunc(c.Awaited(), func(name string) bool { return !h.Peers.Get(name).Down }) {
 		c.SetFence()
 	}
-	const advice = "%s; if you know that its disk is not an older copy: switchyard node vouch %s"
 	if c.Floor == nil && waited > 2*patience {
-		h.doubt = fmt.Sprintf(advice, "it waits to compare its log with that of "+strings.Join(c.Awaited(), " or "), h.Witness.Name)
+		h.doubt = "it waits to compare its log with that of " + strings.Join(c.Awaited(), " or ")
 		if waited > h.ReplaceAfter && !h.lost {
 			h.giveUp(t)
 		}
 	} else if waited > 4*patience {
-		h.doubt = fmt.Sprintf(advice, "it votes only for a log as new as the newest that it has heard of, so bring back any member that is down", h.Witness.Name)
+		h.doubt = "it votes only for a log as new as the newest that it has heard of"
 	}
 }
 

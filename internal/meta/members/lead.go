@@ -104,6 +104,8 @@ func (h *Host) listMemberships(memberships []etcd.Membership) []place {
 	return places
 }
 
+const noSpare = "no node is free to become a member"
+
 // shortfall says what the leader still has to do, if anything. Every member counts
 // the voters, since a status may find no leader, or miss its answer.
 func (h *Host) shortfall(places []place, leads bool) string {
@@ -130,7 +132,7 @@ func (h *Host) shortfall(places []place, leads bool) string {
 		}
 	}
 	if next, _ := h.plan(places); len(amiss) > 0 && next == rest && learners == 0 {
-		amiss = append(amiss, "no node is free to become a member, so bring back or retire those that are down, or add one with --join")
+		amiss = append(amiss, noSpare)
 	}
 	return strings.Join(amiss, "; ")
 }

@@ -87,5 +87,8 @@ func (h *Host) confirmVoting(t *loop.Task, _ string, _ *rpc.Nothing) (*uint64, e
 		return nil, cmp.Or(damage, err)
 	}
 	_, err := loop.Block(t, changeTimeout, member.Synced)
-	return new(member.ID()), cmp.Or(err, h.checkCalls(0))
+	if isolated := h.checkCalls(0); err == nil && len(isolated) > 0 {
+		err = errors.New(isolated[0].String())
+	}
+	return new(member.ID()), err
 }

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/embedded"
@@ -201,18 +202,17 @@ func (h *Host) Stop(t *loop.Task) {
 }
 
 // Problems says why this node's member is damaged or held back, if it is.
-func (h *Host) Problems() []string {
-	if len(h.Damaged()) > 0 {
-		return []string{fmt.Sprintf("the database of the %s on %s is damaged (%v): it is replaced once an intact member leads, so bring back any node that is down, and check that disk",
-			h.Kind.Member, h.Witness.Name, h.scrubber.Damage)}
+func (h *Host) Problems() []finding.Finding {
+	node, member := h.Witness.Name, h.Kind.Member
+	switch {
+	case len(h.Damaged()) > 0:
+		return finding.MemberDamaged.Only(node, member, h.scrubber.Damage)
+	case h.held != "" && h.held != h.unvouched:
+		return finding.MemberHeld.Only(node, member, h.held)
+	case h.held != "" || h.doubt != "":
+		return finding.DiskUnverified.Only(node, member, cmp.Or(h.held, h.doubt))
 	}
-	why := cmp.Or(h.held, h.doubt)
-	if err := h.checkCalls(muteAfter); why == "" && err != nil {
-		return []string{err.Error()}
-	} else if why == "" {
-		return nil
-	}
-	return []string{fmt.Sprintf("the %s on %s is held back: %s", h.Kind.Member, h.Witness.Name, why)}
+	return h.checkCalls(muteAfter)
 }
 
 // Unopened says why this node's member may have data that cannot be read just yet, if it may. The host may be nil.
@@ -221,7 +221,7 @@ func (h *Host) Unopened(now time.Time) string {
 	switch {
 	case h == nil || len(h.Damaged()) > 0:
 	case h.member == nil && h.held != "" && h.held == h.unvouched, h.member != nil && h.doubt != "":
-		return h.Problems()[0]
+		return h.Problems()[0].String()
 	case h.member != nil && h.member.Leader() == "" && now.Sub(h.startedAt) < election:
 		return fmt.Sprintf("the %s on %s has only just started", h.Kind.Member, h.Witness.Name)
 	}
@@ -229,21 +229,21 @@ func (h *Host) Unopened(now time.Time) string {
 }
 
 // Shortfall says what the membership lacks, as this node's member sees it. The host may be nil.
-func (h *Host) Shortfall() []string {
+func (h *Host) Shortfall() []finding.Finding {
 	if h == nil || h.member == nil || h.diskFailed() {
 		return nil
 	}
 	if h.scrubber.Unsummed {
-		return []string{"metadata that 0.1.0 wrote is being given checksums: wait for that, and bring back any node that is down"}
+		return finding.AddingChecksums.Only()
 	}
 	shortfall := h.shortfall(h.listMemberships(h.member.Memberships()), h.member.Leads())
 	if shortfall == "" {
 		return nil
 	}
-	if !strings.Contains(shortfall, "--join") {
-		shortfall += ": wait for the leader to mend that, and bring back any node that is down"
+	if strings.HasSuffix(shortfall, noSpare) {
+		return finding.MembersWithoutSpare.Only(h.Kind.Cluster, shortfall)
 	}
-	return []string{"of " + h.Kind.Cluster + "'s members, " + shortfall}
+	return finding.MembersChanging.Only(h.Kind.Cluster, shortfall)
 }
 
 // diskFailed reports whether this node's disk is hung or dead. Its member then hears of no

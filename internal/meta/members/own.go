@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -72,11 +73,10 @@ func (h *Host) resume(t *loop.Task) {
 			h.start(t, h.Member)
 			return
 		}
-		h.held = fmt.Sprintf("%s; if you know that its disk is not an older copy: switchyard node vouch %s", verdict.Why, h.Witness.Name)
-		h.unvouched = h.held
+		h.held, h.unvouched = verdict.Why, verdict.Why
 		if !said && t.Since(began) > 4*reviewEvery {
 			said = true
-			h.Logger.Warn("this node's "+h.Kind.Member+" is held back", "why", h.held)
+			h.Logger.Warn("this node's "+h.Kind.Member+" is held back", "why", h.held, "action", finding.DiskUnverified.With(h.Witness.Name, h.Kind.Member, h.held).Action)
 		}
 		if t.Since(began) > h.ReplaceAfter && h.giveUp(t) {
 			return

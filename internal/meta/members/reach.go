@@ -1,10 +1,10 @@
 package members
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
@@ -87,9 +87,9 @@ func (h *Host) replaceMute(places []place) {
 	}
 }
 
-// checkCalls fails if, for at least so long, this node's member has been unable to call any other voter whose node is up.
+// checkCalls returns a problem if, for at least so long, this node's member has been unable to call any other voter whose node is up.
 // Such a member still votes over the connections that the others make, so a rolling restart could spread the fault to all unnoticed.
-func (h *Host) checkCalls(lasting time.Duration) (err error) {
+func (h *Host) checkCalls(lasting time.Duration) (problems []finding.Finding) {
 	if h.member == nil {
 		return nil
 	}
@@ -101,8 +101,7 @@ func (h *Host) checkCalls(lasting time.Duration) (err error) {
 		if !failed || min(time.Since(failure.Since), h.loop.Since(h.Peers.Get(s.Name).Since)) < lasting {
 			return nil
 		}
-		err = fmt.Errorf("the %s on %s can call no other member (%s: %w): check its name servers, its certificate and the network",
-			h.Kind.Member, h.Witness.Name, s.Name, failure.Err)
+		problems = finding.MemberIsolated.Only(h.Witness.Name, h.Kind.Member, s.Name, failure.Err)
 	}
-	return err
+	return problems
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -60,7 +61,7 @@ func (s *Store) Restoring() bool { return s.restoration.ID != 0 && s.restoration
 // Inventoried fails while the chains may lack whole logs, or have some that were deleted.
 func (s *Store) Inventoried() error {
 	if s.Restoring() && s.restoration.Stage == Inventorying {
-		return api.Errorf(api.Error_REFUSED, "the metadata store has been restored, and the logs are being rebuilt from their copies")
+		return api.Errorf(api.Error_REFUSED, "%s", finding.Rebuilding.With().Detail)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
@@ -23,8 +24,12 @@ func (s *Store) OverShare(c *chain.Chain) bool {
 
 // OverShareError is the error for what a nearly full store refuses.
 func (s *Store) OverShareError() error {
-	return api.Errorf(api.Error_INVALID, "the logs have %d segments, and the metadata store is meant for %d: trim or delete those with the most, which 'switchyard log list' shows",
-		s.segments, s.MaxSegments)
+	return api.Errorf(api.Error_INVALID, "%v", s.FullnessProblem())
+}
+
+// FullnessProblem describes a store that is nearly full.
+func (s *Store) FullnessProblem() finding.Finding {
+	return finding.TooManySegments.With(s.segments, s.MaxSegments)
 }
 
 func segmentsOf(c *chain.Chain) int {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -118,7 +119,7 @@ func (s *Server) Status(ctx context.Context, req *api.StatusRequest) (*api.Statu
 		status := &api.StatusResponse{
 			Healthy: report.Healthy(), Problems: report.Problems, Consequences: report.Consequences, Warnings: report.Warnings,
 			UnderReplicatedSegments: uint64(report.Repair.Segments), UnderReplicatedBytes: report.Repair.Bytes,
-			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()), Balancing: report.Balancing,
+			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()), Balancing: report.Balancing, Findings: findings(report.Findings, req.GetLimit()),
 		}
 		for _, n := range s.Engine.Store.Nodes() {
 			status.Nodes = append(status.Nodes, s.nodeStatus(n))
@@ -137,10 +138,7 @@ func (s *Server) statusForUnverified() (*api.StatusResponse, error) {
 	if s.Keyring.Cluster() != "" {
 		return nil, api.Errorf(api.Error_REFUSED, "this node has only just loaded the access tokens; try again")
 	}
-	return &api.StatusResponse{Problems: []string{
-		"this node has not reached the metadata store since it started, so it cannot check access tokens: " +
-			"start the nodes that are down, which 'switchyard status --as-node CERTS' names",
-	}}, nil
+	return withProblem(new(api.StatusResponse), finding.StoreNeverReached.With()), nil
 }
 
 func logStatus(l *engine.LogStatus) *api.LogStatus {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
@@ -108,7 +109,7 @@ func visibleStatus(ctx context.Context, status *api.StatusResponse) *api.StatusR
 		})
 	}
 	if !status.Healthy {
-		visible.Problems = []string{"something is wrong: an access token that grants metrics shows what"}
+		return withProblem(visible, finding.Hidden.With())
 	}
 	return visible
 }

@@ -3,6 +3,8 @@ package grpcapi
 import (
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -38,4 +40,23 @@ func (s *Server) makeStatus(t *loop.Task) {
 	t.Sleep(statusGap)
 	all.running = false
 	all.changed.Broadcast()
+}
+
+// findings converts a report's entries. A caller who limits the logs gets no more subjects than that in a group.
+func findings(entries []finding.Entry, limit uint32) (all []*api.Finding) {
+	for _, e := range entries {
+		if limit > 0 && uint64(len(e.Subjects)) > uint64(limit) {
+			e.Subjects = e.Subjects[:limit]
+		}
+		all = append(all, &api.Finding{
+			Code: string(e.Code), Severity: string(e.Severity), Scope: string(e.Scope), Subjects: e.Subjects, Detail: e.Detail, Action: e.Action,
+		})
+	}
+	return all
+}
+
+// withProblem gives a status one problem, in place of a report that the caller may not see.
+func withProblem(status *api.StatusResponse, problem finding.Finding) *api.StatusResponse {
+	status.Problems, status.Findings = []string{problem.String()}, findings([]finding.Entry{{Finding: problem, Severity: finding.Problem}}, 0)
+	return status
 }

@@ -163,7 +163,7 @@ func TestAnOperatorWatchesBrowsesSwapsAndRetires(t *testing.T) {
 
 	cluster.Kill("n5")
 	p.shows("#health", "^Not healthy$")
-	p.shows("#problems", "node n5 has been down")
+	p.shows("#problems", "NODE_DOWN node n5 has been down")
 	p.shows("#track .lacking", "lacks a copy")
 	p.shows("#redundancy .job", `^Repair\d+ segments?, .* left`)
 

@@ -8,13 +8,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
@@ -98,7 +98,13 @@ func (m *Monitor) Healthy() error {
 	if err != nil || report.Healthy() {
 		return err
 	}
-	return errors.New(strings.Join(slices.Concat(report.Problems, report.Consequences), "\n"))
+	var lines []string
+	for _, f := range report.Findings {
+		if f.Severity != finding.Warning {
+			lines = append(lines, fmt.Sprintf("%v [%s]", f, f.Code))
+		}
+	}
+	return errors.New(strings.Join(lines, "\n"))
 }
 
 func (m *Monitor) status() (*engine.ClusterStatus, error) {

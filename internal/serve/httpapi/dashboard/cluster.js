@@ -13,13 +13,18 @@ export function drawHealth(status, error) {
   $("health").textContent = locked ? "No access" : error ? "No answer" : status.healthy ? "Healthy" : "Not healthy";
   $("health").dataset.state = !error && status.healthy ? "up" : "down";
   document.body.classList.toggle("stale", Boolean(error));
-  show($("problems"), (error ? [error.message] : status.problems).map((problem) => html("li", {}, problem)));
+  show($("problems"), error ? html("li", {}, error.message) : findings(status, "problem"));
   show($("elsewhere"), error && !locked ? otherNodes(status) : []);
-  show($("warnings"), (error ? [] : status.warnings ?? []).map((warning) => html("li", {}, warning)));
+  show($("warnings"), error ? [] : findings(status, "warning"));
   if (error) return;
   const up = status.nodes.filter((node) => node.state === "up").length;
   $("summary").textContent = `${up} of ${plural(status.nodes.length, "node")} up · ${plural(status.log_count, "log")}`
     + (status.balancing ?? []).map((line) => ` · ${line}`).join("");
+}
+
+function findings(status, severity) {
+  return status.findings.filter((finding) => finding.severity === severity).map(({ code, detail, action }) =>
+    html("li", {}, html("b", {}, code), ` ${[detail, action].filter(Boolean).join(": ")}`));
 }
 
 // otherNodes links to the same page on the nodes that were up when this one last answered. HTTP is on the port after a node's endpoint.

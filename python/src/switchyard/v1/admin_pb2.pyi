@@ -704,6 +704,7 @@ class StatusResponse(_message.Message):
     MORE_LOGS_FIELD_NUMBER: _builtins.int
     LOG_COUNT_FIELD_NUMBER: _builtins.int
     SEGMENT_COUNT_FIELD_NUMBER: _builtins.int
+    FINDINGS_FIELD_NUMBER: _builtins.int
     healthy: _builtins.bool
     """True when there are no problems."""
     under_replicated_segments: _builtins.int
@@ -738,6 +739,10 @@ class StatusResponse(_message.Message):
     def balancing(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """What the balancer is doing, if anything. It needs nothing of the operator."""
 
+    @_builtins.property
+    def findings(self) -> _containers.RepeatedCompositeFieldContainer[Global___Finding]:
+        """The problems, then the consequences, and then the warnings, each with its code. An older build sends none."""
+
     def __init__(
         self,
         *,
@@ -755,14 +760,59 @@ class StatusResponse(_message.Message):
         more_logs: _builtins.bool = ...,
         log_count: _builtins.int = ...,
         segment_count: _builtins.int = ...,
+        findings: _abc.Iterable[Global___Finding] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["balancing", b"balancing", "cluster_version", b"cluster_version", "consequences", b"consequences", "healthy", b"healthy", "log_count", b"log_count", "logs", b"logs", "metadata_leader", b"metadata_leader", "more_logs", b"more_logs", "nodes", b"nodes", "problems", b"problems", "segment_count", b"segment_count", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments", "warnings", b"warnings"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["balancing", b"balancing", "cluster_version", b"cluster_version", "consequences", b"consequences", "findings", b"findings", "healthy", b"healthy", "log_count", b"log_count", "logs", b"logs", "metadata_leader", b"metadata_leader", "more_logs", b"more_logs", "nodes", b"nodes", "problems", b"problems", "segment_count", b"segment_count", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments", "warnings", b"warnings"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___StatusResponse: _TypeAlias = StatusResponse  # noqa: Y015
+
+@_typing.final
+class Finding(_message.Message):
+    """One thing that is wrong. After the first few of a code, one finding stands for all the others."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CODE_FIELD_NUMBER: _builtins.int
+    SEVERITY_FIELD_NUMBER: _builtins.int
+    SCOPE_FIELD_NUMBER: _builtins.int
+    SUBJECTS_FIELD_NUMBER: _builtins.int
+    DETAIL_FIELD_NUMBER: _builtins.int
+    ACTION_FIELD_NUMBER: _builtins.int
+    code: _builtins.str
+    """Such as NODE_DOWN. The runbooks have an entry for each. Match this and not the sentences, which may change."""
+    severity: _builtins.str
+    """One of problem, consequence and warning."""
+    scope: _builtins.str
+    """What the subjects are: one of node, log, protocol and quota. Or cluster, and then there are none."""
+    detail: _builtins.str
+    """What is wrong."""
+    action: _builtins.str
+    """What to do, or which other finding to deal with first."""
+    @_builtins.property
+    def subjects(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The subject's name. A finding that stands for others has all their names, up to the request's limit."""
+
+    def __init__(
+        self,
+        *,
+        code: _builtins.str = ...,
+        severity: _builtins.str = ...,
+        scope: _builtins.str = ...,
+        subjects: _abc.Iterable[_builtins.str] | None = ...,
+        detail: _builtins.str = ...,
+        action: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["action", b"action", "code", b"code", "detail", b"detail", "scope", b"scope", "severity", b"severity", "subjects", b"subjects"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Finding: _TypeAlias = Finding  # noqa: Y015
 
 @_typing.final
 class NodeStatus(_message.Message):
