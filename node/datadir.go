@@ -2,27 +2,19 @@ package node
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
-	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
-	"github.com/switchyard-log/switchyard/internal/meta/etcd"
-	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 )
@@ -61,72 +53,6 @@ type dataDir struct {
 	wholeAs atomic.Uint64
 }
 
-// A memory says whose data a directory holds, and how to find the rest of its cluster
-// without the metadata store. Its maps and slices are replaced, never modified.
-type memory struct {
-	Format int    `json:"format"`
-	Node   string `json:"node"`
-	// Version counts the changes to this file, so that an older copy of it is noticed.
-	Version uint64 `json:"version"`
-	// Disk is drawn when the data directory is made, so an empty one never passes for the one
-	// that it replaces, and again when it turns out to be an older copy.
-	Disk uint64 `json:"disk"`
-	// Ticket is what the data directory brings to the founding of a cluster, and InitialMembers
-	// the settings that it looked for one with.
-	Ticket         uint64 `json:"ticket"`
-	InitialMembers string `json:"initial_members,omitempty"`
-	// ClusterVersion is the highest that the node has heard of, if that is above 1.
-	ClusterVersion version.Version `json:"cluster_version,omitempty"`
-	// Secure is set for good once the node has served with a certificate.
-	Secure bool `json:"secure,omitempty"`
-	// Retired names the nodes whose certificates are refused, so that they are before the metadata store answers.
-	Retired []string `json:"retired,omitempty"`
-	// Zone is the one that the node last had. It outlives a restore, so that settings which have lost it are noticed.
-	Zone string `json:"zone,omitempty"`
-	// Address is the one at which the directory last registered.
-	Address string `json:"address,omitempty"`
-	// FormerAddresses are those from which it has taken the node's name, latest first.
-	FormerAddresses []string `json:"former_addresses,omitempty"`
-	charter
-	Members members.State `json:"members,omitzero"`
-	// Served is the cluster that the directory was of before its last restore, and that one's ancestors. A restore
-	// that is repeated starts from these, since the backup that it replaces may have been the wrong one.
-	Served []string `json:"served,omitempty"`
-	// Left is the history that the directory was in before its last restore.
-	Left lineage.Input `json:"left,omitzero"`
-	// Marks are the latest writes to the metadata store that the node has seen.
-	Marks etcd.Marks `json:"marks,omitempty"`
-	// Etcd is about the etcd protocol's cluster. It outlives a restore, as the segments do.
-	Etcd etcdcluster.State `json:"etcd,omitzero"`
-}
-
-// A charter is what a node needs to know of its cluster to take part in it.
-type charter struct {
-	Cluster string `json:"cluster,omitempty"`
-	// Backup is the ID of the one that its store began as, if any. A directory that has
-	// been restored has this before it has a cluster.
-	Backup string `json:"backup,omitempty"`
-	// Descent says which history it was restored from, unless an earlier version restored it. See history.go.
-	Descent *lineage.Descent `json:"descent,omitempty"`
-	// Ancestors are the clusters that it was restored from, directly or not.
-	Ancestors []string `json:"ancestors,omitempty"`
-	// Tickets are those of the directories that founded it.
-	Tickets map[string]uint64 `json:"tickets,omitempty"`
-	// Admitted names the only nodes whose certificates it takes, if it was restored. See admit.go.
-	Admitted []string `json:"admitted,omitempty"`
-	// Nodes has the address of each node, by name.
-	Nodes    map[string]string `json:"nodes,omitempty"`
-	Metadata []string          `json:"metadata,omitempty"`
-}
-
-// ancestry is the ancestors as in a backup. A restore from nothing but an archive knows none.
-func (c charter) ancestry() []string {
-	if c.Backup != "" && len(c.Ancestors) == 0 {
-		return []string{""}
-	}
-	return c.Ancestors
-}
-
 func newID() uint64 { return rand.Uint64() | 1 }
 
 func openDataDir(dir, node, initialMembers string) (_ *dataDir, err error) {
@@ -161,31 +87,6 @@ func openDataDir(dir, node, initialMembers string) (_ *dataDir, err error) {
 		return nil, err
 	}
 	return f, nil
-}
-
-// takeSegments gives the data directory a new identity, unless its segments and its memory are those of the one that it has.
-func (f *dataDir) takeSegments() error {
-	m := f.get()
-	cluster, err := f.checkSegments()
-	if err != nil {
-		return err
-	}
-	recorded, err := vouch.Parse(*f.lastCounter.Load())
-	if err != nil {
-		return err
-	}
-	label, err := os.ReadFile(f.path(labelFile))
-	switch older := m.Version < recorded.Parts[memoryFile][m.Disk]; {
-	case m.Cluster == "" && cluster != "" && !older:
-		err = nil // The data directory is new, and the segments may be another cluster's. Their label stays until [dataDir.adoptSegments].
-	case errors.Is(err, fs.ErrNotExist), err == nil && (older || !bytes.Equal(label, m.label())):
-		err = f.renew()
-	}
-	if err != nil {
-		return err
-	}
-	f.waiting.Store(false)
-	return errors.Join(os.RemoveAll(f.path(newVolumeFile)), f.update(func(*memory) {}), disk.SyncDir(f.dir))
 }
 
 // load reads the directory's identity, or draws one if it has none. It fails if that is another node's or another cluster's.
@@ -259,86 +160,11 @@ func (f *dataDir) renew() error {
 	return f.labelSegments(labelFile, f.get().label())
 }
 
-// checkSegments fails if the segments are another node's, or another cluster's. This node would take them for
-// an older copy of its own, find that no chain names them here, and delete them. It returns their cluster, if they name one.
-func (f *dataDir) checkSegments() (cluster string, _ error) {
-	m, dir := f.get(), f.path(segmentsDir)
-	text, err := os.ReadFile(f.path(ownerFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", f.claimSegments("")
-	} else if err != nil {
-		return "", err
-	}
-	switch node, cluster, _ := strings.Cut(strings.TrimSpace(string(text)), " "); {
-	case node != m.Node:
-		return "", fmt.Errorf("the segments in %s belong to node %s, not to %s: give that node its volume back, or empty it", dir, node, m.Node)
-	case cluster != m.Cluster && cluster != "" && m.Cluster != "":
-		return "", fmt.Errorf("the segments in %s belong to node %s of cluster %s, and the rest of the data directory to cluster %s: give that node its volume back, "+
-			"or empty it; to restore from those segments, remove the rest of the data directory", dir, node, cluster, m.Cluster)
-	default:
-		return cluster, nil
-	}
-}
-
-func (f *dataDir) claimSegments(cluster string) error {
-	return f.labelSegments(ownerFile, fmt.Appendln(nil, f.get().Node, cluster))
-}
-
-// adoptSegments is called once the data directory has a cluster, which a new one did not when it was opened.
-func (f *dataDir) adoptSegments() error {
-	m := f.get()
-	cluster, err := f.checkSegments()
-	if err != nil {
-		return err
-	} else if cluster == "" {
-		return f.claimSegments(m.Cluster)
-	}
-	if label, err := os.ReadFile(f.path(labelFile)); err == nil && bytes.Equal(label, m.label()) {
-		return nil
-	}
-	return f.labelSegments(labelFile, m.label())
-}
-
-func (f *dataDir) labelSegments(file string, text []byte) error {
-	if err := os.MkdirAll(f.path(segmentsDir), 0o700); err != nil {
-		return err
-	}
-	return errors.Join(renameio.WriteFile(f.path(file), text, 0o600), disk.SyncDir(f.path(segmentsDir)))
-}
-
-// checksumField begins the last field of the file, which is the CRC of all that comes before. 0.1.0 wrote none.
-const checksumField = ",\n  \"checksum\": "
-
-func withChecksum(fields []byte) []byte {
-	return fmt.Appendf(slices.Clip(fields), "%s\"%08x\"\n}\n", checksumField, crc32.ChecksumIEEE(fields))
-}
-
-func (m *memory) parse(text []byte) error {
-	err := json.Unmarshal(text, m)
-	if fields, _, summed := bytes.Cut(text, []byte(checksumField)); err == nil && summed && !bytes.Equal(text, withChecksum(fields)) {
-		err = errors.New("it fails its checksum")
-	}
-	if err != nil {
-		return fmt.Errorf("%s is damaged (%w): check that disk, move the file away, and start the node with --join, as a new one that keeps its copies", memoryFile, err)
-	}
-	if m.Format < oldestDataDirFormat || m.Format > newestDataDirFormat {
-		return fmt.Errorf("it has format %d, and this version knows %d to %d", m.Format, oldestDataDirFormat, newestDataDirFormat)
-	}
-	return nil
-}
-
-func (m *memory) text() []byte {
-	text, _ := json.MarshalIndent(m, "", "  ")
-	return withChecksum(bytes.TrimSuffix(text, []byte("\n}")))
-}
-
 // extents is for [vouch.Witness.Track].
 func (f *dataDir) extents() vouch.Extents {
 	m := f.get()
 	return vouch.Extents{m.Disk: m.Version}
 }
-
-func (m *memory) label() []byte { return fmt.Appendln(nil, m.Disk) }
 
 // saveMembers does nothing once the data directory has another identity than disk.
 func (f *dataDir) saveMembers(disk uint64, state members.State) error {

@@ -5,6 +5,7 @@
 // wherever the copies are by now. A backup is one more source of the same facts.
 //
 //	manifest.go, recorder.go  what each node writes down beforehand, which no copy would show
+//	flush.go, deletions.go    how a change, or a deletion, reaches the manifests of other nodes
 //	cursors.go                the cursors among that, and how they come back
 //	inventory.go              what a node's disk, an archive or the etcd protocol holds
 //	compare.go                whether an inventory may be that of an older copy of a disk

@@ -674,10 +674,10 @@ var bugs = []bug{
 
 	// An operator's mix-ups, which only verify makes.
 	{"node-runs-on-anothers-segments", "", []edit{
-		{"node/datadir.go", "case node != m.Node:", "case false:"},
+		{"node/labels.go", "case node != m.Node:", "case false:"},
 	}},
 	{"node-runs-on-a-namesakes-segments", "", []edit{
-		{"node/datadir.go", "case cluster != m.Cluster &&", "case false &&"},
+		{"node/labels.go", "case cluster != m.Cluster &&", "case false &&"},
 	}},
 	{"member-runs-on-anothers-data", "", []edit{
 		{"internal/meta/embedded/wal.go", "case owner != 0 && owner != id:", "case false:"},
