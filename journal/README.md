@@ -167,6 +167,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Security](security.md) | Certificates for nodes and tokens for clients, checked from memory |
 | [Operators' mistakes](slips.md) | The node refuses what would destroy entries, and says what would be lost |
 | [One status](truth.md) | `status`, `/healthz` and the metrics show the same answers from every node |
+| [Findings with codes](findings.md) | One table has every sentence of `status`, and says which advice takes precedence |
 | [Metrics and probes](watching.md) | Counting on the loop, and few series for each log |
 | [The field's words](vocabulary.md) | A private vocabulary was replaced, and a stranger's ten worst stumbles were mended |
 | [Smaller choices](smaller-choices.md) | The command line, the OpenAPI description, and documents whose commands are tested |
