@@ -82,7 +82,7 @@ compile:
 	python/check.sh install
 
 clusters:
-	@$(call stages,e2e conformance '-j $(BESIDE) unit-timed python rust-tests modules')
+	@$(call stages,e2e rig-tests conformance '-j $(BESIDE) unit-timed python rust-tests modules')
 
 computing:
 	@export GOMAXPROCS=$(COMPUTING); $(call stages,spec unit-simulated lint scenarios sim,nice -n 19)
@@ -123,7 +123,10 @@ floods: ## Flood the binary with greedy clients, with the race detector.
 	go -C test $(RACE) -run '$(FLOODS)' ./e2e
 
 e2e: ## Test the binary from outside, with the race detector.
-	go -C test $(RACE) -skip '$(FLOODS)' $$(go -C test list ./... | grep -Ev '/test/(sim|conformance)$$')
+	go -C test $(RACE) -skip '$(FLOODS)' ./e2e
+
+rig-tests: ## Run the fixed stories of restores, and the tests of the rigs.
+	go -C test $(RACE) $$(go -C test list ./... | grep -Ev '/test/(e2e|sim|conformance)$$')
 
 conformance: ## Check the Go, Python and Rust clients against real nodes under faults, or another client with DRIVER='COMMAND'.
 	$(if $(DRIVER),,python/check.sh install && clients/rust/check.sh driver)
