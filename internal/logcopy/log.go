@@ -27,9 +27,9 @@ type Log struct {
 	Layout  *api.Layout
 	Options []client.ChangeOption
 
-	id     uint64
-	log    *client.Log
-	cursor string
+	id        uint64
+	log       *client.Log
+	principal string
 }
 
 func (l *Log) String() string { return fmt.Sprintf("log %q at %s", l.Name, l.Where) }
@@ -149,14 +149,14 @@ func (l *Log) readEntries(ctx context.Context, k *packer, to uint64, emit func(*
 
 // cursorFor names the cursor of a target. The name begins with the caller's own, so that a grant to read is enough to move it.
 func (l *Log) cursorFor(ctx context.Context, key string) (string, error) {
-	if l.cursor == "" {
+	if l.principal == "" {
 		caller, err := l.introduce(ctx)
 		if err != nil {
 			return "", err
 		}
-		l.cursor = fmt.Sprintf("%s.copy-%.6x", cmp.Or(caller.Principal, "log"), sha256.Sum256([]byte(key)))
+		l.principal = cmp.Or(caller.Principal, "log")
 	}
-	return l.cursor, nil
+	return fmt.Sprintf("%s.copy-%.6x", l.principal, sha256.Sum256([]byte(key))), nil
 }
 
 func (l *Log) hold(ctx context.Context, key string, position uint64) error {
@@ -165,6 +165,16 @@ func (l *Log) hold(ctx context.Context, key string, position uint64) error {
 		err = l.explain(l.log.SetCursor(ctx, name, position))
 	}
 	return err
+}
+
+func (l *Log) holds(ctx context.Context, key string) (bool, error) {
+	name, err := l.cursorFor(ctx, key)
+	if err != nil {
+		return false, err
+	}
+	cursors, err := l.log.Cursors(ctx, name)
+	_, found := cursors[name]
+	return found, l.explain(err)
 }
 
 func (l *Log) release(ctx context.Context, key string) error {

@@ -40,6 +40,7 @@ type Source interface {
 	// hold keeps the entries from a position on for the target with a key, until release.
 	hold(ctx context.Context, key string, position uint64) error
 	release(ctx context.Context, key string) error
+	holds(ctx context.Context, key string) (bool, error)
 }
 
 // A Target is what a copier writes.
@@ -72,7 +73,9 @@ type Copier struct {
 	OnProgress func(Progress)
 	OnWarning  func(error)
 
-	key      string
+	key      string      // of the cursor that the copier moves
+	borrowed bool        // whether that cursor is a follower's, which a copier that does not follow must leave behind
+	replaces string      // the key of a cursor that a single run may have left when it was killed, until this copier has removed that
 	of       *api.Source // as the target has it
 	end      uint64
 	holding  bool
@@ -103,8 +106,14 @@ func (c *Copier) Run(ctx context.Context) (Progress, error) {
 		c.progress.Tail, err = c.end, nil
 	case c.Follow && interrupted && c.of != nil:
 		return c.progress, nil
-	case c.of != nil && (c.Follow || c.of.Follows) && !promoted && !errors.Is(err, client.ErrNoSuchLog):
-		return c.progress, err // The cursor stays for the next copier.
+	case c.borrowed || (c.Follow || c.of.GetFollows()) && (c.of != nil || interrupted) && !promoted && !errors.Is(err, client.ErrNoSuchLog):
+		// The cursor stays for the next copier. A short run has not moved it yet.
+		if err == nil {
+			if failure := c.Source.hold(ctx, c.key, c.progress.Tail); failure != nil && !errors.Is(failure, client.ErrTrimmed) {
+				c.OnWarning(failure)
+			}
+		}
+		return c.progress, err
 	case err == nil:
 		err = c.Target.finish(ctx, c.progress.Tail, c.bounded())
 	}
@@ -155,7 +164,7 @@ func (c *Copier) prepare(ctx context.Context) (from Place, _ *api.SourceReport, 
 	if err == nil && c.of == nil {
 		c.end, err = c.chooseEnd(ctx, source.Start, report.Tail)
 		if err = cmp.Or(err, c.Source.reaches(c.end)); err == nil {
-			c.key, err = c.Target.key(ctx)
+			err = c.chooseCursor(ctx)
 		}
 	}
 	if err != nil {
@@ -182,10 +191,36 @@ func (c *Copier) prepare(ctx context.Context) (from Place, _ *api.SourceReport, 
 	} else if !errors.Is(err, client.ErrTrimmed) { // The read says so too, unless another copier has only moved the cursor on.
 		return from, nil, err
 	}
+	if c.holding && c.replaces != "" {
+		if err := c.Source.release(ctx, c.replaces); err != nil {
+			c.OnWarning(err)
+		}
+		c.replaces = ""
+	}
 	// The target may be beyond the end. Another copier has then got further, or else the source has gone back, which the read finds out.
 	c.of, c.end = of, max(c.end, from.Position)
 	c.progress.Start, c.progress.Tail, c.progress.Standby = of.Start, from.Position, of.Follows
 	return from, report, nil
+}
+
+// chooseCursor picks the cursor by which the copier holds its source.
+//
+// A log records whether it follows its source, but a backup may be brought up to date in either way, even at the same time.
+// So a single run of a backup removes only a cursor of its own kind. If the backup has a follower's cursor, the run moves that one instead.
+func (c *Copier) chooseCursor(ctx context.Context) (err error) {
+	c.key, err = c.Target.key(ctx)
+	if _, isBackup := c.Target.(*Backup); err != nil || !isBackup {
+		return err
+	}
+	single := "once " + c.key
+	if !c.Follow {
+		if c.borrowed, err = c.Source.holds(ctx, c.key); !c.borrowed {
+			c.key = single
+			return err
+		}
+	}
+	c.replaces = single
+	return nil
 }
 
 // chooseEnd returns the position before which the copy ends, given the source's bounds.

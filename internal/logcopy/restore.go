@@ -138,5 +138,6 @@ func (b *Backup) emitInOrder(ctx context.Context, fetches <-chan chan []*Piece, 
 }
 
 // Nothing trims a backup.
-func (b *Backup) hold(context.Context, string, uint64) error { return nil }
-func (b *Backup) release(context.Context, string) error      { return nil }
+func (b *Backup) hold(context.Context, string, uint64) error  { return nil }
+func (b *Backup) holds(context.Context, string) (bool, error) { return false, nil }
+func (b *Backup) release(context.Context, string) error       { return nil }

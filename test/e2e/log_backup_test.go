@@ -1,13 +1,19 @@
 package e2e
 
 import (
+	"crypto/rand"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"filippo.io/age"
 	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob/blobtest"
 )
 
 func TestABackupOutlivesItsLogAndRestoresToAnyPoint(t *testing.T) {
@@ -62,4 +68,36 @@ func TestABackupOutlivesItsLogAndRestoresToAnyPoint(t *testing.T) {
 	require.NoError(t, os.Truncate(parts()[0], 300))
 	require.Contains(t, run.fails(restore("never", "--before", "6")...), "damaged")
 	require.NotContains(t, run.ok("log", "list"), "never")
+}
+
+func TestASingleBackupLeavesAFollowersCursor(t *testing.T) {
+	blobtest.Each(t, func(t *testing.T, url string) {
+		c := start(t, small)
+		run, log := c.command(t), c.createLog(t, "orders", nil, "once")
+		backup := []string{"log", "backup", "orders", "--to", url}
+		cursors := func() []uint64 { return slices.Collect(maps.Values(must(log.Cursors(bounded(t), ""))(t))) }
+		run.ok(backup...)
+		require.Empty(t, cursors())
+
+		follower := run.start(append(backup, "--follow")...)
+		await(t, "the follower holds the log", func() bool { return len(cursors()) == 1 })
+		require.NoError(t, follower.cmd.Process.Kill())
+		follower.wait()
+		// These fill several parts, and do not compress.
+		large := make([]byte, api.MaxBatchBytes)
+		for range 20 {
+			must(rand.Read(large))(t)
+			must(log.Append(bounded(t), large))(t)
+		}
+		require.EqualValues(t, 20, run.json(backup...)["entries"])
+		require.Equal(t, []uint64{21}, cursors())
+
+		requireAppend(t, log, "held", 21)
+		require.EqualValues(t, 21, must(log.Trim(bounded(t), 22))(t))
+		run.ok(backup...)
+		require.EqualValues(t, 22, run.json("log", "restore", "restored", "--from", url)["tail"])
+		for position, want := range map[uint64]string{0: "once", 20: string(large), 21: "held"} {
+			require.True(t, want == string(readOne(t, c.client.Log("restored"), position).Data), "position %d", position)
+		}
+	})
 }
