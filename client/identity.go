@@ -23,6 +23,11 @@ func (w *Writer) ensureEpoch() error {
 	if err = cmp.Or(err, w.ctx.Err()); err != nil {
 		return err
 	}
+	// A pipeline never goes on in a copy of its log, where a deposed leader's fence would count in the new generation.
+	if source := bounds.GetCopy().GetSource().GetLogId(); source != 0 && (source == w.logID && !w.independent || source == w.onlyLog) {
+		w.identity = nil
+		return api.Errorf(api.Error_EXPIRED, "log %q is a copy of the log in which this writer began; use a new writer", w.log.name).With(1)
+	}
 	if w.logID != bounds.LogId && w.logID != 0 && !w.independent || w.onlyLog != bounds.LogId && w.onlyLog != 0 {
 		w.identity, w.logID = nil, 0
 		return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", w.log.name)

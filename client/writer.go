@@ -396,7 +396,8 @@ func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
 	if e == nil {
 		return s.retry.failed(s.conn, why)
 	}
-	if e.Code == api.Error_NO_SUCH_LOG && w.independent && !w.named {
+	// A stream ends with EXPIRED if its node has only a copy of the writer's log.
+	if (e.Code == api.Error_NO_SUCH_LOG || e.Code == api.Error_EXPIRED) && w.independent && !w.named {
 		w.failUnresolved(e)
 		return w.afterStream(s, errSpent)
 	}

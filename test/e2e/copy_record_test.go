@@ -132,8 +132,10 @@ func TestWhatClientsSeeOfAStandbyAndABackupUnderFaults(t *testing.T) {
 	require.NoError(t, os.WriteFile(tokenFile, []byte(west.issue(t, "copier", "admin:orders").text), 0o600))
 	asReader := []string{"--follow", "--ca", east.Manifest().CA, "--access-token", east.issue(t, "copier", "read:orders").text}
 	startCopier := func(i int) *job {
-		args := []string{"log", "copy", "orders", "orders", "--target-endpoints", strings.Join(west.Endpoints(), ","),
-			"--target-ca", west.Manifest().CA, "--target-access-token-file", tokenFile}
+		args := []string{
+			"log", "copy", "orders", "orders", "--target-endpoints", strings.Join(west.Endpoints(), ","),
+			"--target-ca", west.Manifest().CA, "--target-access-token-file", tokenFile,
+		}
 		if i >= 2 {
 			args = []string{"log", "backup", "orders", "--to", url}
 		}

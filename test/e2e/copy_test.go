@@ -69,7 +69,7 @@ func TestAForkHasItsSourcesEntriesAndAHistoryOfItsOwn(t *testing.T) {
 
 	// The state of a promotion is the same in the segment that has its record, and in a later one.
 	for i := range uint64(2) {
-		for _, writer := range []*api.Writer{{Name: "key"}, {Name: "random/old", Epoch: &source.Epoch}} {
+		for _, writer := range []*api.Writer{{Name: "key"}, {Name: "random/old", Epoch: &source.Epoch}, {Name: "random/old", Epoch: &source.Epoch, LogId: source.LogId}} {
 			_, err := api.NewLogClient(dialBare(t, c.Node("n1"))).Append(bounded(t), &api.AppendRequest{Log: "fork", Writer: writer, Batch: new(api.Batch)})
 			requireError(t, api.Error_EXPIRED, err)
 		}
@@ -151,6 +151,31 @@ func TestAStandbyStaysAPrefixThroughFaultsUntilItIsPromoted(t *testing.T) {
 	requireSameRead(t, east.command(t), "orders", west.command(t), "orders", "--to", fmt.Sprint(at))
 	require.EqualValues(t, at, west.command(t).json("log", "promote", "orders", "--yes")["promoted_at"])
 	require.Empty(t, must(log.Cursors(bounded(t), ""))(t))
+}
+
+func TestTheSourcesWritersExpireInItsCopy(t *testing.T) {
+	t.Parallel()
+	east, west := start(t, small), start(t, small)
+	east.createLog(t, "orders", nil)
+	// This client's endpoints lead to the second cluster once the first has gone, as a name in DNS might.
+	log := dial(t, append(east.Endpoints(), west.Endpoints()...)).Log("orders")
+	requireAppend(t, log, "plain", 0)
+	leader, named := log.NewWriter(), log.NewWriter(client.Named("importer", 0))
+	defer leader.Close()
+	defer named.Close()
+	plain, fenced := client.Batch{Entries: [][]byte{[]byte("named")}}, client.Batch{Entries: [][]byte{[]byte("led")}, Fence: 5}
+	must(named.Append(bounded(t), plain))(t)
+	must(leader.Append(bounded(t), fenced))(t)
+	east.command(t).ok("log", "copy", "orders", "orders", "--target-endpoints", strings.Join(west.Endpoints(), ","))
+	east.Kill()
+
+	for range 3 {
+		_, err := leader.Append(bounded(t), fenced)
+		requireError(t, api.Error_EXPIRED, err)
+		_, err = named.Append(bounded(t), plain)
+		requireError(t, api.Error_EXPIRED, err)
+	}
+	requireAppend(t, log, "plain", 3)
 }
 
 func TestAReaderOfTheSourceResumesAtACopysTrimPoint(t *testing.T) {

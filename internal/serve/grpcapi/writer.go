@@ -91,8 +91,21 @@ func (w *writer) explain(err *api.Error) *api.Error {
 // took its epoch, if the writer says which that was.
 func (s *Server) findFor(ctx context.Context, name string, w *api.Writer) (engine.Log, error) {
 	return call(ctx, s, func(t *loop.Task) (engine.Log, error) {
-		return s.findPinned(t, engine.Ref{Name: name, ID: w.GetLogId()})
+		return s.findWritersLog(t, name, w)
 	})
+}
+
+// findWritersLog is findFor on the loop. A writer that began in the log's source has expired.
+// NO_SUCH_LOG would tell it that its append is not in this log, though an earlier attempt may have been copied here.
+func (s *Server) findWritersLog(t *loop.Task, name string, w *api.Writer) (engine.Log, error) {
+	log, err := s.findPinned(t, engine.Ref{Name: name, ID: w.GetLogId()})
+	if !isNoSuchLog(err) || w.GetName() == "" {
+		return log, err
+	}
+	if other, known := s.Engine.Log(name); known && other.IsCopyOf(w.LogId) {
+		err = api.Errorf(api.Error_EXPIRED, "log %q is a copy of the log in which this writer began, and has none of its tokens; read it to see what was copied, and use a new writer", name).With(1)
+	}
+	return log, err
 }
 
 // A writerPool keeps the node's own writers between single appends, so that the

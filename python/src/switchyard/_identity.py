@@ -5,6 +5,7 @@ import time
 
 from switchyard import errors
 from switchyard._call import call
+from switchyard._failures import from_message
 from switchyard._queue import Queue
 from switchyard._router import Router
 from switchyard.v1 import log_pb2
@@ -70,6 +71,10 @@ class Identity:
         bounds = await call(self._router, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.log))
         if not queue:  # The writer has been closed.
             return
+        # A pipeline never goes on in a copy of its log, where a deposed leader's fence would count anew.
+        if 0 != self.log_id == bounds.copy.source.log_id and not queue.independent:
+            message = f"log {self.log!r} is a copy of the log in which this writer began; use a new writer"
+            raise from_message(log_pb2.Error(code=log_pb2.Error.EXPIRED, message=message, value=1))
         if self.log_id not in (0, bounds.log_id) and not queue.independent:
             raise errors.NoSuchLog(f"log {self.log!r} has been deleted, and another has its name")
         if self.writer is not None and self.log_id == bounds.log_id and not self.stale:

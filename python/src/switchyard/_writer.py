@@ -204,7 +204,7 @@ class Writer:
                 await stream.run(connection, retry)
         except RETRYABLE as error:
             await retry.failed(connection, error)
-        except errors.NoSuchLog as error:
+        except (errors.NoSuchLog, errors.Expired) as error:  # The second means that the node has a copy of the log.
             if not queue.independent or self._identity.named:
                 raise
             # What may have landed in the deleted log, and been read there, must not land again in the next.

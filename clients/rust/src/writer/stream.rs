@@ -281,7 +281,8 @@ impl State {
                 _ if !self.attempt.heard => self.queue.turned_away(),
                 _ => {}
             }
-            if error.code() == Code::NoSuchLog && roams {
+            // A stream ends as expired if its node has only a copy of the writer's log.
+            if matches!(error.code(), Code::NoSuchLog | Code::Expired) && roams {
                 // What may have landed in the deleted log, and been read there, must not land again in the next.
                 while self.queue.unresolved() {
                     self.queue.pop().expect("a batch is unresolved").answer.give(Err(error.to_unknown()));
