@@ -139,13 +139,20 @@ func (c *Copier) copy(ctx context.Context) error {
 		case err == nil || ctx.Err() != nil:
 			return err
 		case (errors.Is(err, client.ErrWrongTail) || errors.Is(err, client.ErrTrimmed)) && c.overtaken(ctx):
-		case c.Follow && c.of != nil && api.AsError(err).Retryable():
+		case c.Follow && c.isOutage(err):
 			c.OnWarning(err)
 			sleep.For(ctx, time.Second)
 		default:
 			return err
 		}
 	}
+}
+
+// isOutage reports whether a failure may pass. Until the copy has begun, only a cluster's failure
+// counts, since a blob store that has never worked is more likely misnamed than down.
+func (c *Copier) isOutage(err error) bool {
+	_, ofCluster := errors.AsType[*api.Error](err)
+	return (ofCluster || c.of != nil) && api.AsError(err).Retryable()
 }
 
 // overtaken reports whether another copier has taken the target further than this one has. The source may have been trimmed behind it.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"slices"
@@ -151,6 +152,20 @@ func TestAStandbyStaysAPrefixThroughFaultsUntilItIsPromoted(t *testing.T) {
 	requireSameRead(t, east.command(t), "orders", west.command(t), "orders", "--to", fmt.Sprint(at))
 	require.EqualValues(t, at, west.command(t).json("log", "promote", "orders", "--yes")["promoted_at"])
 	require.Empty(t, must(log.Cursors(bounded(t), ""))(t))
+}
+
+func TestAFollowerThatStartsInAnOutageWaitsForItsEnd(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	c.createLog(t, "orders", nil, "one")
+	c.Kill()
+	cmd := c.command(t).lasting().prepare([]string{"log", "copy", "orders", "spare", "--follow", "--timeout", "3s"})
+	warnings := bufio.NewReader(must(cmd.StderrPipe())(t))
+	require.NoError(t, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() }) // The end of the test has killed it.
+	require.Contains(t, must(warnings.ReadString('\n'))(t), "warning:")
+	c.restart(t, c.Nodes()...)
+	awaitCopied(t, c.client.Log("spare"), 1)
 }
 
 func TestTheSourcesWritersExpireInItsCopy(t *testing.T) {
