@@ -185,6 +185,9 @@ planted: rigs ## Plant bugs one at a time, and say which check catches each. Eac
 promises: ## Record clients under faults, and check the record against test/promises. It takes about an hour; try ARGS='mixed --seed 7'.
 	test/recorder/run.sh $(or $(ARGS),all)
 
+copy-promises: ## Record a standby and a backup under faults, on two clusters with TLS, and check the record. It takes a minute or two.
+	go -C test test -race ./e2e -v -count 1 -run TestWhatClientsSeeOfAStandby -record-copies $(ARGS)
+
 FUZZTIME ?= 10s
 
 fuzz: ## Fuzz each decoder for FUZZTIME. The seeds, and whatever once failed, run with the unit tests.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,6 +19,8 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
+
+var recordCopies = flag.Bool("record-copies", false, "run TestWhatClientsSeeOfAStandbyAndABackupUnderFaults")
 
 // A copyRecord is what the clients of a source and of its standby have sent and got.
 type copyRecord struct {
@@ -125,6 +128,9 @@ func (r *copyRecord) check(t *testing.T, promotedAt uint64) {
 }
 
 func TestWhatClientsSeeOfAStandbyAndABackupUnderFaults(t *testing.T) {
+	if !*recordCopies {
+		t.Skip("its ten processes keep several cores busy for a minute; run 'make copy-promises'")
+	}
 	t.Parallel()
 	east, west := startSecure(t, small), startSecure(t, small)
 	source, standby := east.createLog(t, "orders", nil), west.client.Log("orders")
