@@ -2,6 +2,7 @@
 //
 //	dbload scenario    a company's worst day, checked and plotted (make kestrel)
 //	dbload compare     the database beside a three-member etcd (make compare-etcd)
+//	dbload calls       one caller's puts, gets, tail checks and pipelines, beside etcd's
 //	dbload kubernetes  an API server on each of the two, through faults (make kubernetes)
 //	dbload capacity    one replica with 16 GB (make db-capacity)
 //	dbload load        the scenario's clients alone, for replicas on other machines
@@ -52,6 +53,9 @@ func main() {
 	compare := &cobra.Command{Use: "compare ETCD", Short: "Compare with the given etcd binary", Args: cobra.ExactArgs(1), RunE: func(_ *cobra.Command, args []string) error {
 		return runComparison(ctx, s, args[0])
 	}}
+	calls := &cobra.Command{Use: "calls ETCD", Short: "Time one caller's calls, beside the given etcd binary", Args: cobra.ExactArgs(1), RunE: func(_ *cobra.Command, args []string) error {
+		return runCalls(ctx, s, args[0])
+	}}
 	kubernetes := &cobra.Command{Use: "kubernetes APISERVER ETCD", Short: "Run the given kube-apiserver on the database and on etcd", Args: cobra.ExactArgs(2), RunE: func(_ *cobra.Command, args []string) error {
 		return runKubernetes(ctx, s, args[0], args[1])
 	}}
@@ -62,7 +66,7 @@ func main() {
 		// With one to a request, the full size needs more than one machine.
 		cmd.Flags().IntVar(&s.batch, "batch", 10, "how many puts go in one request, up to 128")
 	}
-	root.AddCommand(scenario, compare, kubernetes, newCapacityCommand(ctx, &s), load, worker)
+	root.AddCommand(scenario, compare, calls, kubernetes, newCapacityCommand(ctx, &s), load, worker)
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "dbload:", err)
 		os.Exit(1)
