@@ -166,6 +166,7 @@ func check(r *Record) *checker {
 	c.checkChains()
 	c.checkService()
 	c.checkStatus()
+	c.checkQuotas()
 	for _, w := range c.Waits {
 		if !c.holds(w.Promise, w.Failure == "") {
 			c.broke(w.Promise, nil, "%.2f to %.2f s, waiting until %s: %.600s", w.Start.Seconds(), w.End.Seconds(), w.What, w.Failure)
@@ -552,9 +553,13 @@ func (c *checker) checkReads() {
 			c.broke("B8", call, "from %d it had only got to %d, a minute after the faults and the load had ended: %s", read.From, read.next(), c.outcome(call))
 		}
 		next := max(read.next(), uint64(max(read.From, 0)))
+		if read.Kind == CopyReader {
+			c.checkCopy(read)
+		} else if read.ok() {
+			c.checkRange(read)
+		}
 		switch read.Code {
 		case 0:
-			c.checkRange(read)
 		case api.Error_TRIMMED:
 			c.checkTrimPoint(call, read.Value)
 			if !c.holds("A6", read.Value > next) {

@@ -224,7 +224,11 @@ func (r *rig) launch(n int) {
 	if r.cores > 0 {
 		args = append(args, "taskset", "-c", r.nodeCPUs())
 	}
-	args = append(args, r.binary, "node", "--name", name(n), "--dir", r.dir(n), "--listen", endpoint(n),
+	binary := r.binary
+	if r.outdated.has(n) {
+		binary = r.release
+	}
+	args = append(args, binary, "node", "--name", name(n), "--dir", r.dir(n), "--listen", endpoint(n),
 		"--initial-members", strings.Join(members, ","), "--cores", "4", "--memory", "1GiB")
 	if r.secure {
 		args = append(args, "--certs", r.certs(name(n)))
@@ -334,7 +338,7 @@ func (r *rig) revive(which Set) {
 // heal mends everything but the nodes that are gone for good.
 func (r *rig) heal() {
 	r.revive(allNodes)
-	r.mend(func(s *State) { *s = State{Down: r.gone, Retired: r.gone} })
+	r.mend(func(s *State) { *s = State{Down: r.gone, Retired: r.gone, Limited: s.Limited} })
 }
 
 // cut drops the packets from some nodes to others.

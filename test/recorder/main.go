@@ -23,6 +23,7 @@ var saveTo = flag.String("save", "", "the `directory` for the record and the nod
 func main() {
 	seed := flag.Uint64("seed", 1, "decides the faults and the swaps")
 	binary := flag.String("binary", "", "the switchyard program")
+	release := flag.String("release", "", "the switchyard program of the last release")
 	work := flag.String("work", "", "an empty directory")
 	onDisk := flag.Bool("on-disk", false, "keep the nodes' data under TMPDIR, with real syncs, and not in memory")
 	secure := flag.Bool("secure", false, "use TLS and access tokens, in a scenario that otherwise would not")
@@ -50,7 +51,7 @@ func main() {
 	}
 
 	chosen.secure = chosen.secure || *secure
-	r := &rig{scenario: chosen.withDefaults(), binary: *binary, work: *work, onDisk: *onDisk, random: rand.New(rand.NewPCG(*seed, 0))}
+	r := &rig{scenario: chosen.withDefaults(), binary: *binary, release: *release, work: *work, onDisk: *onDisk, random: rand.New(rand.NewPCG(*seed, 0))}
 	r.rec.Scenario, r.rec.Seed = chosen.name, *seed
 	interrupted := make(chan os.Signal, 1)
 	signal.Notify(interrupted, syscall.SIGINT, syscall.SIGTERM)

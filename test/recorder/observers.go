@@ -159,9 +159,13 @@ func (r *rig) read(ctx context.Context, c *client.Client, read *Read, got func(e
 	}
 	read.Start = r.now()
 	asked := read.Start
+	log := r.log(c, read.Log)
+	if read.Kind == CopyReader {
+		log = c.Log(r.copyOf(read.Log))
+	}
 	var failed error
 chunks:
-	for chunk, err := range r.log(c, read.Log).ReadChunks(ctx, options...) {
+	for chunk, err := range log.ReadChunks(ctx, options...) {
 		if failed = err; err != nil {
 			break
 		}

@@ -38,8 +38,8 @@ const patience = time.Minute
 // A rig is one run: the cluster, its clients and their record.
 type rig struct {
 	scenario
-	binary, work string
-	onDisk       bool
+	binary, release, work string
+	onDisk                bool
 
 	// These are the scenario's own.
 	random *rand.Rand

@@ -38,6 +38,7 @@ type scenario struct {
 	coda       time.Duration // how long the load goes on after the faults
 
 	secure     bool // with TLS and access tokens
+	outdated   Set  // the nodes that run the last release
 	slowDisks  bool
 	smallDisks bool
 	cores      int // for all the nodes together, if they may not use every one
@@ -93,6 +94,11 @@ var scenarios = []scenario{
 		name: "full-etcd", about: "logs on the etcd protocol fill the disks, and a sequencer is lost", heavy: 3000, light: 200, fewReaders: true, untrimmed: true,
 		protocols: []string{"etcd"}, swapEvery: 4 * second, auditAfter: second, smallDisks: true, script: fullEtcd,
 	},
+	{name: "quotas", about: "three logs are held to quotas of rate and of size while nodes fail, and a fourth has none", heavy: 1500, light: 600, swapEvery: second / 2, window: 8 * second, auditAfter: 2 * second, script: quotas},
+	{name: "tenants", about: "hundreds of logs sleep, wake and are replaced while nodes fail", heavy: 1000, light: 300, script: tenants},
+	{name: "copies", about: "standbys follow three logs while nodes and copiers fail, and are promoted", heavy: 1000, light: 500, untrimmed: true, script: copies},
+	{name: "drains", about: "nodes are drained and taken down, and others fail before they are undrained", heavy: 2000, light: 1000, script: drains},
+	{name: "upgrade", about: "the last release is upgraded a node at a time, and nodes fail before and after that is confirmed", heavy: 1500, light: 600, outdated: allNodes, script: upgrade},
 }
 
 func (s scenario) withDefaults() scenario {
