@@ -556,4 +556,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Accepting a loss on the etcd protocol takes most of a minute](bugs/etcd-reads-wait-for-dead-members.md) | Found by an end-to-end test, a slowdown | Fixed |
 | [Requests without batches use up a node's credit for good](bugs/reserved-credit-is-lost.md) | Found by a tester, an outage | Fixed |
 | [A connection that is evicted on its way to a poller stays open](bugs/eviction-before-adoption.md) | Found by a tester, a leak | Fixed |
-| [On starved machines, a follower that is behind gets less than the log's rate](bugs/claims-starve-on-busy-machines.md) | Found by the recorder, a broken promise | **Partly fixed** |
+| [On starved machines, a follower that is behind gets less than the log's rate](bugs/claims-starve-on-busy-machines.md) | Found by the recorder, a broken promise | Fixed |

@@ -20,6 +20,8 @@ const (
 	latenessHalfLife = 2 * time.Second
 	// If little has come for giveUpAfter, the log has gone quiet or the cluster is in trouble. One stream does better in both cases.
 	giveUpAfter = 500 * time.Millisecond
+	// A reader of history waits historyFactor times as long, both for one server and for all.
+	historyFactor = 4
 	// Slots are taken from a server that is not late at most once in reviewEvery, since that costs a connection.
 	reviewEvery = time.Second
 	// maxPerNode bounds the requests that one server has.
@@ -246,7 +248,7 @@ func (s *Schedule[T]) Next() (c Chunk[T], ok bool) {
 func (s *Schedule[T]) patience(node string) time.Duration {
 	least := lateAfter
 	if s.batches > 1 {
-		least *= 4
+		least *= historyFactor
 	} else if s.now < s.troubledUntil {
 		least *= 2
 	}
@@ -264,11 +266,20 @@ func (s *Schedule[T]) patience(node string) time.Duration {
 	return max(least, lateFactor*slices.Sorted(maps.Values(others))[(len(others)-1)/2])
 }
 
+// longestWait is how long little may come before the reader gives its stripes up. A reader that is far behind knows that the log has
+// not gone quiet. On busy machines all its servers are late at times, and it would throw away all that they have read ahead.
+func (s *Schedule[T]) longestWait() time.Duration {
+	if s.batches > 1 && s.advice.Committed >= s.next+s.advice.Entries {
+		return historyFactor * giveUpAfter
+	}
+	return giveUpAfter
+}
+
 // Waited notes that the reader has had nothing to do for a time. More than two ticks is a pause of its own process, and is not counted.
 func (s *Schedule[T]) Waited(d time.Duration) {
 	s.now += min(d, 2*Tick)
 	s.stale = s.relent(s.now) || s.stale
-	s.over = s.over || s.now-s.progressed >= giveUpAfter
+	s.over = s.over || s.now-s.progressed >= s.longestWait()
 	if s.now-s.halved >= latenessHalfLife {
 		for node := range s.lateness {
 			s.lateness[node] /= 2

@@ -5,15 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 // On starved machines every server is that late now and then. A reader that gives up throws away all that they have read ahead.
 func TestAReaderOfHistoryKeepsItsRequestsWhileAllServersAreLateAlike(t *testing.T) {
-	if knownbug.Open(t, "claims-starve-on-busy-machines") {
-		return
-	}
 	advice := Advice{Batches: 64, Entries: 1024, Committed: 1 << 20, Servers: []string{"a", "b", "c"}}
 	s := New[int](0, advice, "a", "", func(string) bool { return true })
 	require.Len(t, s.Deal(), 3)
@@ -21,4 +16,8 @@ func TestAReaderOfHistoryKeepsItsRequestsWhileAllServersAreLateAlike(t *testing.
 		s.Waited(Tick)
 	}
 	require.False(t, s.Over())
+	for range historyFactor * giveUpAfter / Tick {
+		s.Waited(Tick)
+	}
+	require.True(t, s.Over(), "servers that send nothing must be given up in the end")
 }

@@ -338,7 +338,7 @@ var bugs = []bug{
 		{"internal/flow/stripe/schedule.go", "lateFactor       = 3", "lateFactor       = 0"},
 	}},
 	{"quiet-log-stays-striped", "", []edit{
-		{"internal/flow/stripe/schedule.go", " || s.now-s.progressed >= giveUpAfter", ""},
+		{"internal/flow/stripe/schedule.go", " || s.now-s.progressed >= s.longestWait()", ""},
 	}},
 	{"sequencer-serves-readers", "", []edit{
 		{"internal/log/gateway/stripes.go", " || node.Name == open.Sequencer", ""},
