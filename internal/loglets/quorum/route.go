@@ -186,6 +186,11 @@ func (a *appender) checkOn(s *stream) {
 		return
 	}
 	relays := b.before(s)
+	// A segment that begins on a full link sends a whole window before it has any latency to go by, and would send all that twice.
+	absent := func(relay *stream) bool { return a.peers.Get(relay.member.Node).Absent() }
+	if a.uplink.isFull(a.endpoint.Now()) && a.endpoint.Since(s.heard) < timeouts.Queueing && !slices.ContainsFunc(relays, absent) {
+		return
+	}
 	if i := slices.IndexFunc(relays, b.lackedBy); i >= 0 {
 		relays[i].demoted = a.endpoint.Now()
 		a.bypass(relays[i])

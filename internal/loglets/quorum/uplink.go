@@ -1,6 +1,10 @@
 package quorum
 
-import "time"
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+)
 
 // A path of relays adds a hop to each commit that waits for its last member. So a heavy load is relayed only until the appender's link
 // has had no queue for a while, and again as soon as it has one. A link that fills each time that it is tried is tried ever more rarely.
@@ -11,6 +15,8 @@ const (
 	growingAfter = 3
 	// A link is given every copy once it has carried a heavy load with no queue for its probation.
 	minProbation, maxProbation = 250 * time.Millisecond, time.Minute
+	// A batch of largeBatch was cut from a backlog.
+	largeBatch = api.CoalesceBytes / 2
 )
 
 // An uplink is what a node's appenders know of the link that they share.
@@ -18,6 +24,8 @@ type uplink struct {
 	// clear is since when it has carried a heavy load with no queue, and loaded when it last carried one.
 	clear, loaded time.Time
 	probation     time.Duration
+	// full is when a commit of any appender last waited for a long queue on it.
+	full time.Time
 }
 
 // needsRelays notes a batch of a heavy load, and reports whether the link may be too slow to carry every copy of it.
@@ -36,6 +44,8 @@ func (u *uplink) needsRelays(now time.Time, queues bool) bool {
 	}
 	return now.Sub(u.clear) < u.probation
 }
+
+func (u *uplink) isFull(now time.Time) bool { return now.Sub(u.full).Abs() < saturationLasts }
 
 // A trend is how long the last batch queued on its way to a member, and for how many batches that time has grown.
 type trend struct {
@@ -67,5 +77,7 @@ func (a *appender) linkQueues() (queues bool) {
 // relays counts a batch towards the load, and reports whether it is to go down a path.
 func (a *appender) relays(bytes int) bool {
 	needed := a.heavy(bytes) && (a.RelayAbove == 0 || a.uplink.needsRelays(a.endpoint.Now(), a.linkQueues()))
-	return needed || a.Saturated() // A link that is full holds the load down, and most of all while it carries every copy.
+	// A link that is full holds the load down, and most of all while it carries every copy. A new segment has not seen that yet,
+	// and a stripe with no copy on this node is never saturated, so large batches go by what all the node's appenders have seen.
+	return needed || a.Saturated() || bytes >= largeBatch && a.uplink.isFull(a.endpoint.Now())
 }

@@ -52,3 +52,13 @@ func TestALinkThatCannotCarryEveryCopyIsTriedBrieflyAndEverMoreRarely(t *testing
 		})
 	}
 }
+
+func TestAFullLinkDoesNotExcuseARelayThatIsLost(t *testing.T) {
+	relayScenario(t, 3, func(s *relayStage) {
+		s.caller.uplink.full = s.Now()
+		s.lose(func(from, to string) bool { return from == "b" || to == "b" })
+		s.load(200, heavyBatch)
+		assert.Equal(t, 200, s.committed)
+		assert.Less(t, s.worst, 100*time.Millisecond)
+	})
+}
