@@ -87,23 +87,61 @@ func overloadLinks(t *testing.T, rate, each, entryBytes int) {
 	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
 		s.shareLinks(rate)
 		before, began := s.chain().Open().Number, s.now
-		var floods []*loop.Task
-		for _, m := range s.machines {
-			floods = append(floods, s.inBackground(func(t *loop.Task) error {
-				w := s.newWriter(true)
-				for range each << 20 / entryBytes {
-					w.add(checker.Batch{Entries: 1}, entryBytes)
-				}
-				for !w.flush(t, m, forever) {
-				}
-				return nil
-			}))
-		}
-		s.soon(2*time.Minute, "the backlog has drained", func() bool { return !slices.ContainsFunc(floods, (*loop.Task).Running) })
+		s.soon(2*time.Minute, "the backlog has drained", s.floodFromAll(each, entryBytes))
 		var reasons []string
 		for number := before + 1; number <= s.chain().Open().Number; number++ {
 			reasons = append(reasons, s.chain().Segment(number).Origin.Reason)
 		}
-		s.expect(len(reasons) == 0, "%d MiB took %v, and the log was handed over because %q", each*len(floods), s.now-began, reasons)
+		s.expect(len(reasons) == 0, "%d MiB took %v, and the log was handed over because %q", each*len(s.machines), s.now-began, reasons)
 	})
+}
+
+// floodFromAll has each machine append so many MiB at once.
+func (s *scenario) floodFromAll(each, entryBytes int) (drained func() bool) {
+	var floods []*loop.Task
+	for _, m := range s.machines {
+		floods = append(floods, s.inBackground(func(t *loop.Task) error {
+			w := s.newWriter(true)
+			for range each << 20 / entryBytes {
+				w.add(checker.Batch{Entries: 1}, entryBytes)
+			}
+			for !w.flush(t, m, forever) {
+			}
+			return nil
+		}))
+	}
+	return func() bool { return !slices.ContainsFunc(floods, (*loop.Task).Running) }
+}
+
+// The swaps keep the sequencer on its node, as a roll does. The count begins once the node has had time to find its link full.
+func TestAnOverloadedLogSendsLittleTwiceWhenItRolls(t *testing.T) {
+	t.Parallel()
+	for _, protocol := range []string{"quorum", "striped"} {
+		tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
+			sent := map[string]int{}
+			s.mending(s.net.addRule(func(m *message) bool {
+				if m.from != m.to && (m.from == "n1" || m.to == "n1") {
+					sent[m.method] += m.frame.Size()
+				}
+				return false
+			}))
+			const entryBytes = 240 << 10
+			s.shareLinks(100_000_000 / 8)
+			drained := s.floodFromAll(24, entryBytes)
+			s.wait(2 * time.Second)
+			clear(sent)
+			from := s.tail
+			for range 3 {
+				s.swapTo(protocol, "n1")
+				s.wait(time.Second)
+			}
+			s.expect(!drained() && s.chain().Open().Sequencer == "n1", "n1 was not overloaded throughout")
+			for _, method := range []string{"sequencer.submit", "quorum.append"} {
+				times := float64(sent[method]) / float64((s.tail-from)*entryBytes)
+				t.Logf("%s, %s: %.2f", protocol, method, times)
+				s.expect(times > 0.5 && times < 1.2, "on %s, %s carried each entry over n1's link %.2f times", protocol, method, times)
+			}
+			s.soon(time.Minute, "the backlog has drained", drained)
+		})
+	}
 }

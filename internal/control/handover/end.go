@@ -34,7 +34,11 @@ func (d *Driver) CloseSequencer(t *loop.Task, log *virtuallog.Log, s *chain.Segm
 // its loglet's tail. Given a successor to drain for, the sequencer lets its batches in flight commit, which a seal would prevent.
 func (d *Driver) end(t *loop.Task, log *virtuallog.Log, s *chain.Segment, drainFor *chain.Successor) (batch.Boundary, error) {
 	closing := loop.Spawn(t, func(t *loop.Task) (batch.Boundary, error) { return d.sequencers.Close(t, log, s, drainFor) })
-	if drainFor != nil && closing.DoneWithin(t, timeouts.Close) {
+	patience := timeouts.Close
+	if drainFor != nil && drainFor.Incarnation == s.Incarnation {
+		patience = timeouts.LongClose
+	}
+	if drainFor != nil && closing.DoneWithin(t, patience) {
 		if end, err := closing.Wait(t); err == nil {
 			return end, nil
 		}

@@ -27,6 +27,9 @@ const (
 	Drain = Silence
 	// Close is how long the next sequencer waits for that, before it seals the loglet instead.
 	Close = 2 * Drain
+	// LongDrain is the most that Drain is lengthened to when a busy sequencer hands over to its own node, and LongClose is Close for such a handover.
+	LongDrain = 2 * Queueing
+	LongClose = LongDrain + Drain
 	// HalfDone is how long a sequencer that was closed or sealed leaves the rest to whoever did that.
 	HalfDone = 5 * Silence / 2
 	// Turn is how long a node leaves a takeover to each node that is before it in line.

@@ -10,6 +10,7 @@ import (
 func TestTheCheaperRemedyComesFirst(t *testing.T) {
 	for why, order := range map[string][2]time.Duration{
 		"a seal would fail the batches that a drain lets commit":              {Drain, Close},
+		"the call that closes a sequencer would end before its drain":         {LongClose, Ask},
 		"the old sequencer would race a handover that had to seal":            {Close, HalfDone},
 		"a second node would take over before a live sequencer has":           {HalfDone, Turn},
 		"a standby would replace a successor whose handover is not late":      {HalfDone, Abandoned},

@@ -82,13 +82,25 @@ func (s *Sequencer) closeFor(next *chain.Successor, done func()) {
 	}
 	if s.is(Open) {
 		s.drain()
-		s.host.After(timeouts.Drain, func() { s.close(ErrClosed) })
+		s.host.After(s.drainTime(next), func() { s.close(ErrClosed) })
 	}
 	s.drainingFor = next.ID
 	if next.Incarnation != s.host.incarnation {
 		s.host.Invite(s.log, next)
 	}
 	s.closeIfDrained()
+}
+
+// drainTime is how long the batches in flight may take to commit before a successor takes over without them.
+//
+// Suppose that a segment fills while its log is overloaded, so that half a second's batches are in flight. If the sequencer gave
+// those up, its successor would send them again over the same full link, behind themselves, and every gateway would resend its window.
+// So a sequencer that hands over to its own node, and not for a fault, waits in proportion to its last commit. On a full link those vary widely.
+func (s *Sequencer) drainTime(next *chain.Successor) time.Duration {
+	if next.Incarnation != s.host.incarnation || next.Origin.Kind == chain.ForSlow || next.Origin.Kind == chain.ForFailure {
+		return timeouts.Drain
+	}
+	return min(timeouts.Drain+8*s.lastCommit, timeouts.LongDrain)
 }
 
 // closeIfDrained passes the queue to a successor on this node, so that the gateways need not send anything again.
