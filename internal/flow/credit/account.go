@@ -182,6 +182,7 @@ func (a *Account) Give(bytes int) {
 	l.held.Add(log.id, -bytes)
 	a.held, a.small = a.held-bytes, a.small-small
 	log.small, log.dealt, log.answered = log.small-small, log.dealt-(bytes-small), l.clock
+	l.relieve(log)
 	l.grantSoon()
 	a.settle()
 }

@@ -47,7 +47,7 @@ const (
 	// everything again. So a stream goes on waiting while its log is being answered, up to maxStreamWait for a request.
 	maxWait       = time.Second
 	maxStreamWait = 6 * time.Second
-	// A log is crowded once a new request would wait for crowdedWait, and until its queue is gone or has not stood for as long.
+	// A log is crowded once a new request would wait for crowdedWait, and until it has credit to spare or its queue has not stood for as long.
 	// If that ended with each short lull, every writer would send its whole backlog at once.
 	crowdedWait = maxStreamWait / 2
 	// Credit for a request that is yet to be read is taken back if the request has not arrived within maxArrival.
@@ -135,6 +135,11 @@ func NewLedger(l *loop.Loop, limit func(log string) Limit) *Ledger {
 // Held is the credit that all accounts hold together.
 func (l *Ledger) Held() int { return l.held.InUse() }
 
+// Standing reports whether some log's appends wait here for over a second before they get credit.
+func (l *Ledger) Standing() bool {
+	return slices.ContainsFunc(l.queued, func(log *logCredit) bool { return log.standing || log.crowded })
+}
+
 // fits reports whether a log has credit for the request that is next in turn. The queue always has a quarter of the limit,
 // so small requests cannot starve it. With more, the small requests would slow down until their writers had backlogs too.
 func (l *Ledger) fits(log *logCredit, bytes int) bool {
@@ -158,9 +163,15 @@ func (l *Ledger) leave(a *Account) {
 	log.backlog -= a.claim.bytes
 	l.waiting.Add(log.id, -a.claim.memory())
 	if len(log.queue) == 0 {
-		log.standing, log.crowded, log.places = false, false, nil
+		log.standing, log.places = false, nil
+		l.relieve(log)
 		l.queued = slices.DeleteFunc(l.queued, func(other *logCredit) bool { return other == log })
 	}
+}
+
+// relieve ends a log's crowding once it has no queue, and half of its credit is free. A queue may empty for a moment in an overload, as after a handover.
+func (l *Ledger) relieve(log *logCredit) {
+	log.crowded = log.crowded && (len(log.queue) > 0 || 2*log.dealt > l.limit(log.name).Bytes)
 }
 
 // grantSoon deals out credit once the rest of a round's answers have given theirs back.

@@ -101,3 +101,22 @@ func TestTheBacklogOfAFailoverIsNotRefused(t *testing.T) {
 		require.Zero(t, l.refusals)
 	})
 }
+
+// After a handover one node may be given so much credit that its queue empties. Its writers must not then all send their backlogs.
+func TestALogStaysCrowdedUntilItHasCreditToSpare(t *testing.T) {
+	run(t, 4*megabyte, func(r *rig) {
+		r.Slow = true
+		holders := r.fill("log")
+		last := r.stream("log").take(megabyte)
+		require.False(t, r.Standing())
+		r.Sleep(crowdedWait + 2*sweepEvery)
+		require.True(t, r.Standing())
+		holders[0].Give(megabyte)
+		require.True(t, last.credited())
+		require.True(t, last.Crowded())
+		holders[1].Give(megabyte)
+		holders[2].Give(megabyte)
+		require.False(t, last.Crowded())
+		require.False(t, r.Standing())
+	})
+}

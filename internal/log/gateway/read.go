@@ -10,6 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/flow/quota"
 	"github.com/switchyard-log/switchyard/internal/flow/stripe"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -171,11 +172,21 @@ func (g *Gateway) checkReach(t *loop.Task, log *virtuallog.Log, from batch.Posit
 
 // pace waits until the node's link has room for a chunk.
 func (g *Gateway) pace(t *loop.Task, log *virtuallog.Log, r Range, claimant headroom.Claimant, c Chunk) {
-	if class := g.class(log, c.Position); r.Follow && (class == loglet.History || log.CatchingUp(c.Position, c.Spans[0].Time)) {
+	switch class := g.class(log, c.Position); {
+	case g.Credit.Standing() && (!r.Follow || g.starves(log)):
+		// Recent entries are otherwise not limited on a node that only forwards appends. In an overload they would keep those from its link for seconds.
+		g.headroom.Wait(t, loglet.History, c.Bytes)
+	case r.Follow && (class == loglet.History || log.CatchingUp(c.Position, c.Spans[0].Time)):
 		g.headroom.WaitFor(t, headroom.Claim{Claimant: claimant, Rate: log.CatchUpRate() * float64(r.Share.Count()) / stripe.Slots}, c.Bytes)
-	} else {
+	default:
 		g.headroom.Wait(t, class, c.Bytes)
 	}
+}
+
+// starves reports whether this node's appends to a log have gone unanswered for longer than a batch may queue at the sequencer.
+func (g *Gateway) starves(log *virtuallog.Log) bool {
+	d := g.logStates[log]
+	return d != nil && d.outbox.queue.Len() > 0 && g.endpoint.Since(d.outbox.progress) > timeouts.Queueing
 }
 
 // admit goes by what this node knows already, so that a refusal costs not even a tail check.

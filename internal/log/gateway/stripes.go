@@ -39,7 +39,9 @@ func (g *Gateway) advise(log *virtuallog.Log, s *sample, c Chunk, to batch.Posit
 	if s.bytes < sampleStripes*g.StripeBytes {
 		return nil
 	}
-	fast := r.Stripe || r.Follow && g.endpoint.Since(s.since) <= sampleTime
+	// On the node of an overloaded sequencer, one follower takes as much of the link as all the appends get.
+	inTheWay := g.Credit.Standing() && log.Target().Sequencer == g.endpoint.Name
+	fast := r.Stripe || r.Follow && (g.endpoint.Since(s.since) <= sampleTime || inTheWay)
 	*s = sample{since: g.endpoint.Now()}
 	if !fast && log.BytesAfter(c.Position) < log.BytesAfter(to)+uint64(backlogStripes*g.StripeBytes) {
 		return nil
