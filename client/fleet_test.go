@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -195,21 +196,26 @@ func TestAttemptsAtADeadClusterThinOut(t *testing.T) {
 	})
 }
 
+// startFor has every node answer as one that is starting does, for some time.
+func (f *fakeCluster) startFor(start time.Duration) {
+	ready := time.Now().Add(start)
+	f.locked(func() { f.spread = 0 }) // The nodes have no clients yet.
+	for _, n := range f.nodes {
+		n.cutOff.Store(new(api.Routing))
+		time.AfterFunc(start, func() { n.cutOff.Store(nil) })
+		n.onRequest = func(*api.AppendStreamRequest) error {
+			if time.Now().Before(ready) {
+				return status.Error(codes.Unavailable, "starting")
+			}
+			return nil
+		}
+	}
+}
+
 func TestWritersMakeFewConnectionsWhileEveryNodeIsStarting(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
 		const start = 8 * time.Second
-		ready := time.Now().Add(start)
-		f.locked(func() { f.spread = 0 }) // The nodes have no clients yet.
-		for _, n := range f.nodes {
-			n.cutOff.Store(new(api.Routing))
-			time.AfterFunc(start, func() { n.cutOff.Store(nil) })
-			n.onRequest = func(*api.AppendStreamRequest) error {
-				if time.Now().Before(ready) {
-					return status.Error(codes.Unavailable, "starting")
-				}
-				return nil
-			}
-		}
+		f.startFor(start)
 		fleet = fleet[:200]
 		var callers sync.WaitGroup
 		for _, m := range fleet {
@@ -224,5 +230,37 @@ func TestWritersMakeFewConnectionsWhileEveryNodeIsStarting(t *testing.T) {
 		if t.Logf("each made %.1f connections", each); each > 4 {
 			t.Error("that is too many")
 		}
+	})
+}
+
+// The nodes refuse connections for five seconds, and need two more to start.
+func TestAWriterThatHasLostEveryNodeWaitsAtTheFirstToStart(t *testing.T) {
+	if onlyGRPC {
+		t.Skip("a stream that fails costs no HTTP/2 connection")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const down, start = 5 * time.Second, 7 * time.Second
+		f, killed := startInMemory(t, 5, 1<<10), time.Now().Add(time.Second)
+		log := f.dialWith(t, WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
+			since := time.Since(killed)
+			if since >= 0 && since < down {
+				return nil, syscall.ECONNREFUSED
+			}
+			c, err := f.dialInMemory(ctx, endpoint)
+			if err == nil && since < 0 {
+				time.AfterFunc(-since, func() { c.Close() })
+			}
+			return c, err
+		})).Log("log")
+		appendOne(t, log)
+		time.Sleep(time.Until(killed) + ms)
+		before := f.accepted()
+		f.startFor(start)
+		time.AfterFunc(start-ms, func() {
+			if made := f.accepted() - before; made != 1 {
+				t.Errorf("the writer made %d connections to nodes that were starting", made)
+			}
+		})
+		takes(t, start, start+2*time.Second, func() { appendOne(t, log) })
 	})
 }

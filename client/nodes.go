@@ -142,6 +142,12 @@ func (ns *nodes) list(up []string) {
 	}
 }
 
+func (ns *nodes) othersFailedSince(but *node, t time.Time) bool {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	return !slices.ContainsFunc(ns.all, func(n *node) bool { return n != but && n.failed.Before(t) })
+}
+
 func (ns *nodes) isGone(n *node) bool {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
