@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -95,7 +96,11 @@ func (w *workload) deleteRevived(ctx context.Context) error {
 			return nil
 		}
 		status, _ := c.Status(ctx)
-		if strings.Contains(strings.Join(status.GetProblems(), "\n"), fmt.Sprintf("log %q is disabled", remade)) {
+		// Among many disabled logs this one may have no line of its own. An older build gives only lines.
+		disabled := func(f *api.Finding) bool {
+			return f.Code == "LOG_DISABLED" && f.Severity == "problem" && slices.Contains(f.Subjects, remade)
+		}
+		if slices.ContainsFunc(status.GetFindings(), disabled) || strings.Contains(strings.Join(status.GetProblems(), "\n"), fmt.Sprintf("log %q is disabled", remade)) {
 			w.sayf("  the restore has brought back log %s, disabled", remade)
 			return c.DeleteLog(ctx, remade)
 		}
