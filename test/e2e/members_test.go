@@ -100,6 +100,28 @@ func TestEveryInitialMemberIsReplacedUnderLoad(t *testing.T) {
 	requireAppend(t, at(t, sleeper).Log("orders"), "last", len(want))
 }
 
+// In the test above, a race decides whether an operator has to help. Here the successor comes too late to make four voters, so none may be needed.
+func TestADeadInitialMemberIsReplacedUnderLoadWithNoOperator(t *testing.T) {
+	t.Parallel()
+	c := start(t, hasty)
+	c.createLog(t, "orders", nil)
+	c.join(t, c.Node("n3")).Kill() // With this one and the successor, five voters are wanted.
+	load := startLoad(t, c.Endpoints(), "orders")
+	load.advance()
+
+	c.Node("n1").Kill()
+	require.NoError(t, c.Node("n1").Wipe())
+	await(t, "the dead member is removed", func() bool {
+		status, err := c.client.Status(bounded(t))
+		require.NoError(t, err)
+		return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == "n1" && !n.MetadataMember })
+	})
+	successor := c.join(t, c.Node("n3"))
+	c.awaitMembers(t, "n2", "n3", successor.Name)
+	load.advance()
+	load.finish()
+}
+
 func TestAMemberThatWasReplacedReturnsAsAnOrdinaryNode(t *testing.T) {
 	t.Parallel()
 	config := hasty
