@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/loop"
@@ -24,6 +23,8 @@ type call struct {
 	timer      *loop.Timer
 	// hasLastChance is set until the last part of a long timeout begins.
 	hasLastChance bool
+	// older and newer link the calls to one node in a ring. See [Endpoint.callsTo].
+	older, newer *call
 }
 
 // An outcome ends a call. It hides the type of the reply without a closure for each call.
@@ -47,6 +48,7 @@ func (done callback[Resp]) finish(c *call, resp *Resp, err error) {
 	}
 	e := c.endpoint
 	delete(e.calls, c.id)
+	c.unlink()
 	c.timer.Stop()
 	if c.done = nil; len(e.spareCalls) < maxSpareCalls {
 		e.spareCalls = append(e.spareCalls, c)
@@ -70,6 +72,7 @@ func (e *Endpoint) begin(method, to string, timeout time.Duration, done outcome)
 	}
 	c.timer.Reset(timeout)
 	e.calls[c.id] = c
+	c.link()
 	return c.id
 }
 
@@ -82,18 +85,29 @@ func (c *call) expire() {
 	}
 }
 
-// Broken fails the calls that are out to a node whose connection was lost.
-func (e *Endpoint) Broken(node string) {
-	var broken []uint64
-	for id, c := range e.calls {
-		if c.to == node {
-			broken = append(broken, id)
-		}
+// link makes the call the newest of those to its node.
+func (c *call) link() {
+	head := c.endpoint.callsTo[c.to]
+	if head == nil {
+		head = new(call)
+		head.older, head.newer = head, head
+		c.endpoint.callsTo[c.to] = head
 	}
-	slices.Sort(broken)
-	for _, id := range broken {
-		if c := e.calls[id]; c != nil {
-			c.done.fail(c, ErrBroken)
-		}
+	c.older, c.newer = head.older, head
+	c.older.newer, head.older = c, c
+}
+
+func (c *call) unlink() {
+	c.older.newer, c.newer.older = c.newer, c.older
+	c.older, c.newer = nil, nil
+}
+
+// Broken fails the calls that are out to a node whose connection was lost, oldest first. It leaves those that their callers make in response.
+//
+// Each attempt to dial a node that is down ends here, so the calls to other nodes must cost nothing.
+func (e *Endpoint) Broken(node string) {
+	head, last := e.callsTo[node], e.lastCall
+	for head != nil && head.newer != head && head.newer.id <= last {
+		head.newer.done.fail(head.newer, ErrBroken)
 	}
 }

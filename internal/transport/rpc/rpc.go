@@ -30,6 +30,8 @@ type Endpoint struct {
 	handlers  map[string]func(from string, call uint64, body []byte, p Payload)
 	local     map[string]any // of Handler, by method
 	calls     map[uint64]*call
+	// callsTo has, for each node, the head of a ring of the calls to that node. The head is no call itself.
+	callsTo map[string]*call
 	// spareCalls have ended, and are used again with their timers.
 	spareCalls []*call
 	heard      map[string]*traffic
@@ -52,6 +54,7 @@ func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 		handlers: map[string]func(string, uint64, []byte, Payload){},
 		local:    map[string]any{},
 		calls:    map[uint64]*call{},
+		callsTo:  map[string]*call{},
 		heard:    map[string]*traffic{},
 		lastCall: l.NewID() >> 1,
 	}
