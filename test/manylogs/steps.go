@@ -161,8 +161,9 @@ func (r *run) restart(n *localcluster.Process) {
 func restartAll(stop func(*localcluster.Process)) func(*run, *localcluster.Process) {
 	return func(r *run, _ *localcluster.Process) {
 		r.atEveryNode(stop)
-		began := time.Now()
+		name, began := r.step, time.Now()
 		r.atEveryNode(func(n *localcluster.Process) { r.must(n.Start()) })
+		time.AfterFunc(*phase, func() { r.profile(name) }) // The step's own profile ended with the nodes.
 		r.awaitService(began, 20)
 	}
 }

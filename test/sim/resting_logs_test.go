@@ -33,6 +33,32 @@ func TestAnAppendThatStallsWakesItsLogAndNoOther(t *testing.T) {
 	})
 }
 
+func TestDormantLogsWakeAFewAtATimeAndNoneThatIsStuckHoldsUpTheRest(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5, large: true, timed: true}, func(s *scenario) {
+		clients := s.crowd(150, 0)
+		s.awaitRest()
+		woken := func() (n int) {
+			for _, c := range clients {
+				if e := s.n1.node.engine; !e.Sequencers.Sequencer(e.Logs.Get(c.name)).Dormant() {
+					n++
+				}
+			}
+			return n
+		}
+		mend := s.drop(messages("quorum.append", "n1", ""))
+		answered := s.appendToEach(clients, s.n2)
+		s.wait(50 * time.Millisecond)
+		s.expect(woken() > 0 && woken() < len(clients)/3, "%d logs have woken at once", woken())
+		s.soon(1200*time.Millisecond, "every log has woken", func() bool { return woken() == len(clients) })
+		mend()
+		s.soon(20*time.Second, "every log has served", answered)
+		for _, c := range clients {
+			c.finish(s.task, []*machine{s.n2}, nil)
+		}
+	})
+}
+
 func TestRestingLogsLeaveALostSequencerUnasked(t *testing.T) {
 	t.Parallel()
 	tell(t, setting{nodes: 5, large: true, timed: true}, func(s *scenario) {

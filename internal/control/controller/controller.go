@@ -194,7 +194,9 @@ func (s *logState) urgencyOf(cause *cause) urgency {
 	switch {
 	case cause.Reason == noProgress:
 		return pressing // This is only a suspicion, and an overloaded node has it about all of its logs.
-	case stopped && s.log.InUse(), (stopped || stopping) && s.log.Busy():
+	case s.stuck == nil && (stopped || stopping) && s.log.Busy():
+		return foremost
+	case stopped && (s.log.InUse() || s.log.Busy()):
 		return awaited
 	case s.stuck == nil && (stopped || stopping || s.log.Busy() || cause.Kind == chain.ForSwap || cause.Kind == chain.ForFull):
 		return pressing

@@ -16,8 +16,10 @@ import (
 type urgency int
 
 const (
-	// awaited is a handover of a log that has stopped while it is in use, or of a busy one whose node is stopping.
-	awaited urgency = iota
+	// foremost is the first attempt for a busy log that has stopped, or whose node is stopping.
+	foremost urgency = iota
+	// awaited is any other handover of a log that has stopped while it is in use.
+	awaited
 	// pressing is the first attempt for an idle log that has stopped or is about to, for any other busy log, for a swap, or for a full segment.
 	pressing
 	// routine is everything else, such as replacing a replica or preparing a standby.
@@ -27,7 +29,7 @@ const (
 
 // Work starts while fewer slots than its limit are taken, by work of any urgency.
 // So less urgent work never takes the last slots, and it yields while more urgent work is plentiful.
-var slotLimits = [urgencies]int{awaited: 24, pressing: 16, routine: 8}
+var slotLimits = [urgencies]int{foremost: 64, awaited: 24, pressing: 16, routine: 8}
 
 const (
 	// Work that has run for a slotLease is overdue. It goes on, but gives up its slot, so that

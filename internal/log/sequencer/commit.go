@@ -51,6 +51,7 @@ func (s *Sequencer) publish() {
 	}
 	s.commitWaiters = nil
 	s.tellWatches()
+	s.endWakeTurn()
 }
 
 // A Tail is the answer to a tail check.

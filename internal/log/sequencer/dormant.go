@@ -13,7 +13,7 @@ import (
 // An [Open] sequencer whose log is idle goes dormant. It puts its deduplication table away (spill.go), and has
 // its standby and its followers' nodes park the log (notices.go). The log then has no table, task, timer or call on any node.
 //
-//	awake ──sleep──> dormant ──an append──> waking ──the table is back──> awake
+//	awake ──sleep──> dormant ──an append, in its turn──> waking ──the table is back──> awake
 //
 // None of this writes to the log or the chain, or changes who may append. So a tail check, a close, a repair and a
 // restore meet an open segment whose writers are quiet. The model is spec/dormant.pml.
@@ -21,6 +21,8 @@ import (
 // dormancy is a sequencer's part in that. A waking sequencer is one that is not dormant, and has no draft yet.
 type dormancy struct {
 	dormant bool
+	// inLine is set while its appends wait for its turn to wake. See waking.go.
+	inLine bool
 	// parkedAt names the nodes that have been told to park the log since it went dormant.
 	parkedAt []string
 }

@@ -29,6 +29,7 @@ type Host struct {
 	sequenced   map[string]*virtuallog.Log
 	onChange    func(*virtuallog.Log)
 	tables      tableCount
+	wakeLine    wakeLine
 	listeners   *Listeners
 	mailboxes   map[string]*mailbox // by node
 	// spills counts the files that have been written to Spills. While one is being written, spilling is set.

@@ -83,7 +83,7 @@ func (s *Sequencer) submit(sequence StreamSequence, sub *submission) {
 	sequence.Index++
 	s.streams[sequence.Sender] = sequence
 	s.enqueue(sub)
-	s.wake()
+	s.wakeInTurn()
 	s.cutSoon()
 }
 

@@ -30,18 +30,6 @@ func (l *Log) Awake() bool { return !l.stirred.IsZero() }
 // Changes returns a number that stands still while no log is stirred and nothing is written to the metadata store.
 func (ls *Logs) Changes() uint64 { return ls.stirs + ls.Store.Changes() }
 
-// Busiest lists the logs that are [Log.Busy], beginning with those whose next append is likely to come soonest.
-func (ls *Logs) Busiest() (busy []*Log) {
-	now := ls.Now()
-	for _, l := range ls.awake {
-		if l.busyAt(now) {
-			busy = append(busy, l)
-		}
-	}
-	slices.SortFunc(busy, func(a, b *Log) int { return b.grew[1].Compare(a.grew[1]) })
-	return busy
-}
-
 // Awake lists the logs that have lately been stirred. It takes no time for the others, of which there may be thousands.
 func (ls *Logs) Awake() []*Log { return slices.Clone(ls.awake) }
 

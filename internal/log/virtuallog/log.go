@@ -48,8 +48,7 @@ type Log struct {
 	paced time.Time
 	// used is when this node last saw a sign that the log has callers.
 	used time.Time
-	// grew has the last two times at which this node heard of new entries, the later first.
-	grew [2]time.Time
+	heat heat
 	// stirred is the last [Log.Stir], or zero if the log is not among [Logs.Awake].
 	stirred time.Time
 
@@ -96,7 +95,7 @@ func (l *Log) Publish(segment uint64, commitPoint batch.Boundary) {
 	if segment == l.Chain.Open().ID && commitPoint.Offset > l.commitPoint.Offset {
 		if commitPoint.Position > l.commitPoint.Position {
 			l.NoteUse()
-			l.grew = [2]time.Time{l.used, l.grew[0]}
+			l.heat.add(l.used)
 		}
 		l.commitPoint = commitPoint
 		l.measureGrowth()
@@ -124,13 +123,6 @@ func (l *Log) NoteUse() {
 
 // InUse reports whether the log has lately taken an entry or kept a caller waiting, as far as this node knows.
 func (l *Log) InUse() bool { return l.logs.Since(l.used) < timeouts.Read }
-
-// Busy reports whether the log has lately grown more than once, as far as this node knows, so that another append is likely soon.
-func (l *Log) Busy() bool { return l.busyAt(l.logs.Now()) }
-
-func (l *Log) busyAt(now time.Time) bool {
-	return !l.grew[1].IsZero() && now.Sub(l.grew[0]) < RestAfter && now.Sub(l.grew[1]) < 2*RestAfter
-}
 
 // Progress notes that the sequencer has served this node.
 func (l *Log) Progress() { l.troubleFrom = time.Time{} }
