@@ -54,6 +54,8 @@ func (f *clientFlags) explain(ctx context.Context, err error) error {
 	}
 	failure := api.AsError(err)
 	switch {
+	case failure.Code == api.Error_REFUSED && errors.Is(context.Cause(ctx), errNoProgress):
+		return fmt.Errorf("gave up after %s: %w; 'switchyard status' may say more", f.timeout, err)
 	case failure.Retryable() && errors.Is(context.Cause(ctx), errNoProgress):
 		return fmt.Errorf("gave up after %s: %w; check that a cluster runs at %s, and its 'switchyard status'", f.timeout, err, strings.Join(f.endpoints, ","))
 	case failure.Retryable() && ctx.Err() != nil:

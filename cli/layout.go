@@ -59,7 +59,13 @@ func parseSize(text string) (uint64, error) {
 	if strings.Contains(text, ",") {
 		return 0, errors.New("a size has no comma: write it like 1.5GiB or 1500MiB")
 	}
-	return humanize.ParseBytes(text)
+	size, err := humanize.ParseBytes(text)
+	if errors.Is(err, strconv.ErrSyntax) {
+		return 0, errors.New("write a size like 1.5GiB or 1500MiB")
+	} else if err == nil && size == 0 && strings.ContainsAny(text, "123456789") {
+		return 0, errors.New("that is less than one byte") // It would be rounded to zero, which removes a limit.
+	}
+	return size, err
 }
 
 func (s *byteSize) Set(text string) error {

@@ -24,6 +24,9 @@ func newQuotaSetCommand() *cobra.Command {
 		Long: `Create or change a quota. LOGS is a log's name, or PREFIX* for all the logs with
 that prefix together. A limit that no flag names stays as it is, and 0 removes one.
 
+Stored bytes are those of one copy on a disk, and not only the entries' own. Each
+batch takes at least 4 KiB, so small appends made one at a time count that much.
+
 Beyond a quota, appends to its logs are refused, and clients retry them. Nothing
 is trimmed. This takes an access token that grants cluster.`,
 		Example: `  switchyard quota set 'acme-*' --bytes-per-second 10MiB --stored-bytes 500GiB
