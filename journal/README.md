@@ -498,7 +498,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [With an own etcd, a second restore goes on from the keys that it was to replace](bugs/second-restore-takes-old-keys.md) | Found by a tester, a loss | Fixed |
 | [`--retain-bytes` keeps a fraction of what it says](bugs/retention-keeps-too-little.md) | Found by a tester, a loss | Fixed |
 | [`--retain-bytes` rolls a quiet log for its own checkpoint, and trims all but its last seconds](bugs/checkpoints-eat-retention.md) | Found by a tester, a loss | Fixed |
-| [`--retain-bytes` does not bound a log with many keys that is handed over often](bugs/checkpoints-pass-retention.md) | Found by a tester, a full disk | **Open** |
+| [`--retain-bytes` does not bound a log with many keys that is handed over often](bugs/checkpoints-pass-retention.md) | Found by a tester, a full disk | **Partly fixed** |
 | [After an outage, a full deduplication table refuses new writers for about as long again](bugs/outage-lengthens-window.md) | Found by the simulator, an outage | Fixed |
 | [`--retain-bytes` bounds nothing while a log rolls before each checkpoint is whole](bugs/retention-rolls-before-checkpoint.md) | Found by a tester, a full disk | Fixed |
 | [With an own etcd, a new disk does not know which cluster was restored](bugs/own-etcd-forgets-ancestors.md) | Found by a tester, leading to a loss | Fixed |
