@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -46,23 +47,44 @@ func (b *Recorder) saveCreatedUntil(t *loop.Task, end time.Time) {
 	}
 }
 
-// recordCreated reports whether all the new logs needed only a record of their own.
+// recordCreated reports whether all the new logs needed only a record of their own. Otherwise it adds none.
 func (b *Recorder) recordCreated(t *loop.Task) bool {
-	names := b.created
+	var records []LogRecord
+	names, chains := b.created, map[uint64]*chain.Chain{}
 	b.created = nil
 	for _, name := range names {
 		c := b.logs.Store.Chain(name)
 		if was := b.recorded[name]; !urgent(was, c) {
-			continue // It is listed twice, or a whole save has had it.
+			continue // A whole save has had it.
 		} else if was != nil || c == nil || c.Rebuild != 0 || c.Recovery != nil {
 			return false
 		}
-		i, found := slices.BinarySearchFunc(b.manifest.Logs, c.ID, func(record LogRecord, id uint64) int { return cmp.Compare(record.ID, id) })
-		if found {
+		if chains[c.ID] == c {
+			continue // It is listed twice.
+		}
+		_, found := slices.BinarySearchFunc(b.manifest.Logs, c.ID, func(record LogRecord, id uint64) int { return cmp.Compare(record.ID, id) })
+		if found || chains[c.ID] != nil {
 			return false
 		}
-		b.manifest.Logs, b.encodedLogs = slices.Insert(b.manifest.Logs, i, b.recordLog(t, c, LogRecord{})), slices.Insert(b.encodedLogs, i, nil)
-		b.recorded[name] = c
+		records, chains[c.ID] = append(records, b.recordLog(t, c, LogRecord{})), c
 	}
+	for _, record := range records {
+		b.recorded[record.Name] = chains[record.ID]
+	}
+	b.mergeRecords(records)
 	return true
+}
+
+// mergeRecords puts new records in their places in the manifest. It goes from the end, so that each old record moves only once.
+func (b *Recorder) mergeRecords(records []LogRecord) {
+	slices.SortFunc(records, func(a, b LogRecord) int { return cmp.Compare(a.ID, b.ID) })
+	old := len(b.manifest.Logs)
+	logs, encoded := append(b.manifest.Logs, records...), append(b.encodedLogs, make([][]byte, len(records))...)
+	for before, record := range slices.Backward(records) {
+		for ; old > 0 && logs[old-1].ID > record.ID; old-- {
+			logs[old+before], encoded[old+before] = logs[old-1], encoded[old-1]
+		}
+		logs[old+before], encoded[old+before] = record, nil
+	}
+	b.manifest.Logs, b.encodedLogs = logs, encoded
 }
