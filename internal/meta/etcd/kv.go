@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -155,10 +156,14 @@ func (kv *KV) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, error
 	return metastore.Revision(response.Header.Revision), nil
 }
 
+// runsAtOnce is how many of a watch's responses may wait for the loop, which takes them all in one turn. A turn of a busy loop takes
+// milliseconds. With one response for each, the mirror would fall behind during a storm of handovers, all of which wait for it.
+const runsAtOnce = 64
+
 // Watch implements [metastore.KV].
 func (kv *KV) Watch(t *loop.Task, since metastore.Revision, apply func([]metastore.Pair) error) error {
 	kv.requests.Add(1)
-	runs := make(chan []*mvccpb.Event)
+	runs := make(chan []*mvccpb.Event, runsAtOnce)
 	watching, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
 	t.Offload(func(context.Context) { stop(kv.client.watch(watching, kv.prefix, int64(since), runs)) }, func() {})
@@ -166,6 +171,10 @@ func (kv *KV) Watch(t *loop.Task, since metastore.Revision, apply func([]metasto
 		events, err := loop.Block(t, unbounded, func(ctx context.Context) ([]*mvccpb.Event, error) {
 			select {
 			case events := <-runs:
+				events = slices.Clip(events) // An embedded member's response is not ours to append to.
+				for range len(runs) {
+					events = append(events, <-runs...)
+				}
 				return events, nil
 			case <-watching.Done():
 				return nil, context.Cause(watching)
