@@ -49,9 +49,15 @@ type copyFile struct {
 // steadyFor is how long a copy counts as in steady use after a write.
 const steadyFor = 10 * time.Second
 
-// steady reports whether the copy is in steady use, or its next write is a handover's, of which only a few are under way.
-func (c *copyFile) steady() bool {
-	return c.store.loop.Since(c.synced) < steadyFor || c.settled < c.queue.Len() && c.queue.Items()[c.settled].urgent
+// rank is that of the copy's next write, or of opening its file.
+func (c *copyFile) rank() rank {
+	switch {
+	case c.settled < c.queue.Len() && c.queue.Items()[c.settled].urgent:
+		return forHandover
+	case c.store.loop.Since(c.synced) < steadyFor:
+		return steady
+	}
+	return ordinary
 }
 
 // withFile opens the file if need be and calls f, during which it stays open.
@@ -166,7 +172,7 @@ func (c *copyFile) load(t *loop.Task) error {
 	if c.size-c.savedEnd <= scanBytes {
 		queue, block = &s.reopens, s.blockTimed
 	}
-	queue.waitAs(c.steady(), t)
+	queue.waitAs(c.rank(), t)
 	defer queue.leave()
 	if c.deleted {
 		return ErrDeleted

@@ -4,44 +4,59 @@ import "github.com/switchyard-log/switchyard/loop"
 
 // A limiter bounds how much of one kind of work runs at once.
 //
-// Suppose that thousands of idle logs get an append at once. In one queue, the logs that are in steady use would wait behind
-// all of those. So their work has a queue of its own, and the two take turns. Each is first come, first served.
+// Suppose that a thousand logs keep the disk full. A handover's begin, for which its log has stopped, would wait behind a write of each. And a burst of
+// appends to idle logs would hold up the logs that are in steady use. So each rank has a queue of its own, which is first come, first served.
 type limiter struct {
-	free            int
-	waiting, steady []func()
-	steadyWasLast   bool
+	free    int
+	waiting [ranks][]func()
+	// steadyRun counts the turns of steady work since the last of ordinary work.
+	steadyRun int
 }
 
-// enter calls f once there is room. Every enter is followed by one leave.
-func (g *limiter) enter(f func()) { g.enterAs(false, f) }
+// A rank says which queue of a limiter some work waits in.
+type rank int
 
-// enterAs is enter for work that may be of a copy in steady use.
-func (g *limiter) enterAs(steady bool, f func()) {
-	switch {
-	case g.free > 0:
+const (
+	// forHandover is for [Store.WriteUrgently], and goes first. Only a few handovers and repairs are under way, so they starve nothing.
+	forHandover rank = iota
+	// steady is the work of a copy in steady use. It gets steadyTurns for each turn of ordinary work.
+	steady
+	ordinary
+	ranks
+
+	steadyTurns = 3
+)
+
+// enter calls f once there is room. Every enter is followed by one leave.
+func (g *limiter) enter(f func()) { g.enterAs(ordinary, f) }
+
+// enterAs is enter for work of any rank.
+func (g *limiter) enterAs(r rank, f func()) {
+	if g.free > 0 {
 		g.free--
 		f()
-	case steady:
-		g.steady = append(g.steady, f)
-	default:
-		g.waiting = append(g.waiting, f)
+	} else {
+		g.waiting[r] = append(g.waiting[r], f)
 	}
 }
 
 // wait is enter for a task.
-func (g *limiter) wait(t *loop.Task) { g.waitAs(false, t) }
+func (g *limiter) wait(t *loop.Task) { g.waitAs(ordinary, t) }
 
-func (g *limiter) waitAs(steady bool, t *loop.Task) {
-	_ = t.Wait(func(done func(error)) { g.enterAs(steady, func() { done(nil) }) })
+func (g *limiter) waitAs(r rank, t *loop.Task) {
+	_ = t.Wait(func(done func(error)) { g.enterAs(r, func() { done(nil) }) })
 }
 
 func (g *limiter) leave() {
-	g.steadyWasLast = len(g.steady) > 0 && (!g.steadyWasLast || len(g.waiting) == 0)
 	switch {
-	case g.steadyWasLast:
-		shift(&g.steady)()
-	case len(g.waiting) > 0:
-		shift(&g.waiting)()
+	case len(g.waiting[forHandover]) > 0:
+		shift(&g.waiting[forHandover])()
+	case len(g.waiting[steady]) > 0 && (g.steadyRun < steadyTurns || len(g.waiting[ordinary]) == 0):
+		g.steadyRun++
+		shift(&g.waiting[steady])()
+	case len(g.waiting[ordinary]) > 0:
+		g.steadyRun = 0
+		shift(&g.waiting[ordinary])()
 	default:
 		g.free++
 	}
