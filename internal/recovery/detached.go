@@ -145,4 +145,6 @@ func (e *evidence) dropDetached(l *logEvidence) {
 	}
 	detached := e.detachedSegments(l)
 	l.leaveOut(func(s *traces) bool { return slices.Contains(detached, s) })
+	unlinked := e.unlinkedSegments(l)
+	l.leaveOut(func(s *traces) bool { return slices.Contains(unlinked, s) })
 }

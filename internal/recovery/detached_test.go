@@ -81,6 +81,8 @@ func TestOlderDisksWithALaterArchiveAreToldWhereTheLossBegins(t *testing.T) {
 		onDisk := s.write(chain.Description{Lineage: true}, 2)
 		s.remember(onDisk)
 		s.goOn(onDisk, 28)
+		s.expectQuestion("the archive " + here + " is of history detached") // A clone would have left the same bytes.
+		s.from = detached
 		s.expectAfterRestore("0-2 2-30", "so their disks may be older copies: if that cannot be put right, see 'switchyard log accept-loss log --from 30'")
 	})
 }

@@ -45,6 +45,12 @@ func (r *Rebuilder) checkHistories(t *loop.Task, e *evidence) error {
 		provisional = append(provisional, shown[i])
 		shown = slices.Delete(shown, i, i+1)
 	}
+	for _, l := range logs { // Whatever answers next may bring the link that is missing.
+		if unlinked := e.unlinkedSegments(l); len(unlinked) > 0 {
+			provisional = append(provisional, lineage.Input{ID: lineage.Detached, Source: fmt.Sprintf("log %q in %s", l.name, unlinked[0].whereabouts())})
+			break
+		}
+	}
 	unnoted := slices.DeleteFunc(shown, func(in lineage.Input) bool {
 		onlyProof := in.ID == e.descent.Parent() && !e.descent.HasParent()
 		return e.answers(in) && !onlyProof || store.Restoration().HasNoted(in)
@@ -177,14 +183,14 @@ func (e *evidence) question(noted []lineage.Input) string {
 			"restore and start its machines, or restore again with its backup, with its --archive, or with another --from", parent)
 	}
 	var others []string
-	for _, in := range noted {
+	for i, in := range noted {
 		switch {
-		case e.answers(in):
+		case e.answers(in), in.ID == lineage.Detached && slices.ContainsFunc(noted[:i], func(asked lineage.Input) bool { return asked.ID == in.ID }):
 		case in.Disk && e.line[lineage.Number(in.ID)]: // The other disks have joined this restore, so they now go by its ID.
 			return fmt.Sprintf("the restore has been given two histories: %s is of %s, and the other disks are of %s, which was restored from that, for real or in a rehearsal. "+
 				"%s, with --from %s to go on from the other disks, or with --from %[2]s to go back to that one", in.Source, in.ID, parent, lineage.Again, lineage.ID(e.restore))
 		case in.ID == lineage.Detached:
-			why := "it does not follow from these disks: either they are older copies, or copies of them were started without a restore"
+			why := "it does not follow from these disks: either they are older copies or the later ones are lost, or copies of them were started without a restore"
 			if len(e.silent) > 0 {
 				why += fmt.Sprintf(". First start %s if you can, since it may follow from their disks", strings.Join(e.silent, " and "))
 			}

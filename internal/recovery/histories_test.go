@@ -217,9 +217,10 @@ func TestAnArchiveThatTheDisksDoNotKnowIsFoundIfTheBackupOrTheOperatorNamesIt(t 
 					s.archive.down = ""
 				} else {
 					s.urls = []string{there}
-					s.restore()
 				}
-				s.expect("0-6 6-11", "is read-only")
+				s.expectQuestion("the archive " + there + " is of history detached")
+				s.from = detached
+				s.expectAfterRestore("0-6 6-11", "is read-only")
 			})
 		})
 	}

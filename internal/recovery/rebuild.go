@@ -18,6 +18,7 @@
 //	ancestor.go               how a disk that missed the chosen history keeps its own, however late it comes
 //	clones.go                 whether one history has two pasts
 //	detached.go               whether a backup or an archive follows from the disks
+//	unlinked.go               which archived segments only the operator can tell from a clone's
 //	assemble.go               the best placement for a segment, from the copies that were found
 //	rivals.go                 which of a segment's copies in two archives is kept
 //	walk.go                   the chain

@@ -401,8 +401,9 @@ func (s *scenario) archiveBeyondTheNodes() {
 func TestARestoreOfOlderDisksKeepsWhatWasArchivedSince(t *testing.T) {
 	tell(t, func(s *scenario) {
 		s.archiveBeyondTheNodes()
-		s.restore()
-		s.expect("0-6 6-11", "is read-only")
+		s.expectQuestion(lineage.Detached)
+		s.from = detached
+		s.expectAfterRestore("0-6 6-11", "is read-only")
 
 		lost, err := s.engine.AcceptLoss(s.Task, engine.Ref{Name: "log"}, 1, nil)
 		require.NoError(t, err)

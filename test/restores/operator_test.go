@@ -157,7 +157,7 @@ var (
 
 // attend follows the advice of a restore that runs. It reports false if that is to restore again.
 func (o *operator) attend(said func() []string) (serves bool) {
-	advised := map[string]time.Time{}
+	advised, unasked := map[string]time.Time{}, time.Now()
 	due := func(advice string) bool {
 		since, before := advised[advice]
 		if before && time.Since(since) < hesitation {
@@ -169,7 +169,15 @@ func (o *operator) attend(said func() []string) (serves bool) {
 	o.await(func() error {
 		running := len(o.running()) // A node says why it ends before it does.
 		found, err := o.findings()
-		if slices.ContainsFunc(slices.Concat(found, said()), func(text string) bool { return o.answer(text, nil) }) {
+		// The status withdraws a question about detached segments if what answers next leads to them, and the nodes' logs do not say so.
+		mayPass := func(text string) bool { return strings.Contains(text, "is of history detached") }
+		texts := slices.Concat(found, slices.DeleteFunc(said(), mayPass))
+		if !slices.ContainsFunc(found, mayPass) {
+			unasked = time.Now()
+		} else if o.lossless && time.Since(unasked) < patience/4 {
+			return fmt.Errorf("stuck: the status says %q", found)
+		}
+		if slices.ContainsFunc(texts, func(text string) bool { return o.answer(text, nil) }) {
 			return nil
 		}
 		if running < len(o.disks) {
@@ -274,6 +282,8 @@ func (o *operator) answer(text string, refused *disk) bool {
 		for _, shown := range shownID.FindAllStringSubmatch(text, -1) {
 			if shown[1] == "detached" && o.prefersLive && o.live != o.want && o.live.history == o.want.history && o.live.follows(o.want) {
 				o.takesDetached = true // It knows that its disks are older copies.
+			} else if shown[1] == "detached" && !slices.ContainsFunc(o.pasts, func(p *past) bool { return p.history == o.want.history && !o.want.follows(p) }) {
+				o.takesDetached = true // It knows that the history has only one past.
 			} else if o.want.cameThrough(shown[1]) {
 				o.from = o.want.history
 			} else {
