@@ -16,6 +16,8 @@ The simulator restores at random, but it runs no archive, no command and none of
 
 The oracle predicts only what the documents promise outright. With at most one bad disk and no clone, nothing is lost. With inputs of one past, nothing is asked. With disks of two histories, something is.
 
+A machine of another history sometimes comes only after the logs have gone on. Such a disk is nearly always refused, so one story in which [it is let in](bugs/late-ancestor-deletes-its-end.md) is scripted.
+
 ## What it found
 
 The first 40 seeds found four bugs: [a clone that passes for the live cluster](bugs/clone-passes-for-live.md), [its deleted segments](bugs/restore-deletes-other-past.md),

@@ -112,7 +112,7 @@ func (r *Rebuilder) serveCopies(t *loop.Task, _ string, req *pageRequest) (*page
 	ids = ids[next:]
 	p := &page{Copies: make([]copyReport, min(len(ids), pageCopies)), More: len(ids) > pageCopies}
 	return p, loop.Each(t, ids[:len(p.Copies)], func(t *loop.Task, i int, id uint64) error {
-		p.Copies[i] = r.examine(t, id)
+		p.Copies[i] = examine(t, r.copies, id)
 		_, p.Copies[i].Vanished = slices.BinarySearch(vanished, id)
 		return nil
 	})
@@ -120,12 +120,12 @@ func (r *Rebuilder) serveCopies(t *loop.Task, _ string, req *pageRequest) (*page
 
 // examine works out whose copy a file is from its first two batches that can be read. Their
 // offsets in the segment, beside their offsets in the file, show which stripe it is.
-func (r *Rebuilder) examine(t *loop.Task, id uint64) copyReport {
+func examine(t *loop.Task, copies *disk.Store, id uint64) copyReport {
 	report := copyReport{ID: id}
 	var inner, outer []loglet.Offset
 	for at := loglet.Offset(0); ; at++ {
 		// A read that finds damage takes it out of the contents.
-		contents, err := loop.Await(t, func(done func(disk.Contents, error)) { r.copies.Inspect(id, done) })
+		contents, err := loop.Await(t, func(done func(disk.Contents, error)) { copies.Inspect(id, done) })
 		report.Contents, report.Failed = contents, report.Failed || err != nil
 		report.Damaged = contents.Damaged || report.Failed
 		next := slices.IndexFunc(contents.Stored, func(recovering disk.Range) bool { return recovering.To > at })
@@ -133,7 +133,7 @@ func (r *Rebuilder) examine(t *loop.Task, id uint64) copyReport {
 			break
 		}
 		at = max(at, contents.Stored[next].From)
-		b, err := r.readCopy(t, id, at)
+		b, err := readCopy(t, copies, id, at)
 		if err != nil {
 			report.Failed = !errors.Is(err, disk.ErrDamaged)
 			continue
@@ -160,8 +160,8 @@ func (r *Rebuilder) examine(t *loop.Task, id uint64) copyReport {
 	return report
 }
 
-func (r *Rebuilder) readCopy(t *loop.Task, id uint64, at loglet.Offset) (batch.Batch, error) {
-	raw, err := loop.Await(t, func(done func([][]byte, error)) { r.copies.Read(id, at, at+1, 1, loglet.Priority{}, done) })
+func readCopy(t *loop.Task, copies *disk.Store, id uint64, at loglet.Offset) (batch.Batch, error) {
+	raw, err := loop.Await(t, func(done func([][]byte, error)) { copies.Read(id, at, at+1, 1, loglet.Priority{}, done) })
 	if err != nil {
 		return nil, err
 	}

@@ -173,7 +173,7 @@ func (b *Recorder) keep(t *loop.Task) {
 		serving := b.asked
 		changes = b.logs.Changes()
 		if b.logs.Store.Loaded() {
-			b.recordBrought()
+			b.recordBrought(t)
 			b.recordNodes(t)
 			b.recordLogs(t)
 		}

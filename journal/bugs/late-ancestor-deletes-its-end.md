@@ -8,5 +8,6 @@ Found in a review, a loss. **Fixed.**
 - **Fix.** A disk that missed the named parent lists in its manifest the copies that it brought. Each is [set aside](../given-up.md) in place of being deleted. Those that no chain names are set aside when the restore ends.
 - **Rejected.** To record, as a log goes on, what each silent node may hold. Every such restore without a machine would then warn of entries given up, and the next restore would forget the records.
 - **Cost.** After a right `--from` too, a machine that missed the parent keeps its old copies until `given-up purge`. That is at most what its disk held.
-- **Limit.** If no disk is of the parent, a disk counts as late only if some log had gone on when its node started.
-- **Test.** `TestALateDiskKeepsWhatItWroteAfterTheChosenHistoryBegan`, in `test/sim`.
+- **Second fix.** If no disk was of the parent, a disk counted as late only if some log had gone on when its node started. One that started in time and was then cut off kept nothing. Now every disk of such a restore keeps its copies.
+- **Upgrades.** The list is written only from cluster version 2 on, at which every restore of this build begins.
+- **Tests.** `restore_late_ancestor_test.go` in `test/sim`, and on real nodes `TestALateLiveDiskKeepsItsEndAfterAWrongChoice` in `test/restores`. A rare event shows that the seeds reach the fix.

@@ -8,6 +8,7 @@
 //	site_test.go      the machines, the shelf and the archives
 //	work_test.go      what a cluster does while it serves
 //	operator_test.go  an operator who does only what the errors and the status say
+//	late_test.go      a machine that comes after the logs have gone on
 //	oracle_test.go    what was acknowledged in which past, and what a restore must then show
 //
 // The oracle uses none of the product's code. Each entry is a unique text, so it finds what an input holds by searching the input's bytes.

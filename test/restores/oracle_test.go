@@ -255,7 +255,7 @@ func (o *operator) audit(held []holding, v view) map[string]*past {
 			switch {
 			case v.entries[h.slot] == h.entry, aside[h.entry], shown[h.log].hasTrimmed(h.entry):
 			case h.disk != nil && h.disk.movedTo != "" && remains(h.entry, h.disk.movedTo):
-			case h.disk != nil && o.lossless && slices.Index(o.disks, h.disk) >= initialMembers && remains(h.entry, h.disk.node.Dir):
+			case h.disk != nil && o.lossless && slices.Index(o.disks, h.disk) >= initialMembers && h.disk.of.history == o.want.history && remains(h.entry, h.disk.node.Dir):
 				// The logs may have gone on before this one machine joined. The guarantees say that its files then stay where they are.
 			case h.disk != nil:
 				lost = append(lost, fmt.Errorf("lost: %v was on %v, and is neither readable nor set aside (its bytes remain: %t)", h.entry, h.disk, remains(h.entry, h.disk.node.Dir)))

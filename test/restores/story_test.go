@@ -49,7 +49,9 @@ func TestStories(t *testing.T) {
 
 type story struct {
 	*site
-	rand      *rand.Rand
+	rand *rand.Rand
+	// delays draws which machines come late, and leaves the other draws as they would be without that.
+	delays    *rand.Rand
 	protocols []string
 	archives  []archive
 	backups   []*backup
@@ -69,6 +71,8 @@ type backup struct {
 type inputs struct {
 	// want is the past that the operator means to go on from. At least one disk is of that.
 	want *past
+	// parent, if set, is a history that the operator names without being asked.
+	parent string
 	// A machine that is gone has no disk here.
 	disks  []*disk
 	backup *backup
@@ -76,6 +80,9 @@ type inputs struct {
 	named []archive
 	// interrupted is set if the first attempt is cut short.
 	interrupted bool
+	// late is set if the last machine starts only after the logs have gone on. beforeLate, if set, runs just before it does.
+	late       bool
+	beforeLate func()
 }
 
 type disk struct {
@@ -99,8 +106,21 @@ func (s *story) oneIn(n int) bool { return s.rand.IntN(n) == 0 }
 
 // tellStory draws nothing that depends on an answer or on timing, so a seed always makes the same choices.
 func tellStory(t *testing.T, seed uint64) {
-	s := &story{rand: rand.New(rand.NewPCG(seed, 0)), entries: map[string]*entry{}, protocols: []string{"quorum", "quorum", "striped"}}
-	s.site = newSite(t, pick(s, 3, 3, 4, 5))
+	s := newStory(t, seed, 3, 3, 4, 5)
+	s.found()
+	for range 3 + s.rand.IntN(3) {
+		pick(s, s.goOn, s.clone, s.rehearse, s.rehearse, s.restoreForReal, s.restoreForReal)()
+	}
+	s.restoreForReal()
+}
+
+// newStory starts a cluster of one of some sizes.
+func newStory(t *testing.T, seed uint64, sizes ...int) *story {
+	s := &story{
+		rand: rand.New(rand.NewPCG(seed, 0)), delays: rand.New(rand.NewPCG(seed, 1)),
+		entries: map[string]*entry{}, protocols: []string{"quorum", "quorum", "striped"},
+	}
+	s.site = newSite(t, pick(s, sizes...))
 	if s.oneIn(4) {
 		s.protocols = append(s.protocols, "etcd")
 	}
@@ -109,11 +129,7 @@ func tellStory(t *testing.T, seed uint64) {
 		require.NoError(t, os.Mkdir(dir, 0o700))
 		s.archives = append(s.archives, archive(dir))
 	}
-	s.found()
-	for range 3 + s.rand.IntN(3) {
-		pick(s, s.goOn, s.clone, s.rehearse, s.rehearse, s.restoreForReal, s.restoreForReal)()
-	}
-	s.restoreForReal()
+	return s
 }
 
 // begin names a chapter.
@@ -137,6 +153,11 @@ func (s *story) finish(p *past) *past {
 	}
 	s.Kill()
 	s.client.Close()
+	return s.shelve(p)
+}
+
+// shelve copies the disks as they are.
+func (s *story) shelve(p *past) *past {
 	for _, node := range s.Nodes() {
 		s.copyDir(node.Dir, s.shelf(p, node))
 	}
@@ -148,7 +169,10 @@ func (s *story) shelf(p *past, node *localcluster.Process) string {
 	return filepath.Join(s.Dir(), "shelf", p.name, node.Name)
 }
 
-func (s *story) found() {
+func (s *story) found() { s.live = s.finish(s.create()) }
+
+// create begins the first chapter.
+func (s *story) create() *past {
 	p := &past{
 		name: s.begin("live"), acked: map[slot]*entry{}, sent: map[*entry]bool{},
 		trimmed: map[string]uint64{}, released: map[string]uint64{}, archives: map[string]archive{},
@@ -160,14 +184,14 @@ func (s *story) found() {
 		s.must("log", "create", log)
 		require.NoError(s.t, s.append(s.bounded(), p, slot{log, 0}))
 	}
-	s.live = s.finish(p)
+	return p
 }
 
-func (s *story) goOn() { s.live = s.startAsItIs("live") }
+func (s *story) goOn() { s.live = s.finish(s.startAsItIs("live")) }
 
 // clone starts copies of the live disks without a restore. The live cluster then goes on too, so that one history has two pasts.
 func (s *story) clone() {
-	s.startAsItIs("clone")
+	s.finish(s.startAsItIs("clone"))
 	s.goOn()
 }
 
@@ -184,16 +208,16 @@ func (s *story) startAsItIs(kind string) *past {
 	v := s.read()
 	require.NoError(s.t, errors.Join(p.explains(v, logs...), p.isWholeIn(v)))
 	p.adopt(v)
-	return s.finish(p)
+	return p
 }
 
-func (s *story) rehearse() { s.restore("rehearsal") }
+func (s *story) rehearse() { s.finish(s.restore("rehearsal", s.mix())) }
 
-func (s *story) restoreForReal() { s.live = s.restore("restore") }
+func (s *story) restoreForReal() { s.live = s.finish(s.restore("restore", s.mix())) }
 
-// restore is a chapter that begins with one. A rehearsal differs only in that it takes no archives, and the users do not move to it.
-func (s *story) restore(kind string) *past {
-	name, in, forReal := s.begin(kind), s.mix(), kind == "restore"
+// restore begins a chapter with one. A rehearsal differs only in that it takes no archives, and the users do not move to it.
+func (s *story) restore(kind string, in *inputs) *past {
+	name, forReal := s.begin(kind), kind == "restore"
 	for _, node := range s.Nodes() {
 		require.NoError(s.t, node.Wipe())
 	}
@@ -203,9 +227,13 @@ func (s *story) restore(kind string) *past {
 		}
 	}
 	held := s.holdings(in)
-	o := &operator{story: s, inputs: in, expectation: s.expect(in), prefersLive: s.oneIn(2)}
+	o := &operator{story: s, inputs: in, expectation: s.expect(in), prefersLive: s.oneIn(2), from: in.parent}
 	s.tell("the operator wants %s, and has %v: %+v", in.want.name, in.disks, o.expectation)
-	o.restore()
+	if in.late {
+		o.restoreWithALateMachine()
+	} else {
+		o.restore()
+	}
 	o.replaceMissingMachines()
 	s.settle(forReal)
 	purged := forReal && s.oneIn(2)
@@ -228,7 +256,7 @@ func (s *story) restore(kind string) *past {
 	p.founders, p.ignored = initialMembers, append(p.ignored, o.ignore...)
 	p.wroteArchives = forReal && slices.ContainsFunc(s.pasts, func(p *past) bool { return p.wroteArchives })
 	p.purged = purged && p.wroteArchives
-	return s.finish(p)
+	return p
 }
 
 // mix chooses the inputs of a restore.
@@ -254,6 +282,9 @@ func (s *story) mix() *inputs {
 		if s.oneIn(3) {
 			in.named = append(in.named, a)
 		}
+	}
+	if last := in.disks[len(in.disks)-1].of; len(in.disks) == n && n > initialMembers && last != nil && last.history != in.want.history {
+		in.late = s.delays.IntN(2) == 1
 	}
 	return in
 }

@@ -21,6 +21,7 @@ var (
 	EmptySegment  = rareEvent("a segment was sealed empty")
 	Ghosts        = rareEvent("a chain left out batches that had been sent")
 	Adopted       = rareEvent("a chain took in batches that had not committed")
+	BroughtCopies = rareEvent("a disk that joined a restore kept copies which the chains may lack")
 	OpenedBare    = rareEvent("a successor was opened that had no files yet")
 	ToldEarly     = rareEvent("a seal told of its tail, and then failed")
 	TailsDiffer   = rareEvent("two sealers found different tails")

@@ -39,6 +39,7 @@ func (m *machine) manifestFile() recovery.File {
 			return syscall.EIO
 		}
 		m.manifest = manifest
+		m.w.reachIf(BroughtCopies, bytes.Contains(manifest, []byte(`"brought"`)))
 		return nil
 	}}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/recovery"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
 	"github.com/switchyard-log/switchyard/loop"
@@ -26,7 +27,7 @@ func (m *machine) hasSetAside(prefix string) bool {
 // run on in the segment that the rehearsal ended, and into another. The two clusters are runs of the same seeds until the rehearsal begins.
 func TestALateDiskKeepsWhatItWroteAfterTheChosenHistoryBegan(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []string{"a trim before it comes", "a repair before it comes", "a trim after it has come", "another restore"} {
+	for _, kind := range []string{"a trim before it comes", "a repair before it comes", "a trim after it has come", "another restore", "it joins the rehearsal itself"} {
 		t.Run(kind, func(t *testing.T) {
 			type liveDisk struct {
 				dataDir
@@ -65,9 +66,15 @@ func TestALateDiskKeepsWhatItWroteAfterTheChosenHistoryBegan(t *testing.T) {
 					s.operate(func(t *loop.Task, e *engine.Engine) error { return e.ConfirmLog(t, engine.Ref{Name: s.name}) })
 				}
 
-				restore(s.store.history, s.allBut(s.n3)...)
+				if kind == "it joins the rehearsal itself" {
+					s.operate(func(t *loop.Task, e *engine.Engine) error { return e.ConfirmLog(t, engine.Ref{Name: s.name}) })
+					s.n3.absent = true
+					s.n3.kill()
+				} else {
+					restore(s.store.history, s.allBut(s.n3)...)
+				}
 				switch kind {
-				case "a trim before it comes":
+				case "a trim before it comes", "it joins the rehearsal itself":
 					s.trimAll(s.n1)
 				case "a repair before it comes":
 					s.wait(time.Minute)
@@ -91,4 +98,32 @@ func TestALateDiskKeepsWhatItWroteAfterTheChosenHistoryBegan(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No disk is of the named parent. A node that starts in time may still be cut off before it has listed its copies, so each keeps them all.
+func TestEveryDiskKeepsItsCopiesIfNoneIsOfTheParent(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 3}, func(s *scenario) {
+		s.write(s.n1)
+		s.wait(15 * time.Second)
+		open, live := s.chain().Open().Placement, map[*machine]dataDir{}
+		for _, m := range s.machines {
+			m.kill()
+			live[m] = m.backUp()
+		}
+		s.restoreWithout()
+		parent, backup := s.store.history, s.backUpMetadata(s.task)
+		s.record.GaveUp(0)
+		for _, m := range s.machines {
+			m.kill()
+			m.restore(live[m])
+		}
+		s.restoreFrom(parent, backup, s.machines...)
+		s.wait(15 * time.Second)
+		for _, m := range s.machines {
+			manifest, _ := recovery.ReadManifest(m.manifest)
+			s.expect(slices.Contains(manifest.Brought, open.On(m.name).Members[0].Copy), "%s would delete its copy", m.name)
+		}
+		s.over = true
+	})
 }
