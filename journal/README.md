@@ -484,6 +484,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A restore of older disks leaves out what was archived since](bugs/older-disks-drop-archive.md) | Found in a review, a loss | Fixed |
 | [A restore of the live disks goes on from a clone's archive or backup](bugs/clone-passes-for-live.md) | Found later, a loss | Fixed |
 | [A restore goes on from a clone's archive if the live segment has lost its first stripe](bugs/clone-displaces-undescribed-segment.md) | Found by the suite, a loss | Fixed |
+| [A restore takes a clone's archived segments if nothing is left of the live ones](bugs/clone-continues-lost-segment.md) | Found in a review, a wrong answer | Fixed |
 | [A restore asks for an accepted loss because a segment with no entries is gone](bugs/restore-misses-idle-segment.md) | Found by the suite, a false refusal | Fixed |
 | [A restore without one machine gave up the entries of a log that had only just been made](bugs/new-log-needs-missing-machine.md) | Found in a review, a loss | Fixed |
 | [A restore deletes the archived segments of another past](bugs/restore-deletes-other-past.md) | Found later, a loss | Fixed |
@@ -533,6 +534,8 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A restored live disk joins a rehearsal that was started again](bugs/live-disk-joins-rehearsal.md) | Found by a tester, a loss | Fixed |
 | [A live disk that joins a rehearsal deletes the only copy of some entries](bugs/late-disk-deletes-only-copy.md) | Found in a review, a loss | Fixed |
 | [After a wrong `--from`, a live disk that comes late deletes what it wrote last](bugs/late-ancestor-deletes-its-end.md) | Found in a review, a loss | Fixed |
+| [A live disk that joins a rehearsal deletes what it wrote last](bugs/late-disk-deletes-its-end-in-rehearsal.md) | Found in a review, a loss | Fixed |
+| [With an own etcd, restored live disks join a rehearsal that has stopped](bugs/live-disks-take-rehearsals-keys.md) | Found in a review, leading to a loss | Fixed |
 | [A restore from all the live disks calls their own backup or archive detached](bugs/own-inputs-called-detached.md) | Found by the simulator and in a review, an outage | Fixed |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |

@@ -118,20 +118,10 @@ func (r *incarnation) joinOwnStore(cluster string) error {
 	if self.Cluster != "" || self.Backup == "" {
 		return nil
 	}
-	nodes, err := loop.Run(r.ctx, r.loop, func(t *loop.Task) ([]metastore.Node, error) { return metastore.ReadNodes(t, r.kv.KV) })
-	if err != nil {
+	if err := r.awaitFirstComers(cluster); err != nil {
 		return err
 	}
-	addresses := map[string]string{}
-	for _, n := range nodes {
-		if n.Swept != 0 && n.State != metastore.Retired {
-			addresses[n.Name] = n.Address
-		}
-	}
-	if err := r.checkLateArrival(cluster, addresses); err != nil {
-		return err
-	}
-	err = r.fillStore(cluster)
+	err := r.fillStore(cluster)
 	if !errors.Is(err, metastore.ErrLeftOut) {
 		return err
 	}

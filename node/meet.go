@@ -164,7 +164,10 @@ func (r *incarnation) findCluster() error {
 	for {
 		nodeInfos, errs := r.gatherNodeInfos(seeds)
 		if i := slices.IndexFunc(nodeInfos, r.suits); i >= 0 {
-			if err := r.checkLateArrival(nodeInfos[i].Cluster, nodeInfos[i].Nodes); err != nil {
+			err := r.checkLateArrival(nodeInfos[i].Cluster, union(slices.Collect(maps.Values(nodeInfos[i].Nodes)), seeds[i:i+1]))
+			if errors.Is(err, errNobodyAnswers) { // That node has only just stopped.
+				continue
+			} else if err != nil {
 				return err
 			}
 			return r.adopt(nodeInfos[i])

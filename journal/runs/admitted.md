@@ -19,7 +19,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 1.15 | The last batch before a segment whose first batch is damaged goes to a file | Not a bug: only that batch said where its predecessor ended, so nothing proves the entries final. The operator names them, and they are saved |
 | 1.15 | A segment that was kept from a remnant begins earlier in the chain than it did | Not a bug: its start was lost with its first batch. An accepted loss changes bounds, and each position that it gains gives `LOST` or `TRIMMED` |
 | 1.15 | That file is the only copy of its entries, and goes with its disk | Not a bug: the operator has given them up, and is told where they are. The runbooks now say to copy it before a disk is replaced or a machine wiped |
-| 1.15 | A cluster accepts the loss of a log's end twice, all its machines are lost, and a restore from an older backup within about two days goes on below its last positions | [An open bug](../bugs/two-restores-one-position.md), which no restore can fix: nothing that is left says how many losses there were, and each must take the log further than any appends could. The positions differ, unless the two go on at the same one to the second |
+| 1.15 | A cluster accepts the loss of a log's end twice, all its machines are lost, and a restore from an older backup within about two days goes on below its last positions | [A documented limit](../bugs/two-restores-one-position.md), which no restore can fix: nothing that is left says how many losses there were, and each must take the log further than any appends could. The positions differ, unless the two go on at the same one to the second |
 | 1.16, 1.17 | A restore undoes trims and cursors | [Two](../bugs/restore-undoes-trim.md) [bugs](../bugs/restore-loses-cursors.md) |
 | 1.18 | The last member's disk lacks changes | No fix is possible: one member of three need not have had a write. Entries are rebuilt from the disks |
 | 1.19 | A restore in the first moments forgets a log | [A bug](../bugs/restore-forgets-first-log.md) |
@@ -86,9 +86,10 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | A lead | One empty archive among two `--archive` holds up the logs of the other | Not a bug: a directory [looks empty until it is mounted](../bugs/restore-from-unmounted-archive.md), and may have later segments of those very logs. `status` says to mount it or leave it out. `TestARestoreFromTwoArchivesAloneWaitsForBoth` |
 | A lead | `take-archives` missed an archive that the log was not using at that moment | [A bug](../bugs/take-archives-misses-destination.md) if segments had already been sent there, and otherwise as in 2.3. Which of the two was seen is not known |
 | A lead | Checkpoints, which `--retain-bytes` does not count | [An open bug](../bugs/checkpoints-pass-retention.md) |
-| A lead | If every machine is lost, and the backup is older than the last restore, the lost cluster's database snapshots are refused | [An open bug](../bugs/lost-clusters-snapshots.md) |
+| A lead | If every machine is lost, and the backup is older than the last restore, the lost cluster's database snapshots are refused | [A bug](../bugs/lost-clusters-snapshots.md) |
 | A lead | With certificates, a restore whose initial members include a retired node never begins | Not a bug: [a retired machine's key opens nothing](../bugs/retired-key.md), and a restore takes all its initial members. The others' logs say why they wait, and a restore without it loses nothing: `TestARestoreThatNamesARetiredInitialMemberSaysSoAndBeginsWithoutIt` |
 | A lead | A snapshot of files fails if it is written again at the position of one of the newest two | Not a bug: an ordinary snapshot has the position of its own claim, which no other has. One at a gap is begun only while the store has none at that position. So the failure takes another replica's landing there meanwhile, which is what its message says. It replaces nothing, and the next round finds the other's, which has the same state |
+| A lead | The check of a disk that comes late to a restore passes if no peer answers | [A bug](../bugs/live-disks-take-rehearsals-keys.md) |
 | A lead | A restore stops if every disk that recorded a deletion was replaced while one node was down | [An open bug](../bugs/namesake-stops-restore.md) |
 
 ## The old seeds
@@ -116,5 +117,4 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
   After a swap from five replicas to three, the old segments kept `node retire` waiting. A swap that lost two of five nodes stopped its log, probably as in [this bug](../bugs/successor-lost-in-swap.md).
 - **Only read, then.** A retired key may tell a node that missed the retirement that all the others have retired. A `Lock` call that shared another's put may leave its key if both give up.
   A witness may keep a count of an unmet node before it knows that node for a rival. Private copies of an archive from before [that fix](../bugs/archive-mended-privately.md) are not noticed.
-- **Only read.** The check of a disk that comes late to a restore (`node/late.go`) passes if no peer answers it. The disk then joins, and sets aside what the cluster has no use for.
-  A node that cannot see an archive keeps its replaced copies of that archive's segments for ever, and says so only in its debug log.
+- **Only read.** A node that cannot see an archive keeps its replaced copies of that archive's segments for ever, and says so only in its debug log.

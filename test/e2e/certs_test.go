@@ -101,10 +101,10 @@ func TestANodeGoesByTheNamesInItsCertificate(t *testing.T) {
 	require.Equal(t, http.StatusForbidden, ask("other.example:7401"))
 }
 
-func TestAnOperatorsEtcdHasAnAuthorityOfItsOwn(t *testing.T) {
-	t.Parallel()
-	run, ours, theirs, first := command{t: t}, t.TempDir(), t.TempDir(), localtest.Ports(t)
-	run.ok("certs", "--dir", ours, "a=127.0.0.1", "b=127.0.0.1", "c=127.0.0.1")
+// startEtcdWithTLS returns the URL of an etcd that has an authority of its own, and the directory of a certificate that it accepts.
+func startEtcdWithTLS(t *testing.T) (url, identity string) {
+	t.Helper()
+	run, theirs, first := command{t: t}, t.TempDir(), localtest.Ports(t)
 	run.ok("certs", "--dir", theirs, "etcd=127.0.0.1", "user=127.0.0.1")
 	store, peer := fmt.Sprint("https://127.0.0.1:", first+100), fmt.Sprint("http://127.0.0.1:", first+101)
 	binary := strings.TrimSpace(string(must(exec.Command("go", "-C", "../../tools/etcd", "tool", "-n", "server").Output())(t)))
@@ -113,12 +113,20 @@ func TestAnOperatorsEtcdHasAnAuthorityOfItsOwn(t *testing.T) {
 		"--trusted-ca-file", theirs+"/ca.crt", "--cert-file", theirs+"/etcd/tls.crt", "--key-file", theirs+"/etcd/tls.key")
 	require.NoError(t, etcd.Start())
 	t.Cleanup(func() { _ = etcd.Wait() }) // the end of the test has killed it
+	return store, theirs + "/user"
+}
+
+func TestAnOperatorsEtcdHasAnAuthorityOfItsOwn(t *testing.T) {
+	t.Parallel()
+	run, ours, first := command{t: t}, t.TempDir(), localtest.Ports(t)
+	run.ok("certs", "--dir", ours, "a=127.0.0.1", "b=127.0.0.1", "c=127.0.0.1")
+	store, identity := startEtcdWithTLS(t)
 
 	var endpoints []string
 	for i, name := range []string{"a", "b", "c"} {
 		endpoints = append(endpoints, fmt.Sprint("127.0.0.1:", first+10*i))
 		run.start("node", "--name", name, "--dir", t.TempDir(), "--listen", endpoints[i], "--certs", filepath.Join(ours, name),
-			"--metadata", store, "--metadata-certs", theirs+"/user")
+			"--metadata", store, "--metadata-certs", identity)
 	}
 	node := must(client.Dial(endpoints, client.WithTLS(must(certs.Load(ours+"/a", nil))(t).Config())))(t)
 	defer node.Close()

@@ -78,3 +78,41 @@ func requireStaysOut(t *testing.T, p *localcluster.Process, history string) {
 	require.NoError(t, p.Start())
 	require.ErrorContains(t, p.WaitReady(bounded(t)), "history "+history+" has gone on without the data directory")
 }
+
+// The etcd still holds the rehearsal's keys, and none of the rehearsal's machines is left to compare counts with.
+func TestRestoredDisksDoNotTakeOverTheKeysOfARehearsalThatHasStopped(t *testing.T) {
+	t.Parallel()
+	store := etcdtest.Start(t, etcd.Metadata)
+	c := start(t, localcluster.Config{Nodes: 3, Metadata: store.Endpoints()})
+	c.createLog(t, "orders", nil, "first")
+	rehearsal, _ := c.rehearse(t, func() {
+		c.restoreOnOwnEtcd(t, store)
+		c.restart(t, c.Nodes()...)
+	})
+	c.restoreOnOwnEtcd(t, nil)
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Start())
+	}
+	for _, p := range c.Nodes() {
+		awaitComplaint(t, p, "etcd holds history "+rehearsal)
+	}
+
+	c.restoreOnOwnEtcd(t, store)
+	c.restart(t, c.Nodes()...)
+	c.requireAgreement(t, "orders", []string{"first"})
+}
+
+// The late node waits for the others' answer, and they take only the certificates of nodes that have been admitted.
+func TestALateDiskJoinsARestoreOnAnOwnEtcdWithTLS(t *testing.T) {
+	t.Parallel()
+	store, identity := startEtcdWithTLS(t)
+	c := startSecure(t, localcluster.Config{Nodes: 3, Metadata: []string{store}, NodeArgs: []string{"--metadata-certs", identity}})
+	c.createLog(t, "orders", nil, "first")
+	c.restoreOnOwnEtcd(t, nil)
+	empty, other := startEtcdWithTLS(t)
+	for _, p := range c.Nodes() {
+		p.Command[slices.Index(p.Command, store)], p.Command[slices.Index(p.Command, identity)] = empty, other
+	}
+	c.startReady(t, c.Nodes()[:2])
+	c.startReady(t, c.Nodes()[2:])
+}

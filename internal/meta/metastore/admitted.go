@@ -15,17 +15,25 @@ func (s *Store) Admitted() []string { return s.admitted }
 
 // Admit adds names to [Store.Admitted]. Like [Store.Update], it goes on until the store answers.
 func (s *Store) Admit(t *loop.Task, names []string) error {
+	if err := Admit(t, s.kv, names); err != nil {
+		return err
+	}
+	return Persist(t, func() error { return s.Sync(t) })
+}
+
+// Admit is [Store.Admit] for a node that has no mirror yet.
+func Admit(t *loop.Task, kv KV, names []string) error {
 	return Persist(t, func() error {
 		for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(names))), maxWrites) {
 			var txn Txn
 			for _, name := range some {
 				txn.Then = append(txn.Then, Pair{Key: admittedPrefix + name, Value: encode(true)})
 			}
-			if _, err := s.kv.Commit(t, txn); err != nil {
+			if _, err := kv.Commit(t, txn); err != nil {
 				return unreachable(err)
 			}
 		}
-		return s.Sync(t)
+		return nil
 	})
 }
 
