@@ -26,6 +26,7 @@ var restoreBugs = []bug{
 	}},
 	{"clone-passes-for-live", "", []edit{
 		{"internal/recovery/detached.go", "			return beyond\n", "return nil\n"},
+		{"internal/recovery/unlinked.go", "	return unlinked\n", "return nil\n"},
 	}},
 	{"set-aside-deletes", "", []edit{
 		{"internal/storage/disk/givenup.go", "s.Keep([]uint64{id})", ""},
