@@ -48,3 +48,10 @@ The aim was 0.8 of the rates of Go by gRPC, and at most 1.2 times its pauses. Pi
 
 - Keeping the caller's `Bytes` looked free. For small entries it cost more than a copy.
 - The encoder first put a batch's entries after its other fields. That is valid protobuf, but a node's quick decoder takes only entries that come first.
+
+## A trial from outside
+
+A program in a project of its own used the client, from a git URL, for 80 s on three nodes. It had plain appends, pipelined and named writers, three rival leaders and two followers, and dropped futures and writers at random.
+Meanwhile there were three kills of a node, two of all nodes, seven freezes of a node, three of the program, and 38 swaps. The logs agreed with all 328,011 acknowledged, 9,710 refused and 7,671 abandoned batches, and no two of 367 terms shared a fence.
+
+The client ignores `loss_mark` and `crowded`, and neither can cost a right answer. The first only lets the Go client skip a question to the log, which this client always asks. The second is for fairness.

@@ -154,6 +154,26 @@ func aForgottenAppendIsNotSentAsNew(s *session) {
 	s.holds("a", "b")
 }
 
+// The copy has the entry whose answer was lost, and none of the tokens. A plain append goes on there, and a pipeline never does.
+func aWriterExpiresInACopyOfItsLog(s *session, writer string) {
+	s.do(writer, "ok")
+	s.send("entries=a")
+	s.answered("ok 0")
+	s.loseAnswer(s.landed(1), func() { s.begin("append entries=b") })
+	s.replaceByCopy()
+	s.proxy.up()
+	s.expect("error EXPIRED 0", "error UNKNOWN")
+	s.do("append entries=c", "ok 2")
+	s.send("entries=d fence=5")
+	s.do("answer", "error EXPIRED", "error UNKNOWN")
+	for range 2 {
+		s.do("flush", "ok")
+		s.send("entries=d fence=5")
+		s.answered("error EXPIRED")
+	}
+	s.holds("a", "b", "c")
+}
+
 // forgetWriters returns once the log has forgotten every writer that it has now, and leaves the tail as it is.
 // A log forgets the oldest first, so it is enough that it has forgotten a later writer of the suite's.
 func (s *session) forgetWriters() {

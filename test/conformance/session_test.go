@@ -14,8 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/logcopy"
 )
 
 // patience bounds every wait. It tells stuck from slow, and is no claim of speed.
@@ -215,6 +217,21 @@ func (s *session) remake() {
 	require.NoError(s.t, s.admin.CreateLog(s.ctx, s.log.Name(), nil))
 	s.log = s.log.Only(0)
 	s.note("(the log was deleted and made again)")
+}
+
+// replaceByCopy backs the log up, deletes it, and restores it under its name.
+func (s *session) replaceByCopy() {
+	store := blob.Directory(s.t.TempDir())
+	run := func(source logcopy.Source, target logcopy.Target) {
+		copier := logcopy.Copier{Source: source, Target: target, Timeout: patience, OnProgress: func(logcopy.Progress) {}, OnWarning: func(error) {}}
+		must(copier.Run(s.ctx))(s.t)
+	}
+	run(&logcopy.Log{Client: s.admin, Name: s.log.Name()}, &logcopy.Backup{Store: store})
+	require.NoError(s.t, s.admin.DeleteLog(s.ctx, s.log.Name()))
+	run(&logcopy.Backup{Store: store}, &logcopy.Log{Client: s.admin, Name: s.log.Name()})
+	s.log = s.log.Only(0)
+	s.awaitCluster("every node has heard of the copy", func() bool { return s.everyNode(func(b *api.TailResponse) bool { return b.Copy != nil }) })
+	s.note("(the log was replaced by a copy)")
 }
 
 func (s *session) swap(layout *api.Layout) { must(s.log.Swap(s.ctx, layout))(s.t) }

@@ -43,6 +43,8 @@ var cases = []testCase{
 	{name: "pipeline/next-log", run: aPipelineKeepsToItsLog},
 	{name: "expiry/idle", run: anIdleWriterOutlivesTheLogsMemory},
 	{name: "expiry/unresolved", run: aForgottenAppendIsNotSentAsNew},
+	{name: "expiry/copy", run: func(s *session) { aWriterExpiresInACopyOfItsLog(s, "writer") }},
+	{name: "expiry/copy-named", run: func(s *session) { aWriterExpiresInACopyOfItsLog(s, "writer name=w sequence=0") }},
 	{name: "fence/deposed", run: aDeposedLeaderKeepsItsAnswersAndGetsNoMore},
 	{name: "fence/generations", run: aWriterStaysInItsGeneration},
 	{name: "fence/lead", run: noTwoLeadersShareAFence},

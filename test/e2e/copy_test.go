@@ -168,31 +168,6 @@ func TestAFollowerThatStartsInAnOutageWaitsForItsEnd(t *testing.T) {
 	awaitCopied(t, c.client.Log("spare"), 1)
 }
 
-func TestTheSourcesWritersExpireInItsCopy(t *testing.T) {
-	t.Parallel()
-	east, west := start(t, small), start(t, small)
-	east.createLog(t, "orders", nil)
-	// This client's endpoints lead to the second cluster once the first has gone, as a name in DNS might.
-	log := dial(t, append(east.Endpoints(), west.Endpoints()...)).Log("orders")
-	requireAppend(t, log, "plain", 0)
-	leader, named := log.NewWriter(), log.NewWriter(client.Named("importer", 0))
-	defer leader.Close()
-	defer named.Close()
-	plain, fenced := client.Batch{Entries: [][]byte{[]byte("named")}}, client.Batch{Entries: [][]byte{[]byte("led")}, Fence: 5}
-	must(named.Append(bounded(t), plain))(t)
-	must(leader.Append(bounded(t), fenced))(t)
-	east.command(t).ok("log", "copy", "orders", "orders", "--target-endpoints", strings.Join(west.Endpoints(), ","))
-	east.Kill()
-
-	for range 3 {
-		_, err := leader.Append(bounded(t), fenced)
-		requireError(t, api.Error_EXPIRED, err)
-		_, err = named.Append(bounded(t), plain)
-		requireError(t, api.Error_EXPIRED, err)
-	}
-	requireAppend(t, log, "plain", 3)
-}
-
 func TestAReaderOfTheSourceResumesAtACopysTrimPoint(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
