@@ -35,7 +35,7 @@ Only the chosen ones were built. The others were turned down on paper.
 | A writer that named the source's ID got `NO_SUCH_LOG`, which says that its append is not in the log. A pipeline in Go or Python then took the copy for a new log, and went on in its generation | `EXPIRED` from the node, which a client then repeats for that pipeline | Letting the deduplication table answer. Before the promotion it says `FORBIDDEN`, which clients take to mean that no attempt landed |
 | A follower that started during an outage gave up after `--timeout` | It waits, as one that had begun does | |
 
-The recorder of `make copy-promises` showed the last, in both of two runs that shared three cores with a compiler. It had also timed out once before, with no output kept, and that did not recur.
+The recorder of `make copy-promises` showed the last, in both of two runs that shared three cores with a compiler. With the fix, two runs passed on cores about as starved. The recorder had also timed out once before, with no output kept, and that did not recur.
 A possible cause is its last step, a restore that may take a minute: the longer the run, the more batches that has.
 
 ## Figures
