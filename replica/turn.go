@@ -72,7 +72,7 @@ func (r *Replica[R]) hearClaim(c claim) {
 }
 
 func (r *Replica[R]) takeTurns() {
-	// unconfirmed is the turn in which nobody confirmed an urgent snapshot. That is due again once another replica agrees with this one.
+	// unconfirmed is the turn in which nobody confirmed this replica's snapshot. That is due again once another replica agrees with this one.
 	unconfirmed := uint64(math.MaxUint64)
 	for sleep.For(r.ctx, pollInterval) {
 		r.mu.RLock()
@@ -93,7 +93,7 @@ func (r *Replica[R]) takeTurns() {
 			r.config.Logger.Error("cannot take a snapshot; the log grows until one succeeds", "error", err)
 			sleep.For(r.ctx, time.Second)
 			r.mu.Lock()
-			if urgent && errors.Is(err, ErrUnconfirmed) {
+			if errors.Is(err, ErrUnconfirmed) {
 				unconfirmed = r.turn.began
 			} else if urgent {
 				r.turn.urgent = true

@@ -12,12 +12,24 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-// The second replica starts behind the first one's claim, and so never reports on it.
 func TestTheSnapshotAfterACorrectionIsTakenOnceASecondReplicaComes(t *testing.T) {
 	t.Parallel()
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir())})
 	mistake := db.append(command("add"))
 	db.skip(mistake, mistake+1)
+	db.awaitSnapshotOfALateSecondReplica(t)
+}
+
+// The log is idle, so no later command makes another snapshot due.
+func TestASnapshotThatWasDueIsTakenOnceASecondReplicaComes(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1})
+	db.append(command("add"))
+	db.awaitSnapshotOfALateSecondReplica(t)
+}
+
+// The second replica starts behind the first one's claim, and so never reports on it.
+func (db *database) awaitSnapshotOfALateSecondReplica(t *testing.T) {
 	db.start(new(tally))
 	for e, err := range db.config.Log.Read(db.ctx, client.Follow()) {
 		if require.NoError(t, err); bytes.HasPrefix(e.Data, []byte("\xffSR\x04")) {
