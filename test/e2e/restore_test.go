@@ -273,7 +273,10 @@ func TestALogThatMayHaveBeenDeletedStaysDisabled(t *testing.T) {
 	c.Kill()
 	for _, p := range c.Nodes() {
 		for _, file := range must(filepath.Glob(filepath.Join(kept, p.Name, "*.copy")))(t) {
-			require.NoError(t, os.Rename(file, filepath.Join(p.Dir, "segments", filepath.Base(file))))
+			// A copy that is still there may have grown since, and to replace it would be damage.
+			if err := os.Link(file, filepath.Join(p.Dir, "segments", filepath.Base(file))); err != nil {
+				require.ErrorIs(t, err, os.ErrExist)
+			}
 		}
 	}
 
