@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"github.com/switchyard-log/switchyard/internal/knob"
 	"slices"
 	"time"
 
@@ -213,6 +214,7 @@ func (a *appender) resend(s *stream, after int) {
 			if at := slices.Index(path, s); at >= 0 && at+after > 0 {
 				b.paths[i] = path[:at+after]
 				if rest := slices.DeleteFunc(slices.Clone(path[at+after:]), func(s *stream) bool { return !b.lackedBy(s) }); len(rest) > 0 {
+					knob.Obs("resend", 1)
 					a.send(b, rest...)
 				}
 				break

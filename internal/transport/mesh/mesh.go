@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/switchyard-log/switchyard/internal/knob"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -154,6 +155,10 @@ const (
 func (m *Mesh) flush(links []*link) {
 	budget := inlineBudget
 	for _, l := range links {
+		if knob.Flush > 0 && knob.Seq {
+			l.flush(0)
+			continue
+		}
 		budget -= l.flush(max(budget, alwaysInline))
 	}
 }
