@@ -5,7 +5,6 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
-	"github.com/switchyard-log/switchyard/internal/knob"
 	"math/rand/v2"
 	"runtime/debug"
 	"sync"
@@ -32,9 +31,9 @@ type Live struct {
 	// clockError is added to the wall clock.
 	clockError time.Duration
 
-	mu           sync.Mutex
-	queue, inner []func()
-	running      bool // someone is draining the queue
+	mu      sync.Mutex
+	queue   []func()
+	running bool // someone is draining the queue
 
 	// Owned by whoever drains.
 	spare  []func()
@@ -77,28 +76,20 @@ func (l *Live) Post(f func()) {
 
 // drain runs the queue until it is empty. Negative rounds never run out.
 func (l *Live) drain(rounds int) {
-	began, depth := time.Now(), 0
 	for ; ; rounds-- {
-		at := time.Now()
 		l.mu.Lock()
-		if len(l.queue)+len(l.inner) == 0 {
+		if len(l.queue) == 0 {
 			l.running = false
 			l.mu.Unlock()
 			return
 		}
-		if rounds == 0 || rounds > 0 && knob.Borrow > 0 && at.Sub(began) > knob.Us(knob.Borrow, 0) {
+		if rounds == 0 {
 			l.mu.Unlock()
 			l.start(job{})
 			return
 		}
-		from := &l.queue
-		if depth++; len(l.inner) > 0 && depth < 4 || len(l.queue) == 0 {
-			from = &l.inner
-		} else {
-			depth = 0
-		}
-		due := *from
-		*from = l.spare[:0]
+		due := l.queue
+		l.queue = l.spare[:0]
 		l.mu.Unlock()
 		for i, f := range due {
 			if !l.halted {
@@ -107,7 +98,6 @@ func (l *Live) drain(rounds int) {
 			due[i] = nil
 		}
 		l.spare = due
-		knob.Obs("turn", time.Since(at))
 	}
 }
 
@@ -163,19 +153,7 @@ type liveDriver struct{ l *Live }
 
 func (d liveDriver) Now() time.Time { return time.Now().Add(d.l.clockError) }
 
-func (d liveDriver) Soon(f func()) {
-	l := d.l
-	if knob.Inner > 0 {
-		l.mu.Lock()
-		if l.running {
-			l.inner = append(l.inner, f)
-			l.mu.Unlock()
-			return
-		}
-		l.mu.Unlock()
-	}
-	l.Post(f)
-}
+func (d liveDriver) Soon(f func()) { d.l.Post(f) }
 
 func (d liveDriver) After(delay time.Duration, f func()) func() {
 	t := d.l.NewTimer(f)

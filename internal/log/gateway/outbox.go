@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"github.com/switchyard-log/switchyard/internal/knob"
 	"slices"
 	"time"
 
@@ -212,7 +211,6 @@ func (o *outbox) sendDelay() time.Duration {
 	if o.sent == o.queue.Len() || o.endPause != nil {
 		return window.UntilAnswered
 	}
-	o.window.MinSpacing = knob.Us(knob.Sub, 0)
 	delay := o.window.Delay(o.endpoint.Now(), o.unsentBytes)
 	if delay != window.UntilAnswered && o.target.Sequencer == o.endpoint.Name {
 		return 0 // A call within the node costs next to nothing, and the sequencer does the batching.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"github.com/switchyard-log/switchyard/internal/knob"
 	"slices"
 	"time"
 
@@ -40,8 +39,7 @@ type submitRequest struct {
 	To             address
 	StreamSequence StreamSequence
 	// Heads are the records without their entries, which are the blobs.
-	Heads  []byte
-	Hashes []byte `cbor:",omitempty"`
+	Heads []byte
 	// Waited is how long the gateway's submissions now wait for their answers.
 	Waited time.Duration `cbor:",omitempty"`
 	rpc.Payload
@@ -84,9 +82,6 @@ func (s *Submitter) Add(records []batch.Record, b *buffer.Buffer) {
 	r := &s.request
 	for i := range records {
 		stamps.In(stamps.Forwarded, records[i].Entries)
-		if knob.Enc > 0 {
-			r.Hashes = binary.LittleEndian.AppendUint32(r.Hashes, records[i].Hash)
-		}
 		r.Heads, r.Blobs = records[i].AppendHead(r.Heads), append(r.Blobs, records[i].Entries)
 	}
 	r.Refs = append(r.Refs, b)
@@ -99,7 +94,6 @@ func (s *Submitter) Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segme
 	sent := r
 	if to.Sequencer == e.Name { // A call within the node passes the request itself.
 		sent = new(*r)
-		sent.Hashes = slices.Clone(r.Hashes)
 		sent.Heads, sent.Blobs, sent.Refs = slices.Clone(r.Heads), slices.Clone(r.Blobs), slices.Clone(r.Refs)
 	}
 	submitMethod.Go(e, to.Sequencer, sent, timeouts.Submit, func(reply *submitReply, err error) {
@@ -109,7 +103,6 @@ func (s *Submitter) Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segme
 			done(reply.unpack(count))
 		}
 	})
-	r.Hashes = r.Hashes[:0]
 	clear(r.Blobs)
 	clear(r.Refs)
 	r.Heads, r.Blobs, r.Refs = r.Heads[:0], r.Blobs[:0], r.Refs[:0]
@@ -154,9 +147,7 @@ func (h *Host) serve() {
 		room := spare.take(len(req.Blobs))
 		finish := func(answers []dedup.Answer, err error) {
 			reply(packAnswers(answers), err)
-			if err == nil {
-				req.Refs.Release()
-			}
+			req.Refs.Release()
 			spare.put(room)
 		}
 		if err == nil {
@@ -166,7 +157,6 @@ func (h *Host) serve() {
 			finish(nil, err)
 			return
 		}
-		knob.Obs("sub", 1)
 		s.noteWait(req.Waited)
 		s.submit(req.StreamSequence, &submission{records: room.records, answers: room.answers, reply: finish})
 	})
@@ -210,10 +200,6 @@ func (req *submitRequest) parse(records []batch.Record) error {
 			return batch.ErrMalformed
 		}
 		stamps.In(stamps.Submitted, entries)
-		records[i].Hash = 0
-		if len(req.Hashes) == 4*len(records) {
-			records[i].Hash = binary.LittleEndian.Uint32(req.Hashes[4*i:])
-		}
 		records[i].Entries, heads = entries, rest
 	}
 	// Entries that no reader could take apart must not be committed, since they would stay

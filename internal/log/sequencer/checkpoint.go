@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
 // Each segment has a checkpoint of the deduplication table as of its start, so that a node
@@ -34,7 +35,7 @@ func (s *Sequencer) sendBegin(description []byte) {
 		body, s.unwritten = s.unwritten, nil
 	}
 	s.partOut = true
-	s.send(content{checkpoint: true, description: description, part: body, last: whole}, len(body), 0)
+	s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.batchTime(), description, body, whole)}, 0)
 }
 
 // OwesCheckpoint reports whether the segment's begin, or any part of a checkpoint that it is to have, has yet to commit.
@@ -68,5 +69,5 @@ func (s *Sequencer) sendPart() {
 	if last {
 		s.unwritten = nil
 	}
-	s.send(content{checkpoint: true, part: part, last: last}, len(part), 0)
+	s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.batchTime(), nil, part, last)}, 0)
 }

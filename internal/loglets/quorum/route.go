@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"github.com/switchyard-log/switchyard/internal/knob"
 	"slices"
 	"time"
 
@@ -214,7 +213,6 @@ func (a *appender) resend(s *stream, after int) {
 			if at := slices.Index(path, s); at >= 0 && at+after > 0 {
 				b.paths[i] = path[:at+after]
 				if rest := slices.DeleteFunc(slices.Clone(path[at+after:]), func(s *stream) bool { return !b.lackedBy(s) }); len(rest) > 0 {
-					knob.Obs("resend", 1)
 					a.send(b, rest...)
 				}
 				break

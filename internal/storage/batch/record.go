@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"github.com/switchyard-log/switchyard/internal/knob"
 	"hash/crc32"
 	"iter"
 	"slices"
@@ -77,9 +76,9 @@ type Record struct {
 	HasGeneration, EndsGeneration bool
 
 	// Digest tells a retry from another append that reuses its token.
-	Digest, Hash uint32
-	Verdict      Verdict
-	Count        int
+	Digest  uint32
+	Verdict Verdict
+	Count   int
 	// Each is set if a client has joined several atomic batches, of so many entries each, under one token.
 	Each    int
 	Entries Entries
@@ -119,19 +118,11 @@ func (r *Record) Sign() {
 		crc = castagnoli[byte(crc)^b] ^ crc>>8
 	}
 	r.Digest = crc32.Update(^crc, castagnoli, r.Entries)
-	if knob.Enc > 0 {
-		r.Hash = uint32(xxhash.Sum64(r.Entries))
-	}
 }
 
 // StrongDigest is the digest that the sequencer records for a signed record. A CRC alone is the same for all entries of one
 // length that end in their own CRC, as a database's often do. Gateways send the CRC, which is all that tables stored by 0.1.0 hold.
-func (r *Record) StrongDigest() uint32 {
-	if r.Hash != 0 {
-		return r.Digest ^ r.Hash
-	}
-	return r.Digest ^ uint32(xxhash.Sum64(r.Entries))
-}
+func (r *Record) StrongDigest() uint32 { return r.Digest ^ uint32(xxhash.Sum64(r.Entries)) }
 
 // FullDigest is [Record.StrongDigest] with the fence's generation too. A record without a fence has none to raise. Its
 // generation is only the one in which its writer began, and differs when a program replays its input after a reset.

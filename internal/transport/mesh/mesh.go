@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/switchyard-log/switchyard/internal/knob"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -155,10 +154,6 @@ const (
 func (m *Mesh) flush(links []*link) {
 	budget := inlineBudget
 	for _, l := range links {
-		if knob.Flush > 0 && knob.Seq {
-			l.flush(0)
-			continue
-		}
 		budget -= l.flush(max(budget, alwaysInline))
 	}
 }
