@@ -39,6 +39,7 @@ type Live struct {
 	spare  []func()
 	halted bool
 	timers timers
+	duty   duty
 }
 
 // borrowedRounds is how often a poster empties the queue before it hands the
@@ -76,7 +77,8 @@ func (l *Live) Post(f func()) {
 
 // drain runs the queue until it is empty. Negative rounds never run out.
 func (l *Live) drain(rounds int) {
-	for ; ; rounds-- {
+	for worked := rounds < 0; ; rounds, worked = rounds-1, true { // A worker takes over a loop that has not rested.
+		l.duty.note(time.Since(l.timers.began), worked)
 		l.mu.Lock()
 		if len(l.queue) == 0 {
 			l.running = false

@@ -41,7 +41,11 @@ func Pause(t *loop.Task, length time.Duration) {
 	d.now = d.now.Add(length)
 }
 
+// SetBusy sets what [loop.Loop.Busy] reports.
+func SetBusy(t *loop.Task, busy bool) { t.Driver.(*driver).busy = busy }
+
 type driver struct {
+	busy   bool
 	now    time.Time
 	events []*event // soonest first
 }
@@ -52,6 +56,8 @@ type event struct {
 }
 
 func (d *driver) Now() time.Time { return d.now }
+
+func (d *driver) Busy() bool { return d.busy }
 
 func (d *driver) Soon(f func()) { d.After(0, f) }
 

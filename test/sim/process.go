@@ -39,6 +39,8 @@ type process struct {
 	diskDelay time.Duration
 	// stepTime is the processor time that each step of the loop takes, during which the others wait.
 	stepTime time.Duration
+	// busy is what [loop.Loop.Busy] reports.
+	busy bool
 }
 
 type job struct{ work func(context.Context) }
@@ -80,6 +82,8 @@ func (w *world) newProcess(name string) *process {
 	w.processes = append(w.processes, p)
 	return p
 }
+
+func (p *process) Busy() bool { return p.busy }
 
 func (p *process) Now() time.Time { return epoch.Add(p.w.now + p.skew) }
 

@@ -227,7 +227,7 @@ func (h *Host) newSequencer(log *virtuallog.Log, s *chain.Segment) *Sequencer {
 	made := &Sequencer{
 		Segment: s, host: h, log: log, inbox: inbox{streams: map[uint64]StreamSequence{}},
 		commitPoint: s.Beginning(), next: s.Beginning(),
-		window: window.Window{Spacing: batchSpacing, MinSpacing: minBatchSpacing, FirstBytes: firstWindowBytes, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
+		window: window.Window{Spacing: batchSpacing, FirstBytes: firstWindowBytes, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
 	}
 	made.window.MaxLatency, made.onNextCut = made.maxLatency, made.cutNext
 	if store := h.logs.Store; store.Guarded() {

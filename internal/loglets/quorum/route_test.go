@@ -26,6 +26,7 @@ type relayStage struct {
 	caller    *Loglet
 	placement loglet.Placement
 	appender  *appender
+	replicas  []*Replica
 	// link, if set, is given each frame in place of the network.
 	link func(from, to string, f rpc.Frame, deliver func())
 	// free is when each slow member will have been given all that it was sent.
@@ -56,6 +57,7 @@ func relayScenario(t *testing.T, replicas int, body func(*relayStage)) {
 			assert.NoError(t, err)
 			e, r := network.Join(name), &Replica{Incarnation: s.NewID(), Store: store}
 			r.Serve(e)
+			s.replicas = append(s.replicas, r)
 			table := health.New(e, func() health.Report { return health.Report{Incarnation: r.Incarnation} })
 			if table.SetNodes(names); name == "a" {
 				s.caller = New(e, table)

@@ -11,6 +11,8 @@ import (
 const (
 	// A batch has queued if it took linkQueue longer than it can to reach a member.
 	linkQueue = 2 * time.Millisecond
+	// A busy loop makes every acknowledgement look that late, so then busyLinkQueue takes its place.
+	busyLinkQueue = 8 * time.Millisecond
 	// A queue is growing once so many batches in a row have each taken longer. A pause delays its first batch the most, and so does not look like that.
 	growingAfter = 3
 	// A link is given every copy once it has carried a heavy load with no queue for its probation.
@@ -63,11 +65,15 @@ func (t *trend) note(queued time.Duration) {
 // linkQueues reports whether the way to each other member of the latest majority has a queue that grows or stands.
 // The rest are left out, since a member that has stopped shows nothing of the present.
 func (a *appender) linkQueues() (queues bool) {
+	limit := linkQueue
+	if a.endpoint.Busy() {
+		limit = busyLinkQueue
+	}
 	for _, s := range a.streams {
 		if s.member.Node == a.endpoint.Name || s.synced < a.onMajority {
 			continue
 		}
-		if queues = s.trend.queued > linkQueue && s.trend.grown >= growingAfter || s.queued > 2*linkQueue; !queues {
+		if queues = s.trend.queued > limit && s.trend.grown >= growingAfter || s.queued > 2*limit; !queues {
 			break
 		}
 	}

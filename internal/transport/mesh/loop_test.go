@@ -74,7 +74,8 @@ var parcelMethod = rpc.Method[parcel, parcel]{Name: "parcel", Lane: rpc.Stream}
 // Each buffer is released as soon as it is sent, so a reference that the mesh failed to take would show as poison.
 func TestPooledFramesOfEverySizeComeBackWhole(t *testing.T) {
 	for _, secure := range []bool{false, true} {
-		a, b := startPair(t, secure)
+		// By turns, b's loop makes its own writes and leaves them to its links.
+		a, b := startPair(t, secure, func(c *Config) { c.Busy = func() bool { return rand.IntN(2) == 0 } })
 		b.live.Post(func() {
 			parcelMethod.Handle(b.endpoint, func(_ string, p *parcel, reply func(*parcel, error)) {
 				reply(p, nil)

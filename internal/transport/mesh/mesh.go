@@ -39,6 +39,8 @@ type Config struct {
 
 	// Post runs a function on the node's loop, after what is due already. If Post is nil, the mesh calls such functions at once.
 	Post func(func())
+	// Busy, if set, is called through Post, and reports whether the loop is short of time.
+	Busy func() bool
 	// Receive is called through Post, and owns a reference to the frame's buffer.
 	Receive func(from string, f rpc.Frame)
 	// Broken is called from the mesh's goroutines. It means that frames to or from the node may have been lost.
@@ -146,15 +148,19 @@ func (m *Mesh) Send(to string, f rpc.Frame) {
 
 // To wake a link's goroutine takes longer than a small write, so the loop makes small writes itself. But
 // encrypting and copying would soon fill the loop's core, so beyond inlineBudget a flush writes only the smallest.
+// A busy loop makes no writes at all, since all its other work would queue behind each system call.
 const (
 	inlineBudget = 48 << 10
 	alwaysInline = 2 << 10
 )
 
 func (m *Mesh) flush(links []*link) {
-	budget := inlineBudget
+	budget, least := inlineBudget, alwaysInline
+	if m.config.Busy != nil && m.config.Busy() {
+		budget, least = 0, 0
+	}
 	for _, l := range links {
-		budget -= l.flush(max(budget, alwaysInline))
+		budget -= l.flush(max(budget, least))
 	}
 }
 
