@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A busy sequencer is slower to ask for witnesses, but must not commit without them.
+// A busy sequencer spares its loop, but must not commit without the witnesses.
 func TestAnOlderDiskLosesNoEntryThatABusySequencerCommittedWithoutAFollower(t *testing.T) {
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(2 * time.Second)

@@ -32,8 +32,6 @@ func (l limp) proven(now time.Time) bool {
 	return l.answers >= limpAnswers && l.last.Sub(l.first) >= limpFor && now.Sub(l.last) < limpLasts
 }
 
-func (a *appender) limps(s *stream) bool { return s.limp.proven(a.endpoint.Now()) }
-
 // noteLag compares a member's answer to a batch with the majority's. The member itself took so long over it.
 func (a *appender) noteLag(s *stream, b *outgoing, took time.Duration) {
 	now := a.endpoint.Now()
