@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// loseFirstNode leaves two ninths of a fleet without a spare, and returns once all their turns are open.
-func loseFirstNode(t *testing.T, f *fakeCluster, fleet []*member) {
+// loseFirstNode leaves part of a fleet without a spare, and returns once all their turns are open. The failover's appends take so long.
+func loseFirstNode(t *testing.T, f *fakeCluster, fleet []*member, pause time.Duration) {
 	f.nodes[0].frozen.shut()
 	f.locked(func() {
 		for _, n := range f.nodes[1:] {
@@ -15,7 +15,7 @@ func loseFirstNode(t *testing.T, f *fakeCluster, fleet []*member) {
 		}
 	})
 	f.declareLost(f.nodes[0])
-	appendWithEach(t, fleet)
+	appendInPause(t, f, fleet, pause)
 	time.Sleep(linger + fleetSpread/backlogShare)
 }
 
@@ -27,9 +27,17 @@ func appendWithEach(t *testing.T, fleet []*member) {
 	callers.Wait()
 }
 
+func appendInPause(t *testing.T, f *fakeCluster, fleet []*member, length time.Duration) {
+	for _, n := range f.nodes[1:] {
+		n.frozen.shut()
+		time.AfterFunc(length, n.frozen.open)
+	}
+	appendWithEach(t, fleet)
+}
+
 func TestClientsThatHaveNoSpareYetLeaveASecondLostNodeSoon(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
-		loseFirstNode(t, f, fleet)
+		loseFirstNode(t, f, fleet, ms)
 		f.nodes[1].frozen.shut()
 		f.declareLost(f.nodes[1])
 		takes(t, overdueAnswer, overdueAnswer+fleetSpread/hurryFactor, func() { appendWithEach(t, fleet) })
@@ -38,23 +46,29 @@ func TestClientsThatHaveNoSpareYetLeaveASecondLostNodeSoon(t *testing.T) {
 
 func TestAShortPauseBringsFewTurnsForwardAndALongOneAddsNoConnection(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
-		loseFirstNode(t, f, fleet)
-		pause := func(length time.Duration) {
-			for _, n := range f.nodes[1:] {
-				n.frozen.shut()
-				time.AfterFunc(length, n.frozen.open)
-			}
-			appendWithEach(t, fleet)
-		}
+		loseFirstNode(t, f, fleet, ms)
 		before := f.accepted()
-		if pause(overdueAnswer + 5*ms); f.accepted()-before > fleetSize/20 {
+		if appendInPause(t, f, fleet, overdueAnswer+5*ms); f.accepted()-before > fleetSize/20 {
 			t.Errorf("the pause brought %d connections", f.accepted()-before)
 		}
-		pause(400 * ms)
+		appendInPause(t, f, fleet, 400*ms)
 		time.Sleep(2 * fleetSpread)
 		for _, m := range fleet {
 			if m.dials.Load() > 1 {
 				t.Fatalf("a client made %d connections", m.dials.Load())
+			}
+		}
+	})
+}
+
+func TestAClusterThatStaysSlowBringsNoTurnForward(t *testing.T) {
+	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
+		const latency = fleetSpread / 10
+		loseFirstNode(t, f, fleet, ms)
+		for _, length := range []time.Duration{latency / 5, latency / 2, latency, latency} {
+			before := f.accepted()
+			if appendInPause(t, f, fleet, length); f.accepted()-before > fleetSize/20 {
+				t.Errorf("%d connections came in %v", f.accepted()-before, length)
 			}
 		}
 	})
