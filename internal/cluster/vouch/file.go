@@ -17,6 +17,8 @@ import (
 type File struct {
 	slots    [2]*os.File
 	sequence uint64
+	// block is what was last written. Its memory is used again, since a witness may save hundreds of times a second.
+	block []byte
 }
 
 const (
@@ -53,7 +55,8 @@ func OpenFile(path string) (f *File, found []byte, err error) {
 // Save is for [Config.Save].
 func (f *File) Save(contents []byte) error {
 	size, next := slotHeader+len(contents), f.sequence+1
-	b := make([]byte, (size/slotStep+1)*slotStep)
+	f.block = append(f.block[:0], make([]byte, (size/slotStep+1)*slotStep)...)
+	b := f.block
 	le.PutUint32(b[4:], uint32(len(contents)))
 	le.PutUint64(b[8:], next)
 	copy(b[slotHeader:], contents)

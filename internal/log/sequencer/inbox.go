@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -36,26 +37,28 @@ type scratch struct {
 	answers []dedup.Answer
 }
 
-// scratches keeps the room of submissions that have been answered, up to about 3 MB of it.
-type scratches struct {
-	idle    []scratch
-	records int // that they have room for
-}
+// scratches keeps the room of submissions that have been answered, by the power of two that it holds.
+// In one list, the large ones that a handover leaves behind would crowd out the rest.
+type scratches [bits.UintSize][]scratch
 
-const maxIdleRecords = 16 << 10
+// maxIdleRecords bounds the room that is kept of each size, to about a megabyte.
+const maxIdleRecords = 6 << 10
 
-func (s *scratches) take(records int) (room scratch) {
-	if last := len(s.idle) - 1; last >= 0 {
-		room, s.idle = s.idle[last], slices.Delete(s.idle, last, last+1)
-		s.records -= cap(room.records)
+func (s *scratches) take(records int) scratch {
+	class := bits.Len(uint(max(records, 1) - 1))
+	last := len(s[class]) - 1
+	if last < 0 {
+		return scratch{make([]batch.Record, records, 1<<class), make([]dedup.Answer, 0, 1<<class)}
 	}
-	return scratch{slices.Grow(room.records[:0], records)[:records], slices.Grow(room.answers[:0], records)}
+	room := s[class][last]
+	s[class] = slices.Delete(s[class], last, last+1)
+	return scratch{room.records[:records], room.answers}
 }
 
 func (s *scratches) put(room scratch) {
-	if s.records+cap(room.records) <= maxIdleRecords {
+	if class := bits.TrailingZeros(uint(cap(room.records))); (len(s[class])+1)<<class <= maxIdleRecords {
 		clear(room.records)
-		s.idle, s.records = append(s.idle, room), s.records+cap(room.records)
+		s[class] = append(s[class], room)
 	}
 }
 
