@@ -114,20 +114,27 @@ func (ns *nodes) next(among []string) *node {
 
 // spareFor returns the node at which to keep a spare for a connection, or nil. It is in another zone if it can be.
 // A client's only endpoint may be a load balancer, which would take a second connection to another node.
+//
+// Suppose that a lost node is back within seconds. It is the first choice of all the clients that it left without a spare, and
+// cannot make their handshakes as fast as the whole cluster can. So for as long as the spread, the other nodes come first.
 func (ns *nodes) spareFor(c *conn) *node {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	var sameZone *node
+	var justBack, sameZone, sameZoneJustBack *node
 	for _, n := range ns.all {
-		switch {
+		switch near, back := slices.Contains(c.sameZone, n.endpoint), time.Since(n.failed) < forgiveAfter+ns.spread; {
 		case !n.usable() || n == c.node && (len(ns.all) > 1 || n.up):
-		case slices.Contains(c.sameZone, n.endpoint):
+		case near && back:
+			sameZoneJustBack = cmp.Or(sameZoneJustBack, n)
+		case near:
 			sameZone = cmp.Or(sameZone, n)
+		case back:
+			justBack = cmp.Or(justBack, n)
 		default:
 			return n
 		}
 	}
-	return sameZone
+	return cmp.Or(justBack, sameZone, sameZoneJustBack)
 }
 
 // list takes note of which endpoints a node says are up. If none is the client's, it reaches the nodes by other names.

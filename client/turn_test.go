@@ -73,3 +73,24 @@ func TestAClusterThatStaysSlowBringsNoTurnForward(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatIsBackWithinTheSpreadIsNotTheFirstChoiceForASpare(t *testing.T) {
+	ns := newNodes([]string{"lost", "active", "other"}, options{})
+	lost, c, other := ns.all[0], &conn{node: ns.all[1]}, ns.all[2]
+	ns.spread = time.Hour
+	for _, step := range []struct {
+		ago      time.Duration
+		sameZone []string
+		want     *node
+	}{
+		{forgiveAfter, nil, other},
+		{forgiveAfter, []string{"lost", "other"}, other},
+		{forgiveAfter, []string{"other"}, lost},
+		{forgiveAfter + ns.spread, nil, lost},
+	} {
+		lost.failed, c.sameZone = time.Now().Add(-step.ago), step.sameZone
+		if got := ns.spareFor(c); got != step.want {
+			t.Errorf("%v after the loss, with %v in the same zone, the spare is at %q", step.ago, step.sameZone, got.endpoint)
+		}
+	}
+}
