@@ -64,6 +64,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [One flow window](flow-window.md) | Small messages are spaced by time and not by count, in the client, the gateway and the sequencer |
 | [Rounds and credit](credit.md) | Requests reach the loop in rounds and make no garbage, and the gateway's window is the only credit |
 | [Taking turns in an overload](taking-turns.md) | A crowded node's writers send 8 KiB at a time, and one that is refused keeps its place |
+| [Rolls under overload](rolls-under-overload.md) | An overloaded log drains before it rolls, its node remembers that its link is full, and readers make way |
 | [Between nodes](between-nodes.md) | Framed TCP, since gRPC costs a fifth more CPU |
 | [Relaying](relaying.md) | The sequencer sends each byte once, down a chain that a silent relay does not stop |
 | [Deduplication](deduplication.md) | The table forgets only by time and pushes back when full, and a pipeline stops at its first failure |

@@ -33,5 +33,5 @@ Other tests shared their cores, so they neither show a cost nor rule one out. Af
 
 ## What is left
 
-A trace of each node's queue showed the rest of the wait. Several times in a run the log answered nobody for 2 to 4 s, and the gateways' windows closed to their least. The scenario swaps the log every 10 s, and we suspect those handovers on full links.
+A trace of each node's queue showed the rest of the wait. Several times in a run the log answered nobody for 2 to 4 s, and the gateways' windows closed to their least. The scenario swaps the log every 10 s, and those handovers on full links [proved to be the cause](rolls-under-overload.md).
 The sequencer also gives each gateway an equal share, though one had 570 writers waiting while another had 50.

@@ -25,7 +25,7 @@ Found by the recorder, a broken promise (B15). **Fixed.** No entry was lost or w
 
 - **Second fix.** In two of those runs the follower by stripes got half or less of what one stream did. Its chunks came with gaps of half a second, which is when it gave its stripes up, and all that they had read ahead.
   A reader that is far behind now waits for two seconds. And a catch-up reads into pooled buffers, where it had made 7 KB of garbage for each append.
-- **Since then.** Seed 1502 held B15 once with the buffers alone, so the longer wait's own gain is not known, and twice with both, at load averages of 110 to 135. In the last run the followers went from 265 MiB behind to the tail in 24 and 37 s.
+- **Since then.** Seed 1502 held B15 once with the buffers alone, so the longer wait's own gain is not known, and twice with both, at load averages of 110 to 135. So did seed 179900. In one of those runs the followers went from 265 MiB behind to the tail in 24 and 37 s.
   A machine with too little processor time for the appends themselves has none for a follower either.
 - **Cost.** A full link is noticed 50 ms later, as the last column shows. On a machine with no processor time to spare, followers that are behind now take theirs from the appends.
   After a pause of all nodes at the headline's load, the backlog went no sooner without claims, and the readers then stayed 13 to 16 s behind.

@@ -8,7 +8,7 @@ REC9, a broken promise. **Partly fixed.**
   And a node admits no more of a slow log than one and a half of its gateway's windows, which are [bounded in time](overload-collapse.md). It used to admit 6 MiB, which took 6 s more on slow links and could no longer be refused.
 - **Second fix.** The clients sent a refused request again, with all that their writer had gathered, and it queued from the back. So a caller could wait for as long as the overload lasted.
   Now writers [take turns](../taking-turns.md), and keep their places. `overload_test.go`, in `internal/flow/credit`, has the tests.
-- **Still open.** The recorder's `overload` still reports G20, with waits of about 15 s in place of 50. A round of turns takes 5.5 s there, and the log [pauses for seconds](../taking-turns.md#what-is-left) besides.
+- **Still open.** The recorder's `overload` still reports G20 in two runs of four, with waits of 11 and 12 s in place of 50. A round of turns takes about 4 s there, and a swap to another node [costs seconds](../rolls-under-overload.md) besides.
   Clients of `110b5a70` keep their places, but send their whole backlogs.
 - **Tests.** `TestAStreamWaitsForAsLongAsItsQueueMoves`, `TestARequestThatCostsFarMoreThanItsSizeDoesNotWaitAsLongAgain` and `TestALogHasAsMuchCreditAsItsLimitSaysNow`, in `internal/flow/credit`.
   `TestAWriterThatRetriesHasAnAnswerWithinSecondsInADeepOverload` is marked. No order of [credit](../credit.md) can pass it, since its requests take the link 25 s. Only clients that send less at a time can.
