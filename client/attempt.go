@@ -120,10 +120,15 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 
 func (r *router) attemptFailed(why error) {
 	r.nodes.blame(r.candidate.node, why)
+	hurried := r.candidate.hurried
 	r.drop(&r.candidate)
 	switch r.state {
 	case settled:
-		r.settle()
+		if hurried { // A call is waiting, so one more node is tried without another turn.
+			r.improve()
+		} else {
+			r.settle()
+		}
 	case searching:
 		r.search()
 	case connecting:

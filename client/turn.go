@@ -53,6 +53,8 @@ func (r *router) hurry(c *conn) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c == r.active && r.state == settled && r.spare == nil && r.candidate == nil {
-		r.improve()
+		if r.improve(); r.candidate != nil {
+			r.candidate.hurried = true
+		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/switchyard-log/switchyard/api"
 )
 
 // loseFirstNode leaves part of a fleet without a spare, and returns once all their turns are open. The failover's appends take so long.
@@ -40,6 +42,7 @@ func TestClientsThatHaveNoSpareYetLeaveASecondLostNodeSoon(t *testing.T) {
 		loseFirstNode(t, f, fleet, ms)
 		f.nodes[1].frozen.shut()
 		f.declareLost(f.nodes[1])
+		f.nodes[2].cutOff.Store(new(api.Routing)) // Some clients find this node first, and must try another.
 		takes(t, overdueAnswer, overdueAnswer+fleetSpread/hurryFactor, func() { appendWithEach(t, fleet) })
 	})
 }
