@@ -21,6 +21,10 @@ export -f run
 each() { xargs -r -n 1 -P "$1" bash -c 'run "$@"' run "$work"; }
 tests() { xargs -r sed -n 's/^func \(Test[A-Za-z0-9_]*\)(.*/\1/p'; }
 
+# The longest tests start first. The tests of memory flood their nodes with every core that they can get, so they come
+# last, when the tests that bound a wait have ended.
+in_order() { awk '{ rank = 2 } /Memory/ { rank = 3 } /EveryKindOfFault|EarlierBuildsStored|SilentStrangers/ { rank = 1 } { print rank, $0 }' | sort -s -k 1,1 | cut -d ' ' -f 2; }
+
 if (($#)); then
 	printf '%s\n' "$@" | each "${JOBS:-1}"
 	exit
@@ -30,7 +34,7 @@ alone='^// The tests of this file run alone'
 status=0
 # shellcheck disable=SC2086
 {
-	tests <<<"$(grep -L "$alone" $files)" | each "${JOBS:-1}" || status=1
+	tests <<<"$(grep -L "$alone" $files)" | in_order | each "${JOBS:-1}" || status=1
 	tests <<<"$(grep -l "$alone" $files)" | each 1 || status=1
 }
 exit $status
