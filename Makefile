@@ -123,10 +123,10 @@ floods: ## Flood the binary with greedy clients, with the race detector.
 	go -C test $(RACE) -run '$(FLOODS)' ./e2e
 
 e2e: ## Test the binary from outside, with the race detector.
-	go -C test $(RACE) -skip '$(FLOODS)' ./e2e
+	go -C test $(RACE) -parallel $$(( $(PARALLEL) + $(PARALLEL) / 4 )) -skip '$(FLOODS)' ./e2e
 
 rig-tests: ## Run the fixed stories of restores, and the tests of the rigs.
-	go -C test $(RACE) $$(go -C test list ./... | grep -Ev '/test/(e2e|sim|conformance)$$')
+	go -C test $(RACE) $$(go -C test list ./restores ./... | grep -Ev '/test/(e2e|sim|conformance)$$')
 
 conformance: ## Check the Go, Python and Rust clients against real nodes under faults, or another client with DRIVER='COMMAND'.
 	$(if $(DRIVER),,python/check.sh install && clients/rust/check.sh driver)
