@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 )
@@ -10,18 +13,15 @@ import (
 const (
 	logBytes  = 150 << 10
 	nameBytes = 400
-	// maxLogs holds whatever the memory. The time that it takes to recover from a fault grows with the number of logs.
-	maxLogs = 20_000
+	// maxLogs holds whatever the memory. It is the most that have been run through faults and read back, and the time to recover grows with the number.
+	maxLogs = 16_000
 	// maxNames keeps the tombstones within about a tenth of the metadata store's quota.
 	maxNames = 1_000_000
 )
 
 // roomForLog refuses a new log that some node could not carry.
 func (e *Engine) roomForLog(name string) error {
-	if e.Memory == 0 {
-		return nil
-	}
-	smallest, memory := e.Name, e.Memory
+	smallest, memory := e.Name, cmp.Or(e.Memory, math.MaxInt)
 	for _, p := range e.Peers.All() {
 		if n, _ := e.Store.Node(p.Name); n.State == metastore.Serving && p.Memory > 0 && p.Memory < memory {
 			smallest, memory = p.Name, p.Memory
