@@ -48,7 +48,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Quotas](quotas.md) | The sequencer refuses, and every node keeps its own account |
 | [Many logs](many-logs.md) | Handovers wait in line, so that a storm of them does not feed itself |
 | [Convoys](convoys.md) | In a storm, busy nodes keep their votes, busy logs go first, and calls to the metadata store share requests |
-| [Dormant logs](dormant-logs.md) | Modelled and not built: an idle log keeps only a stub, and handovers travel in convoys |
+| [Ten thousand logs](ten-thousand-logs.md) | What grew faster than the number of logs, what the shared disk allows, and where more logs stop |
 | [Dormant logs](dormant-logs.md) | An idle log keeps only a stub, with no table, task or call of its own |
 | [A status of many logs](status-of-many-logs.md) | A check passes over the logs that passed it last time, until they or the nodes change |
 | [Zones](zones.md) | Zones rank above penalties, and copies that have gathered in one are spread again |
