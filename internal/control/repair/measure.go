@@ -59,15 +59,12 @@ func (k *Repairer) checkpoint(w *logState, number uint64) (bytes uint64) {
 // counted is the space that counts towards a limit on size. Checkpoints do not, or a few handovers would push every entry out of a quiet log.
 func (k *Repairer) counted(w *logState) chain.Space {
 	return func(s *chain.Segment, to batch.Boundary) uint64 {
-		return lessCheckpoint(s, w.measured(s, to), to, k.checkpoint(w, s.Number))
+		return lessCheckpoint(w.measured(s, to), to, k.checkpoint(w, s.Number))
 	}
 }
 
 // lessCheckpoint takes a checkpoint off a segment's space, with the most padding that its parts can have. The other batches' bytes are always left.
-func lessCheckpoint(s *chain.Segment, space uint64, to batch.Boundary, checkpoint uint64) uint64 {
-	if s.OmitsCheckpoint {
-		return space
-	}
+func lessCheckpoint(space uint64, to batch.Boundary, checkpoint uint64) uint64 {
 	return max(space-min(space, checkpoint+checkpoint/16), to.Bytes-min(to.Bytes, checkpoint))
 }
 

@@ -43,11 +43,8 @@ func (k *Repairer) trims(w *logState) bool {
 
 // watchful reports whether appends, cursors or time alone can call for a trim or a roll.
 func (k *Repairer) watchful(w *logState) bool {
-	return w.Chain.Policy != chain.Policy{} || w.Chain.Trim > w.Chain.Open().Start || w.Chain.TrimTarget > w.Chain.Trim || missesCheckpoint(w.Chain)
+	return w.Chain.Policy != chain.Policy{} || w.Chain.Trim > w.Chain.Open().Start || w.Chain.TrimTarget > w.Chain.Trim
 }
-
-// missesCheckpoint reports whether the open segment has left out a checkpoint that the log has since come to need.
-func missesCheckpoint(c *chain.Chain) bool { return c.Open().OmitsCheckpoint && c.NeedsCheckpoint() }
 
 func (k *Repairer) trim(t *loop.Task, w *logState) error {
 	reached, age := k.peers.Reached(), k.Since(w.Opened)
@@ -84,9 +81,9 @@ func (k *Repairer) trim(t *loop.Task, w *logState) error {
 	}
 	// A sequencer that is starting will soon be able to drop one more.
 	own := k.sequencers.Sequencer(w.Log)
-	if own != nil && own.Dormant() && measured && k.watchful(w) && k.drop(w, w.Chain) == nil && !missesCheckpoint(w.Chain) {
+	if own != nil && own.Dormant() && measured && k.watchful(w) && k.drop(w, w.Chain) == nil {
 		k.awaitDeadline(w, own, reached, age)
-	} else if k.trims(w) && k.watchful(w) || own != nil && own.Err == nil && own.OwesCheckpoint() {
+	} else if k.trims(w) && k.watchful(w) || own != nil && own.Err == nil && !own.CommitPoint().Checkpointed() {
 		w.trimming.TriggerIn(retainEvery)
 	}
 	return err
@@ -143,14 +140,11 @@ func (k *Repairer) drop(w *logState, c *chain.Chain) *chain.Change {
 // should. Only sealed segments are deleted or archived, and an idle one never fills.
 func (k *Repairer) overdue(w *logState, own *sequencer.Sequencer) string {
 	c, start, commitPoint, age := w.Chain, own.Segment.Start, own.CommitPoint(), k.Since(w.Opened)
-	if age >= retainEvery && missesCheckpoint(c) {
-		return "a checkpoint was due"
-	}
 	// One that ends before its checkpoint does lets none of those before it go.
-	if commitPoint.Position == start || age < retainEvery || own.OwesCheckpoint() {
+	if commitPoint.Position == start || age < retainEvery || !commitPoint.Checkpointed() {
 		return ""
 	}
-	footprint := lessCheckpoint(own.Segment, own.Segment.Footprint(commitPoint), commitPoint, own.LargeCheckpoint()) // The next segment would have one too.
+	footprint := lessCheckpoint(own.Segment.Footprint(commitPoint), commitPoint, own.LargeCheckpoint()) // The next segment would have one too.
 	trimmed := c.Trim > start && c.Trim-start >= (commitPoint.Position-start+1)/2
 	if trimmed && (age >= idleAge || age >= trimmedAge && (footprint >= worthFreeing || own.HasStoredQuota())) {
 		return "most of the segment was trimmed"

@@ -11,20 +11,15 @@ import (
 // A small table goes in the segment's first batch, if no appends are waiting. Otherwise it must not
 // delay them, so it follows in parts between them, one part in flight at a time. A segment
 // may therefore end before its checkpoint does, and the one before it then stays.
-// A segment may also have no checkpoint at all, which is read in the same way: see MayOmitCheckpoint in package chain.
 const partBytes = 64 << 10
 
 // sendBegin sends the segment's first batch, which has its description.
 func (s *Sequencer) sendBegin(description []byte) {
 	s.descriptionBytes = uint64(len(description))
-	if s.Segment.OmitsCheckpoint {
-		s.checkpointBytes = uint64(s.dedupState.table.CheckpointSize())
-	} else {
-		s.dedupState.encode(s.host.Loop, func(checkpoint []byte, _ virtuallog.ReadPosition) {
-			s.unwritten, s.checkpointBytes = checkpoint, uint64(len(checkpoint))
-			s.sendPart()
-		})
-	}
+	s.dedupState.encode(s.host.Loop, func(checkpoint []byte, _ virtuallog.ReadPosition) {
+		s.unwritten, s.checkpointBytes = checkpoint, uint64(len(checkpoint))
+		s.sendPart()
+	})
 	if s.cutDelay() == 0 {
 		s.cut(description) // Appends that are waiting already share the begin's fsync.
 		return
@@ -38,20 +33,7 @@ func (s *Sequencer) sendBegin(description []byte) {
 	s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.batchTime(), description, body, whole)}, 0)
 }
 
-// OwesCheckpoint reports whether the segment's begin, or any part of a checkpoint that it is to have, has yet to commit.
-func (s *Sequencer) OwesCheckpoint() bool {
-	return s.commitPoint.Offset == 0 || !s.commitPoint.Checkpointed() && !s.Segment.OmitsCheckpoint
-}
-
-// sentCheckpoint is how many bytes of the checkpoint have been sent.
-func (s *Sequencer) sentCheckpoint() uint64 {
-	if s.Segment.OmitsCheckpoint {
-		return 0
-	}
-	return s.checkpointBytes - uint64(len(s.unwritten))
-}
-
-// LargeCheckpoint is the size of the segment's checkpoint, written or not, if that takes more than a block of a disk, and otherwise zero.
+// LargeCheckpoint is the size of the segment's checkpoint if that takes more than a block of a disk, and otherwise zero.
 func (s *Sequencer) LargeCheckpoint() uint64 {
 	if s.checkpointBytes <= 4<<10 {
 		return 0

@@ -12,7 +12,7 @@ import (
 // The controller asks these, to decide whether the segment should be replaced.
 
 // Full reports whether the segment has reached its size, and has its checkpoint.
-func (s *Sequencer) Full() bool { return s.fills(s.commitPoint) && !s.OwesCheckpoint() }
+func (s *Sequencer) Full() bool { return s.fills(s.commitPoint) && s.commitPoint.Checkpointed() }
 
 // A large checkpoint raises the limit, or a log with many writers and small
 // segments would write little else. A trickle of small batches reaches it sooner,

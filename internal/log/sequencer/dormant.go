@@ -40,7 +40,7 @@ func (h *Host) sleepIfIdle(log *virtuallog.Log) {
 // maySleep reports whether the table has everything that the draft has decided. If a batch
 // were in flight, the table would be put away without it, and its retry would land twice.
 func (s *Sequencer) maySleep() bool {
-	return s.is(Open) && s.draft != nil && s.flights.Len() == 0 && len(s.queue) == 0 && !s.OwesCheckpoint() &&
+	return s.is(Open) && s.draft != nil && s.flights.Len() == 0 && len(s.queue) == 0 && s.commitPoint.Checkpointed() &&
 		s.dedupState.backlog.Len() == 0 && s.host.logs.Store.ClusterVersion() >= version.V2
 }
 

@@ -30,7 +30,7 @@ func (s *Sequencer) admitter(now time.Time) func(bytes int) uint64 {
 // does not count until the segment is sealed, or a log could be over its quota with nothing left to trim.
 func (s *Sequencer) measure() {
 	if m := s.meter(); m != nil {
-		to, checkpoint := s.next, s.sentCheckpoint()
+		to, checkpoint := s.next, s.checkpointBytes-uint64(len(s.unwritten))
 		to.Bytes -= min(to.Bytes, checkpoint)
 		to.Offset -= min(to.Offset, loglet.Offset(checkpoint/partBytes))
 		m.Measure(s.Segment, s.Segment.Footprint(to))

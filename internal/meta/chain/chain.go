@@ -153,8 +153,6 @@ type Segment struct {
 	Date time.Time `json:"date,omitzero"`
 	// NextCheckpoint is the size of the checkpoint that the next segment begins with, if that is large. It is set with the date.
 	NextCheckpoint uint64 `json:"next_checkpoint,omitempty"`
-	// OmitsCheckpoint is set if its sequencer has chosen to write no checkpoint. See [Chain.MayOmitCheckpoint].
-	OmitsCheckpoint bool `json:"omits_checkpoint,omitempty"`
 
 	Placement loglet.Placement `json:"placement"`
 	// Whole is set once every copy is known to hold all of the segment. Until

@@ -155,32 +155,3 @@ func (c *Chain) LastCheckpoint() (uint64, bool) {
 	}
 	return 0, false
 }
-
-// MayOmitCheckpoint reports whether the open segment can do without its checkpoint, which would have about some size.
-//
-// A checkpoint does not count towards a limit on size, and goes only with its segment's entries. So a quiet log with
-// many keys would grow by one at each handover. Instead a log with such a limit writes the next checkpoint
-// only once it has grown by about twice as much, and until then a sequencer that has no table replays from the last.
-func (c *Chain) MayOmitCheckpoint(size uint64) bool {
-	number, ok := c.LastCheckpoint()
-	if !ok || c.Policy.Retain.Bytes == 0 {
-		return false
-	}
-	last := c.Segment(number)
-	return last.Footprint(*last.End)+c.Segments.footprintAfter(number) < 3*size && !c.NeedsCheckpoint()
-}
-
-// NeedsCheckpoint reports whether the log must not rely on its last checkpoint, however little has followed that.
-// Its segment may be waiting to be dropped or archived. Or a replay would cross a loss, or need a second protocol to be working.
-func (c *Chain) NeedsCheckpoint() bool {
-	number, ok := c.LastCheckpoint()
-	if !ok || c.Policy.Archive.Protocol != "" || c.Segment(number).End.Position <= c.Trim || c.Segment(number).Start < c.LostTo {
-		return true
-	}
-	for ; number < c.Open().Number; number++ {
-		if s := c.Segment(number); !s.Empty() && s.Placement.Protocol != c.Open().Placement.Protocol {
-			return true
-		}
-	}
-	return false
-}
