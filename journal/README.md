@@ -88,6 +88,8 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 |---|---|
 | [The headline's bottleneck](headline-bottleneck.md) | With the new data path the machine is still full, and the gap to a bare program is in user space |
 | [Connections that are in no cache](cold-connections.md) | Prefetching, huge pages and shared rounds take 7 µs off an append, and the sequencer's loop is next |
+| [A busy loop](busy-loop.md) | A busy sequencer took its own delays for a late replica and a full link. Encoding away from the loop gained nothing |
+| [A second fault, while clients have no spare](early-spares.md) | A client whose answer is overdue makes its spare early. The first version fed on itself |
 | [Measuring stages](measuring-stages.md) | Marks in sampled entries, run queues and a lean load say where an append waits |
 | [Many connections](many-connections.md) | What is harmless for twelve clients and ruins 60,000 |
 | [The direct transport](direct-transport.md) | The busiest calls skip HTTP/2, and a few epoll loops serve thousands of writers |
