@@ -184,6 +184,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Faults that last](lasting-faults.md) | Service is required while disks are bad and zones are away, and `status` must say so |
 | [Clients under faults](clients-under-faults.md) | The shipped client, through bad links, idleness and the deletion of its log |
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |
+| [A shorter test suite](test-tiers.md) | What only computes runs beside the clusters, and three failures by chance had three causes |
 | [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |
 
 | Records of runs | |
