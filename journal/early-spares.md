@@ -51,3 +51,4 @@ It took 14,000 turns early over the two faults, of which 860 led to a move. **So
 - In the quiet run the freeze began while the last fault's handshakes still held the worst append at 232 ms. Both the nodes' detector and the client allow three times the recent delay, so those handshakes lengthen both.
 - A freeze within the first eighth of the spread, a follower without a spare, and the Python and Rust clients still wait for 1.5 s.
 - In two quiet runs a kill's own backlog peaked at 197 and 206 ms. The pauses were 73 and 85: about 30 to detect, 12 and 29 to seal, 27 and 21 to begin. The machine then served 135,000 to 227,000 appends a second, so the backlog took half a second to go. The 365 came as the killed node restarted on the same cores.
+- The release's own three runs, on a quiet host, had kills of 1,574, 626 and 490 ms. In the first, the failover's backlog peaked near 330 and was gone in a second. The latency then climbed for three seconds, and fell back two seconds before the spread should have ended. That is the shape of turns being brought forward, though dials were not counted.

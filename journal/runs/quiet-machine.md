@@ -107,3 +107,17 @@ A cell has the entries a second, the command's CPU for each, and its peak memory
 | Python, blocking | 526 (511 to 550) | 435 (420 to 453) | 80911 (79481 to 82455) | 5352 (5224 to 5506) | 457897 (412474 to 478474) | 4977 (4776 to 5248) |
 | HTTP | 672 (565 to 701) | 468 (467 to 475) | 846106 (823746 to 850790) | 1597 (1578 to 1634) | 244544 (240673 to 251711) | 1245 (1204 to 1337) |
 | Command line | 23 (22 to 23) | 23 (22 to 24) | 668851 (619320 to 679037) | 4929 (4604 to 5112) | 3376646 (2670106 to 3800700) | 7228 (5495 to 7433) |
+
+## Other systems, beside `785199e`
+
+These runs are at 150,000 appends a second, and of an earlier build whose rule for a commit was a bare majority.
+
+| One writer and no readers, by turns | Switchyard | The first baseline, `a836454` | Dragonboat | Aeron, spinning | Kafka, synced |
+|---|---|---|---|---|---|
+| p50 | 2.7, 2.8, 2.6 | 3.0, 2.9, 3.4 | 3.3, 3.2, 3.5 | 1.1, 1.3, 1.2 | 85, 31, 20 |
+| p99 | 4.5, 4.7, 4.4 | 5.6, 5.4, 6.1 | 8.5, 8.1, 8.8 | 3.1, 4.2, 2.8 | 358, 253, 97 |
+| The servers' cores | 4.5, 4.5, 4.5 | 3.6, 4.0, 3.4 | 2.9, 3.0, 2.9 | 14, 14, 14 | 1.3, 1.3, 1.3 |
+| The worst latency with the leader killed | 22, 22, 25 | 65, 34, 29 | 143, 102, 232 | 441, 436, 470 | 1,314, 3,409, 1,162 |
+
+That table is of another such machine. The others had three nodes, default timeouts for the steady load and short ones for the kill, and were not read back.
+[An earlier comparison](release.md) has their settings, and saw Dragonboat and Kafka do better on another machine.
