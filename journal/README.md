@@ -199,6 +199,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The promises, after the last fixes](runs/promises-at-the-end.md) | Every scenario, 20,000 seeds and `verify` on the last builds, and what was not run |
 | [The promises, once more](runs/promises-once-more.md) | Every scenario at `27a4895`, and the attacks that followed |
 | [The promises, after the losses were ended](runs/promises-after-the-losses.md) | The scenarios nearest to the changes, at `3c37280e`, and those that were not run |
+| [The promises, for 0.2.0](runs/promises-of-0.2.0.md) | Every scenario, five new ones and 20,000 seeds on the last source, and the four seeds that fail |
 | [The promises, after the fixes](runs/promises.md) | Every run of the two recorders, what broke, and what nobody checked |
 | [The database's questions, attacked](runs/verdicts-attacked.md) | What clients saw through skips, losses and restores, and a second reading of the changed tests |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |
