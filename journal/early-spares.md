@@ -52,3 +52,14 @@ It took 14,000 turns early over the two faults, of which 860 led to a move. **So
 - A freeze within the first eighth of the spread, a follower without a spare, and the Python and Rust clients still wait for 1.5 s.
 - In two quiet runs a kill's own backlog peaked at 197 and 206 ms. The pauses were 73 and 85: about 30 to detect, 12 and 29 to seal, 27 and 21 to begin. The machine then served 135,000 to 227,000 appends a second, so the backlog took half a second to go. The 365 came as the killed node restarted on the same cores.
 - The release's own three runs, on a quiet host, had kills of 1,574, 626 and 490 ms. In the first, the failover's backlog peaked near 330 and was gone in a second. The latency then climbed for three seconds, and fell back two seconds before the spread should have ended. That is the shape of turns being brought forward, though dials were not counted.
+
+## A longer wait before a turn is taken
+
+To stop that feedback, `53b7fd61` ran by turns with the same build but for `overdueAnswer`, on a quiet host, with `-scale 0.3 -phases calm,kill-seq,freeze-seq`.
+
+| `overdueAnswer` | Calm p99 | Kill | Then a freeze |
+|---|---|---|---|
+| 40 ms | 28, 115, 27, 25 | 180, 442, 254, 239 | 448, 899, 490, 625 |
+| 400 ms | 22, 22, 27, 26 | 185, 154, 305, 292 | 667, 667, 1,287, 802 |
+
+The climb came in neither, so these runs do not show its cause. The kills are alike and the freezes are slower, so 40 ms stays. The second run of 40 ms had a handover for a sequencer that had not failed.
