@@ -3,6 +3,7 @@ package grpcapi_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,12 +57,11 @@ func TestARetriedChangeSparesTheNextLogOfThatName(t *testing.T) {
 // A brittleStream fails once broken is set, and clears it.
 type brittleStream struct {
 	grpc.ClientStream
-	broken *bool
+	broken *atomic.Bool
 }
 
 func (s brittleStream) RecvMsg(m any) error {
-	if *s.broken {
-		*s.broken = false
+	if s.broken.Swap(false) {
 		return errLostAnswer
 	}
 	return s.ClientStream.RecvMsg(m)
@@ -70,7 +70,7 @@ func (s brittleStream) RecvMsg(m any) error {
 func TestAResumedReadDoesNotGoOnInTheNextLogOfThatName(t *testing.T) {
 	d := start(t)
 	d.expect(d.send("", batch(0, "old")), 0, "0")
-	broken := false
+	var broken atomic.Bool
 	c := d.cluster.Client(client.WithDialOptions(grpc.WithChainStreamInterceptor(
 		func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
 			stream, err := open(ctx, desc, conn, method, opts...)
@@ -83,6 +83,6 @@ func TestAResumedReadDoesNotGoOnInTheNextLogOfThatName(t *testing.T) {
 		}
 		require.Equal(t, "old", string(entry.Data))
 		d.remake()
-		broken = true
+		broken.Store(true)
 	}
 }
