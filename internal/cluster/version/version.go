@@ -15,9 +15,11 @@ type Version uint32
 const (
 	// V1 is the version of a cluster whose metadata store records none. Builds up to 110b5a70 run only at V1.
 	V1 Version = 1
-	// V2 covers every format and message that was added after 110b5a70.
+	// V2 covers every format and message that was added after 110b5a70, up to 0.2.0.
 	V2 Version = 2
+	// V3 covers every format and message that was added after 0.2.0.
+	V3 Version = 3
 
 	// Newest is the highest version that this build supports. New and restored clusters start at it.
-	Newest = V2
+	Newest = V3
 )

@@ -123,7 +123,7 @@ func ReadBackup(r io.Reader) (*Backup, error) {
 		return nil, fmt.Errorf("not a whole backup of the metadata: %w", err)
 	}
 	if !readable(b.Format) {
-		return nil, fmt.Errorf("the backup has format %d, and this version knows %d", b.Format, formatOfV2)
+		return nil, fmt.Errorf("the backup has format %d, and this version knows %d", b.Format, formatAt(version.Newest))
 	}
 	return &b, nil
 }

@@ -53,7 +53,7 @@ const (
 	nodePrefix = livePrefix + "nodes/"
 	logPrefix  = livePrefix + "logs/"
 
-	// format is the version of the values. A node refuses one that it does not know. See also formatOfV2.
+	// format is the version of the values. A node refuses one that it does not know. See also formatAt.
 	format = 2
 
 	// timePerKey is about how long etcd takes over each key of a range.
@@ -375,7 +375,7 @@ func encode(value any) []byte {
 
 func decode(pair Pair, value any) error {
 	if len(pair.Value) == 0 || !readable(int(pair.Value[0])-'0') {
-		return fmt.Errorf("%s has format %.1q, and this version knows %d", pair.Key, pair.Value, formatOfV2)
+		return fmt.Errorf("%s has format %.1q, and this version knows %d", pair.Key, pair.Value, formatAt(version.Newest))
 	}
 	if err := json.Unmarshal(pair.Value[1:], value); err != nil {
 		return fmt.Errorf("%s: %w", pair.Key, err)

@@ -8,22 +8,13 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-const (
-	clusterVersionKey = livePrefix + "version"
+const clusterVersionKey = livePrefix + "version"
 
-	// formatOfV2 is encoded exactly like format, but older builds refuse it. From cluster version 2 on, backups and
-	// the nodes' records have it. An older build can then neither restore the backup nor load the store, whatever its disk holds.
-	formatOfV2 = 3
-)
+// formatAt is the format of backups and of the nodes' records, which rises by one with each cluster version. All are encoded alike,
+// but an older build refuses a later one. It can then neither restore the backup nor load the store, whatever its disk holds.
+func formatAt(v version.Version) int { return format + int(v-version.V1) }
 
-func formatAt(v version.Version) int {
-	if v >= version.V2 {
-		return formatOfV2
-	}
-	return format
-}
-
-func readable(f int) bool { return f == format || f == formatOfV2 }
+func readable(f int) bool { return format <= f && f <= formatAt(version.Newest) }
 
 // nodePair is a node's record as it is stored at a cluster version.
 func nodePair(name string, n Node, v version.Version) Pair {
