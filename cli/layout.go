@@ -19,9 +19,12 @@ func addLayoutFlags(cmd *cobra.Command, protocolFlag string) *api.Layout {
 	layout := new(api.Layout)
 	cmd.Flags().StringVar(&layout.Protocol, protocolFlag, "", "the `name` of the replication protocol, such as quorum, striped or etcd")
 	cmd.Flags().Uint32Var(&layout.Replicas, "replicas", 0, "how many copies to keep: 3 or 5")
-	// The witnessed rule notices more when two disks lose their last writes together. It is not the default because an append
-	// then waits for three fsyncs in series. Choose it where disks may be put back in pairs. See journal/commit-rule.md.
-	cmd.Flags().StringVar(&layout.Commit, "commit", "", "the commit `rule`: fast, which takes one fsync, or witnessed, which takes three; at first, fast")
+	// Under the fast rule an append waits for one fsync and not three, which halved one writer's median at peak, from 5.3 to 2.5 ms.
+	// It is off because acknowledged entries vanish unnoticed if a majority of the replicas lose their last writes while the rest
+	// are silent. Turn it on only where disks cannot lose synced writes together, or the log's last entries can be written again.
+	// See journal/commit-rule.md and journal/bugs/fast-rule-by-default.md.
+	cmd.Flags().StringVar(&layout.Commit, "commit", "", "the commit `rule`: at first witnessed, which takes three fsyncs; fast takes one, "+
+		"but can lose acknowledged entries unnoticed if most replicas' disks lose their last writes together")
 	// Four stripes carried 3.9 times what one did, where disks were the limit. Striping is off because it gains only there, and a
 	// segment then needs a majority of every stripe. Swap to it when a log outgrows one disk. See journal/striped.md and
 	// journal/runs/separate-machines.md.

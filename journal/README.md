@@ -57,7 +57,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | The append path | |
 |---|---|
 | [One loop](one-loop.md) | A node's logic runs on one loop, so that the simulator drives the code that ships |
-| [The commit rule](commit-rule.md) | One more than a majority needs no witnesses, so an append waits for one fsync |
+| [The commit rule](commit-rule.md) | A batch that all replicas have needs no witnesses, so an append can wait for one fsync. That is not the default |
 | [Late replicas and light clusters](degraded.md) | A follower that limps is replaced within a second, and bystanders send fewer heartbeats |
 | [The data path](data-path.md) | Where an append's time goes |
 | [Batches without garbage](pooled-batches.md) | A batch lies in one pooled buffer from the cut to the disk, and a backlog is cut by halves |
@@ -566,3 +566,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Requests without batches use up a node's credit for good](bugs/reserved-credit-is-lost.md) | Found by a tester, an outage | Fixed |
 | [A connection that is evicted on its way to a poller stays open](bugs/eviction-before-adoption.md) | Found by a tester, a leak | Fixed |
 | [On starved machines, a follower that is behind gets less than the log's rate](bugs/claims-starve-on-busy-machines.md) | Found by the recorder, a broken promise | Fixed |
+| [By default, two disks that lose their last write drop an acknowledged entry](bugs/fast-rule-by-default.md) | Found by a model testing the log, a loss | Fixed |

@@ -2,7 +2,7 @@
 
 - **Question.** On five nodes an append waited for three fsyncs in series, so that no older disk could hide it. Can it wait for one, with the same promise?
 - **Answer.** Yes. A batch that one more than a majority has synced needs no witness. Witnesses are asked only when that last replica is late.
-- **Status.** It stands, as the rule `fast`. The earlier rule stays as `witnessed`, because it notices more when two disks go back together.
+- **Status.** It stands, as the rule `fast`, but only on request and only once all replicas have synced. As the default it [lost entries](bugs/fast-rule-by-default.md) that the earlier rule, `witnessed`, keeps.
 - **Commits.** `8f0382bd`.
 
 ## The problem

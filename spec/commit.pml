@@ -29,7 +29,7 @@
 #endif
 #define MAJORITY (N / 2 + 1)
 #ifndef FAST
-#define FAST (MAJORITY + 1) /* how many bare acknowledgements commit; more than N is the witnessed rule */
+#define FAST N /* how many bare acknowledgements commit; more than N is the witnessed rule */
 #endif
 
 #define ALL     below(N)

@@ -43,6 +43,7 @@ func TestARollingUpgradeChangesNoCommitRule(t *testing.T) {
 
 	run.ok("log", "create", "new")
 	run.ok("log", "create", "careful", "--commit", "witnessed")
+	run.ok("log", "create", "hasty", "--commit", "fast")
 	require.Contains(t, run.fails("log", "create", "odd", "--commit", "quick"), "fast or witnessed")
 	sequencer := c.Node(openSegment(t, log).Sequencer)
 	sequencer.Kill()
@@ -50,7 +51,9 @@ func TestARollingUpgradeChangesNoCommitRule(t *testing.T) {
 	c.restart(t, sequencer)
 	c.awaitAllHealthy(t)
 	swap(t, log, "striped")
-	for name, rule := range map[string]string{"orders": api.CommitWitnessed, "early": api.CommitWitnessed, "careful": api.CommitWitnessed, "new": api.CommitFast} {
+	for name, rule := range map[string]string{
+		"orders": api.CommitWitnessed, "early": api.CommitWitnessed, "careful": api.CommitWitnessed, "new": api.CommitWitnessed, "hasty": api.CommitFast,
+	} {
 		requireRule(name, rule)
 	}
 

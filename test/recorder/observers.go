@@ -423,6 +423,15 @@ func (r *rig) swap(c *client.Client, log uint8, layout *api.Layout, timeout time
 	return err == nil
 }
 
+// commitRule gives the logs the two commit rules by turns, and the seed says which comes first. The empty one is the default.
+// A cluster that begins on the last release may not have the fast rule yet.
+func (r *rig) commitRule(log int) string {
+	if (r.rec.Seed+uint64(log))%2 == 0 && r.outdated == 0 {
+		return api.CommitFast
+	}
+	return ""
+}
+
 // swapper swaps a log among the protocols, mostly to other nodes, and sometimes leaves before it has its answer.
 func (r *rig) swapper(log uint8) {
 	c := r.dial(Call{Node: anyNode})

@@ -308,7 +308,7 @@ func (r *rig) found() {
 	for i := range r.rec.Logs {
 		l := &r.rec.Logs[i]
 		r.logs = append(r.logs, new(logState))
-		layout := &api.Layout{Protocol: "quorum", Replicas: r.replicas, SegmentBytes: 16 << 20}
+		layout := &api.Layout{Protocol: "quorum", Replicas: r.replicas, SegmentBytes: 16 << 20, Commit: r.commitRule(i)}
 		if i == sideLog { // It starts on the first protocol, so that the etcd protocol has its members before the faults.
 			layout.Protocol = r.protocols[0]
 		}

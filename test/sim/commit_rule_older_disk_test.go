@@ -37,7 +37,7 @@ func TestAnOlderDiskLosesNoEntryWhileAFollowerIsLateByTurns(t *testing.T) {
 		late := strings.Fields(turns)
 		for from := range late {
 			t.Run(fmt.Sprint(turns, ", back to turn ", from), func(t *testing.T) {
-				tell(t, setting{nodes: 5}, func(s *scenario) {
+				tell(t, setting{nodes: 5, commit: api.CommitFast}, func(s *scenario) {
 					s.wait(2 * time.Second)
 					var (
 						earlier dataDir
@@ -67,7 +67,7 @@ func TestAnOlderDiskLosesNoEntryWhileAFollowerIsLateByTurns(t *testing.T) {
 // Only n3 has the entry. Once the sealed segment is called whole, it must be able to do without n3.
 func TestRepairGivesAVouchedDiskTheBatchThatItLost(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 5, upkeep: quickRepair}, func(s *scenario) {
+	tell(t, setting{nodes: 5, upkeep: quickRepair, commit: api.CommitFast}, func(s *scenario) {
 		last := s.loseUnheardWrites(func() {})
 		s.soon(20*time.Second, "the segment is whole without n1", func() bool {
 			sealed := s.chain().Segment(0)
@@ -82,7 +82,7 @@ func TestRepairGivesAVouchedDiskTheBatchThatItLost(t *testing.T) {
 // n2 is vouched for and lacks the whole segment, and both replicas that have it are gone. The log must wait, and an accepted loss must not give its position again.
 func TestOneVouchedDiskDoesNotEndASegment(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 5}, func(s *scenario) {
+	tell(t, setting{nodes: 5, commit: api.CommitFast}, func(s *scenario) {
 		last := s.loseUnheardWrites(func() { s.swapToLayout(chain.Layout{Replicas: 3}) })
 		s.drop(func(m *message) bool { // n3 stays only to be a witness for n2.
 			return (m.from == "n3" || m.to == "n3") && !strings.HasPrefix(m.method, "vouch.")

@@ -22,7 +22,7 @@ func (s *scenario) silenceWitnesses() (mend func()) {
 func onEveryLayout(t *testing.T, story func(s *scenario, layout chain.Layout)) {
 	for _, layout := range []chain.Layout{{Protocol: "quorum", Replicas: 3}, {Protocol: "quorum", Replicas: 5}, {Protocol: "striped", Replicas: 3, Stripes: 2}} {
 		t.Run(fmt.Sprint(layout.Protocol, layout.Replicas), func(t *testing.T) {
-			tell(t, setting{nodes: 5}, func(s *scenario) {
+			tell(t, setting{nodes: 5, commit: api.CommitFast}, func(s *scenario) {
 				s.swapToLayout(layout)
 				s.wait(2 * time.Second)
 				story(s, layout)
@@ -104,7 +104,7 @@ func TestABareMajorityWaitsForItsWitnesses(t *testing.T) {
 	} {
 		for _, replicas := range []int{3, 5} {
 			t.Run(fmt.Sprint(name, " of ", replicas), func(t *testing.T) {
-				tell(t, setting{nodes: 5, replicas: replicas}, func(s *scenario) {
+				tell(t, setting{nodes: 5, replicas: replicas, commit: api.CommitFast}, func(s *scenario) {
 					s.drop(messages("quorum.prepare", "", "n4")) // No spare takes the lost one's place.
 					s.drop(messages("quorum.prepare", "", "n5"))
 					s.drop(messages("quorum.append", "", "n4"))
@@ -127,7 +127,7 @@ func TestABareMajorityWaitsForItsWitnesses(t *testing.T) {
 // n1's own acknowledgement is firm, and n2's is not.
 func TestOneFirmAcknowledgementBesideABareOneCommitsNothing(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 5}, func(s *scenario) {
+	tell(t, setting{nodes: 5, commit: api.CommitFast}, func(s *scenario) {
 		s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to != "n1" && m.to != "n2" })
 		s.drop(messages("vouch.keep", "n2", ""))
 		a := s.send(s.n1)
@@ -139,7 +139,7 @@ func TestOneFirmAcknowledgementBesideABareOneCommitsNothing(t *testing.T) {
 // With n3 late, the request for a firm acknowledgement overtakes the batch. A count from before the sync would pass a disk that lacks the batch.
 func TestWitnessesAreToldOfACountFromAfterTheSync(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 5}, func(s *scenario) {
+	tell(t, setting{nodes: 5, commit: api.CommitFast}, func(s *scenario) {
 		s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to != "n1" && m.to != "n2" })
 		s.write(s.n1)
 		arrive := s.hold(messages("quorum.append", "", "n2"))
@@ -154,7 +154,7 @@ func TestWitnessesAreToldOfACountFromAfterTheSync(t *testing.T) {
 
 func TestALogWithOneReplicaWaitsForItsWitnesses(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 5, replicas: 1}, func(s *scenario) {
+	tell(t, setting{nodes: 5, replicas: 1, commit: api.CommitFast}, func(s *scenario) {
 		mend := s.drop(messages("vouch.keep", "", ""))
 		a := s.send(s.n1)
 		s.wait(time.Second)
@@ -234,7 +234,7 @@ func (s *scenario) steadyLatency(length, gap time.Duration) (median, worst float
 func TestACalmAppendWaitsForOneFsyncAndNoWitness(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
-		tell(t, setting{nodes: 5, replicas: replicas, timed: true}, func(s *scenario) {
+		tell(t, setting{nodes: 5, replicas: replicas, timed: true, commit: api.CommitFast}, func(s *scenario) {
 			s.slowFsyncs()
 			s.steadyLatency(20*slowFsync, slowFsync/4) // The appender learns how slow the disks have become.
 			asked, kept := 0, 0

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -66,7 +67,7 @@ func TestALogIsBackToOneFsyncWithinASecond(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tell(t, setting{nodes: 5, busy: true, timed: true}, func(s *scenario) {
+			tell(t, setting{nodes: 5, busy: true, timed: true, commit: api.CommitFast}, func(s *scenario) {
 				lastSlow := s.appendSteadily()
 				began := s.now
 				fault(s)
@@ -125,7 +126,7 @@ func TestALogStaysWhereAHandoverWouldNotMakeItFaster(t *testing.T) {
 // Between two appends the slow follower has every batch, and the sequencer keeps none.
 func TestALightLogLeavesAFollowerThatLimps(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 5, busy: true}, func(s *scenario) {
+	tell(t, setting{nodes: 5, busy: true, commit: api.CommitFast}, func(s *scenario) {
 		s.mending(s.n3.slowDisk(limp))
 		s.trickle(s.n1, 3*time.Second)
 		open := s.chain().Open()
@@ -136,7 +137,7 @@ func TestALightLogLeavesAFollowerThatLimps(t *testing.T) {
 // The follower is alone in its zone, so the log stays on it. No later batch shows that it has recovered.
 func TestAFollowerThatLimpedIsNotBlamedAgainByALogThatHasGoneIdle(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 5, zones: 3, busy: true}, func(s *scenario) {
+	tell(t, setting{nodes: 5, zones: 3, busy: true, commit: api.CommitFast}, func(s *scenario) {
 		mend := s.mending(s.n3.slowDisk(limp))
 		s.trickle(s.n1, 2*time.Second)
 		mend()

@@ -87,8 +87,8 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 			check(withoutWitnesses(6), (*scenario).stretchLinks, longRoundTrip, test.roundTrips, "round trips")
 			check(setting{nodes: 6, commit: api.CommitWitnessed}, (*scenario).slowFsyncs, slowFsync, test.slowCommits, "commits of slow fsyncs")
 			check(setting{nodes: 6, commit: api.CommitWitnessed}, (*scenario).stretchLinks, longRoundTrip, test.farCommits, "commits over long links")
-			check(setting{nodes: 6}, (*scenario).slowFsyncs, slowFsync, test.fastFsyncs, "fsyncs under the fast rule")
-			check(setting{nodes: 6}, (*scenario).stretchLinks, longRoundTrip, test.fastRoundTrips, "round trips under the fast rule")
+			check(setting{nodes: 6, commit: api.CommitFast}, (*scenario).slowFsyncs, slowFsync, test.fastFsyncs, "fsyncs under the fast rule")
+			check(setting{nodes: 6, commit: api.CommitFast}, (*scenario).stretchLinks, longRoundTrip, test.fastRoundTrips, "round trips under the fast rule")
 		})
 	}
 }

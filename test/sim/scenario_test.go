@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/control/balance"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
@@ -49,7 +50,7 @@ type setting struct {
 	relaying, busy bool
 	// timed is set for a scenario that counts fsyncs.
 	timed bool
-	// commit is the log's commit rule, if that is not the usual one.
+	// commit is the log's commit rule, if the scenario is about one.
 	commit string
 	// firstSeed is for a scenario that is known to go otherwise with later seeds.
 	firstSeed uint64
@@ -58,8 +59,18 @@ type setting struct {
 // withoutWitnesses is a cluster in which a commit takes one fsync and one round trip, since two of its nodes must be able to serve alone.
 func withoutWitnesses(nodes int) setting { return setting{nodes: nodes, zones: 3, lopsided: true} }
 
-// tell runs a script with several seeds, which vary its timing.
+// tell runs a script with several seeds, which vary its timing. If the setting names no commit rule,
+// and has enough nodes for the rules to differ, it does so under the default and then under the fast rule.
 func tell(t *testing.T, in setting, script func(*scenario)) {
+	t.Helper()
+	if tellUnder(t, in, script); in.commit == "" && in.nodes >= 5 {
+		in.commit = api.CommitFast
+		tellUnder(t, in, script)
+	}
+}
+
+// tellUnder is [tell] under the setting's rule alone, or else under the default.
+func tellUnder(t *testing.T, in setting, script func(*scenario)) {
 	t.Helper()
 	if in.limits == (dedup.Limits{}) {
 		in.limits = dedup.DefaultLimits
@@ -89,7 +100,7 @@ func tell(t *testing.T, in setting, script func(*scenario)) {
 			}))
 		})
 		if len(result.Violations) > 0 {
-			t.Fatalf("%s\n%s", strings.Join(result.Violations, "\n"), &trace)
+			t.Fatalf("under the %s rule: %s\n%s", cmp.Or(in.commit, "default"), strings.Join(result.Violations, "\n"), &trace)
 		}
 		if in.large {
 			return

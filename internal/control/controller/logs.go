@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/handover"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -45,7 +44,6 @@ func (c *Controller) create(t *loop.Task, name string, request chain.SwapRequest
 		}
 		base := defaultLayout
 		base.Replicas = cmp.Or(request.Layout.Replicas, base.Replicas) // A new log may have any number.
-		base.FastCommit = c.logs.Store.ClusterVersion() >= version.V2
 		candidates, err = c.completeRequest(&request, base)
 		return err
 	})

@@ -79,8 +79,13 @@ func (w *workload) watchChain(t *target, rng *rand.Rand) {
 	}
 }
 
+// anyCommitRule draws a commit rule, so that each run has both.
+func anyCommitRule(rng *rand.Rand) string {
+	return oneOf(rng, []string{api.CommitWitnessed, api.CommitFast})
+}
+
 func (w *workload) randomLayout(t *target, rng *rand.Rand) *api.Layout {
-	layout := &api.Layout{Protocol: oneOf(rng, w.Protocols), Replicas: 3, Stripes: 2 + rng.Uint32N(3), SegmentBytes: t.segmentBytes}
+	layout := &api.Layout{Protocol: oneOf(rng, w.Protocols), Replicas: 3, Stripes: 2 + rng.Uint32N(3), SegmentBytes: t.segmentBytes, Commit: anyCommitRule(rng)}
 	if len(w.gateways) >= 5 && oneIn(rng, 4) {
 		layout.Replicas = 5
 	}

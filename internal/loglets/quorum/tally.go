@@ -21,7 +21,7 @@ const (
 	// Damaged is one that is known to have lost something.
 	Damaged
 	// Vouched is one that has restarted, with a disk for which a quorum of witnesses or an operator has vouched.
-	// It may lack a batch that it acknowledged bare, but then another of any majority has synced that batch too.
+	// It may lack a batch that it acknowledged bare, but then every other member has synced that batch too.
 	// A second disk that has gone back could fool the witnesses, so it stands alone only when a member stays away.
 	Vouched
 	// Unrefuted is one that has restarted, with a disk that holds all that the others have heard of. It may yet

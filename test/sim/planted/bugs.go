@@ -108,7 +108,10 @@ var bugs = []bug{
 
 	// The fast commit rule.
 	{"bare-majority-commits", "FAST=2", []edit{
-		{firm, "{ return majority(p) + 1 }", "{ return majority(p) }"},
+		{firm, "{ return max(2, len(p.Members)) }", "{ return majority(p) }"},
+	}},
+	{"four-of-five-commit-bare", "FAST=4", []edit{
+		{firm, "{ return max(2, len(p.Members)) }", "{ return majority(p) + 1 }"},
 	}},
 	{"all-that-are-up-commit", "BUG_ALL_THAT_ARE_UP", []edit{
 		{"internal/loglets/quorum/append.go", " && len(a.streams) >= fastQuorum(p)", ""},

@@ -50,9 +50,9 @@ class Layout(_message.Message):
     afterwards it returns. False unpins the log, and without this field a swap keeps the pin.
     """
     commit: _builtins.str
-    """The commit rule of quorum and striped. With "fast", a batch commits once one more than a majority of its replicas have synced it,
-    and witnesses are asked only if the last of those is late. With "witnessed", every commit waits for the witnesses, which notices
-    more when two disks lose their last writes together. By default fast for a new log from cluster version 2 on, and unchanged in a swap.
+    """The commit rule of quorum and striped. With "witnessed", every commit waits for the witnesses. With "fast", a batch commits once all
+    its replicas have synced it, and witnesses are asked only if one is late. Acknowledged entries can then be lost unnoticed if a majority
+    of the replicas lose their last writes together. By default witnessed for a new log, and unchanged in a swap.
     """
     @_builtins.property
     def nodes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
