@@ -15,8 +15,13 @@ import (
 // confirmUpgrade raises the cluster version, which must not have risen by itself.
 func (c *cluster) confirmUpgrade(t *testing.T) {
 	t.Helper()
+	c.confirmUpgradeFrom(t, version.Version(*earlierVersion))
+}
+
+func (c *cluster) confirmUpgradeFrom(t *testing.T, earlier version.Version) {
+	t.Helper()
 	c.awaitAllHealthy(t)
-	require.EqualValues(t, version.V1, must(c.client.Status(bounded(t)))(t).ClusterVersion)
+	require.EqualValues(t, earlier, must(c.client.Status(bounded(t)))(t).ClusterVersion)
 	require.EqualValues(t, version.Newest, c.command(t).json("upgrade", "confirm", "--yes")["cluster_version"])
 }
 

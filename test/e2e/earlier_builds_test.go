@@ -14,15 +14,18 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/ulikunitz/xz"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
-// Each file has three data directories of format 7, an archive of format 4 and a backup, as a kill left them.
-// The config database's snapshots have the formats 2, 3 and 4, in that order.
+// Each file has three data directories, an archive and a backup, as a kill left them. The directories have format 7 and the archive
+// format 4, or 8 and 5 in the last. The config database's snapshots have the formats 2, 3, 4 and 5, in that order.
 func TestWhatEarlierBuildsStoredOpensWhole(t *testing.T) {
 	t.Parallel()
-	for _, build := range []string{"66ff66f", "5228412", "110b5a70"} {
+	for build, earlier := range map[string]version.Version{
+		"66ff66f": version.V1, "5228412": version.V1, "110b5a70": version.V1, "a9582569": version.V2,
+	} {
 		t.Run(build, func(t *testing.T) {
 			dir := claimStoredDir(t)
 			packed := bytes.NewReader(must(os.ReadFile(storedBy(build)))(t))
@@ -33,7 +36,7 @@ func TestWhatEarlierBuildsStoredOpensWhole(t *testing.T) {
 			c := start(t, localcluster.Config{Binary: binary, Dir: dir})
 			run, replicas := c.command(t).of(binary), startDBReplicas(t, c, binary)
 			s.check(run, replicas)
-			c.confirmUpgrade(t)
+			c.confirmUpgradeFrom(t, earlier)
 			s.checkAfterRestore(c, run, replicas)
 		})
 	}

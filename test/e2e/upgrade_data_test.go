@@ -90,7 +90,11 @@ func storeEverything(t *testing.T, c *cluster, run command) (*stored, dbReplicas
 		s.append(run, log, "--writer", "importer")
 		s.Imported[log] = s.Tails[log]
 	}
-	archiveBefore(c, run, 1000)
+	var consent []string
+	if *earlierVersion >= 2 { // The builds before 0.2.0 ask nothing about an archive without a mirror.
+		consent = []string{"--yes"}
+	}
+	archiveBefore(c, run, 1000, consent...)
 	require.Equal(t, "archive", run.json("chain", "archived")["segments"].([]any)[0].(map[string]any)["protocol"])
 	run.ok("cursor", "set", "quorum", "reader", "700")
 	run.ok("cursor", "set", "trimmed", "reader", "600")

@@ -12,7 +12,10 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
-var upgradeFrom = flag.String("upgrade-from", "", "the path of an earlier build, for the tests of upgrades")
+var (
+	upgradeFrom    = flag.String("upgrade-from", "", "the path of an earlier build, for the tests of upgrades")
+	earlierVersion = flag.Uint("earlier-version", 1, "the cluster version at which that build starts a cluster")
+)
 
 // The nodes go over to this build one at a time. At each mix of old and new, the log swaps
 // through every protocol, loses its sequencer in each, and has its history migrated.
