@@ -120,14 +120,15 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 
 func (r *router) attemptFailed(why error) {
 	r.nodes.blame(r.candidate.node, why)
-	hurried := r.candidate.hurried
+	second := r.candidate.second
 	r.drop(&r.candidate)
 	switch r.state {
 	case settled:
-		if hurried { // A call is waiting, so one more node is tried without another turn.
-			r.improve()
-		} else {
+		// The next turn is too far off for a call that is waiting, whether or not that brought this one forward. So one more node is tried.
+		if second || r.spare != nil || !r.active.owesAnswer() {
 			r.settle()
+		} else if r.improve(); r.candidate != nil {
+			r.candidate.second = true
 		}
 	case searching:
 		r.search()

@@ -45,8 +45,8 @@ type conn struct {
 	sameZone []string
 	// These are what the watch's last response said. The router's lock guards them.
 	tellsOfLosses, outOfTouch bool
-	// hurried is set if it was made for a call that is overdue: see [turn]. The router's lock guards it.
-	hurried bool
+	// second is set if it is the second attempt of one [turn]. The router's lock guards it.
+	second bool
 	// awaited counts the writers that wait for the node to start. Meanwhile the router makes no spare.
 	awaited atomic.Int32
 	// trusted is set while the router is settled here and knows of no outage. An ordinary response then tells it nothing.

@@ -48,13 +48,23 @@ func (c *conn) setTurn(t turn) {
 	c.turn = t
 }
 
+// owesAnswer reports whether a call is waiting for a response that the node has no reason to put off.
+func (c *conn) owesAnswer() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for d := range c.waiting {
+		if d.running && !d.mayIdle {
+			return true
+		}
+	}
+	return false
+}
+
 // hurry takes a connection's turn now.
 func (r *router) hurry(c *conn) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c == r.active && r.state == settled && r.spare == nil && r.candidate == nil {
-		if r.improve(); r.candidate != nil {
-			r.candidate.hurried = true
-		}
+		r.improve()
 	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -96,4 +97,30 @@ func TestANodeThatIsBackWithinTheSpreadIsNotTheFirstChoiceForASpare(t *testing.T
 			t.Errorf("%v after the loss, with %v in the same zone, the spare is at %q", step.ago, step.sameZone, got.endpoint)
 		}
 	}
+}
+
+func TestAClientWhoseTurnFailsWhileItWaitsForAnAnswerTriesAnotherNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startInMemory(t, 3, 1<<10)
+		f.locked(func() { f.spread = fleetSpread })
+		log := f.dialWith(t, WithDialer(f.dialInMemory)).Log("log")
+		appendOne(t, log)
+		synctest.Wait()
+		active := log.client.router.current()
+		active.mu.Lock()
+		due := active.turn.due
+		active.mu.Unlock()
+		time.Sleep(time.Until(due) - ms) // The turn comes before the answer is overdue.
+
+		for _, n := range f.nodes {
+			switch n.endpoint {
+			case active.node.endpoint:
+				n.frozen.shut()
+				f.declareLost(n)
+			case log.client.nodes.spareFor(active).endpoint:
+				n.cutOff.Store(new(api.Routing))
+			}
+		}
+		takes(t, 0, overdueAnswer, func() { appendOne(t, log) })
+	})
 }
