@@ -96,6 +96,7 @@ func newRootCommand(version string, options ...Option) *cobra.Command {
 	root.AddCommand(commands(s)...)
 	passJSONFlag(root)
 	acceptDays(root)
+	takeDecimals(root)
 	return root
 }
 

@@ -56,7 +56,7 @@ func setText(flags *pflag.FlagSet, flag *pflag.Flag, text string) error {
 	case strings.HasPrefix(text, "~"):
 		return errors.New("only a shell expands ~: give the whole path")
 	case strings.Contains(flag.Value.Type(), "int") && leadingZero.MatchString(text):
-		return fmt.Errorf("%s would be read as octal: leave out the leading zero", text)
+		return fmt.Errorf("%s may be meant as octal: leave out the leading zero", text)
 	case flag.Value.Type() == "stringSlice" || flag.Value.Type() == "stringToString":
 		text = spacedComma.ReplaceAllString(text, ",")
 	}

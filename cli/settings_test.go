@@ -93,7 +93,7 @@ func TestASettingThatWouldMeanSomethingElseIsRefusedWithItsNameAndLine(t *testin
 		"zone: !east":                           "line 2: zone: YAML takes",
 		"zone: &east":                           "line 2: zone: YAML takes",
 		"zone: #3":                              "line 2: zone: YAML takes",
-		"bytes: 010":                            "line 2: bytes: 010 would be read as octal",
+		"bytes: 010":                            "line 2: bytes: 010 may be meant as octal",
 		"bytes: many":                           "line 2: bytes: invalid argument",
 		"name: n2":                              "line 2: name: is set on line 1 too",
 		"config: other.yaml":                    "line 2: config: one file cannot name another",

@@ -569,3 +569,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [By default, two disks that lose their last write drop an acknowledged entry](bugs/fast-rule-by-default.md) | Found by a model testing the log, a loss | Fixed |
 | [A client whose attempt at a spare fails stays at a frozen node](bugs/failed-turn-strands-call.md) | Found by a test that failed now and then, a stall | Fixed |
 | [A test of resumed reads races on its own flag](bugs/test-races-on-its-flag.md) | Found by the race detector, a mistake in a test | Fixed |
+| [Positions and fences with leading zeros are read as octal](bugs/octal-positions.md) | Found by a model testing the clients, a wrong answer | Fixed |
