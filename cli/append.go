@@ -29,7 +29,12 @@ With --writer, the same command can safely be run again after any failure: a lin
 that has landed gets its old position, or a dash if the log has forgotten that.
 A run that comes after the log has forgotten the writer fails instead of appending
 the lines a second time. A log that has had a loss accepted, or has forgotten a
-million names, takes a new name only with --epoch.
+million names, takes a new name only with --epoch. Use a name for one input only.
+The log can compare only a writer's last 4,096 lines, so a run that ends before
+those fails.
+
+A pipe ends in the same way if the program that writes it is killed. So with
+--writer, text from a pipe must end with a newline, though a file's need not.
 
 With --expect-tail, each line must land right after the one before.
 
@@ -86,7 +91,11 @@ The object's other fields are not stored. --json changes only the output.`,
 		a.writer = c.Log(args[0]).NewWriter(options...)
 		defer a.writer.Close()
 		a.metConditions = sync.OnceValue(func() bool { return a.askIfMet(cmd.Context(), c, args[0], *name, *sequence) })
-		return a.run(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		input := cmd.InOrStdin()
+		if isPipe(input) { // A part of a JSON object is refused as it is.
+			input = &pipedInput{Reader: input, ctx: cmd.Context(), wholeLines: *name != "" && *format == "text", oneBatch: a.atomic}
+		}
+		return a.run(cmd.Context(), input, cmd.OutOrStdout())
 	}
 	return cmd
 }
@@ -99,7 +108,12 @@ type appender struct {
 	atomic            bool
 	format            lineFormat
 	metConditions     func() bool // see askIfMet
+	// uncompared is set while the latest line's answer is forgotten, and with it the digest that would show other bytes.
+	uncompared bool
 }
+
+var errUncompared = errors.New("the writer has used all these lines' tokens, too long ago to tell whether for the same lines: " +
+	"nothing was appended, so give new lines another name, or repeat the whole of the earlier input")
 
 // askIfMet reports whether the log says that no condition of a writer has failed, from a sequence number on. It
 // remembers that for longer than the answers. A token that is out of sequence uses nothing up, and is STOPPED if one has.
@@ -150,7 +164,9 @@ func (a *appender) run(ctx context.Context, stdin io.Reader, stdout io.Writer) e
 		case <-ctx.Done():
 			return a.blame(line, errInterrupted)
 		case r, more := <-receipts:
-			if !more {
+			if !more && sendErr == nil && a.uncompared {
+				return errUncompared
+			} else if !more {
 				return sendErr
 			}
 			if err := a.await(ctx, r, out); err != nil {
@@ -220,6 +236,7 @@ func (a *appender) print(out io.Writer, r *receipt) error {
 	if r.err != nil && !forgotten {
 		return r.err
 	}
+	a.uncompared = forgotten
 	for position := r.position; position < r.position+uint64(r.entries); position++ {
 		switch {
 		case forgotten && a.flags.json:

@@ -75,10 +75,11 @@ or "2026-03-01 09:30", or how long ago, such as 90m or 2d.`,
 			go cancelWhenUnreachable(ctx, log, flags.timeout, cancel)
 		}
 
+		endless := *follow && !cmd.Flags().Changed("to") && !cmd.Flags().Changed("limit")
 		out := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10)
 		for chunk, err := range log.ReadChunks(ctx, options...) {
-			if err != nil && *follow && cmd.Context().Err() != nil {
-				return nil // an interrupt is how following ends
+			if err != nil && endless && cmd.Context().Err() != nil {
+				return nil // an interrupt is how such a read ends
 			}
 			if err != nil {
 				return flags.explain(ctx, err)

@@ -570,3 +570,5 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A client whose attempt at a spare fails stays at a frozen node](bugs/failed-turn-strands-call.md) | Found by a test that failed now and then, a stall | Fixed |
 | [A test of resumed reads races on its own flag](bugs/test-races-on-its-flag.md) | Found by the race detector, a mistake in a test | Fixed |
 | [Positions and fences with leading zeros are read as octal](bugs/octal-positions.md) | Found by a model testing the clients, a wrong answer | Fixed |
+| [Ctrl-C on a pipe into `append` lands half a line](bugs/interrupt-lands-half-a-line.md) | Found by a model testing the clients, a wrong answer | Fixed |
+| [`append --writer` under a name that was used before confirms lines that are not in the log](bugs/rerun-confirms-other-lines.md) | Found by a model testing the clients, a loss | Partly fixed |
