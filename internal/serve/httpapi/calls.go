@@ -63,7 +63,9 @@ func trim(c *call) (any, error) {
 	if err := c.decode(req); err != nil {
 		return nil, err
 	}
-	req.Log, req.Attempt = c.log(), cmp.Or(c.attempt(), req.Attempt)
+	if err := cmp.Or(c.fromPath("log", &req.Log), c.attemptFromQuery(&req.Attempt)); err != nil {
+		return nil, err
+	}
 	return c.Trim(c.ctx, req)
 }
 
@@ -72,7 +74,9 @@ func resetFence(c *call) (any, error) {
 	if err := c.decode(req); err != nil {
 		return nil, err
 	}
-	req.Log = c.log()
+	if err := c.fromPath("log", &req.Log); err != nil {
+		return nil, err
+	}
 	return c.ResetFence(c.ctx, req)
 }
 
@@ -81,7 +85,9 @@ func setCursor(c *call) (any, error) {
 	if err := c.decode(req); err != nil {
 		return nil, err
 	}
-	req.Log, req.Name, req.Attempt = c.log(), c.PathValue("cursor"), cmp.Or(c.attempt(), req.Attempt)
+	if err := cmp.Or(c.fromPath("log", &req.Log), c.fromPath("cursor", &req.Name), c.attemptFromQuery(&req.Attempt)); err != nil {
+		return nil, err
+	}
 	return c.SetCursor(c.ctx, req)
 }
 
@@ -96,7 +102,9 @@ func setQuota(c *call) (any, error) {
 	if err := c.decode(req); err != nil {
 		return nil, err
 	}
-	req.Logs, req.Attempt = c.PathValue("logs"), cmp.Or(c.attempt(), req.Attempt)
+	if err := cmp.Or(c.fromPath("logs", &req.Logs), c.attemptFromQuery(&req.Attempt)); err != nil {
+		return nil, err
+	}
 	return c.SetQuota(c.ctx, req)
 }
 

@@ -61,10 +61,31 @@ func parseQuery(r *http.Request) (url.Values, error) {
 	return query, nil
 }
 
+var errNoBodyTaken = api.Errorf(api.Error_INVALID, "this call takes no body")
+
+// fromPath sets a field of the body to a part of the path, and fails if the body has named something else.
+func (c *call) fromPath(part string, field *string) error {
+	if *field != "" && *field != c.PathValue(part) {
+		return api.Errorf(api.Error_INVALID, "the body names the %s %.50q, and the path %.50q", part, *field, c.PathValue(part))
+	}
+	*field = c.PathValue(part)
+	return nil
+}
+
+// attemptFromQuery is [call.fromPath] for the query's revision.
+func (c *call) attemptFromQuery(field **api.Attempt) error {
+	if attempt := c.attempt(); *field == nil {
+		*field = attempt
+	} else if attempt != nil && attempt.Revision != (*field).Revision {
+		return api.Errorf(api.Error_INVALID, "the body has the revision %d, and the query %d", (*field).Revision, attempt.Revision)
+	}
+	return nil
+}
+
 // checkRequest fails if a part of the request would be ignored.
 func (c *call) checkRequest() (err error) {
 	if len(c.body) > 0 && described()[c.Pattern].body == nil {
-		return api.Errorf(api.Error_INVALID, "this call takes no body")
+		return errNoBodyTaken
 	}
 	c.query, err = parseQuery(c.Request)
 	return err

@@ -95,6 +95,9 @@ func readRequest(r *http.Request) (*api.ReadRequest, error) {
 	if !r.ProtoAtLeast(1, 1) { // Without chunks, the close of the connection is all that ends an answer.
 		return nil, api.Errorf(api.Error_INVALID, "a read needs HTTP/1.1, since over 1.0 one that is cut short looks whole; in nginx, set proxy_http_version 1.1")
 	}
+	if r.ContentLength != 0 {
+		return nil, errNoBodyTaken
+	}
 	query, err := parseQuery(r)
 	if err != nil {
 		return nil, err
