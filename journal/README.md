@@ -573,3 +573,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Ctrl-C on a pipe into `append` lands half a line](bugs/interrupt-lands-half-a-line.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [`append --writer` under a name that was used before confirms lines that are not in the log](bugs/rerun-confirms-other-lines.md) | Found by a model testing the clients, a loss | Partly fixed |
 | [HTTP ignores a read's body, and a body that names another log than the path](bugs/http-ignores-parts.md) | Found by a model testing the clients, a broken promise | Fixed |
+| [The leader example issues invoice 1 again after a trim](bugs/leader-example-restarts-invoices.md) | Found by a model reading the examples, a wrong answer | Fixed |

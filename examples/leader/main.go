@@ -7,6 +7,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -21,6 +22,8 @@ type leader struct {
 	term, generation uint64
 	issued           int
 }
+
+var errNoInvoiceLeft = errors.New("the ledger is trimmed and has no invoice left, so the next number is unknown")
 
 // takeOver shuts out every earlier leader, and then reads what they wrote.
 func takeOver(ctx context.Context, ledger *client.Log) (*leader, error) {
@@ -38,12 +41,18 @@ func takeOver(ctx context.Context, ledger *client.Log) (*leader, error) {
 
 // catchUp fails with client.ErrLost if an operator has given up some entries. They may have
 // been invoices, so a leader that read on could issue a number twice. A person must decide.
+// So it is if a trim has left no invoice.
 func (l *leader) catchUp(ctx context.Context, ledger *client.Log) error {
+	whole := false
 	for entry, err := range ledger.Read(ctx) {
 		if err != nil {
 			return err
 		}
+		whole = whole || entry.Position == 0
 		fmt.Sscanf(string(entry.Data), "invoice %d", &l.issued)
+	}
+	if !whole && l.issued == 0 {
+		return errNoInvoiceLeft
 	}
 	return nil
 }

@@ -10,6 +10,29 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
+func TestALeaderDoesNotStartFromOneOnceEveryInvoiceIsTrimmed(t *testing.T) {
+	ctx, cluster := t.Context(), switchyardtest.Start(t).Client()
+	require.NoError(t, cluster.CreateLog(ctx, "ledger", nil))
+	ledger := cluster.Log("ledger")
+	trimAllBut := func(entries uint64) {
+		tail, err := ledger.Tail(ctx)
+		require.NoError(t, err)
+		_, err = ledger.Trim(ctx, tail-entries)
+		require.NoError(t, err)
+	}
+	for want := 1; want <= 2; want++ {
+		l, err := takeOver(ctx, ledger)
+		require.NoError(t, err)
+		invoice, err := l.issue(ctx)
+		require.NoError(t, err)
+		require.Equal(t, want, invoice)
+		trimAllBut(1)
+	}
+	trimAllBut(0)
+	_, err := takeOver(ctx, ledger)
+	require.ErrorIs(t, err, errNoInvoiceLeft)
+}
+
 func TestDeposedLeaderCannotIssueAnInvoiceTwice(t *testing.T) {
 	ctx, cluster := t.Context(), switchyardtest.Start(t).Client()
 	require.NoError(t, cluster.CreateLog(ctx, "ledger", nil))
