@@ -574,3 +574,6 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`append --writer` under a name that was used before confirms lines that are not in the log](bugs/rerun-confirms-other-lines.md) | Found by a model testing the clients, a loss | Partly fixed |
 | [HTTP ignores a read's body, and a body that names another log than the path](bugs/http-ignores-parts.md) | Found by a model testing the clients, a broken promise | Fixed |
 | [The leader example issues invoice 1 again after a trim](bugs/leader-example-restarts-invoices.md) | Found by a model reading the examples, a wrong answer | Fixed |
+| [A look at the SQLite example's file makes its leader poison the log](bugs/sqlite-reader-poisons-log.md) | Found by a model from other systems' reports, a loss | Fixed |
+| [A SQLite replica of a fork deletes the live database's only snapshot](bugs/sqlite-fork-deletes-snapshot.md) | Found by a model testing the examples, a loss | Fixed |
+| [A SQLite replica answers with rows that its log does not have](bugs/sqlite-answers-beyond-the-tail.md) | Found by a model testing the examples, a wrong answer | Fixed |

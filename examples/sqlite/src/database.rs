@@ -2,7 +2,7 @@
 //!
 //! A transaction runs in SQLite's WAL mode, and so writes its pages to a second file. That file is read and deleted
 //! before SQLite can copy them into the database. The transaction has then had no effect, until its pages come back
-//! from the log.
+//! from the log. The database is locked until then, since any other connection would share the second file.
 
 use std::{
     fs::{self, File},
@@ -33,7 +33,7 @@ pub struct Frame(pub Bytes);
 impl Frame {
     pub fn parse(entry: Bytes) -> Result<Self> {
         let frame = Self(entry);
-        ensure!(frame.0.len() == FRAME_HEADER + PAGE && frame.field(0) > 0, "the log has an entry that is no page");
+        ensure!(frame.0.len() == FRAME_HEADER + PAGE && frame.field(0) > 0, "an entry is no page");
         Ok(frame)
     }
 
@@ -76,25 +76,42 @@ impl Database {
 
     /// Runs statements as one transaction. Returns their rows, and the pages that they would change.
     pub fn rehearse(&self, sql: &str) -> Result<(Rows, Vec<Frame>)> {
-        let (rows, wal) = (self.run(sql), Bytes::from(self.take_wal()?));
-        let frames = wal.get(WAL_HEADER..).unwrap_or_default().chunks_exact(FRAME_HEADER + PAGE);
-        let mut frames: Vec<_> = frames.map(|frame| Frame(wal.slice_ref(frame))).collect();
-        // What a savepoint has rolled back may lie beyond the commit.
-        frames.truncate(frames.iter().position(Frame::commits).map_or(0, |last| last + 1));
-        Ok((rows?, frames))
+        ensure!(!sql.contains('\0'), "SQLite would ignore what follows the NUL byte");
+        let mut db = self.lock().context("the database cannot be locked: close any other program that has it open")?;
+        let (rows, wal) = (Self::run(&mut db, sql), Bytes::from(self.take_wal()?));
+        drop(db);
+        let (rows, mut frames) = (rows?, Vec::new());
+        for frame in wal.get(WAL_HEADER..).unwrap_or_default().chunks_exact(FRAME_HEADER + PAGE) {
+            // An entry that is no page would stop every replica for good, so it must not reach the log.
+            let frame = Frame::parse(wal.slice_ref(frame)).context("the transaction did not commit")?;
+            let commits = frame.commits();
+            frames.push(frame);
+            if commits {
+                return Ok((rows, frames)); // What a savepoint has rolled back may lie beyond the commit.
+            }
+        }
+        Ok((rows, Vec::new()))
     }
 
-    fn run(&self, sql: &str) -> Result<Rows> {
-        let mut db = Connection::open(&self.path)?;
+    /// Begins a transaction on a connection that shuts all others out until it is dropped.
+    fn lock(&self) -> Result<Connection> {
+        let db = Connection::open(&self.path)?;
         db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-        db.execute_batch("PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 0; BEGIN")?;
+        db.execute_batch(
+            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 0; BEGIN IMMEDIATE",
+        )?;
+        ensure!(fs::metadata(self.wal_path())?.len() == 0, "another program has written to it: restart the replica");
+        Ok(db)
+    }
+
+    fn run(db: &mut Connection, sql: &str) -> Result<Rows> {
         // These statements could write to the file behind the log's back.
         db.authorizer(Some(|asked: AuthContext| match asked.action {
             AuthAction::Transaction { .. } | AuthAction::Pragma { .. } => Authorization::Deny,
             AuthAction::Attach { .. } | AuthAction::Unknown { .. } => Authorization::Deny,
             _ => Authorization::Allow,
         }))?;
-        let (mut statements, mut rows) = (rusqlite::Batch::new(&db, sql), Rows::new());
+        let (mut statements, mut rows) = (rusqlite::Batch::new(db, sql), Rows::new());
         while let Some(mut statement) = statements.next()? {
             let columns = statement.column_count();
             for row in statement.query_map([], |row| (0..columns).map(|column| row.get(column)).collect())? {
@@ -106,8 +123,12 @@ impl Database {
         Ok(rows)
     }
 
+    fn wal_path(&self) -> PathBuf {
+        self.path.with_extension("db-wal")
+    }
+
     fn take_wal(&self) -> Result<Vec<u8>> {
-        let path = self.path.with_extension("db-wal");
+        let path = self.wal_path();
         match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             wal => Ok(fs::remove_file(path).and(wal)?),

@@ -9,11 +9,11 @@ mod snapshots;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use switchyard_client::{Batch, Entry, ErrorKind, Log, Read, Reader, Term, Writer};
+use switchyard_client::{Batch, Entry, ErrorKind, Log, Read, Reader, Term, Writer, api::TailResponse};
 
 use crate::{
     database::{Database, Frame, Rows},
-    snapshots::{Mark, Snapshots},
+    snapshots::{Mark, Snapshot, Snapshots},
 };
 
 /// One copy of the database. Its methods block on SQLite and the disk, so give it a thread of its own.
@@ -21,7 +21,10 @@ pub struct Replica {
     log: Log,
     database: Database,
     snapshots: Snapshots,
-    reader: Reader,
+    /// What the log said of itself when the database was last found to fit it.
+    identity: TailResponse,
+    /// There is none once a trim has passed it, until a snapshot has been restored.
+    reader: Option<Reader>,
     /// The position of the reader's next entry.
     next: u64,
     /// The end of the last transaction that the file has.
@@ -33,29 +36,77 @@ pub struct Replica {
 
 impl Replica {
     /// Starts a follower from the latest snapshot. It replaces whatever database `dir` has.
-    pub fn open(log: Log, dir: &Path, snapshots: &Path) -> Result<Self> {
+    pub async fn open(log: Log, dir: &Path, snapshots: &Path) -> Result<Self> {
         std::fs::create_dir_all(snapshots)?;
         let mut replica = Self {
             database: Database::open(dir)?,
             snapshots: Snapshots(snapshots.into()),
-            reader: log.read(Read::all()),
+            identity: log.bounds().await?,
             log,
+            reader: None,
             next: 0,
             applied: Mark::default(),
             partial: Default::default(),
             leading: None,
         };
-        replica.restore(0)?;
+        replica.restore().await?;
         Ok(replica)
     }
 
-    fn restore(&mut self, trim_point: u64) -> Result<()> {
-        let (mark, snapshot) = self.snapshots.latest()?;
-        ensure!(mark.position >= trim_point, "the log is trimmed to {trim_point}, which no snapshot has reached");
-        self.database.reset(snapshot)?;
-        self.reader = self.log.read(Read::at(mark.position).after_segment(mark.segment_id).follow());
+    /// Replaces the database with a snapshot. It changes nothing until its last wait is over, so it is cancel safe.
+    async fn restore(&mut self) -> Result<()> {
+        let (snapshot, file) = loop {
+            let Some(snapshot) = self.choose_snapshot().await? else { break (None, None) };
+            if let Some(file) = self.snapshots.open(snapshot)? {
+                break (Some(snapshot), Some(file));
+            }
+        };
+        let (mark, log_id) = (snapshot.map(|snapshot| snapshot.mark).unwrap_or_default(), self.identity.log_id);
+        self.database.reset(file)?;
+        if snapshot.is_some_and(|snapshot| snapshot.log_id != Some(log_id)) {
+            self.snapshots.save(&self.database.path, log_id, mark)?; // The other log will delete its own.
+        }
+        self.reader = Some(self.log.read(Read::at(mark.position).after_segment(mark.segment_id).follow()));
         (self.applied, self.next, self.partial) = (mark, mark.position, Default::default());
         Ok(())
+    }
+
+    /// Chooses the log's latest snapshot. A log that has none may start from its source's, if it has the entries in that.
+    async fn choose_snapshot(&self) -> Result<Option<Snapshot>> {
+        // A snapshot is saved before the trim that relies on it, so the log is asked first.
+        let trim_point = self.bounds().await?.trim_point;
+        let (own, others): (Vec<_>, Vec<_>) = (self.snapshots.list()?.into_iter())
+            .filter(|snapshot| snapshot.mark.position >= trim_point)
+            .partition(|snapshot| snapshot.log_id == Some(self.identity.log_id));
+        if let Some(&latest) = own.first() {
+            ensure!(!self.lacks(latest.mark).await?, "the log has been restored without entries that its snapshot has");
+            return Ok(Some(latest));
+        }
+        for other in others {
+            if (self.identity.copy.is_some() || other.log_id.is_none()) && !self.lacks(other.mark).await? {
+                return Ok(Some(other));
+            }
+        }
+        ensure!(trim_point == 0, "the log is trimmed to {trim_point}, which no snapshot of it has reached");
+        Ok(None)
+    }
+
+    /// Asks whether the log ends before a mark, or has other entries there.
+    async fn lacks(&self, mark: Mark) -> Result<bool> {
+        if self.bounds().await?.tail < mark.position {
+            return Ok(true);
+        }
+        match self.log.read(Read::at(mark.position).after_segment(mark.segment_id).limit(1)).next().await {
+            Some(Err(error)) if matches!(error.kind(), ErrorKind::Forked { .. }) => Ok(true),
+            Some(Err(error)) if !matches!(error.kind(), ErrorKind::Trimmed { .. }) => Err(error.into()),
+            _ => Ok(false), // After a trim, the reader will be told so too, before anything is answered.
+        }
+    }
+
+    async fn bounds(&self) -> Result<TailResponse> {
+        let bounds = self.log.bounds().await?;
+        ensure!(bounds.log_id == self.identity.log_id, "the log has been deleted, and another has its name");
+        Ok(bounds)
     }
 
     /// Makes this replica the leader. The log refuses whatever an earlier leader sends from now on.
@@ -88,14 +139,23 @@ impl Replica {
     /// Saves a snapshot, and trims the log up to it.
     pub async fn snapshot(&mut self) -> Result<()> {
         self.catch_up().await?;
-        self.snapshots.save(&self.database.path, self.applied)?;
+        self.snapshots.save(&self.database.path, self.identity.log_id, self.applied)?;
         self.log.trim(self.applied.position).await?;
         Ok(())
     }
 
     async fn catch_up(&mut self) -> Result<()> {
-        let tail = self.log.tail().await?;
-        while self.next < tail {
+        let bounds = self.bounds().await?;
+        let tail = bounds.tail;
+        // A restore gives the cluster a new ID, and may have taken entries back. The reader would hear of that too late.
+        if bounds.cluster_id != self.identity.cluster_id {
+            ensure!(
+                !self.lacks(self.applied).await?,
+                "the log has been restored without entries that this replica has"
+            );
+            self.identity = bounds;
+        }
+        while self.next < tail || self.reader.is_none() {
             self.follow().await?;
         }
         Ok(())
@@ -103,12 +163,14 @@ impl Replica {
 
     /// Waits for the log's next entry and applies it. It is cancel safe. After an error the replica goes no further.
     pub async fn follow(&mut self) -> Result<()> {
-        match self.reader.next().await.context("the replica has stopped")? {
+        let Some(reader) = &mut self.reader else { return self.restore().await };
+        match reader.next().await.context("the replica has stopped")? {
             Ok(entry) => self.apply(entry),
-            Err(error) => match error.kind() {
-                ErrorKind::Trimmed { trim_point } => self.restore(trim_point),
-                _ => Err(error.into()),
-            },
+            Err(error) if matches!(error.kind(), ErrorKind::Trimmed { .. }) => {
+                self.reader = None;
+                Ok(())
+            }
+            Err(error) => Err(error.into()),
         }
     }
 

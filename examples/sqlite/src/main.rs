@@ -14,7 +14,7 @@ async fn main() -> Result<()> {
         bail!("usage: replicated-sqlite ENDPOINTS LOG DIRECTORY SNAPSHOT_DIRECTORY");
     };
     let log = Client::builder(endpoints).timeout(None).build()?.log(log);
-    let mut replica = Replica::open(log, dir.as_ref(), snapshots.as_ref())?;
+    let mut replica = Replica::open(log, dir.as_ref(), snapshots.as_ref()).await?;
 
     let (input, mut lines) = mpsc::channel(1);
     std::thread::spawn(move || std::io::stdin().lines().try_for_each(|line| input.blocking_send(line)));

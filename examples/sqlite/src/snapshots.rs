@@ -13,41 +13,53 @@ pub struct Mark {
     pub segment_id: u64,
 }
 
+/// The name of a snapshot. A copy of a log starts from its source's, so one directory may have those of several logs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Snapshot {
+    pub mark: Mark,
+    /// Version 0.2.0 of this example did not say.
+    pub log_id: Option<u64>,
+}
+
 pub struct Snapshots(pub PathBuf);
 
 impl Snapshots {
-    fn path(&self, mark: Mark) -> PathBuf {
-        self.0.join(format!("{}-{}.snapshot", mark.position, mark.segment_id))
+    fn path(&self, Snapshot { mark, log_id }: Snapshot) -> PathBuf {
+        let log = log_id.map(|id| format!("-{id}")).unwrap_or_default();
+        self.0.join(format!("{}-{}{log}.snapshot", mark.position, mark.segment_id))
     }
 
-    fn list(&self) -> Result<Vec<Mark>> {
+    /// Lists the snapshots of all logs, the latest first.
+    pub fn list(&self) -> Result<Vec<Snapshot>> {
         let parse = |file: fs::DirEntry| {
             let name = file.file_name();
-            let (position, segment_id) = name.to_str()?.strip_suffix(".snapshot")?.split_once('-')?;
-            Some(Mark { position: position.parse().ok()?, segment_id: segment_id.parse().ok()? })
+            let mut numbers = name.to_str()?.strip_suffix(".snapshot")?.splitn(3, '-').map(str::parse);
+            let mark = Mark { position: numbers.next()?.ok()?, segment_id: numbers.next()?.ok()? };
+            Some(Snapshot { mark, log_id: numbers.next().transpose().ok()? })
         };
-        fs::read_dir(&self.0)?.filter_map(|file| file.map(parse).transpose()).collect()
+        let files = fs::read_dir(&self.0)?.filter_map(|file| file.map(parse).transpose());
+        let mut snapshots = files.collect::<Result<Vec<_>>>()?;
+        snapshots.sort_by(|a, b| b.cmp(a));
+        Ok(snapshots)
     }
 
-    /// Opens the latest snapshot. If there is none, the mark is the start of the log.
-    pub fn latest(&self) -> Result<(Mark, Option<File>)> {
-        while let Some(mark) = self.list()?.into_iter().max() {
-            match File::open(self.path(mark)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {} // A later one has just replaced it.
-                file => return Ok((mark, Some(file?))),
-            }
+    /// Returns nothing if a later snapshot has just replaced this one.
+    pub fn open(&self, snapshot: Snapshot) -> Result<Option<File>> {
+        match File::open(self.path(snapshot)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            file => file.map(Some),
         }
-        Ok((Mark::default(), None))
     }
 
-    /// Saves a database durably, and only then deletes the earlier snapshots.
-    pub fn save(&self, database: &Path, mark: Mark) -> Result<()> {
+    /// Saves a database durably, and only then deletes the earlier snapshots of the same log.
+    pub fn save(&self, database: &Path, log_id: u64, mark: Mark) -> Result<()> {
+        let snapshot = Snapshot { mark, log_id: Some(log_id) };
         let mut copy = tempfile::NamedTempFile::new_in(&self.0)?;
         io::copy(&mut File::open(database)?, &mut copy)?;
         copy.as_file().sync_all()?;
-        copy.persist(self.path(mark))?;
+        copy.persist(self.path(snapshot))?;
         File::open(&self.0)?.sync_all()?;
-        for earlier in self.list()?.into_iter().filter(|&other| other < mark) {
+        for earlier in self.list()?.into_iter().filter(|&other| other.log_id == snapshot.log_id && other < snapshot) {
             let _ = fs::remove_file(self.path(earlier)); // Another replica may have been quicker.
         }
         Ok(())

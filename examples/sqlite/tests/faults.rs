@@ -1,48 +1,11 @@
-use std::{
-    fs,
-    io::{BufRead, BufReader, Write},
-    process::{Child, Command, Stdio},
-    sync::mpsc,
-};
+mod process;
 
+use std::fs;
+
+use process::Process;
 use replicated_sqlite::Replica;
 use switchyard_client::{Batch, api::Layout};
-use switchyard_rigs::{Cluster, PATIENCE};
-
-/// A replica in a process of its own, which is killed when this is dropped.
-struct Process(Child, mpsc::Receiver<String>);
-
-impl Process {
-    fn start(cluster: &Cluster, name: &str) -> Self {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_replicated-sqlite"));
-        command.args([&cluster.endpoints("n1"), "bank", name, "snapshots"]).current_dir(&cluster.dir);
-        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        let (output, (sender, lines)) = (BufReader::new(child.stdout.take().unwrap()), mpsc::channel());
-        std::thread::spawn(move || output.lines().map_while(Result::ok).try_for_each(|line| sender.send(line)));
-        Self(child, lines)
-    }
-
-    fn begin(&self, line: &str) {
-        writeln!(self.0.stdin.as_ref().unwrap(), "{line}").unwrap();
-    }
-
-    /// The rows of the oldest command that is unanswered, or its error.
-    fn answer(&self) -> Result<Vec<String>, String> {
-        let lines = std::iter::repeat_with(|| self.1.recv_timeout(PATIENCE).unwrap()).take_while(|line| line != "ok");
-        lines.map(|line| if line.starts_with("error") { Err(line) } else { Ok(line) }).collect()
-    }
-
-    fn run(&self, line: &str) -> Result<Vec<String>, String> {
-        self.begin(line);
-        self.answer()
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
-    }
-}
+use switchyard_rigs::Cluster;
 
 /// Moves a random amount, so replicas that each ran the statements would differ.
 fn transfer(id: u32) -> String {
@@ -66,9 +29,10 @@ fn the_databases_agree_after_a_swap_and_the_loss_of_leaders_and_a_node() {
     let (cluster, runtime) = (Cluster::start(&[]), tokio::runtime::Runtime::new().unwrap());
     let (_entered, dir) = (runtime.enter(), cluster.dir.path());
     let log = runtime.block_on(cluster.client_at("n1").build().unwrap().create_log("bank")).unwrap();
-    let [a, b, c] = ["a", "b", "c"].map(|name| Process::start(&cluster, name));
+    let [a, b, c] = ["a", "b", "c"].map(|name| Process::start(&cluster, "bank", name));
     // This follower reads nothing until the log has been trimmed past it.
-    let mut laggard = Replica::open(log.clone(), &dir.join("laggard"), &dir.join("snapshots")).unwrap();
+    let mut laggard =
+        runtime.block_on(Replica::open(log.clone(), &dir.join("laggard"), &dir.join("snapshots"))).unwrap();
 
     a.run(".lead").unwrap();
     a.run("CREATE TABLE accounts (name, balance); INSERT INTO accounts VALUES ('from', 0), ('to', 0)").unwrap();
@@ -97,7 +61,7 @@ fn the_databases_agree_after_a_swap_and_the_loss_of_leaders_and_a_node() {
     c.run(".lead").unwrap();
     c.run("CREATE TABLE larger_than_a_batch AS SELECT randomblob(3000000)").unwrap();
 
-    let a = Process::start(&cluster, "a");
+    let a = Process::start(&cluster, "bank", "a");
     let audit = "SELECT count(*) FROM transfers WHERE id <= 1000; SELECT count(*), sum(balance) FROM accounts; \
                  SELECT balance - (SELECT sum(amount) FROM transfers) FROM accounts WHERE name = 'to'";
     for replica in [&a, &b, &c] {

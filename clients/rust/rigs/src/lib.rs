@@ -78,6 +78,13 @@ impl Cluster {
         page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).expect(&page)
     }
 
+    /// Runs a command of the binary against the cluster, which must not be secure.
+    pub fn run(&self, arguments: &[&str]) {
+        let output =
+            Command::new(BINARY).args(arguments).args(["--endpoints", &self.endpoints("n1")]).output().unwrap();
+        assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+
     /// Sends a node a signal, such as `KILL`.
     pub fn signal(&self, node: &str, name: &str) {
         signal(&self.node(node)["pid"], name);
