@@ -65,3 +65,8 @@ func (a Answer) Failed() bool { return a.Code != api.Error_CODE_UNSPECIFIED }
 func (a Answer) Temporary() bool {
 	return a.Code == api.Error_REFUSED || a.Code == api.Error_OUT_OF_SEQUENCE || a.Code == api.Error_INVALID
 }
+
+// UsedToken reports whether the answer is the recorded decision on a token, so that the writer's next append needs the next sequence number.
+func (a Answer) UsedToken() bool {
+	return !a.Failed() || a != refusedByStandby && a.Err().FailedCondition()
+}

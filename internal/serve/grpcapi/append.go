@@ -68,38 +68,47 @@ func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*a
 }
 
 // appendRecord appends a record under the request's token or, if it has none, one of the node's own.
-func (s *Server) appendRecord(ctx context.Context, log engine.Log, req *api.AppendRequest, record batch.Record, share *share) (position uint64, err error) {
+func (s *Server) appendRecord(ctx context.Context, log engine.Log, req *api.AppendRequest, record batch.Record, share *share) (position uint64, _ error) {
 	terms := terms{
 		settled: req.Settled, pipelineStart: req.GetPipelineStart(), independent: req.PipelineStart == nil,
 		mayRaiseFence: auth.From(ctx).May(auth.Fence, req.Log),
 	}
-	var w *writer
-	if req.Writer != nil {
-		w, err = callersWriter(auth.From(ctx), req.Writer)
+	for {
+		w, err := s.writerFor(ctx, log, req.Writer)
+		if err != nil {
+			return 0, s.unlessReplaced(ctx, log, err)
+		}
+		if w.own { // Its callers share it unknowingly, so none may stop another.
+			terms.settled, terms.independent = w.next, true
+		}
+		w.stamp(&record, terms)
+		answer, err := s.appendOne(ctx, log, req.Log, record, share)
+		if err != nil {
+			return 0, s.unlessReplaced(ctx, log, err)
+		}
+		if w.own && answer.UsedToken() {
+			s.writers.put(log, w)
+		}
+		switch failure := failureOf(answer, req.Log); {
+		case failure == nil:
+			return answer.Value, nil
+		case w.own && failure.AttemptDidNotLand: // A promotion or an accepted loss has expired the node's writer, so another takes the record.
+		default:
+			return 0, w.explain(failure)
+		}
+	}
+}
+
+// writerFor returns the caller's writer or, if there is none, one of the node's own.
+func (s *Server) writerFor(ctx context.Context, log engine.Log, callers *api.Writer) (w *writer, err error) {
+	if callers != nil {
+		return callersWriter(auth.From(ctx), callers)
 	} else if w = s.writers.take(log); w == nil {
 		for again := true; again; again = worthWaiting(ctx, err) {
 			w, err = call(ctx, s, func(t *loop.Task) (*writer, error) { return newOwnWriter(t, auth.From(ctx), log) })
 		}
 	}
-	if err != nil {
-		return 0, s.unlessReplaced(ctx, log, err)
-	}
-	if w.own { // Its callers share it unknowingly, so none may stop another.
-		terms.settled, terms.independent = w.next, true
-	}
-	w.stamp(&record, terms)
-	answer, err := s.appendOne(ctx, log, req.Log, record, share)
-	if err != nil {
-		return 0, s.unlessReplaced(ctx, log, err)
-	}
-	failure := w.explain(failureOf(answer, req.Log))
-	if w.own && !failure.Retryable() {
-		s.writers.put(log, w)
-	}
-	if failure != nil {
-		return 0, failure
-	}
-	return answer.Value, nil
+	return w, err
 }
 
 // appendOne sends a record until it is answered or ctx ends.
@@ -107,29 +116,32 @@ func (s *Server) appendOne(ctx context.Context, log engine.Log, name string, rec
 	type result struct {
 		answers []dedup.Answer
 		err     error
+		unsent  bool // the log had been deleted already
 	}
 	for attempt := 0; ; attempt++ {
 		share.retain() // for the gateway, which keeps the record even if ctx ends
 		done := make(chan result, 1)
 		s.Loop.Post(func() {
+			unsent := log.Deleted()
 			log.Append([]batch.Record{record}, func(answers []dedup.Answer, err error) {
 				share.drop()
-				done <- result{answers, err}
+				done <- result{answers, err, unsent}
 			})
 		})
 		select {
 		case r := <-done:
-			if r.err == nil && attempt > 0 && r.answers[0].Code == api.Error_REFUSED {
-				r.err = failureOf(r.answers[0], name)
-			}
-			if worthWaiting(ctx, r.err) {
+			switch {
+			case worthWaiting(ctx, r.err):
 				continue
-			} else if e := api.AsError(r.err); attempt > 0 && e.GetCode() == api.Error_REFUSED {
-				return dedup.Answer{}, api.Errorf(api.Error_UNKNOWN, "%v", e) // An earlier attempt may have landed.
-			} else if r.err != nil {
+			case isNoSuchLog(r.err) && (attempt > 0 || !r.unsent):
+				return dedup.Answer{}, api.Errorf(api.Error_UNKNOWN, "log %q has been deleted, and this append may have landed before that", name)
+			case r.err != nil && attempt == 0:
 				return dedup.Answer{}, r.err
-			}
-			if attempt > 0 && r.answers[0].Code == api.Error_EXPIRED {
+			case r.err != nil: // An earlier attempt may have landed.
+				return dedup.Answer{}, api.Errorf(api.Error_UNKNOWN, "%v", r.err)
+			case attempt > 0 && r.answers[0].Temporary(): // An earlier attempt may land yet.
+				return dedup.Answer{}, api.Errorf(api.Error_UNKNOWN, "%v", failureOf(r.answers[0], name))
+			case attempt > 0 && r.answers[0].Code == api.Error_EXPIRED:
 				r.answers[0].Value = 0
 			}
 			return r.answers[0], nil
