@@ -64,8 +64,10 @@ func (l *Log) SourceSegmentBefore(t *loop.Task, p batch.Position) (uint64, error
 }
 
 // batchAt reads the batch of a segment that holds a position.
+//
+// Any number of batches without entries may start and end at that position too. So the search is for the point half an entry beyond it.
 func (l *Log) batchAt(t *loop.Task, segment uint64, p batch.Position) (batch.Batch, error) {
-	b, before, err := l.search(t, segment, byPosition, uint64(p), loglet.History)
+	b, before, err := l.search(t, segment, func(e batch.Boundary) uint64 { return 2 * uint64(e.Position) }, 2*uint64(p)+1, loglet.History)
 	if b == nil && err == nil {
 		return l.fetchOne(t, ReadPosition{segment, before.Offset})
 	}
