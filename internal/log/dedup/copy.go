@@ -45,6 +45,12 @@ func (c Copy) skipped(to batch.Position) Copy {
 	return c
 }
 
+// knows reports whether a report has nothing new but its time. Copiers send such reports for as long as their source is idle.
+// If those were written, the standby would grow until its retention had trimmed every entry, or its quota was used up.
+func (c Copy) knows(r batch.Report) bool {
+	return r.Tail <= c.Source.Tail && r.Generation <= c.Source.Generation && r.Epoch <= c.Source.Epoch
+}
+
 // decideCopied is [Draft.Decide] for a copier's record. Its answer has the tail, or with FENCED the position of the promotion.
 func (d *Draft) decideCopied(r *batch.Record) (_ Answer, fresh bool) {
 	switch s := &d.state; {
@@ -52,6 +58,10 @@ func (d *Draft) decideCopied(r *batch.Record) (_ Answer, fresh bool) {
 		return Answer{Code: api.Error_FENCED, Value: uint64(s.Copy.At)}, false
 	case !s.fits(r):
 		return Answer{Code: api.Error_WRONG_TAIL, Value: uint64(s.Tail)}, false
+	case r.Verdict == batch.SourceReport && s.Copy.knows(r.Report()):
+		return Answer{Value: uint64(s.Tail)}, false
+	case r.Verdict == batch.Promotion:
+		r.SetBranch(d.Branch)
 	}
 	if d.Admit != nil && (r.Verdict == batch.Import || r.Verdict == batch.SourceReport) {
 		if refusal := d.Admit(len(r.Entries)); refusal != 0 {
@@ -100,6 +110,7 @@ func (s *State) advanceCopy(r *batch.Record) {
 		// The source may itself have been promoted since the last report. The generation, which every entry carries, counts such promotions.
 		promotions := s.Generation % resetRange / promotionResets
 		s.Age = max(s.Age+promotions*promotionEpochs, c.Source.Epoch+promotionEpochs)
+		s.BranchOff(r.Branch())
 	}
 }
 

@@ -25,6 +25,8 @@ type Draft struct {
 	OmitGenerations bool
 	// IsCopy is set if the log was made as a copy of another. See copy.go.
 	IsCopy bool
+	// Branch goes into the record of a promotion. See [State.BranchOff].
+	Branch uint64
 	// OnFull, if set, is called for each append that is refused because the table is short of room.
 	OnFull func()
 	// Admit, if set, has the last word on each record that would be written, given the size of its entries.
@@ -76,8 +78,8 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 		return Answer{Code: api.Error_EXPIRED}, false
 	case stranger && (r.Sequence < next || !r.HasEpoch && d.table.forgotten.mayHave(r.Writer)):
 		return Answer{Code: api.Error_EXPIRED}, false
-	case stranger && d.table.horizon > 0 && r.Settled >= r.Sequence && r.Sequence <= math.MaxInt64:
-		// A named writer that was idle for long goes on with its numbering. It has
+	case stranger && d.table.mayHaveLostCount(r) && r.Settled >= r.Sequence && r.Sequence <= math.MaxInt64:
+		// A writer that was idle for long goes on with its numbering. It has
 		// the answers to all its earlier appends, so none of them can be overtaken.
 		// From a number in the lower half it can never count far enough to wrap around.
 		next = r.Sequence
@@ -120,6 +122,12 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	d.records++
 	d.reserved[r.Writer.Principal()]++
 	return decided.answer(), true
+}
+
+// mayHaveLostCount reports whether a writer that is not in the table may have used sequence numbers of which nothing is left.
+// While its principal has fingerprints, a named writer's next number is known: it is in its fingerprint, or else it is zero.
+func (t *Table) mayHaveLostCount(r *batch.Record) bool {
+	return t.horizon > 0 && (!r.Named || t.forgotten.givenUp(r.Writer.Principal()))
 }
 
 // repeat answers a record whose token is used up.

@@ -15,6 +15,25 @@ func (t *Table) EndLost() {
 	t.Generation = max(t.Generation, uint64(t.Tail)/resetRange*resetRange+t.Generation%resetRange)
 }
 
+// branches is how many generations a copy chooses from. It is a prime, so that no two gaps of a log lead to the same choice.
+// With many more, a line of a few hundred promotions would pass 2^53, beyond which JavaScript rounds the numbers in JSON.
+const branches = 4_194_301
+
+// BranchOff moves a promoted copy to a generation of its own. It may be repeated, and does nothing if branch is zero.
+//
+// Suppose that two copies of one past are promoted. Neither knows of the other, so any rule that goes by the past alone gives both the
+// same generation, and the leader of one can then write to the other. So the branch, which is the copy's random ID, picks one of the next
+// multiples of resetRange. The tail has a part in the choice, so that a lost end leads to another. The count of resets stays as it is.
+func (s *State) BranchOff(branch uint64) {
+	if branch != 0 {
+		wanted := (branch%branches + uint64(s.Tail)/resetRange) % branches
+		s.Generation += (wanted + branches - s.Generation/resetRange%branches) % branches * resetRange
+	}
+}
+
+// Branched reports whether the generation is beyond the reach of [Table.EndLost], as only a promotion's branch makes it.
+func (s *State) Branched() bool { return s.Generation/resetRange > uint64(s.Tail)/resetRange }
+
 // inGeneration reports whether a record belongs to the log's generation.
 //
 // A pipelined writer names the generation in which it began even if it has no fence. It is no

@@ -212,10 +212,14 @@ func (l *dedupState) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*dedup
 	if filled > 0 || crossesLoss { // A batch without entries may have raised the fence, and its loss leaves no gap.
 		l.restoreFence(c, open.Start)
 	}
+	l.recallPromotion(open.Source)
 	if last != nil && last.End.Position < open.Start { // The open segment records the generation, for every later replay.
 		l.table.EndLost()
+		// Even a cluster that gives its own promotions no branch may have copied a generation that has one.
+		if l.table.Copy.Promoted && (h.branch(log) != 0 || l.table.Branched()) {
+			l.table.BranchOff(c.ID)
+		}
 	}
-	l.recallPromotion(open.Source)
 	return l, nil
 }
 

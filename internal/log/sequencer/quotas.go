@@ -62,9 +62,18 @@ func (s *Sequencer) fillsQuota(e batch.Boundary) bool {
 	return limit > 0 && s.Segment.Footprint(e) >= max(limit/4, 64<<10, 4*(s.descriptionBytes+s.checkpointBytes))
 }
 
+// tableNeedsTick reports whether the cut that is being made must be written although it has only a tick.
+//
+// Only a tick moves the table's clock and its limits. A full table refuses the very appends that would carry one, so
+// it would stay full for good. A tick takes a block of each disk, so these are spaced: a table empties after about 64 of them.
+func (s *Sequencer) tableNeedsTick(now, lastTick time.Time) bool {
+	limits, elapsed := s.limits(), now.Sub(lastTick)
+	return !s.TableFull.Before(now) && elapsed >= time.Second && (elapsed >= limits.Window/64 || limits != s.dedupState.table.Limits())
+}
+
 // answerUnwritten answers the first submissions in the queue, which have been decided and have nothing to write.
 //
-// An empty batch would take a block of each disk, so a tenant's retries alone could fill them. A tail check
+// An empty batch would take a block of each disk, so a tenant's retries or a copier's reports alone could fill them. A tail check
 // proves as well that the sequencer has not been replaced. It waits for the batches in flight, since the answers may rest on those.
 func (s *Sequencer) answerUnwritten(count int) {
 	s.log.Stir()

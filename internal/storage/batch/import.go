@@ -34,6 +34,12 @@ func GapRecord(from, to Position) Record {
 // Gap undoes [GapRecord].
 func (r *Record) Gap() (from, to Position) { return r.ExpectTail, Position(r.Sequence) }
 
+// SetBranch gives a [Promotion] the number that sets the promoted log's generations apart from those of other copies. Zero is none.
+func (r *Record) SetBranch(branch uint64) { r.Sequence = branch }
+
+// Branch undoes [Record.SetBranch].
+func (r *Record) Branch() uint64 { return r.Sequence }
+
 // A Report is what a copier has learned from a tail check of the source.
 type Report struct {
 	Tail              Position

@@ -1,0 +1,42 @@
+package dedup
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// promoted returns the table of a copy whose source was in a generation, as a node that only replays the log has it.
+func promoted(t *testing.T, generation, branch uint64) *Table {
+	draft := NewDraft(NewTable(DefaultLimits))
+	draft.IsCopy, draft.Branch = true, branch
+	records := []batch.Record{batch.Report{Generation: generation, Epoch: 1}.Record(), {Verdict: batch.Promotion}}
+	for i := range records {
+		_, fresh := draft.Decide(&records[i])
+		require.True(t, fresh)
+	}
+	table := NewTable(DefaultLimits)
+	table.Apply(batch.Encode(1, batch.Boundary{}, batch.Time(0).UTC(), records).Heads())
+	require.Equal(t, draft.State(), table.State)
+	return table
+}
+
+func TestAPromotionWithoutABranchGivesTheGenerationThatOlderNodesCompute(t *testing.T) {
+	require.EqualValues(t, 10_000, promoted(t, 3, 0).Generation)
+	require.EqualValues(t, 2_000_000_020_000, promoted(t, 2_000_000_010_001, 0).Generation)
+}
+
+func TestALongLineOfPromotionsHasRisingGenerationsThatJSONCarriesExactly(t *testing.T) {
+	random, generation := rand.New(rand.NewPCG(1, 2)), uint64(0)
+	for i := range uint64(200) {
+		next, sibling := promoted(t, generation, random.Uint64()), promoted(t, generation, random.Uint64())
+		require.Greater(t, next.Generation, generation)
+		require.NotEqual(t, sibling.Generation, next.Generation)
+		require.Equal(t, (i+1)*promotionResets, next.Generation%resetRange)
+		generation = next.Generation
+	}
+	require.Less(t, generation, uint64(1<<53))
+}

@@ -1,0 +1,35 @@
+package dedup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+func TestANameSkipsNoSequenceNumberWhileTheTableCanTellItsNext(t *testing.T) {
+	r := newTightRig()
+	from := func(sequence uint64, record batch.Record) batch.Record {
+		record.Sequence, record.Settled, record.PipelineStart, record.Epoch, record.HasEpoch = sequence, sequence, sequence, r.Age, true
+		return record
+	}
+	forgotten := r.newWriter(1, true)
+	r.send(forgotten)
+	for range 100 {
+		r.send(r.newWriter(1, true))
+	}
+	r.wait(2 * r.limits.Window)
+	require.Nil(t, r.writers.get(forgotten.Writer))
+
+	unused := r.newWriter(1, true)
+	require.Equal(t, Answer{api.Error_OUT_OF_SEQUENCE, 0}, r.send(from(500, unused)))
+	require.False(t, r.send(from(0, unused)).Failed())
+	require.Equal(t, Answer{api.Error_OUT_OF_SEQUENCE, 1}, r.send(from(500, forgotten)))
+	require.False(t, r.send(from(1, forgotten)).Failed())
+
+	r.forgotten.giveUp(batch.PrincipalID{1})
+	require.False(t, r.send(from(500, r.newWriter(1, true))).Failed(), "without fingerprints, any name may be one that goes on")
+	require.Equal(t, api.Error_OUT_OF_SEQUENCE, r.send(from(500, r.newWriter(2, true))).Code, "another principal still has its fingerprints")
+}
