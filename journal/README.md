@@ -577,3 +577,10 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A look at the SQLite example's file makes its leader poison the log](bugs/sqlite-reader-poisons-log.md) | Found by a model from other systems' reports, a loss | Fixed |
 | [A SQLite replica of a fork deletes the live database's only snapshot](bugs/sqlite-fork-deletes-snapshot.md) | Found by a model testing the examples, a loss | Fixed |
 | [A SQLite replica answers with rows that its log does not have](bugs/sqlite-answers-beyond-the-tail.md) | Found by a model testing the examples, a wrong answer | Fixed |
+| [Under a quota, a full deduplication table never empties](bugs/quota-freezes-table.md) | Found by a model testing the core and by a model reviewing the code, a hang | Fixed |
+| [An idle standby grows by its copiers' reports](bugs/idle-standby-grows.md) | Found by a model trying other systems' reported faults, a loss | Fixed |
+| [A batch without entries makes a reader of a copy FORKED](bugs/empty-batch-decides-fork.md) | Found by a model testing the copies, a wrong answer | Fixed |
+| [Two copies of one past are promoted to the same generation](bugs/promotion-reuses-generation.md) | Found by a model testing the copies, a wrong answer | Fixed |
+| [A single append that has landed is told NO_SUCH_LOG](bugs/landed-append-told-no-such-log.md) | Found by a model testing the core, a wrong answer | Fixed |
+| [A new name may start at any sequence number](bugs/new-name-skips-numbers.md) | Found by a model testing the clients, a wrong answer | Fixed |
+| [Appends that a standby refused make later ones fail with UNKNOWN](bugs/standby-poisons-writers.md) | Found by a model reviewing the code, a wrong refusal | Fixed |
