@@ -153,9 +153,9 @@ func (f Directory) list(watch *stall.Watch, prefix string) ([]Object, error) {
 }
 
 // mayHold reports whether a listing must enter a subdirectory. One that cannot hold a match
-// may be a stranger's, such as a volume's lost+found, and may be closed to this process.
+// may be a stranger's, and closed to this process. So is a volume's lost+found, whatever the prefix.
 func mayHold(dir, prefix string) bool {
-	return strings.HasPrefix(dir, prefix) && CheckName(dir) == nil
+	return strings.HasPrefix(dir, prefix) && CheckName(dir) == nil && dir != "lost+found"
 }
 
 func (f Directory) delete(name string) error {

@@ -124,7 +124,9 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]blob.Object, error)
 			return nil, fmt.Errorf("%s answers a listing with a web page: check the endpoint, and any proxy before it", raw.Request.URL.Host)
 		}
 		for _, item := range page.Contents {
-			objects = append(objects, blob.Object{Name: strings.TrimPrefix(aws.ToString(item.Key), b.prefix), Size: aws.ToInt64(item.Size)})
+			if key := aws.ToString(item.Key); !strings.HasSuffix(key, "/") { // A console makes a folder as an object with such a key.
+				objects = append(objects, blob.Object{Name: strings.TrimPrefix(key, b.prefix), Size: aws.ToInt64(item.Size)})
+			}
 		}
 	}
 	// Not every server lists in S3's order. SeaweedFS puts "a/2" before "a-1".
