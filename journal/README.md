@@ -584,3 +584,14 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A single append that has landed is told NO_SUCH_LOG](bugs/landed-append-told-no-such-log.md) | Found by a model testing the core, a wrong answer | Fixed |
 | [A new name may start at any sequence number](bugs/new-name-skips-numbers.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [Appends that a standby refused make later ones fail with UNKNOWN](bugs/standby-poisons-writers.md) | Found by a model reviewing the code, a wrong refusal | Fixed |
+| [A copier that starts before its volume is mounted takes the real backup's cursor](bugs/bare-mount-point-takes-cursor.md) | Found by a model testing the copies, a loss | Fixed |
+| [Two backups whose URLs read alike share a cursor](bugs/backups-share-a-cursor.md) | Found by a model testing the copies, a loss | Fixed |
+| [A deleted standby's copier deletes the next standby's cursor](bugs/old-copier-drops-new-cursor.md) | Found by a model testing the copies, a loss | Fixed |
+| [A second first run of a backup hides what the first has confirmed](bugs/late-copier-cuts-backup.md) | Found by a model testing the copies, a loss | Fixed |
+| [A following backup gets a hole while its volume is away](bugs/backup-outlives-its-volume.md) | Found by a model that tried other systems' reported faults, a loss | Fixed |
+| [`log backup` confirms positions whose part has no bytes](bugs/backup-vouches-for-empty-part.md) | Found by a model that tried other systems' reported faults, a wrong answer | Fixed |
+| [A backup that was written during an upgrade cannot be restored](bugs/backup-during-upgrade.md) | Found by a model testing the copies, a refusal | Fixed |
+| [A restore to a time gives up at a slow bucket](bugs/slow-bucket-stops-restore.md) | Found by a model testing the copies, a refusal | Fixed |
+| [A backup refuses a bucket's empty folder, and a volume with `lost+found`](bugs/backup-refuses-empty-folder.md) | Found by a model that tried other systems' reported faults, a refusal | Fixed |
+| [A restore to a time beyond the backup's end succeeds in silence](bugs/restore-beyond-the-end.md) | Found by a model reviewing the code, a wrong answer | Fixed |
+| [A restore calls a backup incomplete while a copier adds to it](bugs/restore-races-its-backup.md) | Found by a model reviewing the code, a refusal | Fixed |

@@ -1,11 +1,12 @@
 package logcopy
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
-	"path"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -24,11 +25,10 @@ const (
 	// A part that is not full is stored once it is partAge old.
 	partAge = 5 * time.Second
 	// While parts follow one another without a pause, the manifest is saved every saveEvery.
-	saveEvery        = time.Second
-	maxManifestBytes = 1 << 20
+	saveEvery = time.Second
 )
 
-// A Backup is a log's entries in a blob store, as a [Target] or a [Source]. See format.go.
+// A Backup is a log's entries in a blob store, as a [Target] or a [Source]. See format.go. As a target it keeps to the first backup that it finds at its URL.
 type Backup struct {
 	Store blob.Store
 	URL   string
@@ -36,68 +36,45 @@ type Backup struct {
 	Recipients []string
 	Identities []age.Identity
 
-	manifest manifest
-	// parts reach from the manifest's start to end, without a hole.
-	parts      []part
-	end        Place
+	contents
+	// idName is the object with the ID that the target was first seen to have.
+	idName     string
 	recipients []age.Recipient
 }
 
 func (b *Backup) String() string { return "the backup at " + b.URL }
 
-// load reads the manifest and lists the parts. It reports whether the store has a backup, and fails if it has anything else.
-func (b *Backup) load(ctx context.Context) (found bool, _ error) {
-	objects, err := b.Store.List(ctx, "")
-	if err != nil || len(objects) == 0 {
-		return false, err
-	}
-	var manifests []string
-	for _, o := range objects {
-		if is, _ := path.Match("*/"+manifestName, o.Name); is {
-			manifests = append(manifests, o.Name)
-		}
-	}
-	if len(manifests) == 0 {
-		return false, refusal("%s holds %s, but no folder there has a %s: it is no backup, or an incomplete one", b.URL, objects[0].Name, manifestName)
-	} else if len(manifests) > 1 {
-		return false, refusal("%s holds several backups, in %s and %s: move each folder under a URL of its own", b.URL, path.Dir(manifests[0]), path.Dir(manifests[1]))
-	}
-	if err := b.loadManifest(ctx, manifests[0]); err != nil {
-		return false, err
-	}
-	folder := b.manifest.folder()
-	b.parts, b.end = nil, Place{Position: b.manifest.Start}
-	for _, o := range objects { // They are in order of their first positions. A copier that was killed may have left some beyond a hole.
-		if p, ok := parsePart(strings.TrimPrefix(o.Name, folder)); ok && p.from <= b.end.Position && p.to.Position > b.end.Position {
-			p.size = o.Size
-			b.parts, b.end = append(b.parts, p), p.to
-		}
-	}
-	return true, nil
-}
+func (b *Backup) address(context.Context) (string, error) { return strings.TrimRight(b.URL, "/"), nil }
 
-func (b *Backup) loadManifest(ctx context.Context, name string) error {
-	r, err := b.Store.Get(ctx, name)
-	if err != nil {
+// present fails if the store no longer has the backup that the copier found there. That may pass, as when a volume is mounted again.
+func (b *Backup) present(ctx context.Context) error {
+	if b.idName == "" {
+		return nil
+	}
+	r, err := b.Store.Get(ctx, b.idName)
+	if errors.Is(err, blob.ErrNotFound) {
+		return b.errAway()
+	} else if err != nil {
 		return err
 	}
-	defer r.Close()
-	text, err := io.ReadAll(io.LimitReader(r, maxManifestBytes))
-	if err != nil {
-		return err
-	}
-	var m manifest
-	switch err := json.Unmarshal(text, &m); {
-	case err == nil && m.Format > backupFormat:
-		return refusal("%s has format %d, which needs a later version of this program", b, m.Format)
-	case err != nil || m.Checksum != m.sum() || name != m.folder()+manifestName:
-		return refusal("%s is damaged: %s fails its checksum", b, name)
-	}
-	b.manifest = m
-	return nil
+	return r.Close()
 }
 
-func (b *Backup) key(context.Context) (string, error) { return strings.TrimRight(b.URL, "/"), nil }
+func (b *Backup) errAway() error {
+	return fmt.Errorf("%s no longer holds the backup that this command was writing; put that back, or mount its volume", b.URL)
+}
+
+// listAgain is [Backup.list] for a target that must be the one that the copier has been writing.
+func (b *Backup) listAgain(ctx context.Context) (*contents, error) {
+	if err := b.present(ctx); err != nil {
+		return nil, err
+	}
+	now, err := b.list(ctx)
+	if err == nil && b.idName != "" && (now == nil || !slices.Contains(now.idNames, b.idName)) {
+		return nil, b.errAway()
+	}
+	return now, err
+}
 
 // find returns the end of the parts that follow one another. So a backup that has lost a part gets it again, if the log still has those entries.
 func (b *Backup) find(ctx context.Context) (_ *api.Source, _ Place, err error) {
@@ -108,9 +85,11 @@ func (b *Backup) find(ctx context.Context) (_ *api.Source, _ Place, err error) {
 			return nil, Place{}, refusal("a backup is encrypted to public keys that begin with age1, as age-keygen prints them")
 		}
 	}
-	if found, err := b.load(ctx); !found {
+	now, err := b.listAgain(ctx)
+	if now == nil {
 		return nil, Place{}, err
 	}
+	b.contents = *now
 	switch has := b.manifest.Recipients; {
 	case slices.Equal(has, b.Recipients):
 		return b.source(), b.end, nil
@@ -128,7 +107,40 @@ func (b *Backup) source() *api.Source {
 
 func (b *Backup) create(ctx context.Context, of *api.Source) error {
 	m := manifest{Format: backupFormat, Cluster: of.ClusterId, Log: of.Log, LogID: of.LogId, Recipients: b.Recipients, Start: of.Start, End: of.Start}
+	if now, err := b.list(ctx); now != nil || err != nil {
+		return err
+	} else if _, err := b.putID(ctx, m, ""); err != nil {
+		return err
+	}
 	return m.save(ctx, b.Store)
+}
+
+func (b *Backup) putID(ctx context.Context, m manifest, suffix string) (name string, _ error) {
+	name = fmt.Sprintf("%s%s%016x%s", m.folder(), idsFolder, rand.Uint64(), suffix)
+	return name, b.Store.Put(ctx, name, bytes.NewReader(nil))
+}
+
+func (b *Backup) identify(ctx context.Context) (identity, error) {
+	if len(b.idNames) == 0 {
+		name, err := b.putID(ctx, b.manifest, inheritsSuffix)
+		if err != nil {
+			return identity{}, err
+		}
+		b.idNames = []string{name}
+	}
+	b.idName = cmp.Or(b.idName, b.idNames[0])
+	return b.identity(), nil
+}
+
+// confirm lists the whole backup, since a part that has gone cuts off all that follow it.
+func (b *Backup) confirm(ctx context.Context, end uint64) (identity, error) {
+	now, err := b.listAgain(ctx)
+	if err != nil {
+		return identity{}, err
+	} else if now.end.Position < end {
+		return identity{}, fmt.Errorf("%s has lost the part with position %d", b, now.end.Position)
+	}
+	return now.identity(), nil
 }
 
 func (b *Backup) finish(context.Context, uint64, bool) error { return nil }
@@ -155,7 +167,9 @@ func (b *Backup) write(ctx context.Context, pieces <-chan *Piece, stored func(*P
 		}
 		group.Go(func() (err error) {
 			if len(u.pieces) > 0 {
-				err = putPart(ctx, b.Store, m.folder()+u.name(), u.pieces, b.recipients)
+				if err = b.present(ctx); err == nil {
+					err = putPart(ctx, b.Store, m.folder()+u.name(), u.pieces, b.recipients)
+				}
 			}
 			if err == nil {
 				close(u.done)
@@ -202,7 +216,7 @@ func (u *upload) gather(ctx context.Context, pieces <-chan *Piece, logID uint64)
 
 // record waits for the uploads in order, and keeps the manifest up with them.
 func (b *Backup) record(ctx context.Context, m manifest, uploads <-chan *upload, stored func(*Piece)) error {
-	changed, saved := false, time.Now()
+	changed, saved := b.outdated, time.Now()
 	raise := func(field *uint64, to uint64) {
 		if to > *field {
 			*field, changed = to, true
@@ -218,7 +232,7 @@ func (b *Backup) record(ctx context.Context, m manifest, uploads <-chan *upload,
 		raise(&m.Generation, u.report.GetGeneration())
 		raise(&m.Epoch, u.report.GetEpoch())
 		if changed && (len(uploads) == 0 || time.Since(saved) >= saveEvery) {
-			if err := m.save(ctx, b.Store); err != nil {
+			if err := b.save(ctx, m); err != nil {
 				return err
 			}
 			changed, saved = false, time.Now()
@@ -227,5 +241,24 @@ func (b *Backup) record(ctx context.Context, m manifest, uploads <-chan *upload,
 			stored(p)
 		}
 	}
+	return nil
+}
+
+// save stores a manifest and its mark, which covers every mark that the copier knows of.
+func (b *Backup) save(ctx context.Context, m manifest) error {
+	mark := m.folder() + m.mark()
+	if err := b.present(ctx); err != nil {
+		return err
+	} else if err := b.Store.Put(ctx, mark, bytes.NewReader(nil)); err != nil {
+		return err
+	} else if err := m.save(ctx, b.Store); err != nil {
+		return err
+	}
+	for _, old := range b.marks {
+		if old != mark && b.Store.Delete(ctx, old) != nil { // A bucket may forbid deletions, and an old mark does no harm.
+			break
+		}
+	}
+	b.marks = []string{mark}
 	return nil
 }

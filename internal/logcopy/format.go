@@ -23,17 +23,26 @@ import (
 //
 //	FOLDER/backup.json
 //	FOLDER/FROM-TO-SEGMENT.part
+//	FOLDER/ids/ID
+//	FOLDER/marks/START-END-GENERATION-EPOCH
 //
 // A part has the positions from FROM to before TO, and SEGMENT is as in [Place]. It is a series of pieces, each
 // after its length as a varint, in one zstd frame with a checksum. If the backup has recipients, that is encrypted with age.
 //
-// A store has no compare-and-swap, so nothing is ever replaced by something else. Backups of different logs or with different keys have
+// A store has no compare-and-swap, so only the manifest is ever replaced by something else. Backups of different logs or with different keys have
 // different folders, and two parts with one name have the same entries. Parts may overlap, as when two copiers run at once.
+//
+// IDs and marks are objects with no bytes. An ID is random, and is written once, before the first manifest. A backup that version 0.2.0
+// began gets one later, whose name says so. A mark has the numbers of a manifest, and is deleted only after one that covers it has been stored.
+// So those numbers never fall, whichever copier's manifest comes last.
 
 const (
-	backupFormat = 1
-	manifestName = "backup.json"
-	partName     = "%020d-%020d-%016x.part"
+	backupFormat   = 1
+	manifestName   = "backup.json"
+	partName       = "%020d-%020d-%016x.part"
+	idsFolder      = "ids/"
+	inheritsSuffix = ".inherits"
+	markName       = "marks/%020d-%020d-%d-%d"
 	// A part ends with the piece that takes it to partBytes, before compression.
 	partBytes    = 8 << 20
 	maxPartBytes = 2 * partBytes
@@ -70,6 +79,13 @@ func (m manifest) save(ctx context.Context, store blob.Store) error {
 	m.Checksum = m.sum()
 	text, _ := json.MarshalIndent(m, "", "  ")
 	return store.Put(ctx, m.folder()+manifestName, bytes.NewReader(append(text, '\n')))
+}
+
+func (m manifest) mark() string { return fmt.Sprintf(markName, m.Start, m.End, m.Generation, m.Epoch) }
+
+func parseMark(name string) (m manifest, ok bool) {
+	_, err := fmt.Sscanf(name, markName, &m.Start, &m.End, &m.Generation, &m.Epoch)
+	return m, err == nil && m.mark() == name
 }
 
 // A part is one object of a backup.

@@ -3,7 +3,6 @@ package logcopy
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -27,6 +26,8 @@ type Log struct {
 	Layout  *api.Layout
 	Options []client.ChangeOption
 
+	// timeout bounds each call but the copying itself. The copier sets it.
+	timeout   time.Duration
 	id        uint64
 	log       *client.Log
 	principal string
@@ -43,6 +44,8 @@ func (l *Log) explain(err error) error {
 }
 
 func (l *Log) bounds(ctx context.Context) (*api.TailResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
 	bounds, err := l.Client.Log(l.Name).Bounds(ctx)
 	switch {
 	case err != nil:
@@ -55,8 +58,18 @@ func (l *Log) bounds(ctx context.Context) (*api.TailResponse, error) {
 	return bounds, nil
 }
 
+// isGone reports whether the cluster answers that the name is no longer that of the log which was found under it.
+func (l *Log) isGone(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
+	bounds, err := l.Client.Log(l.Name).Bounds(ctx)
+	return errors.Is(err, client.ErrNoSuchLog) || err == nil && bounds.LogId != l.id
+}
+
 // introduce asks for the cluster's ID and the caller's principal.
 func (l *Log) introduce(ctx context.Context) (response *api.GetRevisionResponse, err error) {
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
 	err = l.Client.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
 		response, err = api.NewLogClient(conn).GetRevision(ctx, &api.GetRevisionRequest{})
 		return err
@@ -80,6 +93,8 @@ func (l *Log) look(ctx context.Context) (*api.Source, *api.SourceReport, error) 
 func (l *Log) reaches(uint64) error { return nil }
 
 func (l *Log) seek(ctx context.Context, t time.Time) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
 	for entry, err := range l.log.Read(ctx, client.Since(t), client.Limit(1)) {
 		if errors.Is(err, client.ErrLost) {
 			return api.AsError(err).Value, nil
@@ -147,51 +162,49 @@ func (l *Log) readEntries(ctx context.Context, k *packer, to uint64, emit func(*
 	return nil
 }
 
-// cursorFor names the cursor of a target. The name begins with the caller's own, so that a grant to read is enough to move it.
-func (l *Log) cursorFor(ctx context.Context, key string) (string, error) {
+// cursors names them for the caller, so that a grant to read is enough to move them.
+func (l *Log) cursors(ctx context.Context) (prefix string, _ map[string]uint64, _ error) {
 	if l.principal == "" {
 		caller, err := l.introduce(ctx)
 		if err != nil {
-			return "", err
+			return "", nil, err
 		}
 		l.principal = cmp.Or(caller.Principal, "log")
 	}
-	return fmt.Sprintf("%s.copy-%.6x", l.principal, sha256.Sum256([]byte(key))), nil
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
+	prefix = l.principal + ".copy-"
+	positions, err := l.log.Cursors(ctx, prefix)
+	return prefix, positions, l.explain(err)
 }
 
-func (l *Log) hold(ctx context.Context, key string, position uint64) error {
-	name, err := l.cursorFor(ctx, key)
-	for again := err == nil; again; again = api.AsError(err).Retryable() && ctx.Err() == nil { // Another copier may be moving it too.
-		err = l.explain(l.log.SetCursor(ctx, name, position))
+func (l *Log) hold(ctx context.Context, cursor string, position uint64) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
+	for again := true; again; again = api.AsError(err).Retryable() && ctx.Err() == nil { // Another copier may be moving it too.
+		err = l.explain(l.log.SetCursor(ctx, cursor, position))
 	}
 	return err
 }
 
-func (l *Log) holds(ctx context.Context, key string) (bool, error) {
-	name, err := l.cursorFor(ctx, key)
-	if err != nil {
-		return false, err
-	}
-	cursors, err := l.log.Cursors(ctx, name)
-	_, found := cursors[name]
-	return found, l.explain(err)
+func (l *Log) release(ctx context.Context, cursor string) error {
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
+	return l.explain(l.log.DeleteCursor(ctx, cursor))
 }
 
-func (l *Log) release(ctx context.Context, key string) error {
-	name, err := l.cursorFor(ctx, key)
-	if err == nil {
-		err = l.log.DeleteCursor(ctx, name)
-	}
-	if err != nil && !errors.Is(err, client.ErrNoSuchLog) {
-		return fmt.Errorf("cursor %s may still hold back the trims of %s, until 'switchyard cursor delete': %w", name, l, err)
-	}
-	return nil
-}
-
-func (l *Log) key(ctx context.Context) (string, error) {
+func (l *Log) address(ctx context.Context) (string, error) {
 	cluster, err := l.introduce(ctx)
 	return cluster.GetClusterId() + "/" + l.Name, err
 }
+
+// identify lets every log inherit, since a cluster has only one log of a name at a time.
+func (l *Log) identify(context.Context) (identity, error) {
+	return identity{ids: []string{fmt.Sprintf("%016x", l.id)}, inherits: true}, nil
+}
+
+// confirm has nothing to ask. Each import names the log's ID, and is answered only once it continues the log durably.
+func (l *Log) confirm(ctx context.Context, _ uint64) (identity, error) { return l.identify(ctx) }
 
 func (l *Log) find(ctx context.Context) (*api.Source, Place, error) {
 	b, err := l.bounds(ctx)
@@ -210,6 +223,8 @@ func (l *Log) find(ctx context.Context) (*api.Source, Place, error) {
 }
 
 func (l *Log) create(ctx context.Context, of *api.Source) error {
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
 	if err := l.Client.CreateStandby(ctx, l.Name, of, l.Layout, l.Options...); !errors.Is(err, client.ErrLogExists) {
 		return l.explain(err)
 	}
@@ -239,6 +254,8 @@ func (l *Log) write(ctx context.Context, pieces <-chan *Piece, stored func(*Piec
 }
 
 func (l *Log) finish(ctx context.Context, end uint64, exact bool) error {
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
 	var expected *uint64
 	if exact {
 		expected = &end

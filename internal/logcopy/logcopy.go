@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
@@ -37,21 +38,26 @@ type Source interface {
 	reaches(end uint64) error
 	// read gives emit the pieces from a place to the last end of an atomic batch that is not beyond a position.
 	read(ctx context.Context, from Place, to uint64, emit func(*Piece) error) error
-	// hold keeps the entries from a position on for the target with a key, until release.
-	hold(ctx context.Context, key string, position uint64) error
-	release(ctx context.Context, key string) error
-	holds(ctx context.Context, key string) (bool, error)
+	// cursors returns the positions of the cursors that the caller's copiers have set, and the prefix of their names.
+	cursors(ctx context.Context) (prefix string, _ map[string]uint64, _ error)
+	// hold keeps the entries from a position on with a cursor, until release.
+	hold(ctx context.Context, cursor string, position uint64) error
+	release(ctx context.Context, cursor string) error
 }
 
 // A Target is what a copier writes.
 type Target interface {
 	fmt.Stringer
-	// key tells the target from all others, even before it exists.
-	key(ctx context.Context) (string, error)
+	// address says where the target is, even before it exists. Other copies may have the same.
+	address(ctx context.Context) (string, error)
 	// find says what the target is a copy of, and where it ends. The source is nil if the target does not exist.
 	find(ctx context.Context) (*api.Source, Place, error)
 	// create makes the target, unless another copier just has.
 	create(ctx context.Context, of *api.Source) error
+	// identify returns the identity of the target that has been found.
+	identify(ctx context.Context) (identity, error)
+	// confirm fails unless that target, as it is now, has every position from its start to before an end.
+	confirm(ctx context.Context, end uint64) (identity, error)
 	// write stores pieces until the channel is closed, and calls stored for each in turn once that is durable.
 	write(ctx context.Context, pieces <-chan *Piece, stored func(*Piece)) error
 	// finish ends a fork or a restore that has reached a position. If that is exact, the target must not be longer.
@@ -67,18 +73,15 @@ type Copier struct {
 	Until  *time.Time
 	// Follow goes on at the tail, through any outage, until the context ends or the target is promoted. It takes no bounds.
 	Follow bool
-	// Timeout bounds each step but the copying itself.
+	// Timeout bounds each call to a cluster but the copying itself. A call to a backup's store may take any time while it makes progress.
 	Timeout time.Duration
 	// OnProgress is called a few times a second. OnWarning is told of each failure that the copier outlasts.
 	OnProgress func(Progress)
 	OnWarning  func(error)
 
-	key      string      // of the cursor that the copier moves
-	borrowed bool        // whether that cursor is a follower's, which a copier that does not follow must leave behind
-	replaces string      // the key of a cursor that a single run may have left when it was killed, until this copier has removed that
+	cursor   hold
 	of       *api.Source // as the target has it
 	end      uint64
-	holding  bool
 	progress Progress
 }
 
@@ -94,36 +97,55 @@ type Progress struct {
 
 // Run copies until the target is complete. If the context ends first, Run stores what it has read, and fails unless it follows.
 func (c *Copier) Run(ctx context.Context) (Progress, error) {
+	for _, side := range []any{c.Source, c.Target} {
+		if log, ok := side.(*Log); ok {
+			log.timeout = c.Timeout
+		}
+	}
+	_, isBackup := c.Target.(*Backup)
+	c.cursor = hold{source: c.Source, warn: c.OnWarning, isBackup: isBackup}
 	err := c.copy(ctx)
 	interrupted := ctx.Err() != nil
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Timeout)
-	defer cancel()
-	promoted := errors.Is(err, client.ErrFenced) && c.of != nil
-	switch {
+	ctx = context.WithoutCancel(ctx)
+	fenced := errors.Is(err, client.ErrFenced)
+	switch promoted := fenced && c.of != nil; {
 	case promoted && c.Follow:
 		c.progress.Promoted, c.progress.Tail, err = true, api.AsError(err).Value, nil
 	case promoted && api.AsError(err).Value == c.end: // Another copier has finished the same fork.
 		c.progress.Tail, err = c.end, nil
+	case fenced:
 	case c.Follow && interrupted && c.of != nil:
 		return c.progress, nil
-	case c.borrowed || (c.Follow || c.of.GetFollows()) && (c.of != nil || interrupted) && !promoted && !errors.Is(err, client.ErrNoSuchLog):
-		// The cursor stays for the next copier. A short run has not moved it yet.
-		if err == nil {
-			if failure := c.Source.hold(ctx, c.key, c.progress.Tail); failure != nil && !errors.Is(failure, client.ErrTrimmed) {
-				c.OnWarning(failure)
-			}
-		}
+	case c.Follow && interrupted: // The target may just have been made, so its reservation stays.
 		return c.progress, err
+	case c.cursor.lasting && err == nil: // The cursor stays for the next copier. A short run has not moved it yet.
+		if failure := c.cursor.move(ctx, c.progress.Tail); failure != nil && !errors.Is(failure, client.ErrTrimmed) {
+			c.OnWarning(failure)
+		}
 	case err == nil:
 		err = c.Target.finish(ctx, c.progress.Tail, c.bounded())
 	}
-	// A target that was promoted while no copier ran has left a cursor behind too.
-	if c.holding || errors.Is(err, client.ErrFenced) {
-		if failure := c.Source.release(ctx, c.key); failure != nil {
-			c.OnWarning(failure)
-		}
+	done := c.cursor.passing
+	if fenced && c.of != nil || err != nil && !api.AsError(err).Retryable() && c.targetIsDeleted(ctx) {
+		done = append(done, c.cursor.name)
+	} else if fenced { // A target that was promoted while no copier ran has left a cursor behind.
+		c.cursor.identity, _ = c.Target.identify(ctx) // Only a log is ever promoted, and that knows its ID.
+		left, _ := c.cursor.own(endless)
+		done = append(done, left...)
 	}
+	c.cursor.release(ctx, done...)
 	return c.progress, err
+}
+
+// targetIsDeleted reports whether the cluster in which the copier found its target says that this log is gone.
+// Another cluster at the same endpoints may yet be replaced by a restore, and a backup's volume may be mounted again.
+func (c *Copier) targetIsDeleted(ctx context.Context) bool {
+	log, isLog := c.Target.(*Log)
+	if !isLog || c.of == nil || !log.isGone(ctx) {
+		return false
+	}
+	address, err := log.address(ctx)
+	return err == nil && address == c.cursor.address
 }
 
 func (c *Copier) bounded() bool { return c.Before != nil || c.Until != nil }
@@ -157,22 +179,23 @@ func (c *Copier) isOutage(err error) bool {
 
 // overtaken reports whether another copier has taken the target further than this one has. The source may have been trimmed behind it.
 func (c *Copier) overtaken(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
 	_, now, err := c.Target.find(ctx)
 	return c.of != nil && (err != nil || now.Position > c.progress.Tail) // The next attempt reports an error of the target's.
 }
 
 // prepare finds or makes the target, checks that it is a copy of the source, and holds what it lacks. It returns where the target ends.
 func (c *Copier) prepare(ctx context.Context) (from Place, _ *api.SourceReport, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
+	ctx = blob.WithPatience(ctx, c.Timeout)
+	began := time.Now()
 	source, report, err := c.Source.look(ctx)
 	if err == nil && c.of == nil {
 		c.end, err = c.chooseEnd(ctx, source.Start, report.Tail)
-		if err = cmp.Or(err, c.Source.reaches(c.end)); err == nil {
-			err = c.chooseCursor(ctx)
+		if err = cmp.Or(err, c.Source.reaches(c.end), c.checkUntil(report, began)); err == nil {
+			c.cursor.address, err = c.Target.address(ctx)
 		}
+	}
+	if err == nil {
+		err = c.cursor.look(ctx) // It comes first, so no cursor of the target's is seen beyond the end that is found next.
 	}
 	if err != nil {
 		return from, nil, err
@@ -193,41 +216,20 @@ func (c *Copier) prepare(ctx context.Context) (from Place, _ *api.SourceReport, 
 	case c.bounded() && from.Position > c.end:
 		return from, nil, refusal("%s already goes on to position %d, beyond %d; choose another target, or delete this one", c.Target, from.Position, c.end)
 	}
-	if err := c.Source.hold(ctx, c.key, min(from.Position, report.Tail)); err == nil {
-		c.holding = true
-	} else if !errors.Is(err, client.ErrTrimmed) { // The read says so too, unless another copier has only moved the cursor on.
+	if c.cursor.identity, err = c.Target.identify(ctx); err != nil {
 		return from, nil, err
+	} else if c.of == nil {
+		c.cursor.warnOfNamesakes(from.Position)
 	}
-	if c.holding && c.replaces != "" {
-		if err := c.Source.release(ctx, c.replaces); err != nil {
-			c.OnWarning(err)
-		}
-		c.replaces = ""
+	c.cursor.lasting = c.cursor.lasting || c.Follow || of.Follows
+	// If the position is trimmed, the read says so too, unless another copier has only moved the cursor on.
+	if err := c.cursor.claim(ctx, min(from.Position, report.Tail)); err != nil && !errors.Is(err, client.ErrTrimmed) {
+		return from, nil, err
 	}
 	// The target may be beyond the end. Another copier has then got further, or else the source has gone back, which the read finds out.
 	c.of, c.end = of, max(c.end, from.Position)
 	c.progress.Start, c.progress.Tail, c.progress.Standby = of.Start, from.Position, of.Follows
 	return from, report, nil
-}
-
-// chooseCursor picks the cursor by which the copier holds its source.
-//
-// A log records whether it follows its source, but a backup may be brought up to date in either way, even at the same time.
-// So a single run of a backup removes only a cursor of its own kind. If the backup has a follower's cursor, the run moves that one instead.
-func (c *Copier) chooseCursor(ctx context.Context) (err error) {
-	c.key, err = c.Target.key(ctx)
-	if _, isBackup := c.Target.(*Backup); err != nil || !isBackup {
-		return err
-	}
-	single := "once " + c.key
-	if !c.Follow {
-		if c.borrowed, err = c.Source.holds(ctx, c.key); !c.borrowed {
-			c.key = single
-			return err
-		}
-	}
-	c.replaces = single
-	return nil
 }
 
 // chooseEnd returns the position before which the copy ends, given the source's bounds.
@@ -250,20 +252,30 @@ func (c *Copier) chooseEnd(ctx context.Context, start, tail uint64) (uint64, err
 	return min(end, found), err
 }
 
+// checkUntil refuses a time that a backup or a standby may not have reached, since the copy would pass for the log as it was then.
+// A log that takes appends is complete up to any look at it, and this one began at a given time.
+func (c *Copier) checkUntil(report *api.SourceReport, began time.Time) error {
+	if complete := report.CompleteUntil.AsTime(); c.Until == nil || c.end < report.Tail || !complete.Before(*c.Until) || !complete.Before(began) {
+		return nil
+	}
+	return refusal("the source is itself a copy, and has no entry of %s or later, so it may lack earlier ones; bring it up to date, or leave out --until to take all that it has, up to position %d",
+		c.Until.UTC().Format(time.RFC3339Nano), report.Tail)
+}
+
 // create makes the target, which begins at the source's trim point. It holds that first, since retention may be moving it.
 func (c *Copier) create(ctx context.Context, source *api.Source) error {
 	if c.of != nil {
 		return api.Errorf(api.Error_NO_SUCH_LOG, "%s has been deleted", c.Target)
 	}
-	err := c.Source.hold(ctx, c.key, source.Start)
+	err := c.cursor.reserve(ctx, source.Start)
 	for errors.Is(err, client.ErrTrimmed) && source.Start < api.AsError(err).Value && (!c.bounded() || api.AsError(err).Value <= c.end) {
 		source.Start = api.AsError(err).Value
-		err = c.Source.hold(ctx, c.key, source.Start)
+		err = c.cursor.reserve(ctx, source.Start)
 	}
 	if err != nil {
 		return err
 	}
-	c.holding, source.Follows = true, c.Follow
+	source.Follows = c.Follow
 	return c.Target.create(ctx, source)
 }
 

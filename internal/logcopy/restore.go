@@ -35,20 +35,35 @@ func (b *Backup) look(ctx context.Context) (*api.Source, *api.SourceReport, erro
 	return b.source(), &api.SourceReport{Tail: max(m.End, b.end.Position), Generation: m.Generation, Epoch: m.Epoch}, nil
 }
 
+// load reports whether the store has a backup.
+func (b *Backup) load(ctx context.Context) (found bool, _ error) {
+	now, err := b.list(ctx)
+	if now != nil && now.end.Position < now.manifest.End { // A copier may have added parts between the listing and the reading of the manifest.
+		end := now.manifest.End
+		if now, err = b.list(ctx); now != nil {
+			now.manifest.End = end
+		}
+	}
+	if now != nil {
+		b.contents = *now
+	}
+	return now != nil, err
+}
+
 func (b *Backup) reaches(end uint64) error {
 	if end <= b.end.Position {
 		return nil
+	} else if b.emptyPart != "" {
+		return refusal("%s is damaged from position %d on, since %s has no bytes; --before %[2]d restores what precedes that", b, b.end.Position, b.emptyPart)
 	}
 	return refusal("%s is incomplete: it has no part with position %d; --before %[2]d restores what precedes that", b, b.end.Position)
 }
 
-func (b *Backup) fetch(ctx context.Context, p part) (_ []*Piece, err error) {
+func (b *Backup) fetch(ctx context.Context, p part) ([]*Piece, error) {
 	name := b.manifest.folder() + p.name()
-	var object []byte
-	if p.size > 0 {
-		if object, err = b.Store.GetRange(ctx, name, 0, min(p.size, maxPartBytes)); err != nil {
-			return nil, fmt.Errorf("%s: %w", b, err)
-		}
+	object, err := b.Store.GetRange(ctx, name, 0, min(p.size, maxPartBytes))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", b, err)
 	}
 	pieces, err := decodePart(object, b.manifest.LogID, p, b.Identities)
 	if errors.Is(err, errWrongKey) {
@@ -125,6 +140,8 @@ func (b *Backup) emitInOrder(ctx context.Context, fetches <-chan chan []*Piece, 
 		for _, p := range pieces {
 			if !clip(p, at.Position, to) {
 				continue
+			} else if len(p.Runs) > 0 && p.Runs[0].AfterSegmentId == 0 { // It was read at a node of version 0.1.0, which names no segments.
+				p.Runs[0].AfterSegmentId = at.Segment
 			} else if len(p.Runs) > 0 && at.Segment != 0 && p.Runs[0].AfterSegmentId != at.Segment {
 				return refusal("%s goes on at position %d from another history of the log; --before %[2]d restores what precedes that", b, at.Position)
 			}
@@ -138,6 +155,7 @@ func (b *Backup) emitInOrder(ctx context.Context, fetches <-chan chan []*Piece, 
 }
 
 // Nothing trims a backup.
-func (b *Backup) hold(context.Context, string, uint64) error  { return nil }
-func (b *Backup) holds(context.Context, string) (bool, error) { return false, nil }
-func (b *Backup) release(context.Context, string) error       { return nil }
+func (b *Backup) hold(context.Context, string, uint64) error { return nil }
+func (b *Backup) release(context.Context, string) error      { return nil }
+
+func (b *Backup) cursors(context.Context) (string, map[string]uint64, error) { return "", nil, nil }

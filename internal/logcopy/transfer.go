@@ -18,6 +18,8 @@ const (
 	// The copier looks at the source and moves its cursor every lookEvery. It tells the target of an idle source every idleReportEvery.
 	lookEvery       = time.Second
 	idleReportEvery = 5 * time.Second
+	// A long backup takes long to list. The copier waits restFactor times as long before it confirms the target again.
+	restFactor = 10
 	// queuedPieces lets the source and the target work at once.
 	queuedPieces = 16
 )
@@ -27,11 +29,13 @@ type transfer struct {
 	*Copier
 	pieces chan *Piece
 	mu     sync.Mutex // guards the copier's progress
+	// confirmed is how far the target was last seen to reach. No cursor and no result goes further.
+	confirmed uint64
 }
 
 // transfer pipes the source into the target. Whatever stops the source, the target still stores what has been read.
 func (c *Copier) transfer(ctx context.Context, from Place, report *api.SourceReport) error {
-	t := &transfer{Copier: c, pieces: make(chan *Piece, queuedPieces)}
+	t := &transfer{Copier: c, pieces: make(chan *Piece, queuedPieces), confirmed: from.Position}
 	t.aimAt(report.Tail)
 	writing, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer abandon()
@@ -50,6 +54,11 @@ func (c *Copier) transfer(ctx context.Context, from Place, report *api.SourceRep
 		watcher.Go(func() { t.watch(reading, report) })
 		return c.Source.read(reading, from, c.end, func(p *Piece) error { return t.send(reading, p) })
 	})
+	var keeper errgroup.Group
+	keeper.Go(func() error {
+		defer stop()
+		return t.keep(reading)
+	})
 	reader.Go(func() error {
 		for c.OnProgress(t.now()); sleep.For(writing, progressEvery); {
 			c.OnProgress(t.now())
@@ -58,8 +67,44 @@ func (c *Copier) transfer(ctx context.Context, from Place, report *api.SourceRep
 	})
 	err := c.Target.write(writing, t.pieces, t.stored)
 	stop()
+	unconfirmed := keeper.Wait()
+	if unconfirmed == nil {
+		unconfirmed = t.confirm(writing)
+	}
 	abandon()
-	return cmp.Or(err, reader.Wait())
+	err = cmp.Or(err, unconfirmed, reader.Wait())
+	c.progress.Tail = t.confirmed
+	return err
+}
+
+// confirm checks that the target still has all that has been stored. A volume may have been away when a part was written.
+func (t *transfer) confirm(ctx context.Context) error {
+	tail := t.now().Tail
+	if tail == t.confirmed {
+		return nil
+	}
+	identity, err := t.Target.confirm(ctx, tail)
+	if err == nil {
+		t.confirmed, t.cursor.identity = tail, identity
+	}
+	return err
+}
+
+// keep moves the source's cursor behind the target, until the context ends or the target cannot be confirmed.
+// It sets the cursor of an idle source too, since a restore of the source's cluster may have lost it.
+func (t *transfer) keep(ctx context.Context) error {
+	held, heldAt := t.confirmed, time.Now()
+	for rest := lookEvery; sleep.For(ctx, rest); {
+		began := time.Now()
+		if err := t.confirm(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
+		rest = max(lookEvery, restFactor*time.Since(began))
+		if (t.confirmed > held || time.Since(heldAt) >= idleReportEvery) && t.cursor.move(ctx, t.confirmed) == nil {
+			held, heldAt = t.confirmed, time.Now()
+		}
+	}
+	return nil
 }
 
 func (t *transfer) send(ctx context.Context, p *Piece) error {
@@ -97,19 +142,15 @@ func (t *transfer) aimAt(sourceTail uint64) {
 	t.progress.Goal = max(t.progress.Tail, min(t.end, sourceTail))
 }
 
-// watch keeps the target told of the source's tail, and the source's cursor at the target's. After a failure it waits for its next turn.
+// watch keeps the target told of the source's tail. After a failure it waits for its next turn.
 func (t *transfer) watch(ctx context.Context, first *api.SourceReport) {
-	told, toldAt, awaited, held := first, time.Now(), first, t.now().Tail
+	told, toldAt, awaited, reached := first, time.Now(), first, t.now().Tail
 	for sleep.For(ctx, lookEvery) {
-		step, cancel := context.WithTimeout(ctx, t.Timeout)
 		due := time.Since(toldAt) >= idleReportEvery
 		tail := t.now().Tail
-		moved := tail > held
-		if (moved || due) && t.Source.hold(step, t.key, tail) == nil {
-			held = tail
-		}
-		_, latest, err := t.Source.look(step)
-		cancel()
+		moved := tail > reached
+		reached = tail
+		_, latest, err := t.Source.look(ctx)
 		if err != nil && ctx.Err() == nil && t.Follow {
 			t.OnWarning(err)
 			_ = t.send(ctx, &Piece{Report: new(api.SourceReport)}) // Its answer says whether the target has been promoted meanwhile.
