@@ -182,6 +182,9 @@ func (c *Client) Log(name string) *Log {
 func (c *Client) CreateLog(ctx context.Context, name string, layout *api.Layout, options ...ChangeOption) error {
 	request := &api.CreateLogRequest{Log: name, Layout: layout, RequestId: rand.Uint64() | 1, Confirmed: confirmed(options)}
 	_, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.CreateLogResponse, error) {
+		if err := requireCommitRule(ctx, to, layout); err != nil {
+			return nil, err
+		}
 		request.Attempt = a
 		return api.NewAdminClient(to).CreateLog(ctx, request)
 	})

@@ -111,6 +111,9 @@ func (l *Log) Cursors(ctx context.Context, prefix string) (map[string]uint64, er
 func (l *Log) Swap(ctx context.Context, layout *api.Layout, options ...ChangeOption) (*api.Segment, error) {
 	request := &api.SwapRequest{Log: l.name, Layout: layout, RequestId: rand.Uint64() | 1, Confirmed: confirmed(options)}
 	response, err := changeCluster(ctx, l.client, func(ctx context.Context, to *conn, a *api.Attempt) (*api.SwapResponse, error) {
+		if err := requireCommitRule(ctx, to, layout); err != nil {
+			return nil, err
+		}
 		request.Attempt = a
 		return api.NewAdminClient(to).Swap(ctx, request)
 	})

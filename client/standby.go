@@ -21,10 +21,8 @@ func (c *Client) CreateStandby(ctx context.Context, name string, source *api.Sou
 	request := &api.CreateLogRequest{Log: name, Source: source, Layout: layout, RequestId: rand.Uint64() | 1, Confirmed: confirmed(options)}
 	_, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.CreateLogResponse, error) {
 		// An older node would ignore the source, and make an ordinary log.
-		if node, err := api.NewLogClient(to).GetRevision(ctx, &api.GetRevisionRequest{}); err != nil {
+		if err := requireRelease2(ctx, to, "hold a copy of a log"); err != nil {
 			return nil, err
-		} else if node.ClusterId == "" {
-			return nil, api.Errorf(api.Error_INVALID, "the cluster is too old to hold a copy of a log: upgrade every node")
 		}
 		request.Attempt = a
 		return api.NewAdminClient(to).CreateLog(ctx, request)

@@ -22,3 +22,20 @@ func (l *Log) ClusterVersion(ctx context.Context) (uint32, error) {
 	})
 	return max(1, response.GetClusterVersion()), err
 }
+
+// requireRelease2 refuses to send a node from before release 0.2.0 a field that it would drop without a word.
+func requireRelease2(ctx context.Context, to *conn, purpose string) error {
+	node, err := api.NewLogClient(to).GetRevision(ctx, &api.GetRevisionRequest{})
+	if err == nil && node.ClusterId == "" {
+		return api.Errorf(api.Error_INVALID, "the cluster is too old to %s: upgrade every node, and run 'switchyard upgrade confirm'", purpose)
+	}
+	return err
+}
+
+// requireCommitRule is [requireRelease2] for a layout's commit rule. Such a node's logs are all witnessed.
+func requireCommitRule(ctx context.Context, to *conn, layout *api.Layout) error {
+	if rule := layout.GetCommit(); rule == "" || rule == api.CommitWitnessed {
+		return nil
+	}
+	return requireRelease2(ctx, to, "have any commit rule but "+api.CommitWitnessed)
+}

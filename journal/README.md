@@ -595,3 +595,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A backup refuses a bucket's empty folder, and a volume with `lost+found`](bugs/backup-refuses-empty-folder.md) | Found by a model that tried other systems' reported faults, a refusal | Fixed |
 | [A restore to a time beyond the backup's end succeeds in silence](bugs/restore-beyond-the-end.md) | Found by a model reviewing the code, a wrong answer | Fixed |
 | [A restore calls a backup incomplete while a copier adds to it](bugs/restore-races-its-backup.md) | Found by a model reviewing the code, a refusal | Fixed |
+| [`swap --commit` succeeds at an old node, and changes nothing](bugs/old-node-ignores-commit.md) | Found by a model testing upgrades, a broken promise | Fixed |

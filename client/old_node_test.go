@@ -1,0 +1,37 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+// A node from before 0.2.0 names no cluster with its revision, and drops a layout's commit rule.
+func TestACommitRuleIsNotSentToANodeThatWouldIgnoreIt(t *testing.T) {
+	t.Parallel()
+	old := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		if with, ok := req.(interface{ GetLayout() *api.Layout }); ok && with.GetLayout() != nil {
+			with.GetLayout().Commit = ""
+		}
+		err := call(ctx, method, req, reply, conn, opts...)
+		if revision, ok := reply.(*api.GetRevisionResponse); ok {
+			revision.ClusterId = ""
+		}
+		return err
+	})
+	c := switchyardtest.Start(t).Client(client.WithDialOptions(old))
+	require.NoError(t, c.CreateLog(t.Context(), "orders", &api.Layout{Commit: api.CommitWitnessed}))
+	for _, rule := range []string{api.CommitFast, "misspelt"} {
+		_, err := c.Log("orders").Swap(t.Context(), &api.Layout{Commit: rule})
+		require.ErrorContains(t, err, "upgrade every node")
+		require.ErrorContains(t, c.CreateLog(t.Context(), "other", &api.Layout{Commit: rule}), "upgrade every node")
+	}
+	_, err := c.Log("orders").Swap(t.Context(), &api.Layout{Commit: api.CommitWitnessed})
+	require.NoError(t, err)
+}
