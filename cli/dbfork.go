@@ -20,16 +20,19 @@ func newDBForkCommand() *cobra.Command {
 		Long: `Prepare the config database in a log that 'switchyard log copy', 'log restore' or 'log
 promote' has made. Run it before any replica starts on that log.
 
-It copies the newest snapshot from at or below the fork into the new database's store.
-It then raises the revision beyond all that the old database can have given out, so that
-every watcher lists again, and does 'switchyard db upgrade'. A log that begins at
-position 0 needs no snapshot.`,
+It copies the two newest snapshots from at or below the fork into the new database's
+store. It then raises the revision beyond all that the old database can have given out,
+so that every watcher lists again, takes the old replicas off the list of members, and
+does 'switchyard db upgrade'. A log that begins at position 0, and has lost no entries,
+needs no snapshot.`,
 		Example: "  switchyard db fork config --from-snapshots s3://east/config --snapshots s3://west/config",
 		Args:    takes("LOG"),
 	}
 	oldURL := cmd.Flags().String("from-snapshots", "", "the s3:// or file:// `URL` of the old database's snapshots, which are only read")
 	newURL := cmd.Flags().String("snapshots", "", "an empty s3:// or file:// `URL` for the new database's snapshots")
+	without := cmd.Flags().Bool("without-snapshot", false, "go on though the log has lost entries, and give up whatever only the old database's snapshots hold")
 	cmd.MarkFlagsRequiredTogether("from-snapshots", "snapshots")
+	cmd.MarkFlagsMutuallyExclusive("snapshots", "without-snapshot")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := flags.dial()
@@ -40,10 +43,15 @@ position 0 needs no snapshot.`,
 		log := c.Log(args[0])
 		err = flags.bounded(cmd, func(ctx context.Context) error {
 			bounds, err := log.Bounds(ctx)
-			if err == nil && bounds.TrimPoint > 0 && *newURL == "" {
+			switch {
+			case err != nil || *newURL != "":
+				return err
+			case bounds.TrimPoint > 0:
 				return fmt.Errorf("log %q begins at position %d, so it needs a snapshot: give --from-snapshots and --snapshots", args[0], bounds.TrimPoint)
+			case bounds.LostTo > 0 && !*without:
+				return fmt.Errorf("log %q has lost entries before position %d, whose writes a snapshot may hold: give --from-snapshots and --snapshots, or --without-snapshot if there is none", args[0], bounds.LostTo)
 			}
-			return err
+			return nil
 		})
 		var position uint64
 		if err == nil && *newURL != "" {

@@ -20,7 +20,7 @@ func (m *machine) Condition(command []byte) string {
 		return request
 	}
 	switch op(command[0]) {
-	case opDeleteRange, opPart, opAddMember, opRemoveMember, opUpgrade, opBump, opFork:
+	case opDeleteRange, opPart, opAddMember, opRemoveMember, opUpgrade, opBump, opForkByMargin, opFork:
 		return ""
 	case opCompact: // The correction compacts all history in any case.
 		return ""

@@ -21,7 +21,7 @@ import (
 // A command is one of these bytes, and then etcd's own request, already validated.
 // That of opExpire is a list of terms: a lease and a position, 8 bytes each. For
 // opPart, opRun and opImport see large.go, for opTake and opStampedTake lockkeys.go, for opAttempt attempt.go,
-// for opUpgrade version.go, for opBump bump.go, for opFork fork.go, and for what may come before a transaction or a compaction stamp.go.
+// for opUpgrade version.go, for opBump bump.go, for opFork and opForkByMargin fork.go, and for what may come before a transaction or a compaction stamp.go.
 type op byte
 
 const (
@@ -42,10 +42,12 @@ const (
 	opTakeByRevision
 	opTake
 	opAttempt
-	// These three wait for the database's version to be 4.
+	// The rest wait for the database's version to be 4.
 	opUpgrade
 	opStampedTake
 	opBump
+	// opForkByMargin is no longer proposed, but logs have it.
+	opForkByMargin
 	opFork
 	// opUnknown and above come from a later version.
 	opUnknown
@@ -179,6 +181,11 @@ func (m *machine) apply(c *replica.Command[result]) result {
 	case opBump:
 		if len(body) == 8 && numberAt(body, 0) <= LargestImport {
 			m.store.Bump(int64(numberAt(body, 0)), beyondPosition(c.Position))
+			return result{}
+		}
+	case opForkByMargin:
+		if len(body) == 8 {
+			m.forkByMargin(c, numberAt(body, 0))
 			return result{}
 		}
 	case opFork:

@@ -596,3 +596,6 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A restore to a time beyond the backup's end succeeds in silence](bugs/restore-beyond-the-end.md) | Found by a model reviewing the code, a wrong answer | Fixed |
 | [A restore calls a backup incomplete while a copier adds to it](bugs/restore-races-its-backup.md) | Found by a model reviewing the code, a refusal | Fixed |
 | [`swap --commit` succeeds at an old node, and changes nothing](bugs/old-node-ignores-commit.md) | Found by a model testing upgrades, a broken promise | Fixed |
+| [`db fork` lowers the revision, and a watcher misses every write](bugs/fork-lowers-revision.md) | Found by a model testing the config database, a wrong answer | Fixed |
+| [A forked database lists the live database's replicas as its members](bugs/fork-lists-live-members.md) | Found by a model testing the config database, a wrong answer | Fixed |
+| [`db fork` leaves behind snapshots that the new database needs](bugs/fork-leaves-snapshots-behind.md) | Found by a model reviewing the code, a loss | Fixed |

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,9 +16,13 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 )
 
+// inheritedSnapshots is as many as the replicas keep.
+const inheritedSnapshots = 2
+
 // Inherit gives the database in a forked, restored or promoted log a snapshot to start from. It copies the newest one
 // of the log's source that the log goes on from, into a store of the new database's own, and returns its position.
-// That is zero if there is none and the log is whole. It changes nothing in the source's store, and may be repeated.
+// That is zero if there is none and the log is whole. It also copies the one before, to which the replicas go back if
+// an entry that the newest has applied is skipped. It changes nothing in the source's store, and may be repeated.
 func Inherit(ctx context.Context, log *client.Log, from, to blob.Store) (position uint64, _ error) {
 	bounds, err := log.Bounds(ctx)
 	if err != nil {
@@ -26,8 +31,12 @@ func Inherit(ctx context.Context, log *client.Log, from, to blob.Store) (positio
 		return 0, fmt.Errorf("log %q is neither a fork, a restored backup nor a promoted standby", log.Name())
 	}
 	own, held, err := takeStockOf(ctx, log, to)
-	if err = cmp.Or(err, held.failure); err != nil || held.settled() {
+	if err = cmp.Or(err, held.failure); err != nil || held.settled() && held.newest() > *bounds.Copy.PromotedAt {
 		return held.newest(), err
+	}
+	var copied []uint64
+	if held.settled() { // An earlier call may have been cut short.
+		copied = held.usable()
 	}
 	old := snapshotStore{Store: from}
 	positions, err := old.snapshots(ctx)
@@ -36,14 +45,20 @@ func Inherit(ctx context.Context, log *client.Log, from, to blob.Store) (positio
 	}
 	unfit := fmt.Errorf("%w: the log needs one from between positions %d and %d, and the source's store has %v", ErrNoSnapshot, bounds.TrimPoint, *bounds.Copy.PromotedAt, positions)
 	for _, position := range positions {
-		if position < bounds.TrimPoint || position > *bounds.Copy.PromotedAt {
+		if position < bounds.TrimPoint || position > *bounds.Copy.PromotedAt || len(copied) >= inheritedSnapshots || slices.Contains(copied, position) {
 			continue
 		}
-		err := own.inherit(ctx, log, bounds, old, position)
-		if !errors.Is(err, errDamaged) && !errors.Is(err, ErrWrongSnapshot) {
-			return position, err
+		switch err := own.inherit(ctx, log, bounds, old, position); {
+		case err == nil:
+			copied = append(copied, position)
+		case errors.Is(err, errDamaged), errors.Is(err, ErrWrongSnapshot):
+			unfit = fmt.Errorf("%w; at %d, %v", unfit, position, err)
+		default:
+			return 0, err
 		}
-		unfit = fmt.Errorf("%w; at %d, %v", unfit, position, err)
+	}
+	if len(copied) > 0 {
+		return slices.Max(copied), nil
 	}
 	if bounds.TrimPoint == 0 && bounds.LostTo == 0 {
 		return 0, nil

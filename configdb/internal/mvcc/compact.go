@@ -112,6 +112,16 @@ func (s *Store) Fork(leapt int64) {
 	s.Corrected()
 }
 
+// ForkTo leaps to a revision that is beyond the store's. Later corrections count from there, but leave out the revisions
+// that earlier positions account for. So a correction does not put the store ahead of a fork that is made soon after it.
+func (s *Store) ForkTo(revision, accounted int64) {
+	s.mu.Lock()
+	s.imported, s.position = revision-accounted, s.applying
+	s.corrected = Place{s.position, revision}
+	s.mu.Unlock()
+	s.Leap(0, accounted)
+}
+
 // CompactionFor reports whether history is over its budget in bytes, and to which
 // revision to compact it. That leaves a tenth free, so that it is not due again at once.
 func (s *Store) CompactionFor(budget int64) (revision int64, due bool) {

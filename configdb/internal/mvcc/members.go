@@ -39,6 +39,13 @@ func (s *Store) RemoveMember(id uint64) bool {
 	return len(s.members) < before
 }
 
+// RemoveMembers empties the list.
+func (s *Store) RemoveMembers() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.setMembers(nil)
+}
+
 func (s *state) membersBut(id uint64) []Member {
 	return slices.DeleteFunc(slices.Clone(s.members), func(m Member) bool { return m.ID == id })
 }
