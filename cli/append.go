@@ -80,6 +80,9 @@ The object's other fields are not stored. --json changes only the output.`,
 		if cmd.Flags().Changed("epoch") {
 			options = append(options, client.WithEpoch(*epoch))
 		}
+		if cmd.Flags().Changed("generation") {
+			options = append(options, client.InGeneration(a.generation))
+		}
 		if cmd.Flags().Changed("expect-tail") {
 			a.expectTail = expectTail
 		}

@@ -13,7 +13,7 @@ import (
 // later than the timeout. So a closed writer's call runs on, and the next writer of its name waits until that is over.
 // It then waits for a random time, which doubles while the log's new writers are closed unanswered.
 type closedWriters struct {
-	byName sync.Map     // of *Writer
+	byName sync.Map     // of *writer
 	inARow atomic.Int64 // since a new writer was last answered
 }
 
@@ -38,7 +38,8 @@ func (w *Writer) Close() error {
 		}
 	}
 	if len(failed) > 0 {
-		w.log.closed.byName.LoadOrStore(w.name, w)
+		w.fail(failed[0].err)
+		w.log.closed.byName.LoadOrStore(w.name, w.writer)
 		time.AfterFunc(maxRunOn, w.hangUp)
 	}
 	w.closed = true
@@ -54,17 +55,17 @@ func (w *Writer) Close() error {
 }
 
 // awaitPredecessor waits while a closed writer of the same name, or also of none, is owed an answer.
-func (w *Writer) awaitPredecessor() {
+func (w *writer) awaitPredecessor() {
 	if earlier, ok := w.log.closed.byName.Load(w.name); ok {
 		select {
-		case <-earlier.(*Writer).exited:
+		case <-earlier.(*writer).exited:
 		case <-w.ctx.Done():
 		}
 	}
 }
 
 // makeWay ends the writer's goroutine, after a pause if the next writer is to wait for it.
-func (w *Writer) makeWay() {
+func (w *writer) makeWay() {
 	w.hangUp()
 	closed, c := w.log.closed, w.log.client
 	if holder, _ := closed.byName.Load(w.name); holder == w {

@@ -13,6 +13,8 @@ import (
 //
 // An append that fails with ErrUnknown, ErrExpired or ErrAlreadyLanded may be
 // in the log, once. After any other error it is not, and never will be.
+// A [Named] writer that is turned away, as for its access token, has not learned what an earlier
+// run landed under its tokens: send those batches again under the same ones.
 // No error matches more than one of these.
 var (
 	// ErrInvalid means that the request is malformed.

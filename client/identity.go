@@ -11,7 +11,7 @@ import (
 )
 
 // ensureEpoch gives the writer an identity if it has none, or if the log may have forgotten it.
-func (w *Writer) ensureEpoch() error {
+func (w *writer) ensureEpoch() error {
 	w.mu.Lock()
 	stale, queued := w.stale(), len(w.queue.batches)
 	w.mu.Unlock()
@@ -29,7 +29,7 @@ func (w *Writer) ensureEpoch() error {
 		return api.Errorf(api.Error_EXPIRED, "log %q is a copy of the log in which this writer began; use a new writer", w.log.name).With(1)
 	}
 	if w.logID != bounds.LogId && w.logID != 0 && !w.independent || w.onlyLog != bounds.LogId && w.onlyLog != 0 {
-		w.identity, w.logID = nil, 0
+		w.identity = nil
 		return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", w.log.name)
 	}
 	identity := &api.Writer{Name: w.name, Epoch: w.epoch, LogId: bounds.LogId, Replays: w.named}
@@ -49,7 +49,7 @@ func (w *Writer) ensureEpoch() error {
 	if w.named && (used == 0 || used > w.queue.sequence) {
 		identity.Epoch = w.epoch
 	}
-	if w.logID == 0 && !w.independent {
+	if !w.queue.generation.set && !w.independent {
 		w.queue.generation = generation{bounds.Generation, true}
 	}
 	w.identity, w.logID = identity, bounds.LogId
@@ -73,7 +73,7 @@ const maxUnheard = 4 * time.Second
 
 // wasAway reports whether a loss may have been accepted since the log last knew the writer, which should then ask before it sends
 // a new batch. If that had to be sent twice, it would be EXPIRED like one that may have landed before the loss. The lock is held.
-func (w *Writer) wasAway() bool {
+func (w *writer) wasAway() bool {
 	known := w.lastUse
 	if w.checked.After(known) {
 		known = w.checked
@@ -92,14 +92,14 @@ func (w *Writer) wasAway() bool {
 
 // mayReplay reports whether an earlier run of the program may have used the writer's next token. An epoch
 // would then be the writer's false word that the token is new, and a log that has forgotten the name would take it again.
-func (w *Writer) mayReplay(logID uint64) bool {
+func (w *writer) mayReplay(logID uint64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.named && (w.logID != logID || w.queue.sequence < w.queue.replayEnd)
 }
 
 // nextSequence asks the log how many tokens a named writer has used, by sending one that is out of sequence.
-func (w *Writer) nextSequence(identity *api.Writer) (uint64, error) {
+func (w *writer) nextSequence(identity *api.Writer) (uint64, error) {
 	request := &api.AppendRequest{Log: w.log.name, Writer: identity, Batch: &api.Batch{Sequence: math.MaxUint64}, NextAsPosition: true}
 	response, err := query(w.calls, w.log.client, func(ctx context.Context, to *conn) (*api.AppendResponse, error) {
 		return api.NewLogClient(to).Append(ctx, request)
@@ -113,12 +113,12 @@ func (w *Writer) nextSequence(identity *api.Writer) (uint64, error) {
 // because of a failover. The second attempt is EXPIRED, and nobody can tell whether the
 // first one landed. So the writer renews its epoch first, while nothing is unresolved.
 // A wrong clock here can cause that error again, but never a wrong answer.
-func (w *Writer) stale() bool {
+func (w *writer) stale() bool {
 	return len(w.queue.batches) > 0 && !w.queue.unresolved() && w.aged()
 }
 
 // aged reports whether half of the window has passed since the writer's last use. The lock is held.
-func (w *Writer) aged() bool {
+func (w *writer) aged() bool {
 	if w.window == 0 || w.epoch != nil {
 		return false
 	}

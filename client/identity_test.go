@@ -103,7 +103,7 @@ func TestWhatMayHaveLandedInADeletedLogDoesNotLandInTheNext(t *testing.T) {
 	l.send(1)
 	eventually(t, "it landed", func() bool { return len(f.contents()) == 1 })
 	f.nodes[0].stop()
-	l.flush()
+	l.flushFails(ErrUnknown)
 	wantError(t, l.errs[0], ErrUnknown)
 	l.send(1)
 	l.flush()
@@ -126,7 +126,7 @@ func TestABatchThatIsTurnedAwayLeavesItsTokenFree(t *testing.T) {
 	expired.Store(true)
 	_, err := w.Append(bounded(t), one("a"))
 	wantError(t, err, ErrUnauthenticated)
-	_, err = w.Append(bounded(t), one("a"))
+	_, err = w.Resume().Append(bounded(t), one("a"))
 	must(t, err)
 }
 

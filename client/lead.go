@@ -25,7 +25,7 @@ func (l *Log) Lead(ctx context.Context, announcement []byte) (Term, error) {
 	if err != nil {
 		return Term{}, err
 	}
-	w := l.NewWriter()
+	w := l.NewWriter(OnlyLog(bounds.LogId)) // The fence means nothing in a later log of the name.
 	defer w.Close()
 	position, err := w.Append(ctx, Batch{Entries: [][]byte{announcement}, Fence: bounds.Fence, Generation: bounds.Generation})
 	if err != nil {

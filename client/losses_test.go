@@ -143,7 +143,7 @@ func appendInAnOutageThatEndsInALoss(t *testing.T, outage time.Duration) {
 		f.acceptLoss()
 		f.nodes[0].frozen.shut()
 		f.declareLost(f.nodes[0])
-		l.flush()
+		l.flushFails(ErrExpired)
 		wantError(t, l.errs[2*busySends], ErrExpired)
 		must(t, l.errs[2*busySends+1])
 	})

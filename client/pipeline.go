@@ -1,15 +1,39 @@
 package client
 
-import "github.com/switchyard-log/switchyard/api"
+import (
+	"errors"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// Resume returns a writer that goes on after this one's failure, in the same log and generation, and with the next
+// unused token. If this writer has not failed, it returns this one. To close either closes both.
+//
+// This writer stays failed. So a goroutine that still uses it can neither send past a failure that it has
+// not seen, nor have a Flush succeed because another goroutine has dealt with that failure.
+func (w *Writer) Resume() *Writer {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.newest.failure != nil {
+		w.newest = &Writer{writer: w.writer}
+	}
+	return w.newest
+}
+
+// fail records a batch's failure. It must come before the batch's done, whose caller may resume at once. The lock is held.
+func (w *writer) fail(err error) {
+	if w.newest.failure == nil {
+		w.newest.failure = err
+	}
+}
 
 // stopAfter stops the pipeline because a batch, which has left the queue, has failed.
 // It empties the queue, and returns the batches with their errors. The lock is held.
 //
 // After a failed condition the log itself stops whatever was sent behind it, and leaves
 // those sequence numbers free. After any other failure, what was sent is unresolved.
-func (w *Writer) stopAfter(cause *api.Error) (behind []*batch) {
+func (w *writer) stopAfter(cause *api.Error) (behind []*batch) {
 	q := &w.queue
-	w.stopped = stoppedBy(cause)
 	if cause.Code == api.Error_STOPPED { // The failure was in an earlier run of a named writer.
 		q.sequence--
 	}
@@ -20,18 +44,27 @@ func (w *Writer) stopAfter(cause *api.Error) (behind []*batch) {
 	} else {
 		w.identity = nil
 	}
-	return q.abandon(w.stopped, cause)
+	return q.abandon(w.behind(cause), cause)
 }
 
 func stoppedBy(cause error) error {
 	return api.Errorf(api.Error_STOPPED, "the batch was not appended, because an earlier one of this writer failed: %v", cause)
 }
 
-// resume lets the writer take batches again, now that its caller has waited for the
-// failure of a pipeline. It does nothing if another caller was quicker. The lock is held.
-func (w *Writer) resume(pipeline uint64) {
-	if w.stopped != nil && w.pipeline == pipeline {
-		w.stopped = nil
-		w.pipeline++
+// behind is the error of a batch that is not sent because an earlier one has failed.
+// If the log has forgotten a named writer, it has also forgotten whether an earlier run of the program landed this batch.
+func (w *writer) behind(cause error) error {
+	if w.named && errors.Is(cause, ErrExpired) {
+		return cause
 	}
+	return stoppedBy(cause)
+}
+
+// uncertainIfNamed takes back a node's word that an expired attempt did not land. An
+// earlier run of the program may have landed the same batch under a named writer's token.
+func (w *writer) uncertainIfNamed(err error) error {
+	if w.named && errors.Is(err, ErrExpired) {
+		return named(err).With(0)
+	}
+	return err
 }

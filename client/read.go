@@ -201,8 +201,10 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 		}
 		chunk := r.response.Chunk
 		switch {
-		case errors.Is(err, io.EOF) && (!r.follow || r.next >= r.to || r.limit != nil && *r.limit == 0):
-			return nil
+		case errors.Is(err, io.EOF) && (r.next >= r.response.end || r.limit != nil && *r.limit == 0):
+			return nil // A proxy may end a stream cleanly, so only the position shows that the read is whole.
+		case errors.Is(err, io.EOF) && !first && !r.follow && r.response.end == math.MaxUint64:
+			return nil // The node is too old to name an end.
 		case err != nil:
 			return reason(ctx, err)
 		case r.placed && chunk.Position != r.next:

@@ -10,15 +10,15 @@ import (
 )
 
 // sendIfReady has the next request sent, if one is ready. The lock is held, and may be released meanwhile.
-func (w *Writer) sendIfReady() {
+func (w *writer) sendIfReady() {
 	if s := w.stream; s != nil && s.sender != nil && !s.sending && w.queue.ready() && w.queue.inline() && !s.sendNow() {
 		return
 	}
 	w.wakeIfReady()
 }
 
-// wakeIfReady is [Writer.sendIfReady] by way of another goroutine. The lock is held.
-func (w *Writer) wakeIfReady() {
+// wakeIfReady is [writer.sendIfReady] by way of another goroutine. The lock is held.
+func (w *writer) wakeIfReady() {
 	switch s, delay := w.stream, w.queue.delay(); {
 	case delay == window.UntilAnswered:
 	case delay > 0:
@@ -35,7 +35,7 @@ func (w *Writer) wakeIfReady() {
 }
 
 // wakeAfter sees to it that a request which the window holds back goes even if nothing more is sent or answered.
-func (w *Writer) wakeAfter(delay time.Duration) {
+func (w *writer) wakeAfter(delay time.Duration) {
 	if w.alarmSet {
 		return
 	}

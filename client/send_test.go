@@ -132,6 +132,9 @@ func TestSendsThatEachExpectTheTailWhichTheLastLeavesShareAToken(t *testing.T) {
 				l.sendBatch(Batch{Entries: one(fmt.Sprint(i)).Entries, ExpectTail: &tail})
 			}
 			f.nodes[0].frozen.open()
+			if wrong >= 0 {
+				l.flushFails(ErrWrongTail)
+			}
 			if l.flush(); f.nodes[0].landed.Load() > 2 {
 				t.Errorf("they took %d tokens", f.nodes[0].landed.Load())
 			}

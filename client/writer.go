@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,7 +23,7 @@ type Batch struct {
 	Fence uint64
 	// Generation is the one that Fence belongs to, which [Log.Bounds] gives. It is 0
 	// until [Log.ResetFence] is called, and a batch of any other fails with [ErrFenced].
-	// A batch with neither is of the generation in which its pipelined writer began.
+	// A batch with neither is of the generation in which its pipelined writer began: see [InGeneration].
 	Generation uint64
 }
 
@@ -33,14 +32,23 @@ type Batch struct {
 // nodes, for as long as that takes: only Close makes it give up.
 //
 // Batches land in the order in which their Sends returned, perhaps with other
-// writers' between them. A writer is a pipeline, which stops at its first failure:
-// the batches behind that one fail with [ErrStopped], and so does every later Send,
-// until the caller has waited for the failure in [Writer.Append] or [Writer.Flush].
-// (After [ErrExpired], those that had been sent already fail with [ErrUnknown] instead.)
+// writers' between them. A writer is a pipeline, which stops for good at its first failure:
+// the batches behind that one fail with [ErrStopped], as does every later Send, and every
+// [Writer.Flush] returns the failure. To go on, take another writer from [Writer.Resume].
+// (After [ErrExpired], those that had been sent already fail with [ErrUnknown] instead, and a [Named] writer's others with ErrExpired.)
 // So batches that each expect the tail which the last one leaves make a write-ahead
 // log without holes. See [Independent] for the alternative. Sends with the same fence may have been joined under one token, and then
 // fail with the same error. But of those that expect a tail only the first fails a condition, and the rest are stopped.
+//
+// A pipeline keeps to the log in which it began. Once that is deleted it fails with [ErrNoSuchLog], even if another log has the name.
 type Writer struct {
+	*writer
+	// failure is that of the first batch that failed, and is never cleared. The lock guards it.
+	failure error
+}
+
+// A writer is what a [Writer] shares with those that resume it.
+type writer struct {
 	log                *Log
 	name               string
 	named, independent bool
@@ -80,11 +88,8 @@ type Writer struct {
 	lastUse time.Time
 	window  time.Duration
 	checked time.Time // when the writer last sent something whose answer showed that the log knew it
-	// stopped is what Sends fail with once the pipeline has failed, and pipeline counts the earlier ones.
-	stopped  error
-	pipeline uint64
-	// unreported is the first failure since the last Flush of a Send that had no done.
-	unreported error
+	// newest is the last Writer that was made of this one. All the earlier ones have failed.
+	newest *Writer
 }
 
 // A WriterOption configures a [Writer].
@@ -124,7 +129,7 @@ func WithEpoch(epoch uint64) WriterOption {
 }
 
 // Independent makes each batch land or fail by itself, for a writer that unrelated
-// callers share. Such a writer also goes on to a later log of the same name, with
+// callers share. [Writer.Flush] still fails once any has. Such a writer also goes on to a later log of the same name, with
 // the batches that cannot have reached the deleted one. The others fail with [ErrUnknown].
 //
 // It is off because a failed batch would leave a hole in a write-ahead log. Use it when the batches do not depend on each
@@ -142,6 +147,12 @@ func OnlyLog(id uint64) WriterOption {
 	return func(w *Writer) { w.onlyLog = id }
 }
 
+// InGeneration gives a generation to the batches that have neither a fence nor a generation. Without it they are of the
+// one in which the pipeline began, so this is the only way to insist on generation 0 at fence 0.
+func InGeneration(number uint64) WriterOption {
+	return func(w *Writer) { w.queue.generation = generation{number, true} }
+}
+
 // BufferBytes sets how much the writer holds unanswered before Send blocks, by
 // default 64 MiB. It may go over by one batch. An idle writer holds nothing.
 func BufferBytes(n int) WriterOption {
@@ -150,10 +161,11 @@ func BufferBytes(n int) WriterOption {
 
 // NewWriter returns a new writer, which must be closed. It does not block.
 func (l *Log) NewWriter(opts ...WriterOption) *Writer {
-	w := &Writer{
+	w := &Writer{writer: &writer{
 		log: l, onlyLog: l.id, limit: 64 << 20, queue: queue{join: true, window: window.Window{Spacing: requestSpacing, MaxBytes: maxSentBytes}},
 		wake: make(chan struct{}, 1), exited: make(chan struct{}),
-	}
+	}}
+	w.newest = w
 	for _, opt := range opts {
 		opt(w)
 	}
@@ -227,14 +239,14 @@ func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{},
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.queue.quiet {
-		prefetch.Of(w).Fetch()
+		prefetch.Of(w.writer).Fetch()
 		prefetch.All(w.footprint[:])
 	}
 	if w.closed {
 		return nil, ErrClosed
 	}
-	if w.stopped != nil {
-		return nil, w.stopped
+	if w.failure != nil && !w.independent {
+		return nil, w.behind(w.failure)
 	}
 	if w.queue.memory() >= w.limit {
 		return w.nextProgress(), nil
@@ -249,38 +261,31 @@ func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{},
 }
 
 // Append sends a batch and waits for its answer. If ctx ends after the batch is
-// queued, it fails with [ErrUnknown], and the writer goes on trying. If it returns
-// a failure that stopped the pipeline, or [ErrStopped], the next batch starts a new one.
+// queued, it fails with [ErrUnknown], and the writer goes on trying: [Writer.Flush] tells how that ends.
 func (w *Writer) Append(ctx context.Context, b Batch) (position uint64, err error) {
 	w.mu.Lock()
-	pipeline, r := w.pipeline, w.receipts.take()
+	r := w.receipts.take()
 	w.mu.Unlock()
-	var stopped bool
-	if err = w.Send(ctx, b, r.done); err != nil {
-		stopped = errors.Is(err, ErrStopped)
-	} else {
+	if err = w.Send(ctx, b, r.done); err == nil {
 		select {
 		case err = <-r.failure:
-			position, stopped = r.position, err != nil && !errors.Is(err, ErrAlreadyLanded)
+			position = r.position
 		case <-ctx.Done(): // The receipt stays with the batch, which is still to be answered.
 			return 0, w.log.client.gaveUp(ctx)
 		}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.receipts.put(r); stopped {
-		w.resume(pipeline)
-	}
+	w.receipts.put(r)
 	return position, err
 }
 
-// Flush waits until every batch sent before the call has had its done called. If the
-// pipeline stopped among them, the next batch starts a new one. A batch's own error goes
-// to its done, so Flush fails only for a batch that had none, or if ctx ends first.
+// Flush waits until every batch sent before the call has had its done called, and returns nil only if all have landed.
+// Once a batch of this writer has failed, every Flush returns that first failure, whoever sent the batch and whoever has
+// been told of it. Other batches may have landed, and only their done says which. [ErrAlreadyLanded] is no failure.
 func (w *Writer) Flush(ctx context.Context) error {
 	w.mu.Lock()
-	target, pipeline := w.accepted, w.pipeline
-	for ; w.finished < target; w.mu.Lock() {
+	for target := w.accepted; w.finished < target; w.mu.Lock() {
 		progress := w.nextProgress()
 		w.mu.Unlock()
 		select {
@@ -290,15 +295,10 @@ func (w *Writer) Flush(ctx context.Context) error {
 		}
 	}
 	defer w.mu.Unlock()
-	if w.accepted == target { // Otherwise the failure may be a later batch's, which the caller has not seen.
-		w.resume(pipeline)
-	}
-	err := w.unreported
-	w.unreported = nil
-	return err
+	return w.failure
 }
 
-func (w *Writer) nextProgress() <-chan struct{} {
+func (w *writer) nextProgress() <-chan struct{} {
 	if w.progress == nil {
 		w.progress = make(chan struct{})
 	}
@@ -306,14 +306,9 @@ func (w *Writer) nextProgress() <-chan struct{} {
 }
 
 // finish records that the Sends of these batches have had their done called, and recycles the batches. The lock is held.
-func (w *Writer) finish(batches []*batch) {
+func (w *writer) finish(batches []*batch) {
 	for _, b := range batches {
 		w.finished += uint64(len(b.sends))
-		if b.err != nil && w.unreported == nil {
-			if i := slices.IndexFunc(b.sends, func(s send) bool { return s.done == nil }); i >= 0 {
-				w.unreported = b.errorOf(i)
-			}
-		}
 		b.recycle()
 	}
 	if w.progress != nil {
@@ -324,7 +319,7 @@ func (w *Writer) finish(batches []*batch) {
 
 // run is the writer's goroutine. It runs one stream after another, and makes
 // every call of a done but those of Close.
-func (w *Writer) run() {
+func (w *writer) run() {
 	defer w.makeWay()
 	defer w.failAll(unknownOutcome(ErrClosed))
 	defer func() {
@@ -356,7 +351,7 @@ func (w *Writer) run() {
 }
 
 // acquire returns the connection for the next stream. A heavy writer does not wait for one of its own, which may be out of reach.
-func (w *Writer) acquire() (*conn, error) {
+func (w *writer) acquire() (*conn, error) {
 	if w.router != nil {
 		if own := w.router.current(); own != nil {
 			return own, nil
@@ -366,7 +361,7 @@ func (w *Writer) acquire() (*conn, error) {
 }
 
 // awaitWork reports whether there is something to send, or else the writer is closed.
-func (w *Writer) awaitWork() bool {
+func (w *writer) awaitWork() bool {
 	for w.ctx.Err() == nil {
 		w.mu.Lock()
 		ready := w.queue.ready()
@@ -383,7 +378,7 @@ func (w *Writer) awaitWork() bool {
 }
 
 // afterStream acts on why a stream ended, and returns how long to wait before the next.
-func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
+func (w *writer) afterStream(s *appendStream, why error) time.Duration {
 	if w.ctx.Err() != nil || errors.Is(why, errMoving) || errors.Is(why, errRestart) {
 		return 0
 	}
@@ -403,18 +398,16 @@ func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
 	}
 	w.failAll(e)
 	w.identity = nil // Its sequence may now have a gap.
-	if e.Code == api.Error_NO_SUCH_LOG {
-		w.logID = 0
-	}
 	return 0
 }
 
 // failAll fails every batch in the queue, which stops a pipeline. No stream is running.
-func (w *Writer) failAll(err error) {
+func (w *writer) failAll(err error) {
 	w.mu.Lock()
+	err = w.uncertainIfNamed(err)
 	failed := w.queue.abandon(err, err)
-	if len(failed) > 0 && !w.independent {
-		w.stopped = stoppedBy(failed[0].err)
+	if len(failed) > 0 {
+		w.fail(failed[0].err)
 	}
 	w.mu.Unlock()
 	w.report(failed)
@@ -422,12 +415,13 @@ func (w *Writer) failAll(err error) {
 
 // failUnresolved fails the batches that may have landed in a log that is now deleted.
 // A reader may have seen them there, so they must not land again in the next.
-func (w *Writer) failUnresolved(err error) {
+func (w *writer) failUnresolved(err error) {
 	w.mu.Lock()
 	var failed []*batch
 	for w.queue.unresolved() {
 		b := w.queue.pop()
 		b.err = unknownOutcome(err)
+		w.fail(b.err)
 		failed = append(failed, b)
 	}
 	w.mu.Unlock()
@@ -435,7 +429,7 @@ func (w *Writer) failUnresolved(err error) {
 }
 
 // report gives failed batches, which have left the queue, their answers.
-func (w *Writer) report(failed []*batch) {
+func (w *writer) report(failed []*batch) {
 	for _, b := range failed {
 		b.finish()
 	}

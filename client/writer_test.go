@@ -48,6 +48,13 @@ func (l *numberedWriter) flush() {
 	must(l.t, l.w.Flush(bounded(l.t)))
 }
 
+// flushFails checks the failure that a flush returns, and then resumes.
+func (l *numberedWriter) flushFails(want error) {
+	l.t.Helper()
+	wantError(l.t, l.w.Flush(bounded(l.t)), want)
+	l.w = l.w.Resume()
+}
+
 // wantAllLanded checks that the log holds just what was sent, where the answers say.
 func (l *numberedWriter) wantAllLanded(f *fakeCluster) {
 	l.t.Helper()
@@ -117,7 +124,7 @@ func TestIndependentConditionsAreJudgedOneByOne(t *testing.T) {
 		l.sendBatch(b)
 	}
 	f.nodes[0].holding.open()
-	l.flush()
+	l.flushFails(ErrWrongTail)
 	for i, want := range []error{ErrWrongTail, nil, nil, ErrFenced, nil} {
 		wantError(t, l.errs[20+i], want)
 	}
@@ -265,7 +272,7 @@ func TestExpiryIsReportedWhenAnEarlierAttemptMayHaveLanded(t *testing.T) {
 	eventually(t, "it landed", func() bool { return len(f.contents()) == 1 })
 	f.forgetWriters()
 	f.nodes[0].stop()
-	l.flush()
+	l.flushFails(ErrExpired)
 	wantError(t, l.errs[0], ErrExpired)
 	if api.AsError(l.errs[0]).Value != 0 {
 		t.Error("the error says that it did not land")
@@ -288,11 +295,11 @@ func TestFinalErrorDoesNotSpeakForAnEarlierAttempt(t *testing.T) {
 	l.send(1)
 	eventually(t, "it landed", func() bool { return len(f.contents()) == 1 })
 	f.nodes[0].stop()
-	l.flush()
+	l.flushFails(ErrUnknown)
 	wantError(t, l.errs[0], ErrUnknown)
 
 	l.send(1)
-	l.flush()
+	l.flushFails(ErrForbidden)
 	wantError(t, l.errs[1], ErrForbidden)
 	if errors.Is(l.errs[1], ErrUnknown) {
 		t.Error("a batch that was only ever turned away is reported as unknown")
@@ -385,7 +392,7 @@ func TestHeavyWriterMovesToTheSequencer(t *testing.T) {
 	}
 }
 
-func TestAPipelineStaysStoppedUntilItsCallerHasWaited(t *testing.T) {
+func TestAPipelineStaysStoppedUntilItIsResumed(t *testing.T) {
 	for _, opts := range [][]WriterOption{nil, {Named("w", 0)}} {
 		f := startFake(t, 1)
 		l := newNumberedWriter(t, f.dial(t), opts...)
@@ -398,7 +405,7 @@ func TestAPipelineStaysStoppedUntilItsCallerHasWaited(t *testing.T) {
 		f.nodes[0].holding.open()
 		wantError(t, <-failed, ErrWrongTail)
 		wantError(t, l.w.TrySend(one("unaware"), nil), ErrStopped)
-		l.flush()
+		l.flushFails(ErrWrongTail)
 		for _, err := range l.errs[1:] {
 			if wantError(t, err, ErrStopped); errors.Is(err, ErrUnknown) {
 				t.Fatal("a stopped batch is said to be unresolved")
@@ -407,6 +414,7 @@ func TestAPipelineStaysStoppedUntilItsCallerHasWaited(t *testing.T) {
 
 		_, err := l.w.Append(bounded(t), Batch{ExpectTail: new(uint64(9))})
 		wantError(t, err, ErrWrongTail)
+		l.w = l.w.Resume()
 		_, err = l.w.Append(bounded(t), one("aware"))
 		must(t, err)
 		if got := f.contents(); !slices.Equal(got, []string{"entry 0", "aware"}) {
@@ -414,7 +422,7 @@ func TestAPipelineStaysStoppedUntilItsCallerHasWaited(t *testing.T) {
 		}
 
 		must(t, l.w.TrySend(Batch{ExpectTail: new(uint64(0))}, nil))
-		wantError(t, l.w.Flush(bounded(t)), ErrWrongTail) // Nobody else has been told.
+		l.flushFails(ErrWrongTail)
 		l.flush()
 	}
 }
@@ -432,7 +440,7 @@ func TestNothingLandsBehindAReplayOfOtherBytes(t *testing.T) {
 	again.send(5)
 	eventually(t, "the replay is sent", func() bool { return len(f.received()) > 0 && f.nodes[0].streams.Load() == 2 })
 	f.nodes[0].holding.open()
-	again.flush()
+	again.flushFails(ErrTokenReused)
 	wantError(t, again.errs[0], ErrTokenReused)
 	wantError(t, again.errs[5], ErrStopped)
 	first.wantAllLanded(f)

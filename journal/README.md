@@ -599,3 +599,9 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`db fork` lowers the revision, and a watcher misses every write](bugs/fork-lowers-revision.md) | Found by a model testing the config database, a wrong answer | Fixed |
 | [A forked database lists the live database's replicas as its members](bugs/fork-lists-live-members.md) | Found by a model testing the config database, a wrong answer | Fixed |
 | [`db fork` leaves behind snapshots that the new database needs](bugs/fork-leaves-snapshots-behind.md) | Found by a model reviewing the code, a loss | Fixed |
+| [A flush succeeds although batches have failed](bugs/flush-hides-failures.md) | Found by a model testing the clients, a loss | Fixed |
+| [A replay that has expired is told that its batches did not land](bugs/expired-replay-says-not-landed.md) | Found by a model testing the clients, a wrong answer | Fixed |
+| [A pipeline enters the next log of its name](bugs/pipeline-enters-next-log.md) | Found by a model testing the clients, a wrong answer | Fixed |
+| [A read that is cut short looks complete](bugs/clean-end-looks-complete.md) | Found by a model reviewing the code, a wrong answer | Fixed |
+| [A batch of generation 0 and fence 0 lands in a later generation](bugs/generation-zero-is-ignored.md) | Found by a model testing the clients, a wrong answer | Fixed |
+| [A Python client can append to only 4,000 logs](bugs/python-keeps-idle-streams.md) | Found by a model testing the clients, a limit | Fixed |

@@ -28,12 +28,15 @@ class Driver:
         self.blocking, self.only_grpc = blocking, only_grpc
         self.log: Any = None
         self.writer: Any = None
+        self.former: Any = None
         self.reader: Any = None
         self.sends: collections.deque[Any] = collections.deque()
 
     async def obey(self, verb: str, a: dict[str, str]) -> list[object] | None:
         """Returns the values of the answer, or None at the end of a read."""
         entries = [entry.encode() for entry in a.get("entries", "").split(",") if entry]
+        conditions = numbers(a, expect_tail="expect_tail", fence="fence", generation="generation")
+        writer = self.former if "former" in a else self.writer
         match verb:
             case "connect":
                 self.log = (switchyard.Client if self.blocking else switchyard.aio.Client)(
@@ -48,20 +51,26 @@ class Driver:
             case "writer":
                 if self.writer:
                     await settled(self.writer.close())
-                self.writer = self.log.writer(a.get("name"), int(a.get("sequence", 0)))
+                self.writer = self.log.writer(a.get("name"), int(a.get("sequence", 0)), independent="independent" in a)
             case "send":
-                conditions = numbers(a, expect_tail="expect_tail", fence="fence", generation="generation")
                 try:
-                    self.sends.append(await settled(self.writer.send(*entries, **conditions)))
+                    self.sends.append(await settled(writer.send(*entries, **conditions)))
                 except errors.Error as error:
                     self.sends.append(error)
             case "answer":
                 if isinstance(answer := self.sends.popleft(), errors.Error):
                     raise answer
                 return [answer.result() if self.blocking else await answer]
+            case "abandon" if self.blocking:  # Its calls have no timeouts of their own.
+                writer.send(*entries, **conditions)
+            case "abandon":
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(0):
+                        await writer.append(*entries, **conditions)
             case "flush":
-                with contextlib.suppress(errors.Error):
-                    await settled(self.writer.flush())
+                await settled(writer.flush())
+            case "resume":
+                self.former, self.writer = writer, writer.resume()
             case "read":
                 if self.reader:
                     await settled(self.reader.close() if self.blocking else self.reader.aclose())

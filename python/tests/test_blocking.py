@@ -39,18 +39,18 @@ def test_sends_that_the_loop_has_yet_to_see_come_before_later_calls(log: switchy
 
 
 def test_a_send_stops_with_its_pipeline_though_another_caller_has_begun_the_next(log: switchyard.Log) -> None:
-    with log.writer() as writer:
+    with contextlib.closing(log.writer()) as writer:
         inner = writer._writer
 
         def fail_and_resume() -> None:
-            inner._queue.pipeline.failure = errors.WrongTail("an earlier batch")
-            inner._resume(inner._queue.pipeline)
+            inner._sender.queue.fail(errors.WrongTail("an earlier batch"))
+            inner.resume()
 
         with loop_held() as loop:
             loop.call_soon_threadsafe(fail_and_resume)
             behind = writer.send(b"behind")
         assert isinstance(behind.exception(), errors.Stopped)
-        assert writer.append(b"next") == 0
+        assert writer.resume().append(b"next") == 0
 
 
 def test_the_inbox_counts_against_the_buffer(cluster: Cluster) -> None:
@@ -58,7 +58,7 @@ def test_the_inbox_counts_against_the_buffer(cluster: Cluster) -> None:
         writer = client.log("orders").writer(buffer_bytes=2500)
         with loop_held():
             answers = [writer.send(bytes(1000)) for _ in range(2)]
-            assert writer._writer._pipeline_with_room(writer._inbox_bytes) is None
+            assert not writer._sender.has_room(writer._inbox_bytes)
         with pytest.raises(errors.Refused):
             writer.send(bytes(1000))
     assert all(isinstance(answer.exception(0), errors.Unknown) for answer in answers)

@@ -1,3 +1,4 @@
+import contextlib
 import re
 import socket
 import subprocess
@@ -35,7 +36,7 @@ def test_threads_share_a_log_and_batches_stay_whole(log: switchyard.Log) -> None
 
 
 def test_an_independent_writers_failure_does_not_stop_the_batches_behind_it(log: switchyard.Log) -> None:
-    with log.writer(independent=True) as writer:
+    with pytest.raises(errors.WrongTail), log.writer(independent=True) as writer:
         first = writer.send(b"first", expect_tail=0, fence=2)
         late = writer.send(b"late", expect_tail=0, fence=2)
         deposed = writer.send(b"deposed", fence=1)
@@ -54,7 +55,7 @@ def test_a_named_writer_that_starts_again_gets_its_old_positions(log: switchyard
             answers = [writer.send(b"%d" % i) for i in range(count)]
         assert [answer.result(0) for answer in answers] == list(range(count))
     assert log.tail() == 150
-    with log.writer("importer", 149) as writer, pytest.raises(errors.TokenReused):
+    with contextlib.closing(log.writer("importer", 149)) as writer, pytest.raises(errors.TokenReused):
         writer.append(b"other bytes")
 
 

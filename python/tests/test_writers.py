@@ -34,11 +34,10 @@ def contents(log: switchyard.Log) -> list[bytes]:
 
 
 @pytest.mark.parametrize("name", [None, "named"])
-def test_a_pipeline_stays_stopped_until_its_caller_is_told(
-    cluster: Cluster, log: switchyard.Log, name: str | None
-) -> None:
+def test_a_pipeline_stays_stopped_until_it_is_resumed(cluster: Cluster, log: switchyard.Log, name: str | None) -> None:
     async def scenario() -> None:
-        async with aio.Client(cluster.endpoints()) as client, client.log(log.name).writer(name) as writer:
+        async with aio.Client(cluster.endpoints()) as client:
+            writer = client.log(log.name).writer(name)
             # The first expects an empty log. Each of the others would land if it were judged by itself.
             answers = [await writer.send(b"record", expect_tail=tail) for tail in range(10_000)]
             failures = await asyncio.gather(*answers, return_exceptions=True)
@@ -49,9 +48,10 @@ def test_a_pipeline_stays_stopped_until_its_caller_is_told(
                 await writer.send(b"unaware")
             with pytest.raises(errors.WrongTail):
                 await writer.flush()
+            writer = writer.resume()
             with pytest.raises(errors.WrongTail):
                 await writer.append(b"late", expect_tail=0)
-            assert await writer.append(b"aware") == 1
+            assert await writer.resume().append(b"aware") == 1
 
     log.append(b"a stranger's")
     asyncio.run(scenario())
@@ -133,7 +133,7 @@ def test_only_a_shared_writer_goes_on_to_a_log_that_was_made_again(cluster: Clus
         with pytest.raises(errors.NoSuchLog):
             named.append(b"too early")
         client.create_log("remade")
-        assert named.append(b"a", b"b", b"c") == 0  # The failure left its token free.
+        assert named.resume().append(b"a", b"b", b"c") == 0  # The failure left its token free.
         pipeline = log.writer()
         assert (log.append(b"d"), pipeline.append(b"e")) == (3, 4)
 
@@ -143,7 +143,9 @@ def test_only_a_shared_writer_goes_on_to_a_log_that_was_made_again(cluster: Clus
         assert log.append(b"f") == 0
         with pytest.raises(errors.NoSuchLog):
             pipeline.append(b"its predecessors are gone")
-        assert pipeline.append(b"g") == 1
+        with pytest.raises(errors.NoSuchLog):
+            pipeline.resume().append(b"they still are")
+        assert log.writer().append(b"g") == 1
 
 
 def test_what_may_have_landed_in_a_deleted_log_does_not_land_in_the_next(

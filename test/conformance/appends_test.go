@@ -99,7 +99,8 @@ func aPipelineStopsAtItsFirstFailure(s *session) {
 	s.answered("ok 0", "error WRONG_TAIL 1", "error STOPPED", "error STOPPED")
 	s.send("entries=unaware")
 	s.answered("error STOPPED")
-	s.do("flush", "ok")
+	s.do("flush", "error WRONG_TAIL 1")
+	s.do("resume", "ok")
 	s.send("entries=b expect_tail=1")
 	s.answered("ok 1")
 	s.holds("a", "b")
@@ -132,6 +133,11 @@ func aPipelineKeepsToItsLog(s *session) {
 	s.proxy.up()
 	s.send("entries=b")
 	s.do("answer", "error NO_SUCH_LOG", "error UNKNOWN")
+	for range 3 {
+		s.do("resume", "ok")
+		s.send("entries=b fence=100")
+		s.answered("error NO_SUCH_LOG")
+	}
 	s.holds()
 }
 
@@ -167,7 +173,7 @@ func aWriterExpiresInACopyOfItsLog(s *session, writer string) {
 	s.send("entries=d fence=5")
 	s.do("answer", "error EXPIRED", "error UNKNOWN")
 	for range 2 {
-		s.do("flush", "ok")
+		s.do("resume", "ok")
 		s.send("entries=d fence=5")
 		s.answered("error EXPIRED")
 	}
@@ -203,7 +209,7 @@ func aDeposedLeaderKeepsItsAnswersAndGetsNoMore(s *session) {
 	s.proxy.up()
 	s.answered("ok 0", "error FENCED 2", "error STOPPED")
 	s.do("append entries=plain", "error FENCED 2")
-	s.do("flush", "ok")
+	s.do("resume", "ok")
 	s.send("entries=b fence=2")
 	s.answered("ok 1")
 	s.do("read", "ok")
@@ -220,7 +226,7 @@ func aWriterStaysInItsGeneration(s *session) {
 	for _, old := range []string{"entries=unfenced", "entries=high fence=9 generation=0"} {
 		s.send(old)
 		s.answered("error FENCED")
-		s.do("flush", "ok")
+		s.do("resume", "ok")
 	}
 	s.do("append entries=b", "ok 1") // A plain append belongs to no generation.
 	s.send("entries=c fence=1 generation=1")

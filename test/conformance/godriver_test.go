@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -53,6 +54,7 @@ type goClient struct {
 	client      *client.Client
 	log         *client.Log
 	writer      *client.Writer
+	former      *client.Writer
 	sends       []chan outcome
 	next        func() (client.Entry, error, bool)
 	stopReading func()
@@ -92,6 +94,10 @@ func (a arguments) batch() client.Batch {
 }
 
 func (d *goClient) obey(ctx context.Context, verb string, a arguments) ([]any, error) {
+	writer := d.writer
+	if a["former"] != "" {
+		writer = d.former
+	}
 	switch verb {
 	case "connect":
 		return nil, d.connect(a)
@@ -102,6 +108,9 @@ func (d *goClient) obey(ctx context.Context, verb string, a arguments) ([]any, e
 		if a["name"] != "" {
 			options = append(options, client.Named(a["name"], a.number("sequence")))
 		}
+		if a["independent"] != "" {
+			options = append(options, client.Independent())
+		}
 		if d.writer != nil {
 			d.writer.Close()
 		}
@@ -110,7 +119,7 @@ func (d *goClient) obey(ctx context.Context, verb string, a arguments) ([]any, e
 	case "send":
 		answer := make(chan outcome, 1)
 		d.sends = append(d.sends, answer)
-		if err := d.writer.Send(ctx, a.batch(), func(position uint64, err error) { answer <- outcome{position, err} }); err != nil {
+		if err := writer.Send(ctx, a.batch(), func(position uint64, err error) { answer <- outcome{position, err} }); err != nil {
 			answer <- outcome{err: err}
 		}
 		return nil, nil
@@ -122,8 +131,20 @@ func (d *goClient) obey(ctx context.Context, verb string, a arguments) ([]any, e
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+	case "abandon":
+		for err := client.ErrRefused; errors.Is(err, client.ErrRefused); { // The time may run out before the batch is queued.
+			brief, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
+			_, err = writer.Append(brief, a.batch())
+			if cancel(); ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+		}
+		return nil, nil
 	case "flush":
-		return nil, d.writer.Flush(ctx)
+		return nil, writer.Flush(ctx)
+	case "resume":
+		d.former, d.writer = writer, writer.Resume()
+		return nil, nil
 	case "read":
 		d.read(ctx, a)
 		return nil, nil

@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,8 @@ const largeBytes = 24 << 10
 // each of its faults begins on an event, so that no case depends on how fast the machine is.
 type proxy struct {
 	endpoints []string // one for each node
+	// via, if set, is the address that new links go to in place of their nodes.
+	via atomic.Pointer[string]
 
 	mu     sync.Mutex
 	links  []*link
@@ -64,6 +67,9 @@ func newProxy(t *testing.T, nodes []string) *proxy {
 }
 
 func (p *proxy) connect(client net.Conn, node int, endpoint string) *link {
+	if via := p.via.Load(); via != nil {
+		endpoint = *via
+	}
 	server, err := net.Dial("tcp", endpoint)
 	if err != nil {
 		client.Close()

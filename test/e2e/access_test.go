@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -232,7 +233,8 @@ func (p *pouring) awaitMore(t *testing.T) {
 func (p *pouring) stop(t *testing.T) []error {
 	p.cancel()
 	<-p.stopped
-	require.NoError(t, p.writer.Flush(bounded(t)))
+	flushed := p.writer.Flush(bounded(t))
+	require.Equal(t, cmp.Or(p.outcomes...), flushed)
 	return p.outcomes
 }
 

@@ -196,7 +196,7 @@ func TestARestartedWriterDoesNotRenewItsWayPastALateToken(t *testing.T) {
 
 	_, err := restarted.Append(bounded(t), entry("second"))
 	t.Log("the restarted writer got", err)
-	must(restarted.Append(bounded(t), entry("third")))(t)
+	must(restarted.Resume().Append(bounded(t), entry("third")))(t)
 	requireOnceAmong(t, readAll(t, log), "second")
 }
 
@@ -230,7 +230,7 @@ func TestAFreshEpochDoesNotMakeAForgottenTokenNewWhereNoFingerprintsAreKept(t *t
 	outlastWindow(t, log, shortMemory)
 
 	for _, late := range []string{"second", "third"} {
-		_, err := restarted.Append(bounded(t), entry(late))
+		_, err := restarted.Resume().Append(bounded(t), entry(late))
 		require.ErrorIs(t, err, client.ErrExpired)
 	}
 	must(log.NewWriter(client.Named("billing", 3), epoch()).Append(bounded(t), entry("fourth")))(t)

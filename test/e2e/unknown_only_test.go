@@ -36,7 +36,7 @@ func (c deafenedConn) Read(b []byte) (int, error) {
 }
 
 // answersAfterALongCut returns the answers to two batches that landed in a log with a table of some size.
-func answersAfterALongCut(t *testing.T, tableBytes uint64) <-chan error {
+func answersAfterALongCut(t *testing.T, tableBytes uint64, flushed error) <-chan error {
 	c := start(t, small)
 	log := c.createLog(t, "orders", nil)
 	require.NoError(t, log.SetPolicy(bounded(t), &api.Policy{DedupWindow: durationpb.New(2 * time.Second), DedupBytes: tableBytes}, client.Confirmed))
@@ -74,20 +74,20 @@ func answersAfterALongCut(t *testing.T, tableBytes uint64) <-chan error {
 	deaf.Store(false)
 	cut.Store(false)
 
-	require.NoError(t, w.Flush(bounded(t)))
+	require.ErrorIs(t, w.Flush(bounded(t)), flushed)
 	return answers
 }
 
 func TestAWriterThatIsCutOffForLongerThanTheWindowGetsItsAnswers(t *testing.T) {
 	t.Parallel()
-	answers := answersAfterALongCut(t, api.MaxDedupBytes)
+	answers := answersAfterALongCut(t, api.MaxDedupBytes, nil)
 	require.NoError(t, <-answers)
 	require.NoError(t, <-answers)
 }
 
 func TestABatchThatLandedIsNotReportedAsStopped(t *testing.T) {
 	t.Parallel()
-	answers := answersAfterALongCut(t, 64<<10) // It has no room for idle writers.
+	answers := answersAfterALongCut(t, 64<<10, client.ErrExpired) // It has no room for idle writers.
 	require.ErrorIs(t, <-answers, client.ErrExpired)
 	second := <-answers
 	require.ErrorIs(t, second, client.ErrUnknown)

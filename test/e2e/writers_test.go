@@ -113,7 +113,7 @@ func TestAFullTablePushesBackAndAForgottenWriterNeverLandsTwice(t *testing.T) {
 	// This one was told of a longer window, so it learns the hard way, and then goes on with its numbering.
 	_, err = running.Append(bounded(t), entry("second"))
 	require.ErrorIs(t, err, client.ErrExpired)
-	must(running.Append(bounded(t), entry("third")))(t)
+	must(running.Resume().Append(bounded(t), entry("third")))(t)
 }
 
 func TestAnIdleClientAppendsThroughASwapOrAFailover(t *testing.T) {
@@ -179,7 +179,9 @@ func TestOnlyASharedWriterGoesOnToALogThatWasMadeAgain(t *testing.T) {
 	requireAppend(t, service, "f", 0)
 	_, err := pipeline.Append(bounded(t), entry("its predecessors are gone"))
 	require.ErrorIs(t, err, client.ErrNoSuchLog)
-	require.EqualValues(t, 1, must(pipeline.Append(bounded(t), entry("g")))(t))
+	_, err = pipeline.Resume().Append(bounded(t), entry("they still are"))
+	require.ErrorIs(t, err, client.ErrNoSuchLog)
+	require.EqualValues(t, 1, must(service.NewWriter().Append(bounded(t), entry("g")))(t))
 
 	loyal := service.NewWriter(client.Independent(), client.OnlyLog(must(service.Bounds(bounded(t)))(t).LogId))
 	must(loyal.Append(bounded(t), entry("of the second log")))(t)
@@ -248,7 +250,7 @@ func TestAStoppedPipelineStaysStoppedEverywhere(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrStopped)
 		}
 	}
-	require.NoError(t, w.Flush(bounded(t)))
+	require.ErrorIs(t, w.Flush(bounded(t)), client.ErrWrongTail)
 	require.ErrorIs(t, failures[0], client.ErrWrongTail)
 	require.Equal(t, []string{"a stranger's", "record 1", "record 2"}, readAll(t, log))
 }
@@ -282,5 +284,5 @@ func TestAFenceNeedsItsGrantAndAnAdminCanResetIt(t *testing.T) {
 		_, err = old.Append(bounded(t), client.Batch{Fence: 1<<64 - 1})
 		require.ErrorIs(t, err, client.ErrFenced)
 	}
-	must(leader.Append(bounded(t), client.Batch{Fence: 1, Generation: 1}))(t)
+	must(leader.Resume().Append(bounded(t), client.Batch{Fence: 1, Generation: 1}))(t)
 }

@@ -11,7 +11,11 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a call failed. Match on [`Error::kind`], and show the error itself to people.
 #[derive(Clone, PartialEq)]
-pub struct Error(Arc<api::Error>);
+pub struct Error(Arc<api::Error>, EarlierRun);
+
+/// Whether an earlier run of the program may have landed the batch under its token, whatever became of this attempt.
+#[derive(Clone, Copy, PartialEq)]
+struct EarlierRun(bool);
 
 /// What went wrong, in a form that a program can act on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,7 +110,7 @@ impl Error {
     /// Whether an append that failed with this may be in the log, now or later. If so, it is there at most once.
     pub fn may_have_landed(&self) -> bool {
         use ErrorKind::*;
-        matches!(self.kind(), Unknown | AlreadyLanded | Expired { did_not_land: false } | Other)
+        self.1.0 || matches!(self.kind(), Unknown | AlreadyLanded | Expired { did_not_land: false } | Other)
     }
 
     /// The error as the API's message.
@@ -141,7 +145,14 @@ impl Error {
 
     /// The error of the batches behind one that failed with this.
     pub(crate) fn to_stopped(&self) -> Self {
-        Self::new(Code::Stopped, format!("the batch was not appended, because an earlier one failed: {self}"))
+        let stopped =
+            Self::new(Code::Stopped, format!("the batch was not appended, because an earlier one failed: {self}"));
+        Self(stopped.0, self.1)
+    }
+
+    /// The error of a named writer that was turned away before it had learned what became of its tokens.
+    pub(crate) fn unless_by_earlier_run(self) -> Self {
+        Self(self.0, EarlierRun(true))
     }
 
     /// The error of a request that was sent, and that this keeps the client from following up.
@@ -160,7 +171,7 @@ impl From<api::Error> for Error {
             Code::Stale => error.may_have_changed |= flag,
             _ => {}
         }
-        Self(Arc::new(error))
+        Self(Arc::new(error), EarlierRun(false))
     }
 }
 

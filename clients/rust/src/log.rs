@@ -78,8 +78,8 @@ impl Log {
     /// if another candidate has won meanwhile. After any error, or if the future is dropped, the announcement may be in
     /// the log and the earlier leader may have been shut out.
     pub async fn lead(&self, announcement: impl Into<Bytes>) -> Result<Term> {
-        let api::TailResponse { fence, generation, .. } = self.bounds().await?;
-        let writer = self.writer();
+        let api::TailResponse { fence, generation, log_id, .. } = self.bounds().await?;
+        let writer = self.writer().only(log_id); // The fence means nothing in a later log of the name.
         let position = writer.append(Batch::new([announcement]).fence(fence, generation)).await?;
         // A fence lets its equals through, so adding one could make two leaders. No two calls get this sum, since a
         // later announcement has a higher position and no lower fence.

@@ -72,14 +72,22 @@ impl WriterOptions {
 /// Appends to one log. It holds each batch until that is answered, for as long as it takes.
 ///
 /// Batches land in the order in which their sends returned, perhaps with other writers' between them. A writer is a
-/// pipeline, which stops at its first failure: the batches behind that one fail with `Stopped`, and so does every later
-/// send, until [`append`](Self::append) or [`flush`](Self::flush) has returned the failure. So batches that each expect
-/// the tail which the last one leaves make a write-ahead log without holes.
+/// pipeline, which stops for good at its first failure: the batches behind that one fail with `Stopped`, as does every
+/// later send, and every [`flush`](Self::flush) returns the failure. To go on, take another writer from
+/// [`resume`](Self::resume). So batches that each expect the tail which the last one leaves make a write-ahead log
+/// without holes.
 ///
 /// Dropping a writer stops it at once, so flush it first. What is unanswered fails with `Unknown`.
 pub struct Writer {
     shared: Arc<Shared>,
-    task: OnceLock<AbortOnDropHandle<()>>,
+    task: Arc<Task>,
+    pipeline: Pipeline,
+}
+
+/// Runs from the first send until a writer and all that resume it have been dropped.
+struct Task {
+    shared: Arc<Shared>,
+    handle: OnceLock<AbortOnDropHandle<()>>,
 }
 
 /// What the callers share with the writer's task.
@@ -120,31 +128,34 @@ impl Writer {
     pub(crate) fn new(target: Arc<Target>, options: WriterOptions) -> Self {
         let state = State { queue: Queue::new(&options), identity: Identity::default(), attempt: Attempt::default() };
         let (state, queued, answered) = (Mutex::new(state), Notify::new(), Notify::new());
-        Self { shared: Arc::new(Shared { target, options, state, queued, answered }), task: OnceLock::new() }
+        let shared = Arc::new(Shared { target, options, state, queued, answered });
+        let pipeline = shared.lock().queue.resume();
+        Self { task: Arc::new(Task { shared: shared.clone(), handle: OnceLock::new() }), shared, pipeline }
+    }
+
+    /// Keeps a pipeline that has yet to begin to the log with this ID.
+    pub(crate) fn only(self, log_id: u64) -> Self {
+        self.shared.lock().identity.log_id = log_id;
+        self
     }
 
     /// Queues a copy of a batch, and returns a receipt for its position. It waits only while the buffer is full.
     ///
     /// If it fails, or its future is dropped, the batch is not appended and uses no token.
     pub async fn send(&self, batch: impl Into<Batch>) -> Result<Receipt> {
-        self.enqueue(batch.into(), |_| ()).await
-    }
-
-    /// Shows `joining` the pipeline that the batch joins, or that stops it.
-    async fn enqueue(&self, batch: Batch, mut joining: impl FnMut(&Pipeline)) -> Result<Receipt> {
+        let batch = batch.into();
         let (shared, size) = (&self.shared, batch.checked_size()?);
         let router = &shared.target.router;
-        self.task.get_or_init(|| AbortOnDropHandle::new(router.runtime.spawn(stream::run(shared.clone()))));
+        self.task.handle.get_or_init(|| AbortOnDropHandle::new(router.runtime.spawn(stream::run(shared.clone()))));
         tokio::task::coop::consume_budget().await; // A loop of sends must let the connection run.
         let has_room = |queue: &Queue| queue.memory() < shared.options.buffer_bytes;
-        let mut try_push = || {
+        let try_push = || {
             let mut state = shared.lock();
+            if let Some(failure) = self.pipeline.get().filter(|_| !shared.options.independent) {
+                return Some(Err(state.queue.behind(failure)));
+            }
             if !has_room(&state.queue) {
                 return None;
-            }
-            joining(&state.queue.pipeline);
-            if let Some(failure) = state.queue.pipeline.get() {
-                return Some(Err(failure.to_stopped()));
             }
             if state.queue.is_empty() {
                 shared.queued.notify_one();
@@ -171,39 +182,36 @@ impl Writer {
 
     /// Sends a batch, and returns the position of its first entry once it is durable.
     ///
-    /// If it returns a failure that stopped the pipeline, or `Stopped`, the next batch starts a new pipeline.
     /// If the future is dropped or times out, the batch may still land, whole and at most once.
     pub async fn append(&self, batch: impl Into<Batch>) -> Result<u64> {
-        let mut pipeline = None;
-        let outcome = match self.enqueue(batch.into(), |joined| pipeline = Some(joined.clone())).await {
-            Ok(receipt) => self.shared.target.router.in_time(async { Ok(receipt.await) }).await?,
-            Err(error) => Err(error),
-        };
-        if let (Err(error), Some(pipeline)) = (&outcome, pipeline)
-            && error.code() != Code::AlreadyLanded
-        {
-            self.shared.lock().queue.resume(&pipeline);
-        }
-        outcome
+        let receipt = self.send(batch).await?;
+        self.shared.target.router.in_time(async { Ok(receipt.await) }).await?
     }
 
-    /// Waits until every batch sent so far has its answer. Dropping the future changes nothing.
+    /// Waits until every batch sent so far has its answer, and succeeds only if all have landed. Dropping the future
+    /// changes nothing.
     ///
-    /// If the pipeline has stopped, it returns the failure that stopped it, and the next batch starts a new pipeline.
-    /// The errors of an independent writer's batches go only to their receipts.
+    /// Once a batch of this writer has failed, every flush returns that first failure, whoever sent the batch and
+    /// whoever has been told of it. Other batches may have landed, and only their receipts say which. `AlreadyLanded`
+    /// is no failure.
     pub async fn flush(&self) -> Result<()> {
-        let (sends, pipeline) = {
-            let queue = &self.shared.lock().queue;
-            (queue.pushed, queue.pipeline.clone())
-        };
+        let sends = self.shared.lock().queue.pushed;
         self.shared.target.router.in_time(self.shared.until(|queue| queue.popped >= sends)).await?;
-        let Some(failure) = pipeline.get() else { return Ok(()) };
-        self.shared.lock().queue.resume(&pipeline);
-        Err(failure.clone())
+        self.pipeline.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Returns a writer that goes on after this one's failure, in the same log and generation, and with the next
+    /// unused token. Neither stops until both have been dropped.
+    ///
+    /// This writer stays failed. So a task that still uses it can neither send past a failure that it has not seen,
+    /// nor have a flush succeed because another task has dealt with that failure.
+    #[must_use = "this writer stays failed, and only the one that is returned goes on"]
+    pub fn resume(&self) -> Self {
+        Self { shared: self.shared.clone(), task: self.task.clone(), pipeline: self.shared.lock().queue.resume() }
     }
 }
 
-impl Drop for Writer {
+impl Drop for Task {
     fn drop(&mut self) {
         if let Ok(mut state) = self.shared.state.lock() {
             let dropped = Error::unknown("the writer was dropped");

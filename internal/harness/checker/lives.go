@@ -27,7 +27,7 @@ type life struct {
 type attempt struct {
 	// A Caller waits for each answer before it sends the next append.
 	Caller uint32
-	// Pipeline is set if the caller's writer must not go on to another log without failing first.
+	// Pipeline is set if the caller's writer must not go on to another log.
 	Pipeline     bool
 	Began, Ended time.Duration
 	Position     uint64
@@ -106,15 +106,16 @@ func (l *Lives) Check(h *History) {
 	}
 
 	type caller struct {
-		knows    int // the last life that it has made a whole call in
-		pipeline int // the life that its pipeline has landed in
+		knows    int  // the last life that it has made a whole call in
+		pipeline int  // the life that its pipeline has landed in
+		failed   bool // whether its last append did
 	}
 	const none = -1
 	callers := map[uint32]*caller{}
 	for entry, a := range l.appends {
 		c := callers[a.Caller]
 		if c == nil {
-			c = &caller{none, none}
+			c = &caller{knows: none, pipeline: none}
 			callers[a.Caller] = c
 		}
 		fail := func(p Promise, format string, args ...any) {
@@ -144,13 +145,12 @@ func (l *Lives) Check(h *History) {
 			fail(HonestErrors, "failed with %v: %v", code, a.Err)
 		case code == api.Error_NO_SUCH_LOG && found:
 			fail(HonestErrors, "failed with %v, and was read in life %d", code, f.life)
+		case a.Pipeline && c.failed && code == api.Error_NO_SUCH_LOG: // It keeps to a log that is gone.
 		case during != none && (c.knows == during || code == api.Error_NO_SUCH_LOG && !a.Pipeline):
 			// Only a caller's first append to a new log may fail: as a pipeline's end, or unresolved as to the old log.
 			fail(HonestErrors, "failed with %v all within life %d: %v", code, during, a.Err)
 		}
-		if c.knows = during; a.Err != nil {
-			c.pipeline = none
-		} else if found {
+		if c.knows, c.failed = during, a.Err != nil; found && !c.failed {
 			c.pipeline = f.life
 		}
 	}

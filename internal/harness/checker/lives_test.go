@@ -48,7 +48,8 @@ func TestEachCheckOfALogsLivesCatchesItsLie(t *testing.T) {
 			s.delete()
 			s.create()
 			s.append(true, noSuchLog)
-			s.Got(1, 0, s.append(true, nil))
+			s.append(true, noSuchLog)
+			s.Got(1, 0, s.append(false, nil))
 		}},
 		"an entry is in two logs": {AtMostOnce, func(s *saga) {
 			entry := s.append(false, uncertainty)
@@ -65,6 +66,13 @@ func TestEachCheckOfALogsLivesCatchesItsLie(t *testing.T) {
 			s.Got(0, 0, s.append(true, nil))
 			s.delete()
 			s.create()
+			s.Got(1, 0, s.append(true, nil))
+		}},
+		"a pipeline goes on in the next log after a failure": {PipelineStops, func(s *saga) {
+			s.Got(0, 0, s.append(true, nil))
+			s.delete()
+			s.create()
+			s.append(true, noSuchLog)
 			s.Got(1, 0, s.append(true, nil))
 		}},
 		"an entry is lost": {NoSilentDrop, func(s *saga) {

@@ -116,9 +116,17 @@ func (w *workload) appendToAnyLife(endpoints []string, pipeline bool, rng *rand.
 		caller, log := w.writers.Add(1), c.Log(remade)
 		send := func(data []byte) (uint64, error) { return log.Append(w.waiting, data) }
 		if pipeline {
-			writer := log.NewWriter()
+			writer, failures := log.NewWriter(), 0
 			send = func(data []byte) (uint64, error) {
-				return writer.Append(w.waiting, client.Batch{Entries: [][]byte{data}})
+				position, err := writer.Append(w.waiting, client.Batch{Entries: [][]byte{data}})
+				if writer = writer.Resume(); err != nil {
+					failures++
+				}
+				if failures == 3 { // It has had its chances to enter the next log. Only another writer may.
+					writer.Close()
+					caller, writer, failures = w.writers.Add(1), log.NewWriter(), 0
+				}
+				return position, err
 			}
 		}
 		for sleep.For(w.loading, between(rng, time.Millisecond, 2*time.Second)) {

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,6 +94,7 @@ func (w *workload) contend(rng *rand.Rand) {
 		id := t.BeginAppend(w.now(), b)
 		position, err := writer.Append(w.waiting, client.Batch{Entries: t.Entries(id, b.Entries, w.Size), ExpectTail: b.ExpectTail, Fence: b.Fence})
 		w.endUnboundedAppend(t, id, position, err)
+		writer = writer.Resume()
 		switch {
 		case err == nil:
 			tail = position + uint64(b.Entries)
@@ -113,11 +115,13 @@ func (w *workload) writeAhead(rng *rand.Rand) {
 	var fence uint64
 	for sleep.For(w.loading, between(rng, 10*time.Millisecond, 100*time.Millisecond)) {
 		tail, known := t.tail.Load(), fence
+		var failure error // of the first batch that fails
 		for i := range uint64(2 + rng.IntN(4)) {
 			b := checker.Batch{Writer: number, Entries: 1, ExpectTail: new(tail + i), Fence: known, Pipelined: i > 0}
 			id := t.BeginAppend(w.now(), b)
 			batch := client.Batch{Entries: t.Entries(id, 1, w.Size), ExpectTail: b.ExpectTail, Fence: b.Fence}
 			err := writer.Send(w.waiting, batch, func(position uint64, err error) {
+				failure = cmp.Or(failure, err)
 				if w.endUnboundedAppend(t, id, position, err); errors.Is(err, client.ErrFenced) {
 					fence = api.AsError(err).GetValue()
 				}
@@ -126,7 +130,13 @@ func (w *workload) writeAhead(rng *rand.Rand) {
 				w.endUnboundedAppend(t, id, 0, err)
 			}
 		}
-		w.insist(writer.Flush(w.waiting), "flushing writer %d", number)
+		switch err := writer.Flush(w.waiting); {
+		case !failedCondition(err) && !w.insist(err, "flushing writer %d", number):
+			return
+		case (err == nil) != (failure == nil):
+			w.violate(checker.NoSilentDrop, "a flush of writer %d returned %v, and its first failure was %v", number, err, failure)
+		}
+		writer = writer.Resume()
 	}
 }
 

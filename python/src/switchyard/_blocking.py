@@ -14,9 +14,9 @@ from switchyard import aio, errors
 from switchyard._client import BUFFER_BYTES, Term
 from switchyard._credentials import StrPath
 from switchyard._position import Position
-from switchyard._queue import Pipeline, memory_of
+from switchyard._queue import Send, memory_of
 from switchyard._read import Entry
-from switchyard._writer import Send, checked
+from switchyard._writer import checked
 from switchyard.v1 import admin_pb2, log_pb2
 
 T = TypeVar("T")
@@ -134,7 +134,9 @@ class Log:
     ) -> "Writer":
         return Writer(self._log.writer(name, sequence, epoch=epoch, independent=independent, buffer_bytes=buffer_bytes))
 
-    def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
+    def append(
+        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int | None = None
+    ) -> int:
         return _run(self._log.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation))
 
     def lead(self, announcement: bytes) -> Term:
@@ -232,28 +234,28 @@ class Writer:
     """
 
     def __init__(self, writer: aio.Writer) -> None:
-        self._writer = writer
+        self._writer, self._sender, self._pipeline = writer, writer._sender, writer._pipeline
         self._lock = threading.Lock()
-        self._inbox: list[tuple[Send, concurrent.futures.Future[int], Pipeline]] = []
+        self._inbox: list[tuple[Send, concurrent.futures.Future[int]]] = []
         self._inbox_bytes = 0
 
     def send(
-        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0
+        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int | None = None
     ) -> concurrent.futures.Future[int]:
         """The future's callbacks run on the client's thread, so they must not block."""
         loop, send = _background.loop(), checked(entries, expect_tail, fence, generation)
         position = Position()
         with self._lock:
-            if (pipeline := self._writer._pipeline_with_room(self._inbox_bytes)) is not None:
+            if self._pipeline.failure is None and self._sender.has_room(self._inbox_bytes):
                 if not self._inbox:
                     loop.call_soon_threadsafe(self._empty_inbox)
-                self._inbox.append((send, position, pipeline))
+                self._inbox.append((send, position))
                 self._inbox_bytes += memory_of(send[0])
                 return position
 
         async def wait_and_send() -> None:
-            await self._writer._await_room()
-            self._writer._push(send, position)
+            await self._sender.await_room()
+            self._sender.push(send, position, self._pipeline)
 
         _run(wait_and_send())
         return position
@@ -261,20 +263,30 @@ class Writer:
     def _empty_inbox(self) -> None:
         failed = []
         with self._lock:  # A sender must find each batch counted, either in the inbox or in the writer.
-            for send, position, pipeline in self._inbox:
+            for send, position in self._inbox:
                 try:
-                    self._writer._push(send, position, pipeline)
+                    self._sender.push(send, position, self._pipeline)
                 except errors.Error as error:
+                    self._pipeline.failure = self._pipeline.failure or error  # The send has returned, so a flush tells.
                     failed.append((position, error))
             self._inbox, self._inbox_bytes = [], 0
         for position, failure in failed:
             position.set_exception(failure)
 
-    def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
+    def append(
+        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int | None = None
+    ) -> int:
         return _run(self._writer.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation))
 
     def flush(self) -> None:
         _run(self._writer.flush())
+
+    def resume(self) -> "Writer":
+        async def on_the_loop() -> aio.Writer:
+            return self._writer.resume()
+
+        resumed = _run(on_the_loop())
+        return self if resumed is self._writer else Writer(resumed)
 
     def close(self) -> None:
         _run(self._writer.close())

@@ -16,12 +16,14 @@ from switchyard._call import Request, Response, call, retrying
 from switchyard._closed import ClosedWriters
 from switchyard._connection import Connection
 from switchyard._credentials import Credentials, StrPath
+from switchyard._iterators import Chunks, Entries
 from switchyard._nodes import Nodes
 from switchyard._read import Entry, Reader
 from switchyard._retry import backoff
 from switchyard._router import Router
+from switchyard._sender import Sender
 from switchyard._timeouts import STALL
-from switchyard._writer import Writer
+from switchyard._writer import Writer, check_options
 from switchyard.v1 import admin_pb2, log_pb2
 
 BUFFER_BYTES = 64 << 20
@@ -72,7 +74,7 @@ class Client:
             random.SystemRandom().shuffle(endpoints)
         self._router = Router(Nodes(endpoints, Credentials(ca, access_token, access_token_file, only_grpc), timeout))
         self._logs: dict[str, Log] = {}
-        self._open_writers: set[Writer] = set()
+        self._open_writers: set[Sender] = set()
 
     def log(self, name: str) -> "Log":
         """The handle on a log, the same one each time. It does not check that the log exists."""
@@ -131,7 +133,7 @@ class Term(NamedTuple):
 class Log:
     """A handle on one log. Positions are dense from 0, and the tail is the first unwritten position."""
 
-    def __init__(self, router: Router, open_writers: set[Writer], name: str) -> None:
+    def __init__(self, router: Router, open_writers: set[Sender], name: str) -> None:
         self._router, self._open_writers, self.name = router, open_writers, name
         self._closed_writers = ClosedWriters(router.nodes)
         self._shared = self.writer(independent=True)
@@ -157,10 +159,11 @@ class Log:
         passed, and a new writer of that name then fails with `Expired`. A log that can no longer tell new names from
         old ones takes only writers with an `epoch`, which `bounds` gave before the name's first append.
 
-        An `independent` writer is for callers that share it unknowingly: no batch's failure stops another, and the
-        writer goes on to a later log of the same name.
+        An `independent` writer is for callers that share it unknowingly: no batch's failure stops another, though it
+        fails every flush, and the writer goes on to a later log of the same name.
         """
-        return Writer(
+        check_options(self.name, name, sequence, epoch)
+        sender = Sender(
             self._router,
             self._open_writers,
             self._closed_writers,
@@ -171,8 +174,11 @@ class Log:
             independent=independent,
             buffer_bytes=buffer_bytes,
         )
+        return Writer(sender)
 
-    async def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
+    async def append(
+        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int | None = None
+    ) -> int:
         """`Writer.append` on an independent writer that all callers share, so concurrent appends travel together."""
         return await self._shared.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation)
 
@@ -185,13 +191,14 @@ class Log:
         """
         bounds = await self.bounds()
         async with self.writer() as writer:
+            writer._sender.identity.log_id = bounds.log_id  # The fence means nothing in a later log of the name.
             position = await writer.append(announcement, fence=bounds.fence, generation=bounds.generation)
             # A fence lets its equals through, so adding one could make two leaders. No two calls get this sum, since a
             # later announcement has a higher position and no lower fence.
             fence = bounds.fence + position + 1
             return Term(fence, bounds.generation, await writer.append(fence=fence, generation=bounds.generation))
 
-    async def read(
+    def read(
         self,
         start: int | None = None,
         stop: int | None = None,
@@ -206,7 +213,8 @@ class Log:
         """Yields entries in order, each once and without gaps, from `start` or the trim point to before `stop`.
 
         It ends at the tail, having covered every append that was acknowledged before it began, unless told to `follow`.
-        The client's timeout bounds only the time for which the cluster does not answer.
+        The client's timeout bounds only the time for which the cluster does not answer. To cancel a step, as with a
+        timeout around `anext`, loses no entry. After an error, every further step raises it again.
 
         Instead of at `start`, it may begin at the first entry whose time is `since` or later, or with the `last` so
         many before the tail or `stop`. Either leaves out what has been trimmed. It ends after `limit` entries.
@@ -227,10 +235,7 @@ class Log:
             after_segment=after_segment,
             stop_if_read_only=stop_if_read_only,
         )
-        async with contextlib.aclosing(chunks):
-            async for chunk in chunks:
-                for entry in chunk:
-                    yield entry
+        return Entries(chunks)
 
     def read_chunks(
         self,
@@ -256,7 +261,7 @@ class Log:
             limit=limit,
             after_segment=after_segment,
         )
-        return reader.chunks(stop_if_read_only=stop_if_read_only and not follow)
+        return Chunks(lambda: reader.chunks(stop_if_read_only=stop_if_read_only and not follow))
 
     async def tail(self) -> int:
         """The first unwritten position. It covers every append that was acknowledged, to anyone, before the call."""

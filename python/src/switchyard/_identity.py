@@ -97,7 +97,7 @@ class Identity:
         else:
             queue.restart()
             queue.covered = queued
-        if self.log_id == 0 and not queue.independent:
+        if queue.generation is None and not queue.independent:
             queue.generation = bounds.generation
         self.writer, self.log_id = writer, bounds.log_id
         self._window, self._last_use = bounds.dedup_window_ms / 1000, 0

@@ -36,6 +36,15 @@ class Nodes:
         self._failure, self._failed_at = "", -math.inf  # the latest, for error messages
         self._dialing = asyncio.Lock()
         self._streams = 0
+        self._loop: asyncio.AbstractEventLoop | None = None  # the one that first used the client
+
+    def check_loop(self) -> None:
+        """The client's tasks and connections end with their event loop, so a call from another could only time out."""
+        loop = asyncio.get_running_loop()
+        if self._loop is None:
+            self._loop = loop
+        elif self._loop is not loop:
+            raise errors.Invalid("this client belongs to another event loop: make one for each, as in each asyncio.run")
 
     def next(self, among: Sequence[str] = ()) -> str:
         """The node to try when the client needs one, among the given endpoints if it has any of those.
@@ -131,6 +140,7 @@ class Nodes:
     @contextlib.asynccontextmanager
     async def deadline(self, began: float | None = None, at_least: float = 0) -> AsyncIterator[None]:
         """Bounds a block by the client's timeout, which may have begun to run earlier."""
+        self.check_loop()
         began = now() if began is None else began
         try:
             async with asyncio.timeout(None if self.timeout is None else max(began + self.timeout - now(), at_least)):

@@ -35,7 +35,10 @@ _SEND_OVERHEAD = 256
 class Conditions(NamedTuple):
     expect_tail: int | None
     fence: int
-    generation: int
+    generation: int | None
+
+
+Send = tuple[list[bytes], Conditions]
 
 
 def memory_of(entries: Sequence[bytes]) -> int:
@@ -48,7 +51,7 @@ Answer = asyncio.Future[int] | concurrent.futures.Future[int]
 
 @dataclasses.dataclass(slots=True)
 class Pipeline:
-    """A run of a writer's batches, which ends with the first that fails."""
+    """The batches of one `Writer`. Its first failure is never cleared."""
 
     failure: errors.Error | None = None
 
@@ -82,8 +85,8 @@ class Batch:
 
 
 class Queue:
-    def __init__(self, *, join: bool, independent: bool, sequence: int) -> None:
-        self._join = join  # whether sends may share a batch
+    def __init__(self, *, named: bool, independent: bool, sequence: int) -> None:
+        self._named, self._join = named, not named  # The second says whether sends may share a batch.
         self.independent = independent
         self.sequence = sequence  # of the oldest batch
         self.pipeline, self._pipeline_start = Pipeline(), sequence
@@ -189,7 +192,7 @@ class Queue:
                 sequence=self.sequence + len(self.sent),
                 expect_tail=expect_tail,
                 fence=fence,
-                generation=generation if fence or generation else self.generation,
+                generation=self.generation if generation is None else generation,
                 entries_each=batch.each if batch.each < len(batch.entries) else 0,
             )
             if batch.attempts == 0:
@@ -243,8 +246,33 @@ class Queue:
         if certain:
             for batch in (*self.sent, *self.due):
                 batch.attempts = 0
-        self.fail_all(stopped_by(cause), cause)
+        self.fail_all(self.behind(cause), cause)
         return certain
+
+    def fail(self, error: errors.Error) -> errors.Error:
+        """Records a batch's failure and returns it. A thread that sees the batch fail must find the pipeline failed."""
+        if self.pipeline.failure is None:
+            self.pipeline.failure = error
+        return error
+
+    def resume(self) -> Pipeline:
+        """The newest pipeline, which is a new one if the last has failed. So all the earlier ones have failed."""
+        if self.pipeline.failure is not None:
+            self.pipeline = Pipeline()
+        return self.pipeline
+
+    def behind(self, cause: errors.Error) -> errors.Error:
+        """The error of a batch that is not sent because an earlier one has failed.
+
+        A log that has forgotten a named writer has also forgotten whether an earlier run landed this batch.
+        """
+        if self._named and isinstance(cause, errors.Expired):
+            return self.uncertain_if_named(cause)
+        return stopped_by(cause)
+
+    def uncertain_if_named(self, error: errors.Error) -> errors.Error:
+        """Takes back a node's word that an expired attempt did not land, since an earlier run may have made others."""
+        return errors.Expired(str(error)) if self._named and isinstance(error, errors.Expired) else error
 
     def fail_all(self, error: errors.Error, cause: errors.Error | None = None) -> None:
         """Fails every batch, which stops a pipeline. Those that cannot have landed leave their tokens to the next."""
@@ -254,9 +282,7 @@ class Queue:
             if batch.attempts > 0:
                 free = self.sequence
                 outcome = error if isinstance(error, errors.Unknown) else unknown_outcome(cause or error)
-            if not self.independent and self.pipeline.failure is None:
-                self.pipeline.failure = outcome
-            batch.finish(outcome)
+            batch.finish(self.fail(outcome))
         self.sequence = self._pipeline_start = free
 
     def rewind(self) -> None:

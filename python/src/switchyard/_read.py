@@ -125,7 +125,7 @@ class Reader:
             setattr(request, "from", self._next)  # a keyword in Python
         stream = connection.log.Read(request, metadata=nodes.credentials.metadata())
         responses = aiter(stream)
-        position, end, idle_since = self._next or 0, self._stop, now()
+        position, end, idle_since, heard = self._next or 0, self._stop, now(), False
         owed_after, at_least = stretch(SILENCE, self._retry.timeouts), 0.0
         try:
             while True:
@@ -134,9 +134,13 @@ class Reader:
                     async with nodes.deadline(self._progress, at_least):
                         await connection.await_response(reading, owed_after)
                 if (response := result(reading)) is None:
-                    if self._follow and not self._reached(position) and self._limit != 0:
+                    # A proxy may end a stream cleanly, so only the position shows that the read is whole.
+                    # An old node names no end.
+                    whole = position >= end if end is not None else heard and not self._follow
+                    if not whole and self._limit != 0:
                         raise errors.Unknown("the node ended the stream")
                     return
+                heard = True
                 if self._next not in (None, response.position):
                     raise errors.Unknown(f"the node sent position {response.position} instead of {self._next}")
                 connection.hear(response.routing if response.HasField("routing") else None)

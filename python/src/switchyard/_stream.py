@@ -17,6 +17,7 @@ from switchyard._timeouts import now
 from switchyard.v1 import log_pb2
 
 _SMALL_BYTES = 4 << 10  # which cross any link in time
+_MAX_IDLE = 10.0  # A stream is closed after so many seconds, so that a client may write to any number of logs in turn.
 
 
 class Spent(Exception):
@@ -72,7 +73,9 @@ class Stream:
                 with running(anext(responses, None)) as reading:
                     while not (queue or self._running_on or reading.done() or connection.left.done()):
                         either: list[asyncio.Future[Any]] = [reading, self._changes.next(), connection.left]
-                        await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+                        done, _ = await asyncio.wait(either, timeout=_MAX_IDLE, return_when=asyncio.FIRST_COMPLETED)
+                        if not (done or queue):
+                            raise Restart
                     began = now()
                     await connection.await_response(reading, retry.patience.timeout)
                 if (response := result(reading)) is None:
@@ -163,8 +166,8 @@ class Stream:
             identity.used(batch.first_sent or 0)
             if error is None:  # A log that has forgotten a writer gives it no position.
                 identity.checked = batch.last_sent
-            elif not (queue.independent or isinstance(error, errors.AlreadyLanded)):
-                queue.pipeline.failure = error  # A thread that sees the batch fail must find the pipeline stopped.
+            elif not isinstance(error, errors.AlreadyLanded):
+                error = queue.fail(queue.uncertain_if_named(error))
             batch.finish(outcome.position if error is None else error)
             if error is None or isinstance(error, errors.AlreadyLanded):
                 continue

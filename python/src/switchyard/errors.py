@@ -1,7 +1,8 @@
 """What a call can raise.
 
 An append that raises `Unknown`, `Expired` or `AlreadyLanded` may be in the log, once. After any other error it is not,
-and never will be.
+and never will be. A named writer that is turned away, as for its access token, has not learned what an earlier run
+landed under its tokens: send those batches again under the same ones.
 """
 
 from typing import ClassVar

@@ -20,7 +20,7 @@ const MAX_NAME_BYTES: usize = 256;
 pub(super) struct Identity {
     /// There is none while the writer needs an epoch.
     pub writer: Option<api::Writer>,
-    log_id: u64,
+    pub log_id: u64,
     /// Half of the time for which the log remembers an idle writer, unless the epoch cannot be renewed.
     renew_after: Option<Duration>,
     /// It is kept by both clocks, since the monotonic one stands still while a machine is suspended.
@@ -108,7 +108,7 @@ impl Shared {
             state.queue.restart();
             state.queue.covered = queued;
         }
-        if log_id == 0 && !options.independent {
+        if state.queue.generation.is_none() && !options.independent {
             state.queue.generation = Some(bounds.generation);
         }
         state.queue.replay_end = replay_end;

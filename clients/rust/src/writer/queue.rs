@@ -32,7 +32,7 @@ const ENTRY_OVERHEAD: usize = 4;
 /// What a batch takes in memory beside its entries.
 const BATCH_OVERHEAD: usize = 320;
 
-/// A run of a writer's batches, which ends with the first failure. It holds that failure.
+/// The batches of one `Writer`. It holds their first failure.
 pub(super) type Pipeline = Arc<OnceLock<Error>>;
 
 /// One token's worth of sends. Once sent it never changes, for a token must always carry the same bytes.
@@ -47,7 +47,7 @@ pub(super) struct Joined {
     /// How many entries each of its sends has, other than those with none.
     each: usize,
     sends: u64,
-    pub answer: Answer,
+    answer: Answer,
     /// How many attempts may have landed.
     pub attempts: u32,
     pub first_sent: Option<Instant>,
@@ -72,13 +72,14 @@ impl Joined {
 
 #[derive(Default)]
 pub(super) struct Queue {
-    /// Whether sends may share a token.
-    join: bool,
+    /// The sends of a named writer never share a token.
+    named: bool,
     independent: bool,
     batches: VecDeque<Joined>,
     /// The sequence number of the oldest batch.
     pub sequence: u64,
-    pub pipeline: Pipeline,
+    /// The newest pipeline. All the earlier ones have failed.
+    pipeline: Pipeline,
     pipeline_start: u64,
     /// The generation of the batches that name none, unless any will do.
     pub generation: Option<u64>,
@@ -102,7 +103,7 @@ pub(super) struct Queue {
 impl Queue {
     pub fn new(options: &WriterOptions) -> Self {
         Self {
-            join: options.name.is_none(),
+            named: options.name.is_some(),
             independent: options.independent,
             sequence: options.sequence,
             pipeline_start: options.sequence,
@@ -136,7 +137,7 @@ impl Queue {
     pub fn push(&mut self, batch: &Batch, size: usize) -> Receipt {
         let count = batch.entries.len();
         let size = size + count * ENTRY_OVERHEAD;
-        let may_join = self.join && self.len() > self.covered;
+        let may_join = !self.named && self.len() > self.covered;
         if !self.batches.back().is_some_and(|last| may_join && last.can_take(batch, size, self.independent)) {
             // After a batch that has filled up, the next will likely be as large.
             let full = self.batches.back().filter(|last| last.sends > 1 && last.size + size > FULL_BYTES);
@@ -250,8 +251,7 @@ impl Queue {
         if certain {
             self.batches.iter_mut().for_each(|batch| batch.attempts = 0);
         }
-        self.pipeline.get_or_init(|| cause.clone());
-        self.fail_all(&cause.to_stopped(), cause);
+        self.fail_all(&self.behind(cause), cause);
         certain
     }
 
@@ -264,19 +264,36 @@ impl Queue {
             if batch.attempts > 0 {
                 (free, error) = (self.sequence, cause.to_unknown());
             }
-            if !self.independent {
-                self.pipeline.get_or_init(|| error.clone());
-            }
-            batch.answer.give(Err(error));
+            self.answer(batch, Err(error));
         }
         (self.sequence, self.pipeline_start) = (free, free);
     }
 
-    /// Takes batches again, now that a caller is told of this pipeline's failure, unless another was quicker.
-    pub fn resume(&mut self, failed: &Pipeline) {
-        if Arc::ptr_eq(failed, &self.pipeline) && failed.get().is_some() {
+    /// Answers a batch that has left the queue, and records its failure.
+    pub fn answer(&self, batch: Joined, outcome: Result<u64, Error>) {
+        let outcome = outcome.map_err(|error| match error.code() {
+            // The node speaks only for one attempt, and an earlier run of a named writer may have made others.
+            Code::Expired if self.named => Error::new(Code::Expired, error),
+            _ => error,
+        });
+        if let Some(error) = outcome.as_ref().err().filter(|error| error.code() != Code::AlreadyLanded) {
+            self.pipeline.get_or_init(|| error.clone());
+        }
+        batch.answer.give(outcome);
+    }
+
+    /// The error of a batch that is not sent because an earlier one has failed. A log that has forgotten a named
+    /// writer has also forgotten whether an earlier run of the program landed this batch.
+    pub fn behind(&self, cause: &Error) -> Error {
+        if self.named && cause.code() == Code::Expired { cause.clone() } else { cause.to_stopped() }
+    }
+
+    /// Returns the newest pipeline, which is a new one if the last has failed.
+    pub fn resume(&mut self) -> Pipeline {
+        if self.pipeline.get().is_some() {
             self.pipeline = Pipeline::default();
         }
+        self.pipeline.clone()
     }
 
     /// Makes everything due again, for a new stream.

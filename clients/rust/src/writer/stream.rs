@@ -79,6 +79,9 @@ pub(super) async fn run(shared: Arc<Shared>) {
             }
             Ok(End::Failed(error)) | Err(error) => {
                 let mut state = shared.lock();
+                let replaying = state.identity.log_id == 0 || state.queue.sequence < state.queue.replay_end;
+                let hides_replay = shared.options.name.is_some() && replaying && error.code() != Code::NoSuchLog;
+                let error = if hides_replay { error.unless_by_earlier_run() } else { error };
                 state.queue.fail_all(&error, &error);
                 state.identity.writer = None;
                 shared.answered.notify_waiters();
@@ -252,7 +255,7 @@ impl State {
         if outcome.is_ok() {
             identity.checked = batch.last_sent; // A log that has forgotten a writer gives it no position.
         }
-        batch.answer.give(outcome.clone());
+        queue.answer(batch, outcome.clone());
         match outcome.err().filter(|error| error.code() != Code::AlreadyLanded) {
             Some(error) if options.independent => {
                 attempt.spent |= error.code() == Code::Expired || !(named || error.is_failed_condition());
@@ -285,7 +288,8 @@ impl State {
             if matches!(error.code(), Code::NoSuchLog | Code::Expired) && roams {
                 // What may have landed in the deleted log, and been read there, must not land again in the next.
                 while self.queue.unresolved() {
-                    self.queue.pop().expect("a batch is unresolved").answer.give(Err(error.to_unknown()));
+                    let batch = self.queue.pop().expect("a batch is unresolved");
+                    self.queue.answer(batch, Err(error.to_unknown()));
                 }
                 end = End::Spent;
             }

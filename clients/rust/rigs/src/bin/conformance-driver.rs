@@ -1,6 +1,9 @@
 //! Lets the conformance suite drive the client. test/conformance/README.md has the protocol.
 
-use std::collections::{HashMap, VecDeque};
+use std::{
+    collections::{HashMap, VecDeque},
+    time::Duration,
+};
 
 use switchyard_client::{Batch, Client, Log, Read, Reader, Receipt, Result, Writer, WriterOptions};
 
@@ -37,6 +40,7 @@ impl Arguments<'_> {
 struct Driver {
     log: Log,
     writer: Writer,
+    former: Option<Writer>,
     sends: VecDeque<Result<Receipt>>,
     reader: Reader,
 }
@@ -48,19 +52,26 @@ impl Driver {
             builder = builder.ca_file(ca).access_token_file(args["access_token_file"]);
         }
         let log = builder.build().expect("valid settings").log(args["log"]);
-        Self { writer: log.writer(), sends: VecDeque::new(), reader: log.read(Read::all()), log }
+        Self { writer: log.writer(), former: None, sends: VecDeque::new(), reader: log.read(Read::all()), log }
     }
 
     async fn obey(&mut self, verb: &str, args: &Arguments<'_>) -> Result<String> {
+        let writer = self.former.as_ref().filter(|_| args.0.contains_key("former")).unwrap_or(&self.writer);
         match verb {
             "connect" => {}
             "writer" => {
                 let sequence = args.number("sequence").unwrap_or(0);
                 let named = args.0.get("name").map(|&name| WriterOptions::default().named(name, sequence));
-                self.writer = self.log.writer_with(named.unwrap_or_default());
+                let options = args.with("independent", named.unwrap_or_default(), |options, _| options.independent());
+                (self.writer, self.former) = (self.log.writer_with(options), None);
             }
-            "send" => self.sends.push_back(self.writer.send(args.batch()).await),
-            "flush" => drop(self.writer.flush().await),
+            "send" => self.sends.push_back(writer.send(args.batch()).await),
+            "abandon" => drop(tokio::time::timeout(Duration::from_millis(10), writer.append(args.batch())).await),
+            "flush" => writer.flush().await?,
+            "resume" => {
+                let resumed = writer.resume();
+                self.former = Some(std::mem::replace(&mut self.writer, resumed));
+            }
             "read" => self.reader = self.log.read(args.read()),
             _ => return self.ask(verb, args).await,
         }

@@ -3,7 +3,7 @@ use std::{fs, time::Duration};
 use switchyard_client::{
     Client,
     ErrorKind::*,
-    Read,
+    Read, WriterOptions,
     api::{CreateAccessTokenRequest, RevokeAccessTokenRequest, access_client::AccessClient},
     rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider},
 };
@@ -29,6 +29,12 @@ async fn access_tokens_open_what_they_grant_and_can_be_replaced() {
         let log = builder.build().unwrap().log("orders");
         assert_eq!(failure(log.tail().await), Unauthenticated);
         assert_eq!(failure(log.append("forged").await), Unauthenticated);
+        // It has not learned whether an earlier run landed the batch.
+        let replaying = log.writer_with(WriterOptions::default().named("importer", 0));
+        for kind in [Unauthenticated, Stopped] {
+            let error = replaying.append("forged").await.unwrap_err();
+            assert_eq!((error.kind(), error.may_have_landed()), (kind, true));
+        }
         assert_eq!(failure(text(&log, Read::all()).await), Unauthenticated);
     }
     let auditor = as_admin().access_token(token(&["read:orders"]).await.text).build().unwrap();
