@@ -41,6 +41,11 @@ func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error)
 			return nil, err
 		}
 	}
+	if !storeLost { // The backup takes the records that were read last.
+		if _, err := e.Store.Kept(t); err != nil {
+			return nil, err
+		}
+	}
 	backup := e.Store.Backup()
 	if err := e.Store.AddCursorsAndAccessTokens(t, backup, storeLost); err != nil {
 		return nil, err

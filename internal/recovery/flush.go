@@ -11,9 +11,10 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A flushRequest asks a node to save a manifest that has the store's chains and nodes as they are now, and perhaps its cursors.
+// A flushRequest asks a node to save a manifest that has the store's chains and nodes as they are now, and perhaps its cursors or what it keeps.
 type flushRequest struct {
 	Cursors bool `cbor:",omitempty"`
+	Kept    bool `cbor:",omitempty"`
 	// Lone or Choice, if it is set, is saved in their place, for which the store need not answer.
 	Lone   []LoneSegment `cbor:",omitempty"`
 	Choice *chain.Choice `cbor:",omitempty"`

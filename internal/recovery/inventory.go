@@ -86,7 +86,12 @@ type inventory struct {
 // intact reports whether the node still holds all that the lost chains had placed on it.
 func (i *inventory) intact() bool { return i.manifest.Disk == i.disk }
 
-func (r *Rebuilder) serveAccount(*loop.Task, string, *rpc.Nothing) (*account, error) {
+func (r *Rebuilder) serveAccount(t *loop.Task, _ string, _ *rpc.Nothing) (*account, error) {
+	if len(r.logs.Store.LastKept().Records) > 0 { // The rebuild may condemn any copy once this node has answered.
+		if err := r.logs.Store.RestoreKept(t); err != nil {
+			return nil, err
+		}
+	}
 	a := &account{Disk: r.Recorder.disk, Payload: rpc.Payload{Blobs: [][]byte{r.manifest.encode()}}}
 	for _, protocol := range slices.Sorted(maps.Keys(r.logs.Protocols)) {
 		locations := []string{""} // One that cannot be listed is a place that never answers.

@@ -54,6 +54,8 @@ type Manifest struct {
 	Lone []LoneSegment `json:"lone,omitempty"`
 	// Brought are the IDs of the copies that the disk had when it joined a history whose parent it had missed. See ancestor.go.
 	Brought []uint64 `json:"brought,omitempty"`
+	// Kept says which copies were given up, and have not been purged.
+	Kept metastore.KeptList `json:"kept,omitzero"`
 	// Revoked is the encoding of [metastore.Revocations].
 	Revoked []byte `json:"revoked,omitempty"`
 }

@@ -7,6 +7,7 @@
 //	manifest.go, recorder.go  what each node writes down beforehand, which no copy would show
 //	flush.go, deletions.go    how a change, or a deletion, reaches the manifests of other nodes
 //	cursors.go                the cursors among that, and how they come back
+//	kept.go                   the records of what was given up, which the manifests have too
 //	inventory.go              what a node's disk, an archive or the etcd protocol holds
 //	compare.go                whether an inventory may be that of an older copy of a disk
 //	evidence.go               all the answers, sorted by log and by segment
@@ -264,6 +265,8 @@ func (r *Rebuilder) round(t *loop.Task) error {
 	} else if slices.ContainsFunc(store.Chains(), func(c *chain.Chain) bool { return c.Recovery != nil }) {
 		stage = metastore.Complete
 	} else if err := r.setAsideUnclaimed(t, e); err != nil {
+		return err
+	} else if err := r.condemnKeptArchives(t); err != nil {
 		return err
 	}
 	if err := store.AdvanceRestoration(t, stage); err != nil || stage != metastore.Partial || store.Holding() {

@@ -104,6 +104,7 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, c
 	copies.Keep(b.manifest.Brought)
 	logs.Store.AccessTokens.Learn(b.manifest.Revoked)
 	logs.Store.SaveRevocations = func(t *loop.Task) error { b.Flush(t); return b.err }
+	logs.Store.FollowKept(b.manifest.Kept, b.ask)
 	logs.Store.OnNodes(b.ask)
 	logs.Store.OnRestoration(b.ask)
 	logs.Store.OnChain(b.noteChain)
@@ -125,6 +126,9 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, c
 		err := logs.Store.Sync(t)
 		if err == nil && req.Cursors {
 			err = logs.Store.SyncCursors(t)
+		}
+		if err == nil && req.Kept {
+			_, err = logs.Store.Kept(t)
 		}
 		if b.Flush(t); err == nil && req.Cursors && b.cursors.behind {
 			err = metastore.ErrUnreachable
@@ -176,6 +180,7 @@ func (b *Recorder) keep(t *loop.Task) {
 			b.recordBrought(t)
 			b.recordNodes(t)
 			b.recordLogs(t)
+			b.manifest.Kept = b.logs.Store.LastKept()
 		}
 		b.save(t)
 		b.served = serving

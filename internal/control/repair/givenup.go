@@ -79,7 +79,10 @@ func (k *Repairer) keep(t *loop.Task, log string, s *chain.Segment, successor *c
 	if successor != nil {
 		records = append(records, metastore.Kept{Log: log, Number: successor.Number, ID: successor.ID, Placement: successor.Placement})
 	}
-	return k.logs.Store.Keep(t, records...)
+	if err := k.logs.Store.Keep(t, records...); err != nil || len(records) == 0 {
+		return err
+	}
+	return k.RecordKept(t)
 }
 
 // ServeGivenUp lets every node reach this one's directories.

@@ -55,6 +55,8 @@ type Repairer struct {
 	// BeforeSharedDelete takes its place for garbage that is on no node, such as an archive's.
 	BeforeDelete       func(*loop.Task)
 	BeforeSharedDelete func(*loop.Task) error
+	// RecordKept returns once a restore would have the store's records of what is kept.
+	RecordKept func(*loop.Task) error
 	// SaveUnproven durably appends to the operator's file with a name, and returns its path. It is called away from the loop.
 	SaveUnproven func(name string, lines []byte) (path string, _ error)
 	// UnopenedEtcd, if set, says why this node's member of the etcd protocol may have entries that cannot be read just yet, or is empty.

@@ -68,6 +68,8 @@ type rig struct {
 	format4 bool
 	// givenUp is what accepted losses have written to files.
 	givenUp []byte
+	// restorable is set if the nodes that start keep recovery manifests.
+	restorable bool
 	// cacheBytes, if set, is the size of the disk's cache on each node that starts.
 	cacheBytes int64
 }
@@ -79,6 +81,8 @@ type node struct {
 	fs          *memfs.FS
 	identity    uint64
 	incarnation *incarnation
+	// manifest is the recovery manifest that it has saved.
+	manifest []byte
 	// clockError is how wrong the wall clock of its next incarnation will be.
 	clockError time.Duration
 	// lacksMirrors is set if it reads only the first location of an archive.
@@ -226,6 +230,7 @@ func (r *rig) start(name string) {
 		Self:     metastore.Node{Name: name, Zone: n.zone, Disk: n.identity},
 		Endpoint: rpc.NewEndpoint(l, name, p), KV: p, Disk: store,
 		Limits: dedup.DefaultLimits, Upkeep: r.options, Logger: slog.New(slog.DiscardHandler),
+		Manifest: r.manifestFile(n),
 		SaveUnproven: func(name string, lines []byte) (string, error) {
 			r.givenUp = append(r.givenUp, lines...)
 			return name, nil

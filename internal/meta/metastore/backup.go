@@ -32,6 +32,8 @@ type Backup struct {
 	Logs         []BackedUpLog `json:"logs"`
 	// Quotas are by their patterns.
 	Quotas map[string]Quota `json:"quotas,omitempty"`
+	// Kept are the records of what was given up, and has not been purged.
+	Kept AllKept `json:"kept,omitempty"`
 	// Ancestors are the clusters that Cluster was restored from, directly or not. An empty ID stands for any that are not known.
 	Ancestors []string `json:"ancestors,omitempty"`
 	// Ignored are the histories that those restores turned down.
@@ -70,7 +72,7 @@ type BackedUpLog struct {
 
 // Backup returns the mirror as it is, with no commit points, and without what [Store.AddCursorsAndAccessTokens] adds.
 func (s *Store) Backup() *Backup {
-	b := &Backup{Format: formatAt(s.ClusterVersion()), Taken: s.endpoint.Now(), Quotas: s.quotasInForce()}
+	b := &Backup{Format: formatAt(s.ClusterVersion()), Taken: s.endpoint.Now(), Quotas: s.quotasInForce(), Kept: s.kept.list.Records}
 	b.Ignored = s.restoration.Descent.Ignored()
 	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
 		b.Nodes = append(b.Nodes, s.nodes[name])
@@ -142,6 +144,7 @@ func (b *Backup) pairs(id uint64) []Pair {
 		pairs = append(pairs, nodePair(n.Name, n, version.Newest))
 	}
 	pairs = append(pairs, b.quotaPairs()...)
+	pairs = append(pairs, keptPairs(b.Kept)...)
 	pairs = append(pairs, b.cursorAndTokenPairs()...)
 	for _, log := range b.Logs {
 		c := log.Chain.Restored(log.CommitPoint, log.Last)

@@ -54,19 +54,25 @@ func (all AllKept) Of(segment uint64) AllKept {
 
 // Keep writes records. It must come before the change that may condemn their placements.
 func (s *Store) Keep(t *loop.Task, records ...Kept) error {
-	var pairs []Pair
+	return s.write(t, keptPairs(records)...)
+}
+
+func keptPairs(records []Kept) (pairs []Pair) {
 	for _, k := range records {
 		key := keptPrefix + k.Name()
 		if !slices.ContainsFunc(pairs, func(p Pair) bool { return p.Key == key }) { // etcd refuses two writes of one key.
 			pairs = append(pairs, Pair{Key: key, Value: encode(k)})
 		}
 	}
-	return s.write(t, pairs...)
+	return pairs
 }
 
 // Kept reads the records. Whoever deletes garbage calls it after reading the garbage, and so misses none that matters.
 func (s *Store) Kept(t *loop.Task) (AllKept, error) {
-	pairs, _, err := s.kv.Range(t, keptPrefix, 0)
+	if err := s.RestoreKept(t); err != nil {
+		return nil, err
+	}
+	pairs, revision, err := s.kv.Range(t, keptPrefix, 0)
 	if err != nil {
 		return nil, unreachable(err)
 	}
@@ -76,6 +82,7 @@ func (s *Store) Kept(t *loop.Task) (AllKept, error) {
 			return nil, err
 		}
 	}
+	s.noteKept(slices.Clone(all), revision)
 	return all, nil
 }
 

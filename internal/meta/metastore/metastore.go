@@ -21,6 +21,7 @@
 //	dead/nodes/NAME/ID         the part of that which a node holds
 //	dead/shared/ID             the part which no node holds
 //	dead/logs/ID               a deleted log whose segments are still listed
+//	kept/NAME                  a placement that may hold what was given up: see kept.go
 //	cursors/ID/                the floor of the log with that ID: see cursors.go
 //	cursors/ID/NAME            one of its cursors
 //	access/tokens/DIGEST       an access token
@@ -127,6 +128,7 @@ type Store struct {
 	etcdCluster   EtcdCluster
 	onEtcdCluster []func()
 	restoration   Restoration
+	kept          keptMirror
 
 	attempts map[*loop.Task]*Attempt
 	lastRead Revision
@@ -305,6 +307,7 @@ func (s *Store) mirror(t *loop.Task) {
 		if err == nil {
 			backoff.Reset()
 			s.announceGarbage(Unsorted, Shared, NodeBin(s.endpoint.Name)) // Only a watch brings news of it.
+			s.kept.doubt()
 			s.cursorMirror.interrupted()
 			s.tokenMirror.interrupted()
 			err = s.kv.Watch(t, s.seen, func(pairs []Pair) error {
@@ -348,8 +351,10 @@ func (s *Store) absorb(pairs []Pair) error {
 			errs = append(errs, s.absorbRestoration(pair))
 		} else if strings.HasPrefix(pair.Key, deadPrefix) && pair.Value != nil {
 			s.announceGarbage(binOf(pair.Key))
-		} else if strings.HasPrefix(pair.Key, keptPrefix) && pair.Value == nil {
-			s.announceGarbage(Shared)
+		} else if strings.HasPrefix(pair.Key, keptPrefix) {
+			if s.kept.doubt(); pair.Value == nil {
+				s.announceGarbage(Shared)
+			}
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byLog)) {
