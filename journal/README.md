@@ -607,3 +607,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A Python client can append to only 4,000 logs](bugs/python-keeps-idle-streams.md) | Found by a model testing the clients, a limit | Fixed |
 | [After a restore, the only copy of given-up entries is deleted without a purge](bugs/restore-deletes-given-up-copy.md) | Found by a model testing restores, a loss | Fixed |
 | [A restore forgets a deleted log's given-up copies in an archive](bugs/restore-forgets-given-up-archive.md) | Found by a model testing restores, a broken promise | Fixed |
+| [A restore drops a trim that a cursor was holding back](bugs/restore-drops-held-trim.md) | Found by a model testing restores, a broken promise | Fixed |

@@ -110,11 +110,17 @@ func (e *Engine) Trim(t *loop.Task, ref Ref, before batch.Position) (batch.Posit
 // CancelTrim withdraws the part of all earlier trims that has not happened yet, and returns the trim point.
 func (e *Engine) CancelTrim(t *loop.Task, ref Ref) (batch.Position, error) {
 	log, err := e.latest(t, ref)
+	if err == nil {
+		err = log.Chain.Unsettled()
+	}
+	if err == nil {
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.CancelTrim(), nil })
+	}
 	if err != nil {
 		return 0, err
 	}
-	err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.CancelTrim(), nil })
-	return log.Chain.Trim, err
+	trim := log.Chain.Trim
+	return trim, e.Recorder.Record(t) // A restore would otherwise bring the trim back.
 }
 
 // CheckPast is [gateway.Gateway.CheckPast] for a caller that needs only the verdict.

@@ -240,7 +240,7 @@ func (e *Engine) diagnoseLog(s *ClusterStatus, c *chain.Chain, fault string, com
 	if l.Saturated && (!l.Stopped || commits) {
 		s.add(finding.LogOverloaded.With(c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol))
 	}
-	if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimTarget > c.Trim) {
+	if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimTarget > c.Trim && e.Store.Cursors.Reach(c) > c.Trim) {
 		s.add(finding.TrimPaused.With(c.Name))
 	}
 	s.add(e.Placer.PinWarnings(c)...)

@@ -124,6 +124,8 @@ type LogRecord struct {
 	Open   chain.Link     `json:"open"`
 	Trim   batch.Position `json:"trim,omitempty"`
 	LostTo batch.Position `json:"lost_to,omitempty"`
+	// HeldTrim is [chain.Head.TrimAsked] while the log has yet to be trimmed that far. See trims.go.
+	HeldTrim batch.Position `json:"held_trim,omitempty"`
 	// Fence and Generation are those at the open segment's start.
 	Fence      uint64 `json:"fence,omitempty"`
 	Generation uint64 `json:"generation,omitempty"`

@@ -8,6 +8,7 @@
 //	flush.go, deletions.go    how a change, or a deletion, reaches the manifests of other nodes
 //	cursors.go                the cursors among that, and how they come back
 //	kept.go                   the records of what was given up, which the manifests have too
+//	trims.go                  the trims that cursors hold back
 //	inventory.go              what a node's disk, an archive or the etcd protocol holds
 //	compare.go                whether an inventory may be that of an older copy of a disk
 //	evidence.go               all the answers, sorted by log and by segment

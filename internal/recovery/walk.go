@@ -223,11 +223,12 @@ func (w *walk) makeHead(last *chain.Segment) {
 		}
 	}
 	h.Restores = append(w.e.pastRestores(w.logEvidence), w.e.restore)
-	h.ID, h.TrimTarget, h.TrimAsked, h.Overrule = w.id, h.Trim, 0, 0
+	h.ID, h.TrimAsked, h.Overrule = w.id, w.heldTrim(), 0
+	h.TrimTarget = max(h.Trim, h.TrimAsked)
 	if w.known == nil || !w.known.Recovery.Inventoried {
 		h.Swap, h.TrimPaused = nil, true
-	} else if h.Policy != w.known.Policy {
-		h.TrimPaused = true // An operator has confirmed another.
+	} else if h.Policy != w.known.Policy || h.TrimAsked > w.known.TrimAsked {
+		h.TrimPaused = true // An operator has confirmed another policy, or has not seen this trim.
 	}
 }
 
