@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,11 +95,16 @@ func TestAParkedReaderIsToldOfATrim(t *testing.T) {
 		reader := s.task.Go(func(t *loop.Task) { err = s.read(t, s.n4, gateway.Range{Follow: true}, forever, &next) })
 		s.soon(time.Second, "the reader is at the tail", func() bool { return next == 1 })
 		wake := s.pause(s.n4)
+		// If the entry waited in n4's queue, the reader might get it before the news of the trim, and would rightly go on from the trim point.
+		mend := s.drop(func(m *message) bool {
+			return m.to == "n4" && (strings.HasPrefix(m.method, "sequencer.commit") || strings.HasPrefix(m.method, "quorum."))
+		})
 		s.write(s.n2)
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.trimAll(s.n1)
 		s.wait(time.Second)
 
+		mend()
 		wake()
 		s.soon(time.Second, "the reader has been told", func() bool { return !reader.Running() })
 		s.expect(errors.Is(err, &api.Error{Code: api.Error_TRIMMED}) && next == 2, "the reader got to %d: %v", next, err)
