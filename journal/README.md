@@ -608,3 +608,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [After a restore, the only copy of given-up entries is deleted without a purge](bugs/restore-deletes-given-up-copy.md) | Found by a model testing restores, a loss | Fixed |
 | [A restore forgets a deleted log's given-up copies in an archive](bugs/restore-forgets-given-up-archive.md) | Found by a model testing restores, a broken promise | Fixed |
 | [A restore drops a trim that a cursor was holding back](bugs/restore-drops-held-trim.md) | Found by a model testing restores, a broken promise | Fixed |
+| [`migrate` takes old segments from five copies to three unasked](bugs/migrate-drops-copies.md) | Found by a model testing restores, a broken promise | Fixed |

@@ -195,7 +195,7 @@ func (k *Repairer) moveWithFillers(t *loop.Task, log *virtuallog.Log, s *chain.S
 			candidates = append(candidates, c.Member)
 		}
 	}
-	target, err := k.place(chain.Destination{Protocol: salvageProtocol}, w.Chain, 0, candidates)
+	target, err := k.place(chain.Destination{Protocol: salvageProtocol}, w.Chain, w.Chain.Layout.Replicas, 0, candidates)
 	if err != nil {
 		return err
 	}

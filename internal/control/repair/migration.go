@@ -28,7 +28,7 @@ func (k *Repairer) Check(log *virtuallog.Log, to chain.Destination) error {
 			serving = append(serving, c.Member)
 		}
 	}
-	p, err := k.place(to, log.Chain, log.Chain.Layout.Stripes, serving)
+	p, err := k.place(to, log.Chain, log.Chain.Layout.Replicas, log.Chain.Layout.Stripes, serving)
 	if err == nil && !to.Holds(*p) { // They would be copied over and over, and never arrive.
 		return api.Errorf(api.Error_INVALID, "protocol %q takes no location", to.Protocol)
 	}

@@ -32,10 +32,28 @@ func behindLayout(c *chain.Chain, s *chain.Segment) bool {
 	return s.End != nil && anyGroup(s.Placement, func(group []loglet.Member) bool { return len(group) > 1 && len(group) < c.Layout.Replicas })
 }
 
-// thinnable reports whether a segment has too many copies, and enough of them are fit to stay.
+// mayThin reports whether an operator has agreed that a log's sealed segments give copies up.
 // A restore may have brought back an older layout, so a restored log keeps its copies until an operator has confirmed the log.
+func mayThin(c *chain.Chain) bool {
+	return c.Layout.Thin && c.Layout.Replicas == minCopies && !c.TrimPaused
+}
+
+// replicasAfterMove is how many copies a sealed segment gets in another protocol. A move must not thin it unasked.
+// The migration of a log with one replica has been confirmed by itself.
+func replicasAfterMove(c *chain.Chain, s *chain.Segment) int {
+	replicas := c.Layout.Replicas
+	if replicas >= minCopies && !mayThin(c) {
+		anyGroup(s.Placement, func(group []loglet.Member) bool {
+			replicas = max(replicas, len(group))
+			return false
+		})
+	}
+	return replicas
+}
+
+// thinnable reports whether a segment has too many copies, and enough of them are fit to stay.
 func (k *Repairer) thinnable(c *chain.Chain, s *chain.Segment) bool {
-	return c.Layout.Thin && c.Layout.Replicas == minCopies && !c.TrimPaused &&
+	return mayThin(c) &&
 		anyGroup(s.Placement, func(group []loglet.Member) bool { return len(group) > minCopies }) && !anyMember(k.thin(s.Placement), k.unfit)
 }
 

@@ -1,0 +1,9 @@
+# `migrate` takes old segments from five copies to three unasked
+
+Found by a model testing restores, a broken promise. **Fixed.**
+
+- **How it showed.** A log with five replicas got `swap --replicas 3` without `--yes`, which leaves its older segments their five copies. After `migrate` to `striped` and back, they had three.
+- **Cause.** A move to another protocol was placed by the log's present layout.
+- **Fix.** [The move keeps the segment's number of copies](../../internal/control/repair/replicas.go), unless the operator has confirmed that the log's segments give some up. The `etcd` protocol and archives choose their own number, as before.
+- **Cost.** Such a migration waits while fewer than five nodes take copies.
+- **Test.** `TestAMigrationKeepsTheCopiesThatASwapDidNotGiveUp` in `internal/control/repair`.
