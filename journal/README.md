@@ -609,3 +609,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A restore forgets a deleted log's given-up copies in an archive](bugs/restore-forgets-given-up-archive.md) | Found by a model testing restores, a broken promise | Fixed |
 | [A restore drops a trim that a cursor was holding back](bugs/restore-drops-held-trim.md) | Found by a model testing restores, a broken promise | Fixed |
 | [`migrate` takes old segments from five copies to three unasked](bugs/migrate-drops-copies.md) | Found by a model testing restores, a broken promise | Fixed |
+| [After `take-archives` succeeds, archiving can still be refused](bugs/take-archives-misses-a-location.md) | Found by a model testing restores, a stall | Fixed |

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -37,10 +38,13 @@ type Claim struct {
 	Owner string
 }
 
-// ClaimArchives claims each log wherever it has segments or garbage, or is to have segments. It takes over
+// ClaimArchives claims each log wherever it has segments or garbage, is to have segments, or has had some. It takes over
 // those that the cluster named from owns, if any is named. It goes on past a location that fails.
+//
+// A location that a log has only used in the past may have been closed for good, so its failure is no error. If nobody
+// ever claimed such a location, it goes with whichever owner is named, and counts as one more only if there is no other.
 func (k *Repairer) ClaimArchives(t *loop.Task, from string) ([]Claim, error) {
-	places, err := k.ownedPlaces(t)
+	places, needed, err := k.ownedPlaces(t)
 	if err != nil {
 		return nil, err
 	}
@@ -48,18 +52,31 @@ func (k *Repairer) ClaimArchives(t *loop.Task, from string) ([]Claim, error) {
 	for _, c := range k.logs.Store.Chains() {
 		names[c.ID] = c.Name
 	}
-	claims := make([]Claim, 0, len(places))
+	var claims, unclaimed []Claim
 	for some := range slices.Chunk(places, deletesAtOnce) {
 		err = cmp.Or(loop.Each(t, some, func(t *loop.Task, _ int, place logPlace) error {
 			claim, err := Claim{Log: names[place.log], Location: place.Location}, k.claim(t, place, from)
 			if other, ok := errors.AsType[*chain.NotOwnerError](err); ok {
-				claim.Owner = other.Owner
-			} else if err != nil {
-				return fmt.Errorf("%s: %w", place.Location, err)
+				claim.Owner, err = other.Owner, nil
 			}
-			claims = append(claims, claim)
+			if from != "" && claim.Owner == chain.UnknownOwner && !needed[place] {
+				claim.Owner, err = "", k.claim(t, place, chain.UnknownOwner)
+			}
+			switch {
+			case err != nil && needed[place]:
+				return fmt.Errorf("%s: %w", place.Location, err)
+			case err != nil:
+				k.logger.Warn("an archive that a log no longer uses cannot be claimed", "log", claim.Log, "location", place.Location, "error", err)
+			case claim.Owner == chain.UnknownOwner && !needed[place]:
+				unclaimed = append(unclaimed, claim)
+			default:
+				claims = append(claims, claim)
+			}
 			return nil
 		}), err)
+	}
+	if !slices.ContainsFunc(claims, func(c Claim) bool { return c.Owner != "" }) {
+		claims = append(claims, unclaimed...)
 	}
 	slices.SortFunc(claims, func(a, b Claim) int { return cmp.Or(cmp.Compare(a.Log, b.Log), cmp.Compare(a.Location, b.Location)) })
 	return claims, err
@@ -92,7 +109,8 @@ func (k *Repairer) placesAt(d chain.Destination, log uint64) (places []logPlace)
 }
 
 // ownedPlaces reads the chains before the garbage, which is the order in which a placement passes through them.
-func (k *Repairer) ownedPlaces(t *loop.Task) ([]logPlace, error) {
+// A place is needed unless the log has only used it in the past. The record of its owner outlives its segments.
+func (k *Repairer) ownedPlaces(t *loop.Task) (places []logPlace, needed map[logPlace]bool, _ error) {
 	store, found := k.logs.Store, map[logPlace]bool{}
 	add := func(d chain.Destination, log uint64) {
 		for _, place := range k.placesAt(d, log) {
@@ -100,9 +118,16 @@ func (k *Repairer) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 		}
 	}
 	if err := cmp.Or(store.Sync(t), store.Inventoried()); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, c := range store.Chains() {
+		used := k.placesAt(c.Migration.Destination, c.ID)
+		for _, location := range c.Inherited {
+			used = append(used, k.placesAt(chain.Destination{Protocol: api.ArchiveProtocol, Location: location}, c.ID)...)
+		}
+		for _, place := range used {
+			found[place] = false
+		}
 		add(c.Policy.Archive, c.ID)
 	}
 	for c, s := range k.Segments(t) {
@@ -112,7 +137,7 @@ func (k *Repairer) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 		}
 	}
 	if err := store.SortGarbage(t); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	garbage, err := store.Garbage(t, metastore.Shared)
 	for _, g := range garbage {
@@ -120,7 +145,7 @@ func (k *Repairer) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 	}
 	return slices.SortedFunc(maps.Keys(found), func(a, b logPlace) int {
 		return cmp.Or(cmp.Compare(a.Location, b.Location), cmp.Compare(a.log, b.log))
-	}), err
+	}), found, err
 }
 
 // Warnings says if this node leaves garbage in an archive because another cluster owns it.
