@@ -610,3 +610,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A restore drops a trim that a cursor was holding back](bugs/restore-drops-held-trim.md) | Found by a model testing restores, a broken promise | Fixed |
 | [`migrate` takes old segments from five copies to three unasked](bugs/migrate-drops-copies.md) | Found by a model testing restores, a broken promise | Fixed |
 | [After `take-archives` succeeds, archiving can still be refused](bugs/take-archives-misses-a-location.md) | Found by a model testing restores, a stall | Fixed |
+| [Dormant logs miss a new quota, so a tenant with no entries is refused](bugs/dormant-logs-miss-quota.md) | Found by a model reviewing the code, a stall | Fixed |

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/background"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -13,7 +14,7 @@ import (
 )
 
 // A policy is applied to a log that is awake every second. Nothing is appended to a dormant log, so its policy
-// is applied only when it wakes, when its chain changes, when a cursor moves, or when one of its segments comes of age.
+// is applied only when it wakes, when its chain changes, when a cursor moves, when a quota is set, or when one of its segments comes of age.
 
 // datesEvery bounds a wait that goes by the cluster's clocks, since those may be corrected meanwhile.
 const datesEvery = time.Minute
@@ -22,6 +23,27 @@ func (k *Repairer) logWoke(log *virtuallog.Log) {
 	if w := k.logStates[log]; w != nil && !w.Deleted && k.watchful(w) {
 		w.trimming.Trigger()
 	}
+}
+
+// followQuotas has the logs looked at again once they are under a quota of bytes stored, since [Repairer.overdue] then rolls even a small
+// segment that has been trimmed. One pass serves all the quotas that were set meanwhile.
+func (k *Repairer) followQuotas() {
+	pass := k.newJob("applying quotas", background.After(retainEvery), func(t *loop.Task) error {
+		for i, w := range k.allLogStates() {
+			if t.Breathe(i); w == nil || w.Deleted {
+				continue
+			}
+			if own := k.sequencers.Sequencer(w.Log); own != nil && own.HasStoredQuota() {
+				k.reviewTrim(w)
+			}
+		}
+		return nil
+	})
+	k.logs.Store.OnQuota(func(_ string, q metastore.Quota) {
+		if q.StoredBytes > 0 {
+			pass.Trigger()
+		}
+	})
 }
 
 // awaitDeadline has a dormant log's policy applied when that could next do anything. It was last

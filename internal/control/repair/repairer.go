@@ -159,6 +159,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	k.audit = k.newJob("checking copies", background.After(auditDelay), k.auditSuspects)
 	k.retirement = k.newJob("retiring a node", k.peers.InTurn, k.finishRetirements)
 	k.collectGarbage()
+	k.followQuotas()
 
 	logs.OnChange(k.chainChanged)
 	sequencers.OnWake, k.soundness = k.logWoke, logs.NewChecklist()
