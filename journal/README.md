@@ -611,3 +611,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`migrate` takes old segments from five copies to three unasked](bugs/migrate-drops-copies.md) | Found by a model testing restores, a broken promise | Fixed |
 | [After `take-archives` succeeds, archiving can still be refused](bugs/take-archives-misses-a-location.md) | Found by a model testing restores, a stall | Fixed |
 | [Dormant logs miss a new quota, so a tenant with no entries is refused](bugs/dormant-logs-miss-quota.md) | Found by a model reviewing the code, a stall | Fixed |
+| [A restore with no backup stalls if the first node to join is lost](bugs/first-node-lost-in-restore.md) | Found by the simulator, a stall | Fixed |

@@ -66,7 +66,10 @@ func (b *Recorder) Admitters() [][]string {
 	switch {
 	// After a restore the third of three needs only one of the others, since the second knows it from before.
 	// A newcomer needs both, or the loss of one disk could leave no trace of it.
-	case len(admitted) == 0, len(admitted) == 2 && len(b.logs.Store.Nodes()) == 3 && len(all) == 3 && b.predatesRestore():
+	case len(admitted) == 0, len(admitted) == 2 && len(b.logs.Store.Nodes()) == 3 && len(all) == 3 && b.predatesRestore(b.Name):
+		return [][]string{all}
+	// The first node to join a restored store admits itself. If it is lost just then, its old fellows must not wait for it: they have recorded each other before.
+	case len(admitted) < 3 && len(all) >= 3 && b.predatesRestore(b.Name) && !slices.ContainsFunc(admitted, func(name string) bool { return !b.predatesRestore(name) }):
 		return [][]string{all}
 	case len(admitted) < 3:
 		return [][]string{admitted, all}
@@ -74,10 +77,10 @@ func (b *Recorder) Admitters() [][]string {
 	return [][]string{admitted}
 }
 
-// predatesRestore reports whether this node had been admitted before the store was last restored.
-func (b *Recorder) predatesRestore() bool {
+// predatesRestore reports whether this node's manifest says that a node had been admitted before the store was last restored.
+func (b *Recorder) predatesRestore(name string) bool {
 	return slices.ContainsFunc(b.manifest.Nodes, func(n NodeRecord) bool {
-		return n.Name == b.Name && n.Since != b.logs.Store.Restoration().ID && !n.Joining
+		return n.Name == name && n.Since != b.logs.Store.Restoration().ID && !n.Joining
 	})
 }
 

@@ -51,16 +51,21 @@ func (r *rig) backUp() *metastore.Backup {
 
 // restore stops every node, replaces the metadata store, and starts them all.
 func (r *rig) restore(backup *metastore.Backup) {
+	for _, name := range r.replaceStore(backup) {
+		r.start(name)
+	}
+	r.Sleep(30 * time.Second)
+}
+
+// replaceStore leaves every node stopped, and returns their names.
+func (r *rig) replaceStore(backup *metastore.Backup) []string {
 	names := slices.Sorted(maps.Keys(r.nodes))
 	for _, name := range names {
 		r.kill(name)
 	}
 	r.store = metastoretest.Store{}
 	require.NoError(r.t, metastore.Restore(r.Task, &metastoretest.Client{Store: &r.store}, "backup", backup))
-	for _, name := range names {
-		r.start(name)
-	}
-	r.Sleep(30 * time.Second)
+	return names
 }
 
 func (r *rig) givenUpNames() (names []string) {
