@@ -59,12 +59,13 @@ func aCandidateKeepsToItsLog(s *session) {
 }
 
 // behindGRPC sends the client's connections through a gRPC proxy, which ends each
-// call cleanly after as many responses as passes says, unless that is negative.
+// call cleanly after as many responses as passes says, unless that is negative. The call waits until passes returns.
 func (s *session) behindGRPC(passes func(method string) (responses int64)) {
 	node := must(grpc.NewClient(s.cluster.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials())))(s.t)
 	s.t.Cleanup(func() { node.Close() })
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, in grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(in)
+		left := passes(method)
 		ctx, cancel := context.WithCancel(in.Context())
 		defer cancel()
 		out, err := node.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
@@ -77,7 +78,7 @@ func (s *session) behindGRPC(passes func(method string) (responses int64)) {
 			}
 			_ = out.CloseSend()
 		}(new(emptypb.Empty))
-		for left := passes(method); left != 0 && err == nil; left-- {
+		for ; left != 0 && err == nil; left-- {
 			if err = out.RecvMsg(message); err == nil {
 				err = in.SendMsg(message)
 			}
