@@ -9,7 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 )
+
+var errOlderBuildAnswered = errors.New("the node that answered runs an older build: upgrade every node first")
 
 func newUpgradeCommand() *cobra.Command {
 	return newGroup("upgrade", "Finish an upgrade of the nodes", newConfirmUpgradeCommand())
@@ -37,11 +40,13 @@ Every node must be up or retired. Without --yes this only says whether the versi
 			if status, err := c.Status(ctx); err != nil {
 				return err
 			} else if status.ClusterVersion == 0 && len(status.Nodes) > 0 {
-				return errors.New("the node that answered runs an older build: upgrade every node first")
+				return errOlderBuildAnswered
 			}
 			reached, err := c.ConfirmUpgrade(ctx, confirm.options()...)
 			if err != nil {
 				return explainUnconfirmed(err)
+			} else if version.Version(reached) < version.Newest { // The newest version that it knows has been reached already.
+				return errOlderBuildAnswered
 			}
 			return flags.print(cmd, map[string]any{"cluster_version": reached}, func(w io.Writer) { fmt.Fprintln(w, "the cluster version is", reached) })
 		})

@@ -612,3 +612,6 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [After `take-archives` succeeds, archiving can still be refused](bugs/take-archives-misses-a-location.md) | Found by a model testing restores, a stall | Fixed |
 | [Dormant logs miss a new quota, so a tenant with no entries is refused](bugs/dormant-logs-miss-quota.md) | Found by a model reviewing the code, a stall | Fixed |
 | [A restore with no backup stalls if the first node to join is lost](bugs/first-node-lost-in-restore.md) | Found by the simulator, a stall | Fixed |
+| [A policy that trims all of a stalled log needs no `--yes`](bugs/stalled-log-skips-warning.md) | Found by a model testing the core, a loss | Fixed |
+| [A clock that was once ahead silences the warning of a policy](bugs/wrong-clock-skips-warning.md) | Found by a model testing the core, a loss | Fixed |
+| [`upgrade confirm` succeeds at a node of 0.2.0, and raises nothing](bugs/old-node-confirms-upgrade.md) | Found by `make upgrade-check`, a wrong answer in no release | Fixed |

@@ -19,6 +19,11 @@ func (c *Chain) Endangered(p Policy, now time.Time, commitPoint batch.Boundary) 
 		min(requested, c.touched(p.Cursors.lowered(c.Policy.Cursors), now, commitPoint)))
 }
 
+// Lowers reports whether a new policy has a limit that is stricter than it was.
+func (c *Chain) Lowers(p Policy) bool {
+	return p.Retain.lowered(c.Policy.Retain) != Limit{} || p.Cursors.lowered(c.Policy.Cursors) != Limit{}
+}
+
 // lowered returns those parts of a limit that are stricter than they were.
 func (l Limit) lowered(was Limit) Limit {
 	if was.Bytes > 0 && l.Bytes >= was.Bytes {
@@ -38,8 +43,13 @@ func (c *Chain) touched(l Limit, now time.Time, commitPoint batch.Boundary) batc
 		if s.End != nil {
 			bytes += s.Footprint(*s.End)
 		}
-		return (l.Bytes == 0 || bytes <= l.Bytes) && (l.Age == 0 || now.Sub(s.Origin.Time) < l.Age)
+		return l.Bytes == 0 || bytes <= l.Bytes
 	})
+	for i := c.Segments.Len() - 1; l.Age > 0 && i >= beyond; i-- { // The times of different clocks need not rise along the chain.
+		if c.mayBeAsOld(i, l.Age, now) {
+			beyond = i + 1
+		}
+	}
 	switch beyond {
 	case 0:
 		return 0
@@ -47,4 +57,17 @@ func (c *Chain) touched(l Limit, now time.Time, commitPoint batch.Boundary) batc
 		return commitPoint.Position
 	}
 	return c.Segments.At(beyond - 1).End.Position
+}
+
+// clockSlack is how far ahead a segment's origin may be before its clock counts as wrong.
+const clockSlack = 10 * time.Second
+
+// mayBeAsOld reports whether the segment at an index may have begun an age ago, or earlier.
+//
+// Its origin has the time of one node's clock, which may have been ahead. The dates by which retention goes are
+// the majority's, and each bounds the beginning from above. If the origin is still in the future, the age is unknown.
+func (c *Chain) mayBeAsOld(i int, age time.Duration, now time.Time) bool {
+	s := c.Segments.At(i)
+	since := now.Sub(s.Origin.Time)
+	return since >= age || since < -clockSlack || s.Age(now) >= age || i > 0 && c.Segments.At(i-1).Age(now) >= age
 }

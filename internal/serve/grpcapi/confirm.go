@@ -84,15 +84,17 @@ func (s *Server) warnOfDeletion(t *loop.Task, name string) error {
 // warnOfPolicy fails if a policy would trim entries that the log has now, and that its present policy keeps.
 func (s *Server) warnOfPolicy(t *loop.Task, name string, policy chain.Policy) error {
 	log, err := s.Engine.Logs.Latest(t, name)
-	if err != nil || policy.Retain == log.Chain.Policy.Retain && policy.Cursors == log.Chain.Policy.Cursors {
+	if err != nil || !log.Chain.Lowers(policy) {
 		return err
 	}
-	tail, _ := s.tailOf(t, log)
+	tail, exact := s.tailOf(t, log)
 	c := log.Chain
 	// What the majority's clocks have reached is as old as the last pings, so by that time the newest
 	// segments have no age yet. A warning must err the other way, and so takes the later clock.
 	now := slices.MaxFunc([]time.Time{s.Engine.Peers.Reached(), t.Now()}, time.Time.Compare)
-	if to := c.Endangered(policy, now, tail); to > c.Trim {
+	if !exact {
+		return unconfirmed("log %q does not answer now, so it may already be beyond the limits of this policy, which would trim entries for good", name)
+	} else if to := c.Endangered(policy, now, tail); to > c.Trim {
 		return unconfirmed("log %q is already beyond the limits of this policy, which would trim up to %s for good", name, describeEntries(c, to))
 	}
 	return nil
