@@ -7,4 +7,5 @@ Found by a model testing the core and by a model reviewing the code, a hang. **F
 - **Fix.** A cut in which the table was short of room is written with its tick alone. That happens at most once in a 64th of the window, or in a second if that is longer or the policy has changed.
 - **Cost.** About 64 blocks of 4 KiB for each time that a table fills, which count towards the quota. Room comes back up to a 64th of the window late, which is nine seconds by default.
 - **Rejected.** A tick for every refusal would let retries fill the disks, and one each second would take 2.4 MB of a quota with the default window.
-- **Tests.** `TestAFullTableEmptiesUnderAQuota` in `test/sim`.
+- **Tests.** `TestAFullTableEmptiesUnderAQuota` in `test/sim`. The simulator and `verify` had no quotas, and left `DEDUP_TABLE_FULL` out of every status.
+  Both now end idle under a quota, where a new key must land. A cluster with a full table counts as healthy only in `verify`, and only while that table keeps taking new writers.

@@ -275,18 +275,19 @@ func (o *ordeal) requireService(t *loop.Task) {
 }
 
 func (o *ordeal) clusterStatus(t *loop.Task, m *machine) (*engine.ClusterStatus, error) {
-	return ask(t, m, forever, func(t *loop.Task, n *node) (*engine.ClusterStatus, error) {
-		report := n.engine.ClusterStatus(t)
-		for _, l := range o.loads { // Some plans fill the table on purpose, and that must not hide a status that is wrongly healthy.
-			report.Problems = slices.DeleteFunc(report.Problems, func(problem string) bool { return problem == finding.TableFull.With(l.name).String() })
-		}
-		return report, nil
+	return ask(t, m, forever, func(t *loop.Task, n *node) (*engine.ClusterStatus, error) { return n.engine.ClusterStatus(t), nil })
+}
+
+// showsNoFault reports whether a status has no problem but full tables. Some plans fill those on purpose, and that must not hide a status that misses a fault.
+func (o *ordeal) showsNoFault(report *engine.ClusterStatus) bool {
+	return !slices.ContainsFunc(report.Problems, func(problem string) bool {
+		return !slices.ContainsFunc(o.loads, func(l *workload) bool { return problem == finding.TableFull.With(l.name).String() })
 	})
 }
 
 func (o *ordeal) requireUnhealthy(t *loop.Task, because string) {
 	for _, m := range o.except(o.away) {
-		if report, err := o.clusterStatus(t, m); err == nil && report.Healthy() && !o.onlyWarrantsWarnings(report) {
+		if report, err := o.clusterStatus(t, m); err == nil && o.showsNoFault(report) && !o.onlyWarrantsWarnings(report) {
 			o.violate("%s: %s says that the cluster is healthy, but %s", checker.TrueStatus, m.name, because)
 		}
 	}
@@ -359,7 +360,7 @@ func (o *ordeal) awaitWhole(t *loop.Task) {
 			continue
 		}
 		after := o.shortfall()
-		if problems = report.Problems; report.Healthy() && before != "" && after != "" {
+		if problems = report.Problems; o.showsNoFault(report) && before != "" && after != "" {
 			o.violate("%s: status is healthy, but %s", checker.TrueStatus, after)
 		}
 		if calm++; after != "" || !report.Healthy() && !(incurable && report.Repair.Done) {

@@ -5,22 +5,10 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/engine"
-	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
-
-// useKeysUntilRefused appends under new keys until the deduplication table refuses one, and returns the writer of that one.
-func (s *scenario) useKeysUntilRefused() *writer {
-	for {
-		w := s.newWriter(false)
-		if a := w.add(checker.Batch{Entries: 1}, 0); !w.flush(s.task, s.n2, time.Second) {
-			s.expect(a.noRoom, "an append has failed, and the table is not full")
-			return w
-		}
-	}
-}
 
 func TestAFullTableEmptiesUnderAQuota(t *testing.T) {
 	t.Parallel()
@@ -31,13 +19,13 @@ func TestAFullTableEmptiesUnderAQuota(t *testing.T) {
 	}
 	tell(t, setting{limits: limits, large: true}, func(s *scenario) {
 		s.setQuota("log", 0, 1<<40)
-		refused, full := s.useKeysUntilRefused(), s.open().committed
+		refused, full := s.fillWithKeys(s.task, s.n2), s.open().committed
 		s.soon(limits.Window+5*time.Second, "the refused key has landed", lands(s, refused))
 		s.expect(s.open().committed-full <= 66, "the refusals took %d batches", s.open().committed-full)
 	})
 	tell(t, setting{limits: limits}, func(s *scenario) {
 		s.setQuota("log", 0, 1<<40)
-		refused := s.useKeysUntilRefused()
+		refused := s.fillWithKeys(s.task, s.n2)
 		s.operate(func(t *loop.Task, e *engine.Engine) error {
 			return e.SetPolicy(t, engine.Ref{Name: s.name}, chain.Policy{DedupBytes: 1 << 20})
 		})

@@ -72,6 +72,9 @@ func (w *world) direct(t *loop.Task) {
 	} else if w.chance(0.2) {
 		w.settle(t)
 		w.endure(t, loads)
+	} else if w.chance(0.2) {
+		w.settle(t)
+		w.rest(t, loads)
 	}
 }
 

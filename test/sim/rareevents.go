@@ -70,6 +70,7 @@ var (
 	LateRequest   = rareEvent("a client's link delivered appends that it had given up on")
 	LogRemade     = rareEvent("a writer learned that its log had been deleted")
 	TableFull     = rareEvent("a writer was refused for want of room in the table")
+	FullAtRest    = rareEvent("a table was full while its log had a quota, and no other writer")
 	Stopped       = rareEvent("an append was stopped by an earlier one's failure")
 	TokenReused   = rareEvent("a token was refused for other bytes")
 	WrongTail     = rareEvent("an expected tail was wrong")

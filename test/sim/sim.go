@@ -4,7 +4,7 @@
 // One seed decides everything: the cluster, the workload and the faults. A run
 // has a safety phase, in which anything may fail, and a liveness phase, in which
 // only a majority is healed and everything must finish. Some runs go on to faults
-// that last, through which the logs must serve (endure.go). Package history judges
+// that last, through which the logs must serve (endure.go), and some end idle (idle.go). Package history judges
 // what the clients saw, and audit.go what they cannot see.
 //
 // To replay a seed and read what happened:

@@ -124,7 +124,7 @@ func (w *workload) status(within time.Duration) map[string]*api.StatusResponse {
 		answers[i] = make(chan *api.StatusResponse, 1)
 		go func() {
 			answer, _ := g.Status(ctx, &api.StatusRequest{})
-			answers[i] <- w.excuseChurn(answer)
+			answers[i] <- answer
 		}()
 	}
 	all := map[string]*api.StatusResponse{}
@@ -136,14 +136,10 @@ func (w *workload) status(within time.Duration) map[string]*api.StatusResponse {
 	return all
 }
 
-// excuseChurn removes the one problem that the workload causes on purpose.
-// Otherwise no status would be healthy, and none could be caught saying so wrongly.
-func (w *workload) excuseChurn(status *api.StatusResponse) *api.StatusResponse {
-	if i := slices.Index(status.GetProblems(), finding.TableFull.With(w.churn.name).String()); i >= 0 && !status.Healthy {
-		status.Problems = slices.Delete(status.Problems, i, i+1)
-		status.Healthy = len(status.Problems) == 0
-	}
-	return status
+// healthyButForChurn reports whether a status has no problem but the full table that the workload causes on purpose.
+// That problem would otherwise hide a status that misses a fault.
+func (w *workload) healthyButForChurn(status *api.StatusResponse) bool {
+	return status.GetHealthy() || slices.Equal(status.GetProblems(), []string{finding.TableFull.With(w.churn.name).String()})
 }
 
 // metadataLeader returns a node that takes itself for the leader, or nothing.

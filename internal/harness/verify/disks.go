@@ -113,7 +113,9 @@ func (n *nemesis) mend() bool {
 }
 
 // awaitWhole waits until every node finds every segment and the metadata store at full strength.
+// The table of the log churn may be full only if it still takes new writers.
 func (w *workload) awaitWhole() bool {
+	churned := w.churned.Load()
 	return w.mustFinish(checker.ServiceResumes, "the healed cluster did not become whole", func(ctx context.Context) error {
 		if err := w.cluster.WaitReady(ctx); err != nil {
 			return err
@@ -121,7 +123,8 @@ func (w *workload) awaitWhole() bool {
 		return retry(ctx, func() error {
 			all := w.status(statusTime)
 			for _, g := range w.gateways {
-				if status := all[g.name]; !status.GetHealthy() || status.UnderReplicatedSegments > 0 {
+				status := all[g.name]
+				if healthy := status.GetHealthy() || w.healthyButForChurn(status) && w.churned.Load() > churned; !healthy || status.UnderReplicatedSegments > 0 {
 					return fmt.Errorf("%s reports %q", g.name, status.GetProblems())
 				}
 			}

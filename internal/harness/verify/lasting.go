@@ -100,7 +100,7 @@ func (w *workload) awaitConfession(fault string) bool {
 		return retry(ctx, func() error {
 			all := w.status(statusTime)
 			for name, status := range all {
-				if !status.Healthy {
+				if !w.healthyButForChurn(status) {
 					continue
 				}
 				if err := w.checkWarning(ctx, name, status); err != nil {
@@ -154,7 +154,7 @@ func (w *workload) challenge(waiting context.Context, when string) {
 			healthy = 0
 		}
 		for _, status := range all {
-			if !status.Healthy {
+			if !w.healthyButForChurn(status) {
 				healthy = 0
 			}
 		}

@@ -91,7 +91,7 @@ func (n *nemesis) dismissGuest(rng *rand.Rand) bool {
 			if err != nil || p.Done {
 				return err
 			}
-			if status, err := c.Status(ctx); err == nil && n.workload.excuseChurn(status).Healthy && oneIn(rng, 4) {
+			if status, err := c.Status(ctx); err == nil && w.healthyButForChurn(status) && oneIn(rng, 4) {
 				guest.Kill()
 			}
 			return fmt.Errorf("%d segments are left: %q", p.SegmentsLeft, p.Stuck)

@@ -81,7 +81,9 @@ func (w *workload) writeOnce(rng *rand.Rand) {
 		Log: t.name, Writer: &api.Writer{Name: fmt.Sprint(api.RandomWriter, number), Epoch: &bounds.Epoch}, Batch: &api.Batch{Entries: t.Entries(id, 1, 0)},
 	}}
 	position, err := w.send(only.request, rng)
-	t.EndAppend(id, w.now(), position, err)
+	if t.EndAppend(id, w.now(), position, err); err == nil {
+		w.churned.Add(1)
+	}
 	w.clients.Add(1)
 	pause, rng := between(rng, time.Millisecond, 2*churnWindow), fork(rng)
 	go func() {

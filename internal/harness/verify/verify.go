@@ -110,7 +110,7 @@ func Run(ctx context.Context, config Config) (*checker.History, error) {
 		n.torment(ctx)
 	}
 	r.sayf("healed; everything must now finish")
-	if w.finish() && slices.Contains(r.Faults, killAll.name) {
+	if w.finish() && w.rest() && slices.Contains(r.Faults, killAll.name) {
 		// What was just read back may have come from memory.
 		n.inject(killAll, r.random(0))()
 		w.probe(checker.ServiceResumes, "after everything was restarted")

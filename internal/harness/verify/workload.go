@@ -33,6 +33,8 @@ type workload struct {
 	// churn has a small deduplication table, and more writers than that holds.
 	// idle has a short deduplication window, which its writers outwait, and no room to keep them longer.
 	orders, leaders, audit, idle, churn *target
+	// churned counts the new writers that churn has taken.
+	churned atomic.Int64
 	// lives is the record of the log that is deleted and made again.
 	// betweenLives is held to keep that log from being made.
 	lives        checker.Lives
