@@ -116,10 +116,14 @@ func (g *Gateway) reviewLogs(t *loop.Task) {
 	}
 }
 
+// logState keeps nothing of a log that has been deleted, about which a read or a tail check that was under way may still ask.
+// That state would never be removed, and the log might be in used twice.
 func (g *Gateway) logState(log *virtuallog.Log) *logState {
 	d := g.logStates[log]
 	if d == nil {
-		d = &logState{outbox: newOutbox(g, log), tails: tails{Gateway: g, log: log}}
+		if d = (&logState{outbox: newOutbox(g, log), tails: tails{Gateway: g, log: log}}); log.Deleted {
+			return d
+		}
 		g.logStates[log] = d
 	}
 	if d.looks == nil {
