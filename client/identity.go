@@ -24,11 +24,13 @@ func (w *writer) ensureEpoch() error {
 		return err
 	}
 	// A pipeline never goes on in a copy of its log, where a deposed leader's fence would count in the new generation.
-	if source := bounds.GetCopy().GetSource().GetLogId(); source != 0 && (source == w.logID && !w.independent || source == w.onlyLog) {
+	// A copy does not know all the logs that it descends from, so any copy counts.
+	replaced := w.logID != bounds.LogId && w.logID != 0 && !w.independent || w.onlyLog != bounds.LogId && w.onlyLog != 0
+	if replaced && bounds.Copy != nil {
 		w.identity = nil
-		return api.Errorf(api.Error_EXPIRED, "log %q is a copy of the log in which this writer began; use a new writer", w.log.name).With(1)
+		return api.Errorf(api.Error_EXPIRED, "log %q is a copy, perhaps of the log in which this writer began; use a new writer", w.log.name).With(1)
 	}
-	if w.logID != bounds.LogId && w.logID != 0 && !w.independent || w.onlyLog != bounds.LogId && w.onlyLog != 0 {
+	if replaced {
 		w.identity = nil
 		return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", w.log.name)
 	}

@@ -119,8 +119,30 @@ func checkDescent(ctx context.Context, log *client.Log, source *api.Source, h he
 			return err
 		}
 	}
-	if !fits || h.Point.LogID != source.LogId {
-		return fmt.Errorf("%w: it is not of the log that was copied", ErrWrongSnapshot)
+	if fits && h.Point.LogID == source.LogId {
+		return nil
 	}
-	return nil
+	return checkReported(ctx, log, h)
+}
+
+// checkReported refuses a snapshot unless a replica has reported its checksum, at its position, in a log.
+//
+// A copy of a copy knows only the ID of the log in between, while the snapshots have the first log's. But a snapshot is taken at a
+// check, and the reports on that are copied with all other entries. Their checksum covers every command so far, so it names one history.
+func checkReported(ctx context.Context, log *client.Log, h header) error {
+	for e, err := range log.Read(ctx, client.From(h.Point.Position)) {
+		if errors.Is(err, client.ErrTrimmed) || errors.Is(err, client.ErrLost) {
+			break
+		} else if err != nil {
+			return err
+		} else if k, body := parseEntry(e.Data); k == kindReport {
+			r, ok := parseMessage[report](body)
+			if ok && r.Position == h.Point.Position && r.Checksum == fold(h.Point.History, h.Digest.Sum) {
+				return nil
+			} else if ok && r.Position > h.Point.Position { // Each replica reports in order.
+				break
+			}
+		}
+	}
+	return fmt.Errorf("%w: it is not of the log that was copied", ErrWrongSnapshot)
 }

@@ -39,15 +39,10 @@ func (l Log) RequireCopy() error {
 	return api.Errorf(api.Error_INVALID, "log %q is no standby: it was not made as a copy of another", l.Name())
 }
 
-// IsCopyOf reports whether the log was made as a copy of the one with an ID.
-func (l Log) IsCopyOf(id uint64) bool {
-	return l.RequireCopy() == nil && l.Chain().Open().Source.ID == id
-}
-
 // ImportGap makes a standby skip the positions that its source has lost, if its tail is at the first of them. The answer is as for an import.
 func (l Log) ImportGap(t *loop.Task, from, to batch.Position) (dedup.Answer, error) {
 	answer, err := l.decide(t, batch.GapRecord(from, to))
-	if err != nil || answer.Code == api.Error_FENCED {
+	if err != nil || answer.Code == api.Error_FENCED || answer.OverQuota() {
 		return answer, err
 	}
 	tail, err := l.finishGap(t)

@@ -161,12 +161,14 @@ func aForgottenAppendIsNotSentAsNew(s *session) {
 }
 
 // The copy has the entry whose answer was lost, and none of the tokens. A plain append goes on there, and a pipeline never does.
-func aWriterExpiresInACopyOfItsLog(s *session, writer string) {
+func aWriterExpiresInACopyOfItsLog(s *session, writer string, copies int) {
 	s.do(writer, "ok")
 	s.send("entries=a")
 	s.answered("ok 0")
 	s.loseAnswer(s.landed(1), func() { s.begin("append entries=b") })
-	s.replaceByCopy()
+	for range copies {
+		s.replaceByCopy()
+	}
 	s.proxy.up()
 	s.expect("error EXPIRED 0", "error UNKNOWN")
 	s.do("append entries=c", "ok 2")

@@ -63,7 +63,7 @@ func (d *Draft) decideCopied(r *batch.Record) (_ Answer, fresh bool) {
 	case r.Verdict == batch.Promotion:
 		r.SetBranch(d.Branch)
 	}
-	if d.Admit != nil && (r.Verdict == batch.Import || r.Verdict == batch.SourceReport) {
+	if d.Admit != nil && r.Verdict != batch.Promotion {
 		if refusal := d.Admit(len(r.Entries)); refusal != 0 {
 			return Answer{Code: api.Error_REFUSED, Value: refusal}, false
 		}

@@ -89,7 +89,7 @@ func (s *Server) startImport(ctx context.Context, log engine.Log, req *api.Impor
 		answer, err := call(ctx, s, func(t *loop.Task) (dedup.Answer, error) {
 			return log.ImportGap(t, batch.Position(gap.From), batch.Position(gap.To))
 		})
-		if err := importOutcome([]dedup.Answer{answer}, gap.To, err); err != nil {
+		if err := importOutcome(req.Log, []dedup.Answer{answer}, gap.To, err); err != nil {
 			return err
 		}
 	}
@@ -104,18 +104,17 @@ func (s *Server) startImport(ctx context.Context, log engine.Log, req *api.Impor
 	s.Loop.Post(func() {
 		log.Append(records, func(answers []dedup.Answer, err error) {
 			share.drop()
-			if i := slices.IndexFunc(answers, dedup.Answer.OverQuota); i >= 0 {
-				err = failureOf(answers[i], log.Name())
-			}
-			outcome <- importOutcome(answers, end, err)
+			outcome <- importOutcome(log.Name(), answers, end, err)
 		})
 	})
 	return nil
 }
 
 // importOutcome is nil if the standby has reached a request's end, whether this attempt took it there or another did.
-func importOutcome(answers []dedup.Answer, end uint64, err error) error {
-	if err != nil {
+func importOutcome(log string, answers []dedup.Answer, end uint64, err error) error {
+	if i := slices.IndexFunc(answers, dedup.Answer.OverQuota); i >= 0 {
+		return failureOf(answers[i], log)
+	} else if err != nil {
 		return public(err)
 	}
 	switch last := answers[len(answers)-1]; {

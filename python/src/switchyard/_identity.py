@@ -72,8 +72,8 @@ class Identity:
         if not queue:  # The writer has been closed.
             return
         # A pipeline never goes on in a copy of its log, where a deposed leader's fence would count anew.
-        if 0 != self.log_id == bounds.copy.source.log_id and not queue.independent:
-            message = f"log {self.log!r} is a copy of the log in which this writer began; use a new writer"
+        if self.log_id not in (0, bounds.log_id) and bounds.HasField("copy") and not queue.independent:
+            message = f"log {self.log!r} is a copy, perhaps of the log in which this writer began; use a new writer"
             raise from_message(log_pb2.Error(code=log_pb2.Error.EXPIRED, message=message, value=1))
         if self.log_id not in (0, bounds.log_id) and not queue.independent:
             raise errors.NoSuchLog(f"log {self.log!r} has been deleted, and another has its name")
