@@ -231,7 +231,9 @@ func (s *session) replaceByCopy() {
 	run(&logcopy.Backup{Store: store}, &logcopy.Log{Client: s.admin, Name: s.log.Name()})
 	s.log = s.log.Only(0)
 	id := must(s.log.Bounds(s.ctx))(s.t).LogId
-	s.awaitCluster("every node has heard of the copy", func() bool { return s.everyNode(func(b *api.TailResponse) bool { return b.Copy != nil && b.LogId == id }) })
+	s.awaitCluster("every node has heard of the copy", func() bool {
+		return s.everyNode(func(b *api.TailResponse) bool { return b.Copy != nil && b.LogId == id })
+	})
 	s.note("(the log was replaced by a copy)")
 }
 

@@ -5,17 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
 // A history of endless refusals is perfectly safe, and a load hides whatever moves only when something is appended. So a run
-// ends idle, under a quota and with a copier at work. The logs must then take a new key, stop growing, and be healthy.
+// ends idle, under a quota and with a copier at work. The logs must then take a new key, stop growing, and have no full table.
 const (
 	// mostKeys are more than the table of the log churn holds.
 	mostKeys = 200
@@ -34,10 +36,11 @@ func (w *workload) rest() bool {
 		return false
 	}
 	defer func() { _, _ = copier.Process.Kill(), copier.Wait() }()
-	return w.mustFinish(checker.ServiceResumes, "an idle log took no new key", w.refillTable) &&
+	rested := w.mustFinish(checker.ServiceResumes, "an idle log took no new key", w.refillTable) &&
 		w.mustFinish(checker.ServiceResumes, "the standby did not catch up", w.awaitStandby) &&
 		w.mustFinish(checker.NoneStopsAnother, "idle logs went on using up their quota", w.awaitQuiet) &&
-		w.awaitWhole() && w.readBack()
+		w.mustFinish(checker.TrueStatus, "the table of an idle log was still said to be full", w.awaitRoom)
+	return w.readBack() && rested
 }
 
 // refillTable sets the quota, fills the table of the log churn, and waits until that has room again.
@@ -102,5 +105,15 @@ func (w *workload) awaitQuiet(ctx context.Context) error {
 			}
 		}
 		return fmt.Errorf("they store %d bytes, which last rose %v ago", stored, w.now()-rose)
+	})
+}
+
+func (w *workload) awaitRoom(ctx context.Context) error {
+	return retry(ctx, func() error {
+		status, err := w.gateways[0].Status(ctx, &api.StatusRequest{})
+		if slices.Contains(status.GetProblems(), finding.TableFull.With(w.churn.name).String()) {
+			return fmt.Errorf("status reports %q", status.Problems)
+		}
+		return err
 	})
 }

@@ -81,7 +81,8 @@ impl Shared {
         let bounds = self.target.router.bounds(log).await?;
         if log_id != 0 && log_id != bounds.log_id && !self.roams() {
             if bounds.copy.is_some() {
-                let message = format!("log {log:?} is a copy, perhaps of the log in which this writer began; use a new writer");
+                let message =
+                    format!("log {log:?} is a copy, perhaps of the log in which this writer began; use a new writer");
                 return Err(api::Error { code: Code::Expired.into(), message, value: 1, ..Default::default() }.into());
             }
             return Err(Error::new(Code::NoSuchLog, format!("log {log:?} has been deleted, and another has its name")));
