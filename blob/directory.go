@@ -26,6 +26,7 @@ const (
 )
 
 // A Directory is a [Store] at that path. Its calls end when they stall or their contexts end, even if the file system hangs.
+// Once a process has seen an object there, its Puts fail while the directory is missing or empty, as when its volume is not mounted.
 type Directory string
 
 func (f Directory) path(name string) string {
@@ -37,7 +38,9 @@ func (f Directory) put(ctx context.Context, watch *stall.Watch, name string, r i
 		return err
 	}
 	target := f.path(name)
-	if err := errors.Join(makeDir(f.path(unfinished)), makeDir(filepath.Dir(target))); err != nil {
+	if err := f.prepareRoot(); err != nil {
+		return err
+	} else if err := f.makeFolder(path.Dir(name)); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(f.path(unfinished), "")
@@ -56,6 +59,7 @@ func (f Directory) put(ctx context.Context, watch *stall.Watch, name string, r i
 		os.Remove(file.Name())
 		return err
 	}
+	f.NoteInUse()
 	return syncDir(filepath.Dir(target))
 }
 
@@ -115,14 +119,18 @@ func (f Directory) open(name string) (*os.File, error) {
 	if err := CheckName(name); err != nil {
 		return nil, err
 	}
-	return os.Open(f.path(name))
+	file, err := os.Open(f.path(name))
+	if err == nil {
+		f.NoteInUse()
+	}
+	return file, err
 }
 
 func (f Directory) getRange(watch *stall.Watch, name string, offset, length int64) ([]byte, error) {
 	if err := CheckRange(name, offset, length); err != nil {
 		return nil, err
 	}
-	file, err := os.Open(f.path(name))
+	file, err := f.open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -148,6 +156,9 @@ func (f Directory) list(watch *stall.Watch, prefix string) ([]Object, error) {
 		}
 		return err
 	})
+	if len(objects) > 0 {
+		f.NoteInUse()
+	}
 	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
 	return objects, err
 }
@@ -171,20 +182,24 @@ func (f Directory) delete(name string) error {
 	return syncDir(filepath.Dir(f.path(name)))
 }
 
-// makeDir is os.MkdirAll, made durable. It syncs the parent even of a directory
-// that exists, whose maker may not have got that far.
+// makeDir is os.MkdirAll, made durable.
 func makeDir(dir string) error {
-	parent := filepath.Dir(dir)
-	err := os.Mkdir(dir, 0o755)
-	if errors.Is(err, fs.ErrNotExist) && parent != dir {
+	err := makeOneDir(dir)
+	if parent := filepath.Dir(dir); errors.Is(err, fs.ErrNotExist) && parent != dir {
 		if err = makeDir(parent); err == nil {
-			err = os.Mkdir(dir, 0o755)
+			err = makeOneDir(dir)
 		}
 	}
+	return err
+}
+
+// makeOneDir syncs the parent even of a directory that exists, whose maker may not have got that far.
+func makeOneDir(dir string) error {
+	err := os.Mkdir(dir, 0o755)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	failure := syncDir(parent)
+	failure := syncDir(filepath.Dir(dir))
 	if err != nil && errors.Is(failure, fs.ErrPermission) { // Somebody else made dir, inside a directory of theirs.
 		return nil
 	}

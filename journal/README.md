@@ -619,3 +619,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A backup or copy of a standby cannot be made into a database](bugs/fork-of-a-copy-refused.md) | Found by a model testing the config database, a wrong refusal | Fixed |
 | [Imported gaps pass a quota](bugs/gaps-pass-quota.md) | Found by a model testing access control, a broken promise | Fixed |
 | [A read that begins as its log is deleted can crash the node](bugs/deleted-log-listed-twice.md) | Found by a model reviewing the code, a crash that was never seen in a running node | Fixed |
+| [A directory whose volume is away is begun again beneath the mount point](bugs/store-makes-its-root-again.md) | Found by a model reviewing the code, leading to a loss | Fixed |

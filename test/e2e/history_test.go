@@ -137,6 +137,9 @@ func TestALostArchiveIsReportedOrRefilledFromItsMirror(t *testing.T) {
 	c.awaitProblem(t, "has the only copy")
 	require.False(t, c.status(t).Healthy)
 	c.command(t).ok("log", "accept-loss", "alone", "--from", "0", "--to", "4", "--yes")
+	c.awaitProblem(t, "mkdir -p "+filepath.Join(dir, ".unfinished"))
+	require.NoDirExists(t, dir, "only an operator knows that the volume is lost, and not merely away")
+	require.NoError(t, os.MkdirAll(filepath.Join(dir, ".unfinished"), 0o700))
 	await(t, "the archive is refilled", func() bool { return len(objects(t, location)) == len(objects(t, mirror)) })
 	c.awaitHealthy(t)
 }

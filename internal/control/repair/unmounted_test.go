@@ -64,6 +64,9 @@ func TestAnArchiveIsNotRepairedIntoAnEmptyMountPoint(t *testing.T) {
 			require.Empty(t, objectsIn(t, strings.TrimPrefix(n.mountPoints[to.Location], "file://")))
 			n.mountPoints = nil
 		}
+		r.Sleep(time.Minute)
+		require.NoDirExists(t, dir, "only an operator knows that the volume is lost, and not merely away")
+		require.NoError(t, os.MkdirAll(filepath.Join(dir, ".unfinished"), 0o700))
 		r.awaitRepaired()
 		require.True(t, maps.Equal(intact, objectsIn(t, dir)), "the objects are not as they were")
 	})

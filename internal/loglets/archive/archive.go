@@ -51,6 +51,9 @@ type Store struct {
 	// Ancestors, if it is set, names the clusters that this one was restored from. It is called away from the loop.
 	Ancestors func() []string
 
+	// Chains, if it is set, returns the cluster's logs.
+	Chains func() []*chain.Chain
+
 	// MayStamp, if it is set, reports whether every node can read format 5. Until then new placements get format 4.
 	MayStamp func() bool
 
@@ -130,7 +133,25 @@ func (s *Store) open(t *loop.Task, p loglet.Placement) (blob.Store, error) {
 	if err == nil {
 		s.blobs[p.Location] = blobs
 	}
+	// A node that starts while the volume is away must not take the bare mount point for a new archive.
+	if dir, ok := blobs.(blob.Directory); ok && s.hasSegmentsAt(p.Location) {
+		dir.NoteInUse()
+	}
 	return blobs, err
+}
+
+func (s *Store) hasSegmentsAt(location string) bool {
+	if s.Chains == nil {
+		return false
+	}
+	for _, c := range s.Chains() {
+		for segment := range c.Segments.All() {
+			if p := segment.Placement; p.Protocol == api.ArchiveProtocol && (p.Location == location || chain.ArchivedOf(p).Mirror == location) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Read implements [loglet.Store].
