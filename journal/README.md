@@ -620,3 +620,5 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Imported gaps pass a quota](bugs/gaps-pass-quota.md) | Found by a model testing access control, a broken promise | Fixed |
 | [A read that begins as its log is deleted can crash the node](bugs/deleted-log-listed-twice.md) | Found by a model reviewing the code, a crash that was never seen in a running node | Fixed |
 | [A directory whose volume is away is begun again beneath the mount point](bugs/store-makes-its-root-again.md) | Found by a model reviewing the code, leading to a loss | Fixed |
+| [A voter that has lost its last write takes the word of an emptied one](bugs/emptied-partner-counts.md) | Found by the simulator, a loss | Fixed |
+| [A replica that has lost its last write ends a segment beside an emptied one](bugs/emptied-replica-counts.md) | Found by a model reviewing the code, a loss | Open |

@@ -151,7 +151,7 @@ func (f *dataDir) renew() error {
 	err := f.update(func(m *memory) {
 		m.Disk = newID()
 		for _, state := range []*members.State{&m.Members, &m.Etcd.Members} {
-			state.Own, state.Founding = 0, false
+			state.Own, state.Founding, state.Renewed = 0, false, true
 		}
 	})
 	if err != nil {

@@ -93,6 +93,18 @@ func awaitProblem(t *testing.T, c *client.Client, text string) {
 	})
 }
 
+// vouchBesideEmptied gives the operator's word for two of three voters that have restarted, once each says that it needs that.
+// Only the third could have told that neither has lost its last writes.
+func vouchBesideEmptied(t *testing.T, emptied *localcluster.Process, intact ...*localcluster.Process) {
+	t.Helper()
+	for _, p := range intact {
+		awaitProblem(t, at(t, p), "that of "+emptied.Name+", and "+emptied.Name+" has lost its data")
+	}
+	for _, p := range intact {
+		require.NoError(t, at(t, p).VouchNode(bounded(t), p.Name))
+	}
+}
+
 // disks are the ways in which a node may come back. Each is prepared while the node runs.
 var disks = map[string]func(*testing.T, *localcluster.Process) (corrupt func() error){
 	"empty": func(_ *testing.T, p *localcluster.Process) func() error { return p.Wipe },

@@ -106,6 +106,9 @@ func TestAMemberOfTheEtcdProtocolDoesNotVoteFromALesserDisk(t *testing.T) {
 			awaitProblem(t, at(t, behind), "the etcd protocol takes no appends")
 
 			c.restart(t, slow)
+			if !strings.Contains(kind, "older") {
+				vouchBesideEmptied(t, spoilt, slow, behind)
+			}
 			want = append(want, "another order")
 			requireAppend(t, log, "another order", 100)
 			c.requireAgreement(t, "orders", want)

@@ -315,6 +315,7 @@ func TestALossIncludesTheSegmentsThatHadNoEntries(t *testing.T) {
 	for _, p := range c.Nodes() {
 		require.NoError(t, p.Start())
 	}
+	vouchBesideEmptied(t, c.Node("n3"), c.Nodes()[:2]...)
 	await(t, "the loss can be named", func() bool {
 		_, err := log.Loss(bounded(t), 2)
 		return err == nil

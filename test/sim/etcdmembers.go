@@ -116,6 +116,7 @@ func (e *etcdMembers) votes(i int, group vouch.Group) bool {
 }
 
 // compare gives a member its floor once both others are there to say how far their logs reach, as package members does.
+// A partner that has lost its data cannot say.
 func (e *etcdMembers) compare(i int) {
 	n, floor := e.w.machines[i].node, 0
 	if !e.running(i) || e.compared[i] == n {
@@ -124,7 +125,7 @@ func (e *etcdMembers) compare(i int) {
 	for j, m := range e.w.machines[:len(e.memberships)] {
 		switch {
 		case n.witness.ByHand():
-		case !e.running(j):
+		case !e.running(j) || j != i && !e.isMember(j):
 			return
 		case e.isMember(j):
 			floor = max(floor, m.etcd.applied)

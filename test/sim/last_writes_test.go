@@ -16,13 +16,12 @@ func (s *scenario) keepInUse() {
 }
 
 // returnWithoutLastWrite has n1 commit an append. Then some disks lose it, and n1 is paused.
-// The log may wait or go on, but must not end the segment before that entry.
 func (s *scenario) returnWithoutLastWrite(older ...*machine) {
 	var earlier []dataDir
 	for _, m := range older {
 		earlier = append(earlier, m.backUp())
 	}
-	last, segment := s.write(s.n1), s.chain().Open().Number
+	last := s.write(s.n1)
 	s.pause(s.n1)
 	for i, m := range older {
 		m.cutPower()
@@ -31,9 +30,14 @@ func (s *scenario) returnWithoutLastWrite(older ...*machine) {
 	for _, m := range older {
 		m.start()
 	}
+	s.keepsOrWaits(last)
+}
+
+// keepsOrWaits ends a scenario. The log may wait or go on, but must not end its first segment before an entry.
+func (s *scenario) keepsOrWaits(last sending) {
 	s.wait(8 * time.Second)
 	open := s.chain().Open()
-	s.expect(open.Number == segment || open.Start > last.position(), "the segment was ended at %d, and %d was acknowledged", open.Start, last.position())
+	s.expect(open.Number == 0 || open.Start > last.position(), "the segment was ended at %d, and %d was acknowledged", open.Start, last.position())
 	s.record.GaveUp(0) // Too few disks may be left for the log to go on by itself.
 	s.over = true
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 // The promises allow for the loss of one disk at a time. So these faults only ever
@@ -23,7 +24,12 @@ func rollBackBy(rng *rand.Rand) time.Duration {
 }
 
 func (n *nemesis) wipe(rng *rand.Rand) (string, func()) {
-	return n.corrupt(rng, func(p *localcluster.Process) (func() error, error) { return p.Wipe, nil })
+	return n.corrupt(rng, n.prepareWipe)
+}
+
+func (n *nemesis) prepareWipe(p *localcluster.Process) (change func() error, _ error) {
+	n.wiped = true
+	return p.Wipe, nil
 }
 
 func (n *nemesis) rollBack(rng *rand.Rand) (string, func()) {
@@ -82,6 +88,13 @@ func (n *nemesis) vouchAsTold(ctx context.Context) {
 			n.sayf("  vouched for %s, as the status advised", name)
 		}
 	}
+}
+
+func (n *nemesis) keepVouchingAsTold(rng *rand.Rand) (stop func()) {
+	return repeat(rng, 1, func(ctx context.Context, _ *rand.Rand) {
+		n.vouchAsTold(ctx)
+		sleep.For(ctx, time.Second)
+	})
 }
 
 var vouchAdvice = regexp.MustCompile(`switchyard node vouch ([\w-]+)`)

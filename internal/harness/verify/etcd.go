@@ -31,7 +31,7 @@ func (n *nemesis) etcdMembers() []*localcluster.Process {
 }
 
 func (n *nemesis) wipeEtcdMember(rng *rand.Rand) (string, func()) {
-	return n.corruptEtcdMember(rng, func(p *localcluster.Process) (func() error, error) { return p.Wipe, nil })
+	return n.corruptEtcdMember(rng, n.prepareWipe)
 }
 
 func (n *nemesis) rollBackEtcdMember(rng *rand.Rand) (string, func()) {

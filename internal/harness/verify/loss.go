@@ -136,7 +136,7 @@ func (l *lossCase) propose(ctx context.Context, commands int) error {
 // lose wipes a node, and gives up its segments. The chain says what may be lost with each.
 func (l *lossCase) lose(ctx context.Context, victim *localcluster.Process) error {
 	restart := l.kill([]*localcluster.Process{victim})
-	l.diskLost = true
+	l.diskLost, l.wiped = true, true
 	err := victim.Wipe()
 	if restart(); err != nil {
 		return err

@@ -29,6 +29,8 @@ type nemesis struct {
 	// inForce counts the faults that are yet to be undone, and diskLost is set if this round has cost a disk.
 	inForce  int
 	diskLost bool
+	// wiped is set if that disk is now empty. No other has then gone back.
+	wiped bool
 	// backup is the file of the last backup of the metadata, and lost is when this round lost the store, if it did.
 	backup string
 	lost   time.Duration
@@ -94,6 +96,10 @@ func (n *nemesis) takeTurns(ctx context.Context) {
 // endRound sees through what a round's faults have begun, and reports whether it finished.
 func (n *nemesis) endRound(rng *rand.Rand) bool {
 	n.reviveCrashed()
+	if n.wiped && len(n.cluster.Nodes()) < manyNodes { // One of three voters that restarts beside an emptied one waits for an operator.
+		defer n.keepVouchingAsTold(rng)()
+	}
+	n.wiped = false
 	return n.admitNodes() && n.finishRestore() && n.dismissGuest(fork(rng)) && n.mend()
 }
 

@@ -56,6 +56,9 @@ func ReadPosition(dir string) (p Position, _ error) {
 	return p, nil
 }
 
+// ErrOlderCopy says that a member's log ends before an entry that it had synced.
+var ErrOlderCopy = errors.New("its data is an older copy")
+
 // CheckLog fails unless a directory has the write-ahead log of the member with an ID, up to an index. etcd would
 // take a missing log for a new member's, vote from an older copy of one, and run as whichever member wrote it.
 func CheckLog(dir string, id, synced uint64) error {
@@ -69,7 +72,7 @@ func CheckLog(dir string, id, synced uint64) error {
 	case owner != 0 && owner != id:
 		return fmt.Errorf("its data is that of another member, %x", owner)
 	case last < synced:
-		return fmt.Errorf("its data is an older copy, which ends at entry %d of at least %d", last, synced)
+		return fmt.Errorf("%w, which ends at entry %d of at least %d", ErrOlderCopy, last, synced)
 	}
 	return nil
 }

@@ -42,7 +42,7 @@ func (h *Host) tellLog(t *loop.Task, _ string, q *logQuestion) (*LogReport, erro
 	case q.Token != h.Member.Token:
 		return &LogReport{Empty: true}, nil
 	case h.State.Own == 0 && !h.State.Founding:
-		return &LogReport{Empty: true, State: new(h.State)}, nil
+		return &LogReport{Empty: true, Older: h.State.Renewed, State: new(h.State)}, nil
 	}
 	promised := h.fence(t, q.Fence)
 	if h.report == nil {
@@ -98,7 +98,7 @@ func (h *Host) compare(t *loop.Task) {
 			}
 		}
 		h.review()
-		if h.doubt = ""; !h.comparing || h.member == nil || h.member.Leader() != "" {
+		if h.doubt = ""; !h.comparing || h.member == nil || h.member.Leader() != "" || c.Outnumbered() {
 			since = t.Now()
 		} else {
 			h.overcome(t, t.Since(since))
@@ -127,11 +127,14 @@ func (h *Host) review() {
 // overcome acts for a member that has been running for some time without a leader.
 func (h *Host) overcome(t *loop.Task, waited time.Duration) {
 	c := &h.comparison
-	if waited > patience || c.Floor == nil && !slices.ContainsFunc(c.Awaited(), func(name string) bool { return !h.Peers.Get(name).Down }) {
+	if waited > patience || c.Floor == nil && !slices.ContainsFunc(c.Awaited(), func(name string) bool { return !h.Peers.Get(name).Down && !c.lost(name) }) {
 		c.SetFence()
 	}
 	if c.Floor == nil && waited > 2*patience {
 		h.doubt = "it waits to compare its log with that of " + strings.Join(c.Awaited(), " or ")
+		for _, name := range c.Lost() {
+			h.doubt += ", and " + name + " has lost its data"
+		}
 		if waited > h.ReplaceAfter && !h.lost {
 			h.giveUp(t)
 		}

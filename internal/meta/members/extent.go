@@ -43,7 +43,9 @@ func (h *Host) checkLog(t *loop.Task) error {
 		return embedded.ReadPosition(h.Member.Dir)
 	})
 	if !errors.As(err, new(*fs.PathError)) {
-		h.report = func() LogReport { return LogReport{Position: position, Empty: err != nil} }
+		h.report = func() LogReport {
+			return LogReport{Position: position, Empty: err != nil, Older: errors.Is(err, embedded.ErrOlderCopy)}
+		}
 	}
 	return err
 }

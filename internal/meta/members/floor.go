@@ -6,6 +6,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/embedded"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
 
 // A LogReport is what a node tells a partner that has restarted.
@@ -15,14 +16,23 @@ type LogReport struct {
 	SyncedTerm uint64
 	// Empty is set if the node has no data that it will ever vote with.
 	Empty bool
+	// Older is set if that is because its disk has gone back.
+	Older bool
 	// State names the node's own partners, if it knows the cluster.
 	State *State
+}
+
+// removed reports whether a node has read memberships that leave it out. The others have then committed an entry without it, and so have all that it had.
+func (r LogReport) removed(name string) bool {
+	s := r.State
+	return s != nil && len(s.Memberships) > 0 && !s.has(0) && !slices.ContainsFunc(s.Memberships, func(m etcd.Membership) bool { return m.Name == name })
 }
 
 // A Comparison finds a restarted member's floor: a term and an entry that cover all that it may have forgotten.
 //
 // Whatever the member acknowledged or voted for, the leader or the candidate has too. So if all its partners
-// report, the highest term and the newest log are a floor.
+// report, the highest term and the newest log are a floor. A partner that has lost its data may have been that leader,
+// so it counts as silent until the others have removed it. One whose disk has gone back does not, since only one disk is taken to do that.
 //
 // With four voters or more it can do without some, as long as the rest meet every majority. But a silent one may be
 // a leader or a candidate that holds the member's word, and makes up its majority only after the rest have reported.
@@ -75,8 +85,25 @@ func (c *Comparison) Awaited() []string {
 func (c *Comparison) reported() []string {
 	return slices.DeleteFunc(c.Partners(), func(name string) bool {
 		_, reported := c.Reports[name]
-		return !reported
+		return !reported || c.lost(name)
 	})
+}
+
+// Lost lists the partners that answer, but no longer have what they may have acknowledged.
+func (c *Comparison) Lost() []string {
+	return slices.DeleteFunc(c.Partners(), func(name string) bool { return !c.lost(name) })
+}
+
+// Outnumbered reports whether so many partners have lost their data that the rest are no majority, whatever the floor.
+func (c *Comparison) Outnumbered() bool {
+	return len(c.Lost()) > 0 && !slices.ContainsFunc(c.Groups, func(g vouch.Group) bool {
+		return len(slices.DeleteFunc(slices.Clone(g.Members), c.lost)) >= g.Majority
+	})
+}
+
+func (c *Comparison) lost(name string) bool {
+	r := c.Reports[name]
+	return r.Empty && !r.Older && !r.removed(name)
 }
 
 func (c *Comparison) unfenced(name string) bool {

@@ -46,6 +46,8 @@ type State struct {
 	Founding bool `json:"founding,omitempty"`
 	// Own is the ID of the membership whose data the data directory holds, or zero.
 	Own uint64 `json:"own,omitempty"`
+	// Renewed is set from when the data directory is found to be an older copy, in whole or in part, until a member starts in it.
+	Renewed bool `json:"renewed,omitempty"`
 	// Changing is the last membership that was about to be promoted or removed, as it was before: see partners.go.
 	Changing etcd.Membership `json:"changing,omitzero"`
 	// Fence is a term that the member must start in, at the least: see floor.go.

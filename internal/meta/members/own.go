@@ -170,7 +170,7 @@ func (h *Host) start(t *loop.Task, config embedded.MemberConfig) {
 	h.applyFloor()
 	h.scrubber.wanted.Broadcast()
 	h.route()
-	h.State.Founding, h.State.Own = false, member.ID()
+	h.State.Founding, h.State.Renewed, h.State.Own = false, false, member.ID()
 	if err := h.save(t); err != nil {
 		h.stop(t, err)
 	}
