@@ -9,5 +9,5 @@ Found by a tester, a loss. **Fixed.**
   If any batch fails, the copy stays in its bin, until the segment can be read or an accepted loss sets the copy aside. A directory with a new identity sets such a copy aside at once, and so does a node that cannot tell which segment a stale copy holds.
 - **Turned down, on paper.** To check before every deletion would have each migration read its segments three more times. To trust the chain's `Whole` would miss all damage since the last scrub.
 - **Cost.** A node that returns reads each segment that was moved without it once more, at the rate of repair. Each stale item also costs a read of one batch, and a pass over the chains in memory.
-- **Limit.** Repair does not read from such a copy. Its entries come back only through `accept-loss` and `given-up save`.
+- **Later.** Repair did not read from such a copy, which has [a fix of its own](repair-ignores-replaced-copy.md).
 - **Tests.** `internal/control/repair/replaced_test.go`.

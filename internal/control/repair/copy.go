@@ -48,7 +48,7 @@ func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 	} else if len(parts) == 0 {
 		parts = append(parts, p)
 	}
-	source, wrote := k.source(w, s), false
+	source, wrote := k.source(w, s, k.lent[s.ID]...), false
 	if len(parts) > 1 {
 		source = source.Shared(4 * maxChunkBytes)
 	}
@@ -89,15 +89,23 @@ func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 }
 
 // source reads a sealed segment, checked and at the repairer's pace, for as long as
-// that version is in the chain.
-func (k *Repairer) source(w *logState, s *chain.Segment) loglet.Source {
+// that version is in the chain. What the segment's placement cannot give, it looks for in some earlier ones.
+func (k *Repairer) source(w *logState, s *chain.Segment, earlier ...loglet.Placement) loglet.Source {
 	var last batch.Batch
 	resumed, chunk := k.Now(), chunkBytes
 	return func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
 		if !w.has(s) {
 			return nil, errOvertaken
 		}
-		batches, err := k.read(t, s, loglet.Range{From: from, To: to, Limit: chunk}, w.Chain.ID)
+		wanted := loglet.Range{From: from, To: to, Limit: chunk}
+		batches, err := k.read(t, s, wanted, w.Chain.ID)
+		for i := 0; err != nil && i < len(earlier); i++ {
+			there := *s
+			there.Placement = earlier[i]
+			if batches, _ = k.read(t, &there, wanted, w.Chain.ID); len(batches) > 0 {
+				err = nil
+			}
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%w batch %d: %w", errUnreadable, from, k.doubtLoss(t, s, from, err))
 		}

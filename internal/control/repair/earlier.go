@@ -18,7 +18,8 @@ import (
 // A segment may have been repaired or moved before it was lost. Its earlier copies are then garbage that no record of the loss names, yet
 // one on a node that was away, or in an archive that has given notice, may be the only one that is intact. Not all garbage says which
 // segment it was, so the collector reads a batch of it, if it is stale or if there are any records. An earlier copy of a segment with a
-// record is set aside. A stale copy of any other segment stays in its bin until all of the segment can be read where it is now.
+// record is set aside. A stale copy of any other segment stays in its bin until all of the segment can be read where it is now,
+// and is used to repair it meanwhile: see mend.go.
 
 // staleAfter is how long garbage is deleted on the word of the move that replaced it, which has just written or checked the new copies.
 const staleAfter = 30 * time.Second
@@ -29,7 +30,8 @@ var (
 )
 
 // checkCopy returns nil if one of this node's copies that no chain names may be deleted, and otherwise errSetAside or errStillNeeded.
-func (k *Repairer) checkCopy(t *loop.Task, kept metastore.AllKept, id uint64, stale bool) error {
+// The copy is a member of the placement p.
+func (k *Repairer) checkCopy(t *loop.Task, kept metastore.AllKept, p loglet.Placement, id uint64, stale bool) error {
 	if kept.HasCopy(id) {
 		return errSetAside
 	} else if len(kept) == 0 && !stale {
@@ -40,7 +42,7 @@ func (k *Repairer) checkCopy(t *loop.Task, kept metastore.AllKept, id uint64, st
 	case err != nil || segment != 0 && len(kept.Of(segment)) > 0:
 		return errSetAside
 	case segment != 0 && stale:
-		return k.checkReplaced(t, segment)
+		return k.checkReplaced(t, segment, p)
 	}
 	return nil
 }
@@ -63,11 +65,19 @@ func (k *Repairer) segmentOfCopy(t *loop.Task, id uint64) (uint64, error) {
 	return 0, nil
 }
 
-// checkReplaced returns errStillNeeded if a log still needs the sealed segment with an ID, and some batch of that cannot be read.
-func (k *Repairer) checkReplaced(t *loop.Task, id uint64) error {
+// checkReplaced returns errStillNeeded if a log still needs the sealed segment with an ID, and some batch of that cannot be read,
+// even after a repair from an earlier placement.
+func (k *Repairer) checkReplaced(t *loop.Task, id uint64, earlier loglet.Placement) error {
 	for c, s := range k.segments(t, func(c *chain.Chain, s *chain.Segment) bool {
 		return s.ID == id && s.End != nil && s.End.Position > c.Trim
 	}) {
+		if k.checkReadable(t, c, s) == nil {
+			continue
+		}
+		k.mend(t, c, s, earlier)
+		if now := k.logs.Store.Chain(c.Name); now != nil && now.ID == c.ID && now.Segment(s.Number) != nil && now.Segment(s.Number).ID == id {
+			c, s = now, now.Segment(s.Number)
+		}
 		if err := k.checkReadable(t, c, s); err != nil {
 			return err
 		}
@@ -113,7 +123,7 @@ func (k *Repairer) checkShared(t *loop.Task, kept metastore.AllKept, p, site log
 	case errors.Is(err, errUnreadable):
 		return nil
 	case err == nil && len(records) == 0 && stale:
-		return k.checkReplaced(t, segment)
+		return k.checkReplaced(t, segment, site)
 	case err != nil || len(records) == 0:
 		return err
 	}

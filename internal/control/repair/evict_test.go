@@ -53,9 +53,15 @@ func TestAReplacedCopyStaysIfTheOthersAreIntactOnlyInMemory(t *testing.T) {
 			require.NoError(t, r.readFirst(r.sealed()[0].Placement.On(name)))
 			r.nodes[name].damage(20)
 		}
+		r.lost = "quorum.fill" // n4 cannot mend the other copies yet.
 		r.start("n4")
 		r.Sleep(time.Minute)
 		require.Contains(t, r.nodes["n4"].copies(), replaced)
+
+		r.lost = ""
+		r.awaitTidy()
+		r.restartAll(func() {})
+		r.requireReadable()
 	})
 }
 

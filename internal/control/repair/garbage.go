@@ -85,7 +85,7 @@ func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 			stale := isStale(g)
 			for _, m := range g.Placement.AllMembers() {
 				if err == nil {
-					err = k.checkCopy(t, kept, m.Copy, stale)
+					err = k.checkCopy(t, kept, g.Placement, m.Copy, stale)
 				}
 				if err == errSetAside {
 					err = t.Wait(func(done func(error)) { k.disk.SetAside(m.Copy, done) })

@@ -98,7 +98,9 @@ type Repairer struct {
 	givenUp    givenUpListing
 	// unreadable has a batch that could not be read, by the ID of each segment whose earlier copies stay for that reason.
 	unreadable map[uint64]loglet.Offset
-	soundness  *virtuallog.Checklist // see [Repairer.Doubtful]
+	// lent has the earlier placements from which a segment is being repaired, by its ID. See mend.go.
+	lent      map[uint64][]loglet.Placement
+	soundness *virtuallog.Checklist // see [Repairer.Doubtful]
 	// held are the dormant logs whose trims wait for cursors.
 	held            []*logState
 	watchingCursors *loop.Task
@@ -151,7 +153,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 		},
 		retrying:  map[*logState]bool{},
 		logStates: map[*virtuallog.Log]*logState{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
-		probed: map[string]proof{}, waits: map[waitKey]wait{}, unreadable: map[uint64]loglet.Offset{},
+		probed: map[string]proof{}, waits: map[waitKey]wait{}, unreadable: map[uint64]loglet.Offset{}, lent: map[uint64][]loglet.Placement{},
 	}
 	k.scrubRound = rota{period: k.options.ScrubEvery, done: e.Now()}
 	k.fills, k.moves = newLane(k, true), newLane(k, false)

@@ -15,7 +15,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
 )
 
-// archiveWithoutN4 archives a segment while n4, which has a copy, is down. It then cuts the archive's part in half.
+// archiveWithoutN4 archives a segment while n4, which has a copy, is down. It then cuts the archive's part in half, and repair cannot write it again.
 func (r *rig) archiveWithoutN4() (replaced string, mend func()) {
 	dir := r.t.TempDir()
 	r.create(chain.Layout{}, "n2", "n3", "n4")
@@ -26,7 +26,15 @@ func (r *rig) archiveWithoutN4() (replaced string, mend func()) {
 	r.Sleep(2 * time.Second)
 	r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + dir})
 	r.Sleep(time.Minute)
+	r.setArchivesFull(true)
 	return replaced, r.halve(r.archivedPart(dir, 0))
+}
+
+// setArchivesFull says whether repair is kept from writing an archived segment again.
+func (r *rig) setArchivesFull(full bool) {
+	for _, n := range r.nodes {
+		n.archivesFull = full
+	}
 }
 
 // halve cuts a file in half, until mend is called.
@@ -66,6 +74,7 @@ func TestAReplacedCopyThatReturnsBeforeTheLossIsAcceptedIsSetAside(t *testing.T)
 				r.Sleep(time.Minute)
 				_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
 				require.NoError(t, err)
+				r.setArchivesFull(false)
 				r.awaitTidy()
 				require.True(t, away.hasSetAside())
 			})
@@ -81,6 +90,7 @@ func TestAnArchiveThatASegmentHasLeftKeepsItUntilTheNewOneCanBeRead(t *testing.T
 		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + first})
 		part := r.archivedPart(first, 0)
 		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + second})
+		r.setArchivesFull(true)
 		mend := r.halve(r.archivedPart(second, 0))
 		r.Sleep(3 * time.Minute)
 		require.FileExists(t, part)

@@ -60,7 +60,7 @@ type rig struct {
 	entryBytes int
 	// isolated names a node that reaches only the metadata store, or several that reach each other too.
 	isolated string
-	// lost is a method whose requests between nodes are lost.
+	// lost names the methods whose requests between nodes are lost.
 	lost string
 	// delayed is one whose requests take half a second.
 	delayed string
@@ -91,6 +91,8 @@ type node struct {
 	mountPoints map[string]string
 	// afterArchiving runs whenever the node has filled an archive.
 	afterArchiving func()
+	// archivesFull is set if it can write nothing to an archive.
+	archivesFull bool
 	// archivingTakes is added to each fill of an archive.
 	archivingTakes time.Duration
 	// archivedBatchesRead counts the batches that the node has got from archives.
@@ -200,7 +202,7 @@ func (p *port) Send(to string, f rpc.Frame) {
 		}
 	}
 	p.incarnation.After(delay, func() {
-		if _, _, method, _ := f.Parse(); p.lost != "" && string(method) == p.lost {
+		if _, _, method, _ := f.Parse(); p.lost != "" && slices.Contains(strings.Fields(p.lost), string(method)) {
 			return
 		}
 		if n, isolated := p.nodes[to], strings.Fields(p.isolated); n.Engine != nil && slices.Contains(isolated, to) == slices.Contains(isolated, p.from) {

@@ -149,7 +149,8 @@ func (k *Repairer) sweep(t *loop.Task, copies []uint64) {
 			continue
 		}
 		discard := k.disk.Delete
-		if k.logs.Store.Restoration().ID != 0 || k.checkCopy(t, kept, id, true) != nil { // A restored store has forgotten what was to be kept.
+		alone := loglet.Placement{Protocol: salvageProtocol, ID: id, Members: []loglet.Member{{Node: k.Name, Disk: self.Disk, Copy: id}}}
+		if k.logs.Store.Restoration().ID != 0 || k.checkCopy(t, kept, alone, id, true) != nil { // A restored store has forgotten what was to be kept.
 			discard = k.disk.SetAside
 		}
 		if t.Wait(func(done func(error)) { discard(id, done) }) != nil {

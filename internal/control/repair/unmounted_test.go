@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -27,6 +28,9 @@ func (m mounts) mounted(p loglet.Placement) loglet.Placement {
 func (m mounts) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
 	if m.node.archivingTakes > 0 {
 		t.Sleep(m.node.archivingTakes)
+	}
+	if m.node.archivesFull {
+		source = func(*loop.Task, loglet.Offset, loglet.Offset) ([][]byte, error) { return nil, syscall.ENOSPC }
 	}
 	err := m.Store.Fill(t, m.mounted(p), length, source)
 	if err == nil && m.node.afterArchiving != nil {
