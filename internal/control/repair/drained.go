@@ -3,6 +3,7 @@ package repair
 import (
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -41,14 +42,47 @@ func (k *Repairer) LogThatNeeds(t *loop.Task, node string, stays func(node strin
 	return ""
 }
 
-// LogWithHoles names a log with a sealed segment on a node, whose copies all answer but are not all whole. It may be empty.
-// The chain does not say which copies lack a batch, so that node's may be the only one that has it.
+// LogWithHoles names a log with a sealed segment on a node that may have the only copy of some batch. It may be empty.
+//
+// The chain says only that a segment is not whole. If its copies all answer, repair will soon mend it. If one is absent, the segment
+// may stay so for that reason alone, and so the copies that stay are asked what they hold.
 func (k *Repairer) LogWithHoles(t *loop.Task, node string) string {
 	absent := func(m loglet.Member) bool { return !k.present(m) }
+	var (
+		doubtful []*chain.Segment
+		logs     = map[*chain.Segment]string{}
+	)
 	for c, cohort := range k.Cohorts(t) {
-		if s := cohort.Sample; s.End != nil && slices.Contains(s.Placement.Nodes(), node) && !anyMember(s.Placement, absent) && k.UnderReplicated(s) {
+		switch s := cohort.Sample; {
+		case s.End == nil || !slices.Contains(s.Placement.Nodes(), node) || !k.UnderReplicated(s):
+		case !anyMember(s.Placement, absent):
 			return c.Name
+		case !s.Whole && k.view.nodes[node].up:
+			doubtful, logs[s] = append(doubtful, s), c.Name
 		}
 	}
-	return ""
+	stays := func(m loglet.Member) bool { return m.Node != node && k.present(m) && !k.logs.Store.Drained(m.Node) }
+	var name string
+	for some := range slices.Chunk(doubtful, probesAtOnce) {
+		_ = loop.Each(t, some, func(t *loop.Task, _ int, s *chain.Segment) error {
+			if !k.holdsAll(t, s, s.Placement.Filter(stays)) {
+				name = logs[s]
+			}
+			return nil
+		})
+		if name != "" {
+			break
+		}
+	}
+	return name
+}
+
+// holdsAll reports whether some of a sealed segment's copies say that they have each of its batches between them.
+func (k *Repairer) holdsAll(t *loop.Task, s *chain.Segment, p loglet.Placement) bool {
+	store, err := k.logs.Protocols.Store(p.Protocol)
+	if err != nil {
+		return false
+	}
+	held, _ := loglet.Held(t, store, p, 0) // A copy that does not answer adds nothing.
+	return len(held) > 0 && held[0].From == 0 && held[0].To >= s.End.Offset
 }
