@@ -144,7 +144,10 @@ says who owns what.
 If it was run by mistake, stop that cluster and run it in the live one.
 
 It also ends a dispute between two clusters that run on copies of the same disks. Stop
-the cluster that is the copy, and run this in the other.`,
+the cluster that is the copy, and run this in the other.
+
+With --yes it also says that this cluster is no such copy. A cluster cannot tell that after
+all its nodes were down together, and deletes nothing from its archives until it is told.`,
 		Example: `  switchyard metadata take-archives --yes`,
 		Args:    cobra.NoArgs,
 	}

@@ -623,3 +623,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A voter that has lost its last write takes the word of an emptied one](bugs/emptied-partner-counts.md) | Found by the simulator, a loss | Fixed |
 | [A replica that has lost its last write ends a segment beside an emptied one](bugs/emptied-replica-counts.md) | Found by a model reviewing the code, a loss | Open |
 | [Repair does not use a replaced copy that is the only intact one](bugs/repair-ignores-replaced-copy.md) | Found by a model reviewing the records of earlier bugs, an outage | Fixed |
+| [A clone deletes the live cluster's archived segments if nobody objects](bugs/clone-takes-silence-for-consent.md) | Found by a model reviewing the records of earlier bugs, a loss | Fixed |

@@ -325,6 +325,9 @@ var (
 	ArchiveNotOwned = kind("ARCHIVE_NOT_OWNED", Risk, Cluster,
 		"segments that were trimmed or deleted stay in %[1]s, because cluster %[2]s owns them",
 		"%[3]s")
+	ArchiveDeletionsWait = kind("ARCHIVE_DELETIONS_WAIT", Risk, Cluster,
+		"segments that were trimmed or deleted stay in %[1]s, because this cluster cannot tell that it does not run on copies of another's disks",
+		"if it is the only cluster with these disks, run 'switchyard metadata take-archives --yes'")
 	NodeKeepsGivenUp = kind("GIVEN_UP_COPIES", Risk, Node,
 		"node %[1]s has set aside %[2]s of copies that were given up",
 		seeGivenUp)

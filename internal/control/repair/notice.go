@@ -36,6 +36,8 @@ type wait struct {
 	until, earliest time.Time
 	// waived is set once an operator has asked for the deletion to be made at once.
 	waived bool
+	// withheld is set if the notice has run out, and this cluster may be a clone. See original.go.
+	withheld bool
 }
 
 // A waitKey names archived garbage. A restore condemns each location of a placement by itself, so the ID is not enough.
@@ -81,6 +83,9 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 			}
 			if due := later(w.earliest, given.Add(k.options.ArchiveDeleteAfter)); k.peers.Reached().Before(due) {
 				until = later(until, due)
+				continue
+			} else if w.withheld = !k.original; w.withheld {
+				until = later(until, k.peers.Now().Add(k.lookGap()))
 				continue
 			}
 		}

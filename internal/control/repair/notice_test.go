@@ -32,6 +32,7 @@ func TestATrimmedSegmentLeavesTheArchiveOnlyAfterItsNoticeWhateverRestarts(t *te
 		trimmed := r.Now()
 		r.Sleep(30 * time.Second)
 		r.restartAll(func() {})
+		r.home().Repairer.VouchOriginal(r.Task)
 		r.await("the segment is deleted", func() bool {
 			require.False(t, r.reportsDispute(), "the cluster has objected to its own trim")
 			return len(objectsIn(t, dir)) == 0

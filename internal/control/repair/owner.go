@@ -148,10 +148,10 @@ func (k *Repairer) ownedPlaces(t *loop.Task) (places []logPlace, needed map[logP
 	}), found, err
 }
 
-// Warnings says if this node leaves garbage in an archive because another cluster owns it.
+// Warnings says if this node leaves garbage in an archive because another cluster owns it, or may need it.
 func (k *Repairer) Warnings() []finding.Finding {
 	if k.notOwned == nil {
-		return nil
+		return k.withheldWarnings()
 	}
 	return finding.ArchiveNotOwned.Only(k.notOwned.Location, k.notOwned.Owner, ownerAdvice(k.notOwned))
 }

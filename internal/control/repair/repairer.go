@@ -95,7 +95,9 @@ type Repairer struct {
 	// waits are for archived garbage, and objections are those that this node's last look at the notices led to.
 	waits      map[waitKey]wait
 	objections []objection
-	givenUp    givenUpListing
+	// original is set once this node knows that its cluster is no clone. See original.go.
+	original bool
+	givenUp  givenUpListing
 	// unreadable has a batch that could not be read, by the ID of each segment whose earlier copies stay for that reason.
 	unreadable map[uint64]loglet.Offset
 	// lent has the earlier placements from which a segment is being repaired, by its ID. See mend.go.
@@ -176,6 +178,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	spaceMethod.Serve(e, k.serveSpace)
 	readsMethod.Serve(e, func(t *loop.Task, _ string, some *someBatches) (*bool, error) { return new(k.readsAny(t, some)), nil })
 	unopenedMethod.Handle(e, k.serveUnopened)
+	originalMethod.Handle(e, k.serveOriginal)
 	lacksMethod.Handle(e, k.takeLack)
 	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) {
 		reply(new(finding.Lines(k.problems(*about))), nil)
@@ -186,6 +189,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	e.Go(k.scrubArchives)
 	if archive, ok := logs.Protocols[api.ArchiveProtocol].(chain.Archive); ok {
 		e.Go(func(t *loop.Task) { k.watchNotices(t, archive) })
+		e.Go(k.learnOriginal)
 	}
 	return k
 }

@@ -153,6 +153,7 @@ func TestADeletedLogsGivenUpArchiveCanBeSavedAndPurgedAfterARestore(t *testing.T
 		saved, err := r.home().Repairer.SaveGivenUp(r.Task, names[0])
 		require.NoError(r.t, err)
 		require.EqualValues(r.t, 5, saved.Entries)
+		r.home().Repairer.VouchOriginal(r.Task)
 		require.NoError(r.t, r.home().Repairer.PurgeGivenUp(r.Task, names[0]))
 		r.Sleep(time.Minute)
 		require.NoFileExists(r.t, part)

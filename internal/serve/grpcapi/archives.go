@@ -73,6 +73,11 @@ func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest)
 				_, err = s.Engine.Repairer.ClaimArchives(t, owners[0])
 				s.Engine.Recorder.PublishTimelines(t)
 			}
+		case err == nil && req.Confirmed:
+			err = s.Engine.Store.CheckAttempt(t)
+		}
+		if err == nil && req.Confirmed {
+			s.Engine.Repairer.VouchOriginal(t)
 		}
 		return &api.TakeArchivesResponse{}, err
 	})
