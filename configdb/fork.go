@@ -3,8 +3,10 @@ package configdb
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/configdb/internal/mvcc"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -14,7 +16,8 @@ import (
 //
 // The source may itself have been forked since, any number of times, and the copy has no trace of that. So the revision after a fork
 // depends on the time alone, on a scale that no database outruns, and a later fork is beyond every earlier one.
-// No replica has started when the command is appended, so it needs no version of its own. One that does not know it stops there.
+// From then on a correction goes by that scale too. By its position it would be days ahead, once a lost end has moved the positions on.
+// A replica that does not know the command stops there, and refuses later snapshots by their version.
 
 // revisionsPerMicrosecond is that scale. It reaches [LargestImport] in the year 2112.
 const revisionsPerMicrosecond = 1 << 10
@@ -43,12 +46,25 @@ func Fork(ctx context.Context, log *client.Log) error {
 // fork applies an opFork. The members are the source's replicas, and this database's own add themselves.
 func (m *machine) fork(c *replica.Command[result], reached uint64) {
 	m.store.RemoveMembers()
-	revision := revisionsPerMicrosecond * min(max(0, c.Time.UnixMicro()), LargestImport/revisionsPerMicrosecond)
-	if accounted := beyondPosition(c.Position); revision > max(m.store.Stats().Revision, accounted) {
-		m.store.ForkTo(revision, accounted)
-	} else { // The log's time stands still, or an operator has put the revision ahead of it.
+	m.store.RaiseVersion(mvcc.ForkedVersion)
+	if !m.aimAtTime(c.Time, c.Position) {
 		m.forkByMargin(c, reached)
+		return
 	}
+	m.store.Reached(c.Position + 1)
+	m.store.Leap(0, beyondPosition(c.Position))
+	m.store.Corrected()
+}
+
+// aimAtTime has a forked database's leap beyond a position end at the revision of a time.
+// It cannot if the log's time stands still, or an operator has put the revision ahead of it.
+func (m *machine) aimAtTime(at time.Time, position uint64) bool {
+	revision := revisionsPerMicrosecond * min(max(0, at.UnixMicro()), LargestImport/revisionsPerMicrosecond)
+	if m.store.Version() < mvcc.ForkedVersion || revision <= max(m.store.Stats().Revision, beyondPosition(position)) {
+		return false
+	}
+	m.store.CountFrom(revision - beyondPosition(position))
+	return true
 }
 
 // forkByMargin passes the revision by a margin. The source may have made a correction, which took its revision as far as its time and position account for.

@@ -28,14 +28,31 @@ func TestTheForkOfAnEarlierReleaseGivesTheStateThatItGaveThen(t *testing.T) {
 	require.EqualValues(t, uint64(0xbad47f1665c876f1), store.Digest())
 }
 
-func TestAForkPassesAnEarlierOneThatHasHadACorrection(t *testing.T) {
-	const position, entriesSince = 1 << 40, 1000
-	earlier := mvcc.New()
-	forked := applyFork(t, earlier, opFork, position, forkTime)
-	earlier.Leap(forkTime.UnixMicro(), beyondPosition(position+entriesSince+1))
-	corrected := earlier.Stats().Revision
-	require.Greater(t, corrected, forked+entriesSince*maxExpiries, "the correction passes what those entries can have taken")
-	require.Greater(t, applyFork(t, mvcc.New(), opFork, 7, forkTime.Add(time.Millisecond)), corrected)
+// correct applies a correction that leaves out the entries before it.
+func correct(t *testing.T, store *mvcc.Store, position uint64, at time.Time) (revision int64) {
+	m := &machine{store: store, writes: store.NewRun()}
+	require.NoError(t, m.Apply(&replica.Batch[result]{Correction: position, CorrectionTime: at}))
+	return store.Stats().Revision
+}
+
+// A lost end moves the source's positions on by 2 × 10^12, and the copy is from before that.
+func TestAForkPassesASourceThatHasSinceLostItsEnd(t *testing.T) {
+	for name, forked := range map[string]bool{"the source was forked": true, "it never was": false} {
+		source, before := mvcc.New(), int64(0)
+		if forked {
+			before = applyFork(t, source, opFork, 7, forkTime)
+		}
+		corrected := correct(t, source, 2_000_000_000_000, forkTime.Add(time.Second))
+		require.Greater(t, corrected, before+100_000_000, "%s: the correction passes what a second's entries can have taken", name)
+		require.Greater(t, applyFork(t, mvcc.New(), opFork, 7, forkTime.Add(time.Second+time.Millisecond)), corrected, name)
+	}
+}
+
+func TestACorrectionInAForkGoesByPositionsWhileTheLogsTimeStandsStill(t *testing.T) {
+	store, later := mvcc.New(), forkTime.Add(time.Hour)
+	applyFork(t, store, opFork, 7, forkTime)
+	first := correct(t, store, 1000, later)
+	require.Greater(t, correct(t, store, 2000, later), first+1000*maxExpiries)
 }
 
 // The source may have gone on from the first fork for as long as the time stood still.

@@ -110,6 +110,7 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 	// database's revision, and may be left out too. No etcd has outrun the microseconds.
 	if batch.Correction != 0 {
 		base, beyond := max(0, batch.CorrectionTime.UnixMicro()), beyondPosition(batch.Correction)
+		m.aimAtTime(batch.CorrectionTime, batch.Correction)
 		if m.settled != 0 {
 			m.store.Renumber(m.settled, base, beyond)
 		}

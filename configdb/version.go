@@ -15,8 +15,8 @@ import (
 //
 //	opUpgrade | the version (8 bytes)
 
-// Version is the newest version of a database that this build can run.
-const Version = mvcc.NewestVersion
+// Version is the newest version to which this build raises a database, other than by a [Fork].
+const Version = mvcc.UpgradedVersion
 
 const stampedTakeVersion = 4
 
@@ -57,9 +57,9 @@ func checkKnown(command []byte) error {
 
 // keepVersion raises the version again if the entry that raised it has been lost or skipped.
 func (db *DB) keepVersion(ctx context.Context) {
-	highest := db.store.Version()
+	highest := min(db.store.Version(), Version)
 	every(ctx, upkeepInterval, func() {
-		version := db.store.Version()
+		version := min(db.store.Version(), Version)
 		if highest = max(highest, version); version < highest {
 			_, _ = db.replica.Propose(ctx, upgradeTo(highest)) // If it fails, it is due again.
 		}

@@ -624,3 +624,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A replica that has lost its last write ends a segment beside an emptied one](bugs/emptied-replica-counts.md) | Found by a model reviewing the code, a loss | Open |
 | [Repair does not use a replaced copy that is the only intact one](bugs/repair-ignores-replaced-copy.md) | Found by a model reviewing the records of earlier bugs, an outage | Fixed |
 | [A clone deletes the live cluster's archived segments if nobody objects](bugs/clone-takes-silence-for-consent.md) | Found by a model reviewing the records of earlier bugs, a loss | Fixed |
+| [`db fork` lowers the revision if the source has lost its end since the copy](bugs/fork-after-loss-lowers-revision.md) | Found by a model testing the clients, a wrong answer | Fixed |

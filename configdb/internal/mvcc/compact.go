@@ -112,14 +112,11 @@ func (s *Store) Fork(leapt int64) {
 	s.Corrected()
 }
 
-// ForkTo leaps to a revision that is beyond the store's. Later corrections count from there, but leave out the revisions
-// that earlier positions account for. So a correction does not put the store ahead of a fork that is made soon after it.
-func (s *Store) ForkTo(revision, accounted int64) {
+// CountFrom has later leaps count from a revision, as they do after an import.
+func (s *Store) CountFrom(revision int64) {
 	s.mu.Lock()
-	s.imported, s.position = revision-accounted, s.applying
-	s.corrected = Place{s.position, revision}
-	s.mu.Unlock()
-	s.Leap(0, accounted)
+	defer s.mu.Unlock()
+	s.imported = revision
 }
 
 // CompactionFor reports whether history is over its budget in bytes, and to which

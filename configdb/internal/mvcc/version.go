@@ -1,9 +1,11 @@
 package mvcc
 
-// Every database begins at FirstVersion, and can be raised up to NewestVersion.
+// Every database begins at FirstVersion, and an operator can raise it to UpgradedVersion. Only a fork gives it ForkedVersion.
 const (
-	FirstVersion  = 3
-	NewestVersion = 4
+	FirstVersion    = 3
+	UpgradedVersion = 4
+	ForkedVersion   = 5
+	NewestVersion   = ForkedVersion
 )
 
 // Version returns the database's version, which says what commands and formats its replicas may use.
