@@ -52,7 +52,7 @@ func (r recent) backward() iter.Seq2[client.Entry, uint64] {
 			if number(0) > uint64(len(front)) {
 				return
 			}
-			e := client.Entry{Data: front.last(int(number(0))), Position: number(1), Time: time.UnixMicro(int64(number(2)))}
+			e := client.Entry{Data: front.last(int(number(0))), Position: number(1), Time: time.UnixMicro(int64(number(2))).UTC()}
 			if rest = front[:len(front)-len(e.Data)]; !yield(e, number(3)) {
 				return
 			}
