@@ -625,3 +625,5 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Repair does not use a replaced copy that is the only intact one](bugs/repair-ignores-replaced-copy.md) | Found by a model reviewing the records of earlier bugs, an outage | Fixed |
 | [A clone deletes the live cluster's archived segments if nobody objects](bugs/clone-takes-silence-for-consent.md) | Found by a model reviewing the records of earlier bugs, a loss | Fixed |
 | [`db fork` lowers the revision if the source has lost its end since the copy](bugs/fork-after-loss-lowers-revision.md) | Found by a model testing the clients, a wrong answer | Fixed |
+| [A swap that keeps failing stops the repair of an open copy, and retention](bugs/failing-swap-stops-rolls.md) | Found by a model testing the core, a loss | Fixed |
+| [Commands that replicas pass on after a loss get the local time zone](bugs/passed-commands-have-local-time.md) | Found by a model testing the replica library, a wrong answer | Fixed |

@@ -44,6 +44,8 @@ type Head struct {
 	Attempts  uint64     `json:"attempts,omitempty"`
 	// Swap is one that has been asked for and not yet made.
 	Swap *SwapRequest `json:"swap,omitempty"`
+	// RollReason, if set, says why the open segment must be replaced even if Swap cannot be made. See [Chain.Roll].
+	RollReason string `json:"roll_reason,omitempty"`
 	// Superseded are the IDs of the last few swap requests that gave way, so that their retries do not come back.
 	Superseded []uint64 `json:"superseded,omitempty"`
 

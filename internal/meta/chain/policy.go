@@ -135,14 +135,23 @@ func (c *Chain) horizon(l Limit, floor batch.Position, now time.Time, commitPoin
 	return floor
 }
 
-// Roll asks for a new segment like the open one, unless that no longer has the
-// given ID, or something else has been asked for.
+// Roll asks for a new segment like the open one, unless that no longer has the given ID.
+//
+// An operator's swap may stay pending for as long as its protocol is down. The roll neither takes its place
+// nor waits for it, since only a sealed segment is repaired, trimmed or archived.
 func (c *Chain) Roll(open uint64, request SwapRequest) *Change {
-	if c.Swap != nil || c.Open().ID != open {
+	switch {
+	case c.Open().ID != open:
+		return nil
+	case c.Swap == nil:
+		request.Layout = c.Layout
+		return c.RequestSwap(request)
+	case c.RollReason != "" || c.Swap.Reason != "" && c.Swap.Layout == c.Layout: // A roll has been asked for already.
 		return nil
 	}
-	request.Layout = c.Layout
-	return c.RequestSwap(request)
+	change := &Change{Head: c.Head}
+	change.Head.RollReason = request.Reason
+	return change
 }
 
 // LastCheckpoint is the number of the last sealed segment with a whole checkpoint. A
