@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -169,7 +170,8 @@ func (l *Log) cursors(ctx context.Context) (prefix string, _ map[string]uint64, 
 		if err != nil {
 			return "", nil, err
 		}
-		l.principal = cmp.Or(caller.Principal, "log")
+		// A node's certificate acts as node:NAME, which no cursor can be named for. Any node may continue another's copy.
+		l.principal, _, _ = strings.Cut(cmp.Or(caller.Principal, "log"), ":")
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.timeout)
 	defer cancel()

@@ -223,7 +223,8 @@ func (c *Copier) prepare(ctx context.Context) (from Place, _ *api.SourceReport, 
 	}
 	c.cursor.lasting = c.cursor.lasting || c.Follow || of.Follows
 	// If the position is trimmed, the read says so too, unless another copier has only moved the cursor on.
-	if err := c.cursor.claim(ctx, min(from.Position, report.Tail)); err != nil && !errors.Is(err, client.ErrTrimmed) {
+	// An interrupt waits for the claim, which would otherwise leave the target with two cursors, or with one that its copier knows nothing of.
+	if err := c.cursor.claim(context.WithoutCancel(ctx), min(from.Position, report.Tail)); err != nil && !errors.Is(err, client.ErrTrimmed) {
 		return from, nil, err
 	}
 	// The target may be beyond the end. Another copier has then got further, or else the source has gone back, which the read finds out.
