@@ -2,8 +2,10 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"filippo.io/age"
 	"github.com/spf13/cobra"
@@ -31,9 +33,16 @@ the backup's end.`,
 	cmd.Flags().StringVar(&backup.URL, "to", "", "the backup's s3:// or file:// `URL`")
 	must(cmd.MarkFlagRequired("to"))
 	cmd.Flags().BoolVar(&flags.follow, "follow", false, "go on at the tail until interrupted, and store new entries every few seconds")
-	cmd.Flags().StringSliceVar(&backup.Recipients, "encrypt-to", nil, "encrypt to these age public `keys`, separated by commas")
+	keys := cmd.Flags().StringArray("encrypt-to", nil, "encrypt to these age public `keys`, separated by commas or white space")
 	flags.clientFlags = addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		for _, list := range *keys {
+			some := strings.Fields(strings.ReplaceAll(list, ",", " "))
+			if len(some) == 0 { // The command that was to print the key has failed.
+				return errors.New("--encrypt-to names no key; give an age public key, or leave the flag out for a backup that is not encrypted")
+			}
+			backup.Recipients = append(backup.Recipients, some...)
+		}
 		if backup.Store, err = blob.Open(cmd.Context(), backup.URL); err != nil {
 			return err
 		}
