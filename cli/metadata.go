@@ -7,11 +7,11 @@ import (
 	"io"
 	"os"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/process/files"
 	"github.com/switchyard-log/switchyard/node"
 )
 
@@ -47,7 +47,7 @@ older segments the running nodes are sure to hold.`,
 			if err != nil {
 				return err
 			}
-			if err := renameio.WriteFile(args[0], file, 0o600); err != nil {
+			if err := files.Replace(args[0], file, 0o600); err != nil {
 				return err
 			}
 			whole := 0

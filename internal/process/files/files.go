@@ -1,4 +1,4 @@
-// Package files knows the system's limits on files: the table of descriptors, and free space.
+// Package files knows the system's limits on files: the table of descriptors, and free space. It also makes their names durable.
 package files
 
 import (

@@ -18,7 +18,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
+	durable "github.com/switchyard-log/switchyard/internal/process/files"
 )
 
 const (
@@ -108,7 +108,7 @@ func (a *Authority) Issue(r Request) (string, error) {
 	if err := create(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile), &a.pair, template); err != nil {
 		return "", err
 	}
-	return dir, renameio.WriteFile(filepath.Join(dir, AuthorityFile), trusted, 0o644)
+	return dir, durable.Replace(filepath.Join(dir, AuthorityFile), trusted, 0o644)
 }
 
 // create writes a new key and its certificate, which signs itself if there is no issuer.
@@ -130,11 +130,11 @@ func create(certificatePath, keyPath string, issuer *tls.Certificate, template *
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(keyPath), 0o700); err != nil {
+	if err := durable.MakeDir(filepath.Dir(keyPath), 0o700); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600); err != nil {
+	if err := durable.Replace(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600); err != nil {
 		return err
 	}
-	return renameio.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644)
+	return durable.Replace(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644)
 }
