@@ -627,3 +627,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`db fork` lowers the revision if the source has lost its end since the copy](bugs/fork-after-loss-lowers-revision.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [A swap that keeps failing stops the repair of an open copy, and retention](bugs/failing-swap-stops-rolls.md) | Found by a model testing the core, a loss | Fixed |
 | [Commands that replicas pass on after a loss get the local time zone](bugs/passed-commands-have-local-time.md) | Found by a model testing the replica library, a wrong answer | Fixed |
+| [`--encrypt-to` writes in clear, or drops a key](bugs/backup-drops-keys.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |
+| [`--as-node` cannot back a log up or copy it](bugs/as-node-cannot-copy.md) | Found by a model testing the operator's tools, a refusal | Fixed |
+| [A metadata backup that was confirmed as saved does not outlast a power cut](bugs/saved-file-not-durable.md) | Found by a model testing the operator's tools, a loss | Fixed |
+| [A restore of a standby's cluster leaves a cursor at the source](bugs/restored-standby-leaves-cursor.md) | Found by a model testing the operator's tools, a leak | **Open** |

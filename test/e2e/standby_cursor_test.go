@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 func TestADeletedStandbysCopierLeavesTheNextStandbysCursor(t *testing.T) {
@@ -38,4 +41,22 @@ func TestADeletedStandbysCopierLeavesTheNextStandbysCursor(t *testing.T) {
 	log.grow(7)
 	require.Equal(t, 1, last.wait())
 	require.Empty(t, log.cursors(), "a copier that sees its own standby deleted removes the cursor")
+}
+
+func TestARestoreOfAStandbysClusterLeavesNoCursorBehind(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "restored-standby-leaves-cursor") {
+		return
+	}
+	east, west := start(t, small), start(t, small)
+	log := backedUp{east.createLog(t, "orders", nil, "0"), t, east}
+	copyOrders := []string{"log", "copy", "orders", "orders", "--target-endpoints", strings.Join(west.Endpoints(), ",")}
+	follower := east.command(t).start(append(copyOrders, "--follow")...)
+	log.awaitCursors(1)
+	require.Zero(t, follower.interrupt())
+	west.restore(t, west.Nodes())
+	west.command(t).ok("log", "confirm", "orders")
+	_, stderr, exitCode := east.command(t).run(copyOrders)
+	require.Zero(t, exitCode, stderr)
+	require.Len(t, log.cursors(), 1, stderr)
 }
