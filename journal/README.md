@@ -631,3 +631,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`--as-node` cannot back a log up or copy it](bugs/as-node-cannot-copy.md) | Found by a model testing the operator's tools, a refusal | Fixed |
 | [A metadata backup that was confirmed as saved does not outlast a power cut](bugs/saved-file-not-durable.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [A restore of a standby's cluster leaves a cursor at the source](bugs/restored-standby-leaves-cursor.md) | Found by a model testing the operator's tools, a leak | **Open** |
+| [A restore deletes the only intact copy of an archived segment](bugs/restore-deletes-last-intact-copy.md) | Found by a model testing the operator's tools, a loss | Fixed |

@@ -69,8 +69,11 @@ func (k *Repairer) segmentOfCopy(t *loop.Task, id uint64) (uint64, error) {
 // even after a repair from an earlier placement.
 func (k *Repairer) checkReplaced(t *loop.Task, id uint64, earlier loglet.Placement) error {
 	for c, s := range k.segments(t, func(c *chain.Chain, s *chain.Segment) bool {
-		return s.ID == id && s.End != nil && s.End.Position > c.Trim
+		return s.ID == id && (s.End != nil && s.End.Position > c.Trim || s.End == nil && s.Restored != nil)
 	}) {
+		if s.End == nil {
+			return fmt.Errorf("%w: restored log %q has yet to seal segment %d", errStillNeeded, c.Name, s.Number)
+		}
 		if k.checkReadable(t, c, s) == nil {
 			continue
 		}

@@ -79,6 +79,12 @@ func (s *Store) condemn(p loglet.Placement) Pair {
 	return Pair{Key: fmt.Sprintf("%s%016x.%d", Unsorted, s.endpoint.NewID(), s.endpoint.Now().Unix()), Value: encode(p)}
 }
 
+// condemnUnchecked is [Store.condemn] for a caller that has not read the placement which takes this one's place. The
+// garbage has no date, so the collector takes it for old, and deletes it only once its segment can be read without it.
+func (s *Store) condemnUnchecked(p loglet.Placement) Pair {
+	return Pair{Key: fmt.Sprintf("%s%016x.0", Unsorted, s.endpoint.NewID()), Value: encode(p)}
+}
+
 // condemnOf is [Store.condemn] for a caller that knows what [Garbage.Segment] is to say.
 func (s *Store) condemnOf(segment uint64, p loglet.Placement) Pair {
 	pair := s.condemn(p)

@@ -207,7 +207,7 @@ func (s *Store) Replace(t *loop.Task, old, next *chain.Chain, leftovers []loglet
 		return err
 	}
 	for _, p := range leftovers {
-		pairs = append(pairs, s.condemn(p))
+		pairs = append(pairs, s.condemnUnchecked(p))
 	}
 	return s.write(t, pairs...)
 }
