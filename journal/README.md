@@ -632,3 +632,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A metadata backup that was confirmed as saved does not outlast a power cut](bugs/saved-file-not-durable.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [A restore of a standby's cluster leaves a cursor at the source](bugs/restored-standby-leaves-cursor.md) | Found by a model testing the operator's tools, a leak | **Open** |
 | [A restore deletes the only intact copy of an archived segment](bugs/restore-deletes-last-intact-copy.md) | Found by a model testing the operator's tools, a loss | Fixed |
+| [One clock that is behind has archived segments deleted at once](bugs/notice-dated-by-wrong-clock.md) | Found by a model testing the core, a broken promise | Fixed |

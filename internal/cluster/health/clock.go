@@ -25,11 +25,18 @@ func (t *Table) Reached() time.Time {
 
 // Now is this node's clock, unless that disagrees with the majority's.
 func (t *Table) Now() time.Time {
-	now := t.endpoint.Now()
-	if agreed := t.DateOf(now.Add(-pingTimeout)); !agreed.IsZero() && now.Sub(agreed).Abs() > maxSkew {
-		return agreed
-	}
+	now, _ := t.Agreed()
 	return now
+}
+
+// Agreed is [Table.Now], and reports whether a majority agrees on the time. If none does, this node's clock may be the wrong one.
+func (t *Table) Agreed() (_ time.Time, ok bool) {
+	now := t.endpoint.Now()
+	agreed := t.DateOf(now.Add(-pingTimeout))
+	if !agreed.IsZero() && now.Sub(agreed).Abs() > maxSkew {
+		return agreed, true
+	}
+	return now, !agreed.IsZero()
 }
 
 // DateOf returns a date for an event that this node had seen by the given time of its own.

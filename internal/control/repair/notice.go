@@ -64,9 +64,13 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 		return store.Delete(t, p)
 	}
 	w, known := k.waits[keyOf(p)]
-	if !known {
+	began := t.Now()
+	now, agreed := k.peers.Agreed()
+	if !agreed && !w.waived {
+		return errNoDate // By a clock that is behind, a notice would have run out as soon as it was given.
+	} else if !known {
 		// Both clusters may have been down since an old notice was given, so the other gets time to read it now.
-		w.earliest = k.peers.Now().Add(2 * k.lookGap())
+		w.earliest = now.Add(2 * k.lookGap())
 	} else if !w.waived && k.peers.Reached().Before(w.until) {
 		return errNotDue
 	}
@@ -76,7 +80,7 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 	)
 	for _, site := range chain.Sites(p) {
 		if !w.waived {
-			given, err := archive.GiveNotice(t, site, k.peers.Now())
+			given, err := archive.GiveNotice(t, site, now.Add(t.Since(began)))
 			if err != nil || given.IsZero() {
 				failures = append(failures, err)
 				continue
@@ -85,7 +89,7 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 				until = later(until, due)
 				continue
 			} else if w.withheld = !k.original; w.withheld {
-				until = later(until, k.peers.Now().Add(k.lookGap()))
+				until = later(until, now.Add(k.lookGap()))
 				continue
 			}
 		}
