@@ -48,7 +48,11 @@ func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 	} else if len(parts) == 0 {
 		parts = append(parts, p)
 	}
-	source, wrote := k.source(w, s, k.lent[s.ID]...), false
+	earlier := k.lent[s.ID]
+	if k.inArchive(p) && !mending && len(chain.Sites(p)) > 1 { // One location may have what the segment has lost since.
+		earlier = append(slices.Clip(earlier), p)
+	}
+	source, wrote := k.source(w, s, earlier...), false
 	if len(parts) > 1 {
 		source = source.Shared(4 * maxChunkBytes)
 	}

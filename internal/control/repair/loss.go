@@ -84,6 +84,9 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	if err == nil && len(left.unread) > 0 {
 		err = k.othersCannotRead(t, s.Remains(), left.probes(s.Remains().Placement))
 	}
+	if err == nil && len(left.unread) > 0 {
+		err = k.notInTarget(t, s)
+	}
 	if err == nil && ended {
 		err = k.endUnknown(t, log, s, left.end)
 	}
@@ -125,6 +128,24 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "segment", s.Number, "from", lost.From, "to", lost.To, "kept", lost.Kept, "saved", saved, "file", path)
 	}
 	return lost, err
+}
+
+// notInTarget fails if all of a sealed segment can be read in the archive to which it is moving.
+func (k *Repairer) notInTarget(t *loop.Task, s *chain.Segment) error {
+	if s.End == nil || s.Moving == nil || !k.inArchive(*s.Moving) {
+		return nil
+	}
+	there := *s
+	there.Placement = *s.Moving
+	var read loglet.Offset
+	for batches := range k.readable(t, &there, 0, s.End.Offset) {
+		read += loglet.Offset(len(batches))
+	}
+	if read < s.End.Offset {
+		return nil
+	}
+	return api.Errorf(api.Error_INVALID, "segment %d is not lost, since the archive to which it was moving has all of it: see that %s takes writes, and its mirror if it has one, "+
+		"and send the segment there again if that was called off", s.Number, s.Moving.Location)
 }
 
 // endUnknown fails if an open segment's sequencer still runs, and has committed more than can be read. A handover
