@@ -402,6 +402,11 @@ func (w *walk) findMirror(s *chain.Segment, found *traces, was loglet.Placement)
 	if pair < 0 {
 		pair = slices.IndexFunc(w.archives, fits)
 	}
+	if pair < 0 { // One server may have two names, which must not pass for an archive and its mirror.
+		pair = slices.IndexFunc(w.archives, func(d chain.Destination) bool {
+			return d.Mirror != "" && slices.ContainsFunc(locations, at(d.Location)) && slices.ContainsFunc(locations, at(d.Mirror))
+		})
+	}
 	switch {
 	case pair >= 0 && (len(locations) > 1 || !alone || !w.shows(w.archives[pair].Location) || !w.shows(w.archives[pair].Mirror)):
 		s.Placement, s.Whole = mirrored(w.archives[pair].Location, w.archives[pair].Mirror), s.Whole && len(locations) > 1
