@@ -187,6 +187,9 @@ func (kv *KV) Watch(t *loop.Task, since metastore.Revision, apply func([]metasto
 		}
 		var txn []metastore.Pair
 		for i, event := range events {
+			if kv.client.guard.Load().disowns(event.Kv) {
+				return fmt.Errorf("watching the metadata store: %w", errUnexpected)
+			}
 			txn = append(txn, kv.pair(event.Kv))
 			if i+1 == len(events) || events[i+1].Kv.ModRevision != event.Kv.ModRevision {
 				if err := apply(txn); err != nil {

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 )
@@ -136,6 +137,12 @@ func (g *guard) conditions(marks Marks) (all []*pb.Compare) {
 		}
 	}
 	return all
+}
+
+// disowns reports whether a write, or a deletion, takes the store's identity away, as a restore into an operator's etcd does.
+// A watch is one request, so it was held to the conditions only when it began.
+func (g *guard) disowns(written *mvccpb.KeyValue) bool {
+	return g != nil && !g.expected.embedded() && string(written.Key) == g.prefix+g.expected.Identity.Key && !bytes.Equal(written.Value, g.expected.Identity.Value)
 }
 
 // read makes a read by way of r, if the conditions hold. One that is not linearizable may be behind the marks.
