@@ -636,3 +636,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`accept-loss` gives up entries that are whole in the archive to which they were moving](bugs/loss-ignores-archived-copy.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [A restore takes an archive's second name for its mirror](bugs/restore-drops-mirror.md) | Found by a model testing the operator's tools, an outage | Fixed |
 | [A node that slept through a restore follows the new cluster's metadata](bugs/old-node-follows-restored-store.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |
+| [While the spares are short of room, a damaged copy is not mended from an intact one](bugs/cramped-spare-stops-mending.md) | Found by a model testing the core, a loss | Fixed |
