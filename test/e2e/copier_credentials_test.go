@@ -14,7 +14,7 @@ func TestABackupIsEncryptedToEveryKeyThatWasGivenOrNotMade(t *testing.T) {
 	c, dir := start(t, small), t.TempDir()
 	c.createLog(t, "orders", nil, "secret")
 	run, backup := c.command(t), []string{"log", "backup", "orders", "--to", "file://" + dir}
-	first, second := must(age.GenerateX25519Identity())(t), must(age.GenerateX25519Identity())(t)
+	first, second := must(age.GenerateHybridIdentity())(t), must(age.GenerateHybridIdentity())(t)
 	t.Run("none", func(t *testing.T) {
 		unused := t.TempDir()
 		require.Contains(t, c.command(t).fails("log", "backup", "orders", "--to", "file://"+unused, "--encrypt-to", ""), "names no key")
