@@ -187,7 +187,7 @@ promises: ## Record clients under faults, and check the record against test/prom
 	test/recorder/run.sh $(or $(ARGS),all)
 
 copy-promises: ## Record a standby and a backup under faults, on two clusters with TLS, and check the record. It takes a minute or two.
-	go -C test test -race ./e2e -v -count 1 -run TestWhatClientsSeeOfAStandby -record-copies $(ARGS)
+	go -C test test -race ./e2e -v -count 1 -run TestWhatClientsSeeOfAStandby $(ARGS)
 
 FUZZTIME ?= 10s
 

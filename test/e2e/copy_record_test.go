@@ -2,8 +2,8 @@ package e2e
 
 import (
 	"context"
-	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,8 +19,6 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
-
-var recordCopies = flag.Bool("record-copies", false, "run TestWhatClientsSeeOfAStandbyAndABackupUnderFaults")
 
 // A copyRecord is what the clients of a source and of its standby have sent and got.
 type copyRecord struct {
@@ -128,13 +126,15 @@ func (r *copyRecord) check(t *testing.T, promotedAt uint64) {
 }
 
 func TestWhatClientsSeeOfAStandbyAndABackupUnderFaults(t *testing.T) {
-	if !*recordCopies {
-		t.Skip("its ten processes keep several cores busy for a minute; run 'make copy-promises'")
-	}
 	t.Parallel()
 	east, west := startSecure(t, small), startSecure(t, small)
 	source, standby := east.createLog(t, "orders", nil), west.client.Log("orders")
-	url, tokenFile := "file://"+t.TempDir(), filepath.Join(t.TempDir(), "token")
+	volume, otherVolume, mountPoint := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "mnt")
+	mount := func(dir string) {
+		require.NoError(t, os.Symlink(dir, mountPoint+".next"))
+		require.NoError(t, os.Rename(mountPoint+".next", mountPoint))
+	}
+	url, tokenFile := "file://"+mountPoint, filepath.Join(t.TempDir(), "token")
 	require.NoError(t, os.WriteFile(tokenFile, []byte(west.issue(t, "copier", "admin:orders").text), 0o600))
 	asReader := []string{"--follow", "--ca", east.Manifest().CA, "--access-token", east.issue(t, "copier", "read:orders").text}
 	startCopier := func(i int) *job {
@@ -147,6 +147,9 @@ func TestWhatClientsSeeOfAStandbyAndABackupUnderFaults(t *testing.T) {
 		}
 		return east.command(t).lasting().start(append(args, asReader...)...)
 	}
+	mount(otherVolume)
+	require.Zero(t, east.command(t).start(append([]string{"log", "backup", "orders", "--to", url}, asReader[1:]...)...).wait())
+	mount(volume)
 	// The first copier of each pair runs throughout, and the second is killed after every fault.
 	copiers := []*job{startCopier(0), startCopier(1), startCopier(2), startCopier(3)}
 
@@ -192,6 +195,23 @@ func TestWhatClientsSeeOfAStandbyAndABackupUnderFaults(t *testing.T) {
 		outlast()
 	}
 
+	// Another volume takes the place of the backup's for a while. It has a backup of its own, which the copier that starts meanwhile continues.
+	furthestCursor := func() uint64 {
+		cursors := must(source.Cursors(bounded(t), ""))(t)
+		standbyID := fmt.Sprintf("%016x", must(standby.Bounds(bounded(t)))(t).LogId)
+		maps.DeleteFunc(cursors, func(name string, _ uint64) bool { return strings.HasSuffix(name, standbyID) })
+		return slices.Max(slices.Collect(maps.Values(cursors)))
+	}
+	awaitBackedUp := func() {
+		tail := must(source.Tail(bounded(t)))(t)
+		await(t, "a backup has gone on", func() bool { return furthestCursor() > tail })
+	}
+	mount(otherVolume)
+	outlast()
+	awaitBackedUp()
+	mount(volume)
+	awaitBackedUp()
+
 	// The promotion races the copiers, and the death of the sequencer that orders it.
 	clients.Go(west.Node(openSegment(t, standby).Sequencer).Kill)
 	promotedAt := must(standby.Promote(bounded(t), nil))(t)
@@ -207,8 +227,25 @@ func TestWhatClientsSeeOfAStandbyAndABackupUnderFaults(t *testing.T) {
 	require.Equal(t, r.standby[promotedAt], must(after(promotedAt-1)())(t))
 	requireForked(t, 0, after(promotedAt))
 
-	// The parts of this backup overlap, since two copiers have written them.
+	// To switch back is to copy the promoted log in the other direction, and a reader of that log goes on in the copy.
+	eastToken := filepath.Join(t.TempDir(), "token")
+	require.NoError(t, os.WriteFile(eastToken, []byte(east.issue(t, "returner", "admin:back").text), 0o600))
+	switchBack := west.command(t).start(append([]string{
+		"log", "copy", "orders", "back", "--target-endpoints", strings.Join(east.Endpoints(), ","),
+		"--target-ca", east.Manifest().CA, "--target-access-token-file", eastToken,
+	}, west.ClientFlags()...)...)
+	require.Zero(t, switchBack.wait(), "%s", &switchBack.stderr)
+	back, end := east.client.Log("back"), len(r.standby)
+	requireCopies(t, r.standby, readOn(t, back, nil))
+	requireAppend(t, back, "home", end)
+	require.Equal(t, "home", string(must(pull(t, back, client.From(uint64(end)), client.AfterSegment(r.standby[end-1].SegmentID))())(t).Data))
+
+	// The parts of this backup overlap, since two copiers have written them. It has all that its cursor has let go, with no later run to mend it.
 	require.Zero(t, copiers[2].interrupt(), "%s", &copiers[2].stderr)
+	released := furthestCursor()
+	unmended := east.command(t).start(append([]string{"log", "restore", "unmended", "--from", url}, east.ClientFlags()...)...)
+	require.Zero(t, unmended.wait(), "%s", &unmended.stderr)
+	require.GreaterOrEqual(t, must(east.client.Log("unmended").Tail(bounded(t)))(t), released)
 	require.Zero(t, east.command(t).start(append([]string{"log", "backup", "orders", "--to", url}, asReader[1:]...)...).wait())
 	restore := east.command(t).start(append([]string{"log", "restore", "restored", "--from", url}, east.ClientFlags()...)...)
 	require.Zero(t, restore.wait(), "%s", &restore.stderr)
