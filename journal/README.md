@@ -637,3 +637,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A restore takes an archive's second name for its mirror](bugs/restore-drops-mirror.md) | Found by a model testing the operator's tools, an outage | Fixed |
 | [A node that slept through a restore follows the new cluster's metadata](bugs/old-node-follows-restored-store.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |
 | [While the spares are short of room, a damaged copy is not mended from an intact one](bugs/cramped-spare-stops-mending.md) | Found by a model testing the core, a loss | Fixed |
+| [Followers fall behind while a replica with a weak link feeds them](bugs/read-queues-behind-late-feed.md) | Found by the simulator, a slowdown | Fixed |

@@ -36,6 +36,9 @@ type feed struct {
 	source  loglet.Member
 	deliver func(loglet.Offset, []byte)
 	stop    func() // its expiry
+	// due has, for each slot, the offset after the last that the source has brought in it, or zero.
+	due   *[loglet.SlotCount]loglet.Offset
+	slots loglet.Slots
 }
 
 // Feed implements [loglet.Feeder]. The source is the member that a follower's read would ask first, so a slow one is left at the next call.
@@ -45,19 +48,39 @@ func (q *Loglet) Feed(p loglet.Placement, slots loglet.Slots, deliver func(logle
 		return
 	}
 	source := q.byPreference(writers, lastFirst, 0)[0]
+	var due *[loglet.SlotCount]loglet.Offset
 	if old := q.feeds[p.ID]; old != nil {
 		if old.stop(); old.source != source {
 			subscribeMethod.Tell(q.endpoint, old.source.Node, &subscribeRequest{Member: old.source, Placement: p.ID})
 		}
+		// What a slow source still owes is no fault of the next.
+		if old.source == source || q.delay(old.source.Node).expected(q.endpoint.Now()) <= slowBy {
+			due = old.due
+		}
 	}
-	q.feeds[p.ID] = &feed{source, deliver, q.endpoint.After(loglet.FeedLease, func() { delete(q.feeds, p.ID) })}
+	if due == nil {
+		due = new([loglet.SlotCount]loglet.Offset)
+	}
+	q.feeds[p.ID] = &feed{source, deliver, q.endpoint.After(loglet.FeedLease, func() { delete(q.feeds, p.ID) }), due, slots}
 	subscribeMethod.Tell(q.endpoint, source.Node, &subscribeRequest{source, p.ID, slots})
 }
 
-func (q *Loglet) fed(_ string, req *feedRequest, _ func(*rpc.Nothing, error)) {
+func (q *Loglet) fed(from string, req *feedRequest, _ func(*rpc.Nothing, error)) {
 	defer req.Refs.Release()
 	if f := q.feeds[req.Placement]; f != nil && len(req.Blobs) == 1 {
+		if from == f.source.Node {
+			f.due[req.Offset%loglet.SlotCount] = req.Offset + loglet.SlotCount
+		}
 		f.deliver(req.Offset, req.Blobs[0])
+	}
+}
+
+// noteMissed is called before a follower's read. If the feed was due to bring the batch, the follower has waited for it in vain. The
+// source then counts as slow, or the read would queue on its link behind the very batches that are late.
+func (q *Loglet) noteMissed(p loglet.Placement, offset loglet.Offset) {
+	if f := q.feeds[p.ID]; f != nil && offset > 0 && f.slots.Has(offset) && f.due[offset%loglet.SlotCount] == offset {
+		d, now := q.delay(f.source.Node), q.endpoint.Now()
+		d.last, d.answered = max(d.expected(now), 2*slowBy), now
 	}
 }
 

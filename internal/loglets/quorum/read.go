@@ -42,6 +42,9 @@ func (q *Loglet) ReadLent(t *loop.Task, p loglet.Placement, r loglet.Range) ([][
 	if r.Limit >= loglet.BulkRead || r.Class >= loglet.History {
 		method = bulkReadMethod
 	}
+	if r.Class == loglet.Follow {
+		q.noteMissed(p, r.From)
+	}
 	return q.readAny(t, method, p.Members, r)
 }
 
