@@ -31,7 +31,8 @@ A run that comes after the log has forgotten the writer fails instead of appendi
 the lines a second time. A log that has had a loss accepted, or has forgotten a
 million names, takes a new name only with --epoch. Use a name for one input only.
 The log can compare only a writer's last 4,096 lines, so a run that ends before
-those fails.
+those fails. The command looks for the earlier ones in the log, once it has sent
+the rest, and fails if it cannot read them there.
 
 A pipe ends in the same way if the program that writes it is killed. So with
 --writer, text from a pipe must end with a newline, though a file's need not.
@@ -91,7 +92,8 @@ The object's other fields are not stored. --json changes only the output.`,
 			return err
 		}
 		defer c.Close()
-		a.writer = c.Log(args[0]).NewWriter(options...)
+		a.log = c.Log(args[0])
+		a.writer = a.log.NewWriter(options...)
 		defer a.writer.Close()
 		a.metConditions = sync.OnceValue(func() bool { return a.askIfMet(cmd.Context(), c, args[0], *name, *sequence) })
 		input := cmd.InOrStdin()
@@ -105,18 +107,15 @@ The object's other fields are not stored. --json changes only the output.`,
 
 type appender struct {
 	flags             *clientFlags
+	log               *client.Log
 	writer            *client.Writer
 	expectTail        *uint64 // of the first line
 	fence, generation uint64
 	atomic            bool
 	format            lineFormat
 	metConditions     func() bool // see askIfMet
-	// uncompared is set while the latest line's answer is forgotten, and with it the digest that would show other bytes.
-	uncompared bool
+	forgotten         forgottenLines
 }
-
-var errUncompared = errors.New("the writer has used all these lines' tokens, too long ago to tell whether for the same lines: " +
-	"nothing was appended, so give new lines another name, or repeat the whole of the earlier input")
 
 // askIfMet reports whether the log says that no condition of a writer has failed, from a sequence number on. It
 // remembers that for longer than the answers. A token that is out of sequence uses nothing up, and is STOPPED if one has.
@@ -133,6 +132,7 @@ func (a *appender) askIfMet(ctx context.Context, c *client.Client, log, writer s
 // A receipt is the answer to one batch, once done is closed.
 type receipt struct {
 	entries  int
+	hash     uint64 // of its first entry. Only an atomic batch has more, and no batch follows that one.
 	done     chan struct{}
 	position uint64
 	err      error
@@ -167,8 +167,8 @@ func (a *appender) run(ctx context.Context, stdin io.Reader, stdout io.Writer) e
 		case <-ctx.Done():
 			return a.blame(line, errInterrupted)
 		case r, more := <-receipts:
-			if !more && sendErr == nil && a.uncompared {
-				return errUncompared
+			if !more && sendErr == nil {
+				return a.forgotten.confirm(ctx, a.log, a.flags.timeout)
 			} else if !more {
 				return sendErr
 			}
@@ -220,6 +220,9 @@ func (a *appender) send(ctx context.Context, stdin io.Reader, receipts chan<- *r
 		sent += uint64(len(entries))
 
 		r := &receipt{entries: len(entries), done: make(chan struct{})}
+		if len(entries) > 0 {
+			r.hash = hashLine(entries[0])
+		}
 		select {
 		case receipts <- r:
 		case <-ctx.Done():
@@ -239,7 +242,11 @@ func (a *appender) print(out io.Writer, r *receipt) error {
 	if r.err != nil && !forgotten {
 		return r.err
 	}
-	a.uncompared = forgotten
+	if forgotten {
+		a.forgotten.add(r.hash)
+	} else {
+		a.forgotten.landed(r.position)
+	}
 	for position := r.position; position < r.position+uint64(r.entries); position++ {
 		switch {
 		case forgotten && a.flags.json:

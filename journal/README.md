@@ -571,7 +571,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A test of resumed reads races on its own flag](bugs/test-races-on-its-flag.md) | Found by the race detector, a mistake in a test | Fixed |
 | [Positions and fences with leading zeros are read as octal](bugs/octal-positions.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [Ctrl-C on a pipe into `append` lands half a line](bugs/interrupt-lands-half-a-line.md) | Found by a model testing the clients, a wrong answer | Fixed |
-| [`append --writer` under a name that was used before confirms lines that are not in the log](bugs/rerun-confirms-other-lines.md) | Found by a model testing the clients, a loss | Partly fixed |
+| [`append --writer` under a name that was used before confirms lines that are not in the log](bugs/rerun-confirms-other-lines.md) | Found by a model testing the clients, a loss | Fixed |
 | [HTTP ignores a read's body, and a body that names another log than the path](bugs/http-ignores-parts.md) | Found by a model testing the clients, a broken promise | Fixed |
 | [The leader example issues invoice 1 again after a trim](bugs/leader-example-restarts-invoices.md) | Found by a model reading the examples, a wrong answer | Fixed |
 | [A look at the SQLite example's file makes its leader poison the log](bugs/sqlite-reader-poisons-log.md) | Found by a model from other systems' reports, a loss | Fixed |

@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 func numberedLines(word string, count int) string {
@@ -76,12 +74,26 @@ func TestAppendLandsNoHalfLineAndConfirmsNoOtherRunsLines(t *testing.T) {
 
 func TestAppendDoesNotConfirmAnEarlyLineThatHasChangedSinceTheFirstRun(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "rerun-confirms-other-lines") {
-		return
-	}
 	run, lines := start(t, small).command(t), numberedLines("row", 5000)
 	run.ok("log", "create", "orders")
+	run.with("first\n").ok("append", "orders", "--writer", "import")
+	for range 9 { // The search takes more than one read to get past these.
+		run.with(strings.Repeat("other\n", 8000)).ok("append", "orders", "--atomic")
+	}
 	run.with("first\n"+lines).ok("append", "orders", "--writer", "import")
-	_, _, code := run.with("corrected\n" + lines).run([]string{"append", "orders", "--writer", "import"})
-	require.NotZero(t, code, "the command confirmed a line that is not in the log")
+	repeat := func(first string) (why string, code int) {
+		_, why, code = run.with(first + lines).run([]string{"append", "orders", "--writer", "import"})
+		return why, code
+	}
+
+	why, code := repeat("corrected\n")
+	require.Equal(t, 1, code, "the command confirmed a line that is not in the log")
+	require.Contains(t, why, "other lines")
+	why, code = repeat("first\n")
+	require.Zero(t, code, why)
+
+	run.ok("trim", "orders", "1")
+	why, code = repeat("corrected\n")
+	require.Equal(t, 1, code, why)
+	require.Contains(t, why, "not confirmed")
 }
