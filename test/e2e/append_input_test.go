@@ -92,7 +92,7 @@ func TestAppendDoesNotConfirmAnEarlyLineThatHasChangedSinceTheFirstRun(t *testin
 	why, code = repeat("first\n")
 	require.Zero(t, code, why)
 
-	run.ok("trim", "orders", "1")
+	run.ok("trim", "orders", "--before", "1")
 	why, code = repeat("corrected\n")
 	require.Equal(t, 1, code, why)
 	require.Contains(t, why, "not confirmed")
