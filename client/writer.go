@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -45,6 +46,8 @@ type Writer struct {
 	*writer
 	// failure is that of the first batch that failed, and is never cleared. The lock guards it.
 	failure error
+	// uncompared is the latest answer, while that is [ErrAlreadyLanded]. The lock guards it.
+	uncompared error
 }
 
 // A writer is what a [Writer] shares with those that resume it.
@@ -282,7 +285,10 @@ func (w *Writer) Append(ctx context.Context, b Batch) (position uint64, err erro
 
 // Flush waits until every batch sent before the call has had its done called, and returns nil only if all have landed.
 // Once a batch of this writer has failed, every Flush returns that first failure, whoever sent the batch and whoever has
-// been told of it. Other batches may have landed, and only their done says which. [ErrAlreadyLanded] is no failure.
+// been told of it. Other batches may have landed, and only their done says which.
+//
+// [ErrAlreadyLanded] stops nothing, but Flush returns it while it is the latest answer. The log has then compared
+// none of these batches with those that used their tokens, so they may be other batches, and not in the log.
 func (w *Writer) Flush(ctx context.Context) error {
 	w.mu.Lock()
 	for target := w.accepted; w.finished < target; w.mu.Lock() {
@@ -295,7 +301,7 @@ func (w *Writer) Flush(ctx context.Context) error {
 		}
 	}
 	defer w.mu.Unlock()
-	return w.failure
+	return cmp.Or(w.failure, w.uncompared)
 }
 
 func (w *writer) nextProgress() <-chan struct{} {

@@ -36,7 +36,7 @@ func aFlushTellsOfAnAppendThatWasGivenUpOn(s *session) {
 	s.holds()
 }
 
-// The earlier run landed more batches than the log keeps answers for.
+// The earlier run landed more batches than the log keeps answers for. Until the log has compared one, this run's may be others.
 func aFlushLooksPastBatchesThatHadLanded(s *session) {
 	const forgotten = 10
 	const landed = api.MaxUnanswered + forgotten
@@ -50,11 +50,19 @@ func aFlushLooksPastBatchesThatHadLanded(s *session) {
 	s.do("writer name=importer sequence=0", "ok")
 	s.send("entries=row")
 	s.answered("error ALREADY_LANDED")
-	s.do("flush", "ok")
+	s.do("flush", "error ALREADY_LANDED")
+	s.do("flush", "error ALREADY_LANDED")
 	for range 2 * forgotten {
 		s.send("entries=row")
 	}
+	s.do("flush", "ok")
 	s.send("entries=changed")
+	s.do("flush", "error TOKEN_REUSED")
+
+	s.do("writer name=importer sequence=0", "ok")
+	for range 2 * forgotten {
+		s.send("entries=other")
+	}
 	s.do("flush", "error TOKEN_REUSED")
 }
 

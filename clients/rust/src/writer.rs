@@ -192,12 +192,15 @@ impl Writer {
     /// changes nothing.
     ///
     /// Once a batch of this writer has failed, every flush returns that first failure, whoever sent the batch and
-    /// whoever has been told of it. Other batches may have landed, and only their receipts say which. `AlreadyLanded`
-    /// is no failure.
+    /// whoever has been told of it. Other batches may have landed, and only their receipts say which.
+    ///
+    /// `AlreadyLanded` stops nothing, but a flush returns it while it is the latest answer. The log has then compared
+    /// none of these batches with those that used their tokens, so they may be other batches, and not in the log.
     pub async fn flush(&self) -> Result<()> {
         let sends = self.shared.lock().queue.pushed;
         self.shared.target.router.in_time(self.shared.until(|queue| queue.popped >= sends)).await?;
-        self.pipeline.get().cloned().map_or(Ok(()), Err)
+        let state = self.shared.lock();
+        self.pipeline.get().or(state.queue.uncompared.as_ref()).cloned().map_or(Ok(()), Err)
     }
 
     /// Returns a writer that goes on after this one's failure, in the same log and generation, and with the next

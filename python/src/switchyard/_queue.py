@@ -54,6 +54,7 @@ class Pipeline:
     """The batches of one `Writer`. Its first failure is never cleared."""
 
     failure: errors.Error | None = None
+    uncompared: errors.AlreadyLanded | None = None  # while that is the latest answer
 
 
 @dataclasses.dataclass(slots=True)

@@ -170,6 +170,7 @@ class Stream:
                 error = queue.fail(queue.uncertain_if_named(error))
             batch.finish(outcome.position if error is None else error)
             if error is None or isinstance(error, errors.AlreadyLanded):
+                queue.pipeline.uncompared = error
                 continue
             if not queue.independent:
                 answers_due = bool(queue.sent)

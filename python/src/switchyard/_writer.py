@@ -56,12 +56,14 @@ class Writer:
         """Waits until every batch sent so far has its answer, and returns only if all have landed.
 
         Once a batch of this writer has failed, every flush raises that first failure, whoever sent the batch and
-        whoever has been told of it. Other batches may have landed, and only their futures say which. `AlreadyLanded`
-        is no failure.
+        whoever has been told of it. Other batches may have landed, and only their futures say which.
+
+        `AlreadyLanded` stops nothing, but a flush raises it while it is the latest answer. The log has then compared
+        none of these batches with those that used their tokens, so they may be other batches, and not in the log.
         """
         await self._sender.drain()
-        if self._pipeline.failure is not None:
-            raise self._pipeline.failure.with_traceback(None)
+        if (error := self._pipeline.failure or self._pipeline.uncompared) is not None:
+            raise error.with_traceback(None)
 
     def resume(self) -> "Writer":
         """A writer that goes on after this one's failure, in the same log and generation, with the next unused token.

@@ -81,6 +81,8 @@ pub(super) struct Queue {
     /// The newest pipeline. All the earlier ones have failed.
     pipeline: Pipeline,
     pipeline_start: u64,
+    /// The latest answer, while that is `AlreadyLanded`.
+    pub uncompared: Option<Error>,
     /// The generation of the batches that name none, unless any will do.
     pub generation: Option<u64>,
     /// An earlier run of a named writer used the tokens below this. No later batch is sent until those are answered,
@@ -270,13 +272,14 @@ impl Queue {
     }
 
     /// Answers a batch that has left the queue, and records its failure.
-    pub fn answer(&self, batch: Joined, outcome: Result<u64, Error>) {
+    pub fn answer(&mut self, batch: Joined, outcome: Result<u64, Error>) {
         let outcome = outcome.map_err(|error| match error.code() {
             // The node speaks only for one attempt, and an earlier run of a named writer may have made others.
             Code::Expired if self.named => Error::new(Code::Expired, error),
             _ => error,
         });
-        if let Some(error) = outcome.as_ref().err().filter(|error| error.code() != Code::AlreadyLanded) {
+        self.uncompared = outcome.clone().err().filter(|error| error.code() == Code::AlreadyLanded);
+        if let (Err(error), None) = (&outcome, &self.uncompared) {
             self.pipeline.get_or_init(|| error.clone());
         }
         batch.answer.give(outcome);
