@@ -170,7 +170,7 @@ func (c *Client) Log(name string) *Log {
 	defer c.mu.Unlock()
 	l := c.logs[name]
 	if l == nil {
-		l = newLog(c, name, 0, new(closedWriters))
+		l = newLog(c, name, 0, new(closedWriters), new(terms))
 		c.logs[name] = l
 	}
 	return l

@@ -9,6 +9,7 @@ import (
 // A Term is one caller's time as the leader of a log.
 type Term struct {
 	// Fence and Generation go in each of the leader's batches, which fail with [ErrFenced] once it is deposed.
+	// They do so in a later log of the same name too, if they are sent by the client that won the term.
 	Fence, Generation uint64
 	// Start is the tail when the term began. Earlier leaders wrote only before it, so read up to it before you write.
 	Start uint64
@@ -27,16 +28,18 @@ func (l *Log) Lead(ctx context.Context, announcement []byte) (Term, error) {
 	}
 	w := l.NewWriter(OnlyLog(bounds.LogId)) // The fence means nothing in a later log of the name.
 	defer w.Close()
-	position, err := w.Append(ctx, Batch{Entries: [][]byte{announcement}, Fence: bounds.Fence, Generation: bounds.Generation})
+	fence := max(bounds.Fence, l.terms.leastFence(bounds.LogId, bounds.Generation))
+	position, err := w.Append(ctx, Batch{Entries: [][]byte{announcement}, Fence: fence, Generation: bounds.Generation})
 	if err != nil {
 		return Term{}, err
 	}
-	term := Term{Fence: bounds.Fence + position + 1, Generation: bounds.Generation}
-	if term.Fence < bounds.Fence {
+	term := Term{Fence: fence + position + 1, Generation: bounds.Generation}
+	if term.Fence < fence {
 		return Term{}, api.Errorf(api.Error_INVALID, "the log's fence is too high to be raised: reset it")
 	}
 	if term.Start, err = w.Append(ctx, Batch{Fence: term.Fence, Generation: term.Generation}); err != nil {
 		return Term{}, err
 	}
+	l.terms.won(bounds.LogId, term)
 	return term, nil
 }

@@ -19,6 +19,7 @@ type Log struct {
 	checks tailChecks
 	moving atomic.Pointer[api.Move] // See [Log.Moving].
 	closed *closedWriters           // shared with the handles that Only makes
+	terms  *terms                   // likewise
 
 	readRetries, appendRetries retryBudget
 }
@@ -29,10 +30,10 @@ func (l *Log) Name() string { return l.name }
 // Only returns a handle that keeps to the log whose ID [Log.Bounds] gave. Once that log is deleted, its reads,
 // its writers, and its changes of trims, cursors, fences and policies fail with [ErrNoSuchLog], even if another log has the name.
 // Use it wherever a position comes from an earlier call. Its other calls still go by the name.
-func (l *Log) Only(id uint64) *Log { return newLog(l.client, l.name, id, l.closed) }
+func (l *Log) Only(id uint64) *Log { return newLog(l.client, l.name, id, l.closed, l.terms) }
 
-func newLog(c *Client, name string, id uint64, closed *closedWriters) *Log {
-	l := &Log{client: c, name: name, id: id, closed: closed}
+func newLog(c *Client, name string, id uint64, closed *closedWriters, terms *terms) *Log {
+	l := &Log{client: c, name: name, id: id, closed: closed, terms: terms}
 	l.shared = sync.OnceValue(func() *Writer { return l.NewWriter(Independent()) })
 	return l
 }

@@ -129,6 +129,9 @@ func (s *appendStream) next() (request appendRequest, ok bool) {
 	}
 	request.batches, request.sequence = q.take(mayBegin)
 	for _, b := range request.batches {
+		if b.attempts == 1 && b.fence > 0 && b.fence < w.log.terms.leastFence(w.logID, b.generation) {
+			b.generation = noGeneration
+		}
 		stamps.In(stamps.Sent, *b.encoded)
 	}
 	request.settled, request.pipelineStart, request.generation, request.independent = q.sequence, q.pipelineStart, q.generation, w.independent

@@ -67,7 +67,7 @@ type writer struct {
 	exited chan struct{}
 
 	// Who the log knows this writer as, and which log that is; nil while it needs an epoch.
-	// Only the writer's own goroutine touches these.
+	// Only the writer's own goroutine touches these, except that others may read logID under the lock.
 	identity *api.Writer
 	logID    uint64
 

@@ -55,6 +55,7 @@ var cases = []testCase{
 	{name: "fence/generations", run: aWriterStaysInItsGeneration},
 	{name: "fence/lead", run: noTwoLeadersShareAFence},
 	{name: "fence/next-log", run: aCandidateKeepsToItsLog, ownNodes: 3, inClear: true},
+	{name: "fence/term-of-deleted-log", run: aTermEndsWithItsLog},
 	{name: "read/resumes", run: aReadResumesWhereItWas},
 	{name: "read/limit", run: aResumedReadKeepsItsLimit},
 	{name: "read/next-log", run: aResumedReadKeepsToItsLog},

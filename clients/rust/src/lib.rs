@@ -15,6 +15,7 @@ mod nodes;
 mod read;
 mod retry;
 mod router;
+mod terms;
 mod writer;
 
 pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES};

@@ -9,6 +9,7 @@ use crate::{
     call::{Guard, unique_id},
     retry::Budget,
     router::Router,
+    terms::Terms,
 };
 
 /// A handle on one log, which is cheap to clone. Positions are dense from 0, and the tail is the first unwritten one.
@@ -25,6 +26,7 @@ pub(crate) struct Target {
     // Each log has its own budgets, so that a log that is stuck costs no other its retries.
     pub append_budget: Budget,
     pub read_budget: Budget,
+    pub terms: Terms,
 }
 
 /// One caller's time as the leader of a log. Give it to each of the leader's batches, with [`Batch::term`].
@@ -40,8 +42,8 @@ pub struct Term {
 
 impl Log {
     pub(crate) fn new(router: Arc<Router>, name: &str) -> Self {
-        let (append_budget, read_budget) = Default::default();
-        let target = Arc::new(Target { router, name: name.into(), append_budget, read_budget });
+        let (append_budget, read_budget, terms) = Default::default();
+        let target = Arc::new(Target { router, name: name.into(), append_budget, read_budget, terms });
         Self { shared: Arc::new(Writer::new(target.clone(), WriterOptions::default().independent())), target }
     }
 
@@ -77,15 +79,20 @@ impl Log {
     /// It appends one entry, the announcement, which may be empty but which readers will see. It fails with `Fenced`
     /// if another candidate has won meanwhile. After any error, or if the future is dropped, the announcement may be in
     /// the log and the earlier leader may have been shut out.
+    ///
+    /// This client's batches of the term are `Fenced` in any later log of the same name.
     pub async fn lead(&self, announcement: impl Into<Bytes>) -> Result<Term> {
         let api::TailResponse { fence, generation, log_id, .. } = self.bounds().await?;
         let writer = self.writer().only(log_id); // The fence means nothing in a later log of the name.
+        let fence = fence.max(self.target.terms.least_fence(log_id, generation));
         let position = writer.append(Batch::new([announcement]).fence(fence, generation)).await?;
         // A fence lets its equals through, so adding one could make two leaders. No two calls get this sum, since a
         // later announcement has a higher position and no lower fence.
         let fence = fence.checked_add(position + 1);
         let fence = fence.ok_or_else(|| Error::invalid("the log's fence is too high to be raised: reset it"))?;
-        Ok(Term { fence, generation, start: writer.append(Batch::default().fence(fence, generation)).await? })
+        let start = writer.append(Batch::default().fence(fence, generation)).await?;
+        self.target.terms.won(log_id, generation, fence);
+        Ok(Term { fence, generation, start })
     }
 
     /// Streams entries in order, each once and without gaps. The read begins when it is first polled.

@@ -22,6 +22,7 @@ from switchyard._read import Entry, Reader
 from switchyard._retry import backoff
 from switchyard._router import Router
 from switchyard._sender import Sender
+from switchyard._terms import Terms
 from switchyard._timeouts import STALL
 from switchyard._writer import Writer, check_options
 from switchyard.v1 import admin_pb2, log_pb2
@@ -136,6 +137,7 @@ class Log:
     def __init__(self, router: Router, open_writers: set[Sender], name: str) -> None:
         self._router, self._open_writers, self.name = router, open_writers, name
         self._closed_writers = ClosedWriters(router.nodes)
+        self._terms = Terms()
         self._shared = self.writer(independent=True)
 
     def writer(
@@ -167,6 +169,7 @@ class Log:
             self._router,
             self._open_writers,
             self._closed_writers,
+            self._terms,
             self.name,
             name=name,
             sequence=sequence,
@@ -187,16 +190,19 @@ class Log:
 
         It appends one entry, the announcement, which may be empty but which readers will see. It raises `Fenced` if
         another candidate has won meanwhile. After any error the announcement may be in the log, and the earlier leader
-        may have been shut out.
+        may have been shut out. This client's batches of the term raise `Fenced` in any later log of the same name.
         """
         bounds = await self.bounds()
         async with self.writer() as writer:
             writer._sender.identity.log_id = bounds.log_id  # The fence means nothing in a later log of the name.
-            position = await writer.append(announcement, fence=bounds.fence, generation=bounds.generation)
+            fence = max(bounds.fence, self._terms.least_fence(bounds.log_id, bounds.generation))
+            position = await writer.append(announcement, fence=fence, generation=bounds.generation)
             # A fence lets its equals through, so adding one could make two leaders. No two calls get this sum, since a
             # later announcement has a higher position and no lower fence.
-            fence = bounds.fence + position + 1
-            return Term(fence, bounds.generation, await writer.append(fence=fence, generation=bounds.generation))
+            fence += position + 1
+            start = await writer.append(fence=fence, generation=bounds.generation)
+            self._terms.won(bounds.log_id, bounds.generation, fence)
+            return Term(fence, bounds.generation, start)
 
     def read(
         self,

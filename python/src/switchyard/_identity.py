@@ -8,6 +8,7 @@ from switchyard._call import call
 from switchyard._failures import from_message
 from switchyard._queue import Queue
 from switchyard._router import Router
+from switchyard._terms import Terms
 from switchyard.v1 import log_pb2
 
 LAST_SEQUENCE = (1 << 64) - 1
@@ -18,8 +19,10 @@ _RANDOM_WRITER = "random/"
 
 
 class Identity:
-    def __init__(self, router: Router, queue: Queue, log: str, name: str | None, epoch: int | None) -> None:
-        self._router, self._queue, self.log = router, queue, log
+    def __init__(
+        self, router: Router, queue: Queue, terms: Terms, log: str, name: str | None, epoch: int | None
+    ) -> None:
+        self._router, self._queue, self._terms, self.log = router, queue, terms, log
         self._name, self._epoch = name, epoch  # if the caller chose them
         self.named = name is not None
         self.writer: log_pb2.Writer | None = None  # None while it needs an epoch
@@ -28,6 +31,9 @@ class Identity:
         self._window = self._last_use = 0.0
         self._wall_clock_offset = 0.0
         self.checked = 0.0  # when the writer last sent something whose answer showed that the log knew it
+
+    def least_fence(self, generation: int) -> int:
+        return self._terms.least_fence(self.log_id, generation)
 
     def used(self, when: float) -> None:
         self._last_use, self._wall_clock_offset = max(self._last_use, when), time.time() - time.monotonic()

@@ -5,11 +5,12 @@ import collections
 import concurrent.futures
 import dataclasses
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from switchyard import errors
 from switchyard._failures import FAILED_CONDITION, stopped_by, unknown_outcome
+from switchyard._terms import NO_GENERATION
 from switchyard.v1 import log_pb2
 
 MAX_BATCH_BYTES = 1 << 20
@@ -176,7 +177,7 @@ class Queue:
         """Whether the next batch is due its first attempt, which only so many of the oldest may have."""
         return len(self.sent) >= may_begin and self.due[0].attempts == 0
 
-    def take(self, request: log_pb2.AppendStreamRequest, may_begin: int) -> None:
+    def take(self, request: log_pb2.AppendStreamRequest, may_begin: int, least_fence: Callable[[int], int]) -> None:
         """Fills the next request."""
         request.settled, request.pipeline_start = self.sequence, self._pipeline_start
         request.independent = self.independent
@@ -188,6 +189,9 @@ class Queue:
                 break
             batch = self.due.popleft()
             expect_tail, fence, generation = batch.conditions
+            if batch.attempts == 0 and 0 < fence < least_fence(generation or 0):
+                generation = NO_GENERATION
+                batch.conditions = Conditions(expect_tail, fence, generation)
             request.batches.add(
                 entries=batch.entries,
                 sequence=self.sequence + len(self.sent),

@@ -12,6 +12,7 @@ from switchyard._queue import Answer, Pipeline, Queue, Send
 from switchyard._retry import Retrier, backoff
 from switchyard._router import Router
 from switchyard._stream import Changes, Restart, Spent, Stream
+from switchyard._terms import Terms
 
 
 class Sender:
@@ -22,6 +23,7 @@ class Sender:
         router: Router,
         open_writers: set["Sender"],
         closed_writers: ClosedWriters,
+        terms: Terms,
         log: str,
         *,
         name: str | None,
@@ -34,7 +36,7 @@ class Sender:
         self._closed_writers, self._name = closed_writers, name
         self._limit = max(buffer_bytes, 1)
         self.queue = Queue(named=name is not None, independent=independent, sequence=sequence)
-        self.identity = Identity(router, self.queue, log, name, epoch)
+        self.identity = Identity(router, self.queue, terms, log, name, epoch)
         self._changes = Changes()
         self._task: asyncio.Task[None] | None = None
         self._running_on: asyncio.Task[None] | None = None  # if it was closed unanswered

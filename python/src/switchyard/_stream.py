@@ -126,7 +126,7 @@ class Stream:
                 self._asked, queue.covered, request.independent = time.monotonic(), len(queue), True
                 request.batches.add(sequence=LAST_SEQUENCE)
             else:
-                queue.take(request, may_begin)
+                queue.take(request, may_begin, self._identity.least_fence)
             yield request
             request = log_pb2.AppendStreamRequest()
 

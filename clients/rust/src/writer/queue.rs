@@ -16,6 +16,7 @@ use crate::{
     Batch, Error, MAX_BATCH_ENTRIES, WriterOptions,
     api::{self, error::Code},
     batch::Conditions,
+    terms::NO_GENERATION,
 };
 
 /// How many of a writer's latest answers a log keeps.
@@ -178,7 +179,7 @@ impl Queue {
     }
 
     /// Fills the next request.
-    pub fn take(&mut self, request: &mut Request, may_begin: usize) {
+    pub fn take(&mut self, request: &mut Request, may_begin: usize, least_fence: impl Fn(u64) -> u64) {
         request.head.settled = self.sequence;
         request.head.pipeline_start = self.pipeline_start;
         request.head.independent = self.independent;
@@ -190,6 +191,12 @@ impl Queue {
             let batch = &mut self.batches[self.sent];
             if batch.first_sent.is_none() {
                 batch.sealed = std::mem::take(&mut batch.filling).into();
+            }
+            if let Conditions { fence: fence @ 1.., generation: Some(generation), .. } = batch.conditions
+                && batch.attempts == 0
+                && fence < least_fence(generation)
+            {
+                batch.conditions.generation = Some(NO_GENERATION);
             }
             let rest = api::Batch {
                 sequence: self.sequence.wrapping_add(self.sent as u64),

@@ -208,7 +208,8 @@ impl Stream for Requests {
             (attempt.asked, queue.covered) = (Some(Instant::now()), queue.len());
             (request.head.batches, request.head.independent) = (vec![question()], true);
         } else {
-            queue.take(&mut request, may_begin);
+            let least_fence = |generation| this.shared.target.terms.least_fence(identity.log_id, generation);
+            queue.take(&mut request, may_begin, least_fence);
         }
         Poll::Ready(Some(request))
     }
