@@ -18,6 +18,14 @@ async def settled(value: Any) -> Any:
     return await value if inspect.isawaitable(value) else value
 
 
+async def step(reader: Any, impatient: bool) -> Any:
+    while True:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(0 if impatient else None):
+                return await anext(reader, None)
+        await asyncio.sleep(0.001)
+
+
 def numbers(arguments: dict[str, str], **names: str) -> dict[str, int]:
     """Those of the protocol's arguments that were given, under the client's names for them."""
     return {ours: int(arguments[theirs]) for ours, theirs in names.items() if theirs in arguments}
@@ -77,7 +85,7 @@ class Driver:
                 bounds = numbers(a, start="from", stop="to", last="last", limit="limit", after_segment="after_segment")
                 self.reader = self.log.read(follow="follow" in a, **bounds)
             case "next":
-                e = next(self.reader, None) if self.blocking else await anext(self.reader, None)
+                e = next(self.reader, None) if self.blocking else await step(self.reader, "impatient" in a)
                 if e is None:
                     return None
                 return [e.position, e.data.decode(), e.fence, e.generation, e.batch.start, e.batch.stop, e.segment_id]

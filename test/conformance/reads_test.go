@@ -74,3 +74,23 @@ func aRetriedTrimSparesTheNextLog(s *session) {
 	s.expect("error NO_SUCH_LOG", "error UNKNOWN")
 	s.holds("x", "y")
 }
+
+// A client that began anew whenever its caller stopped waiting would never get as far as an entry.
+func aReadOutlastsItsCallersTimeouts(s *session) {
+	s.others("a")
+	s.do("read follow=1", "ok")
+	s.do("next impatient=1", "ok 0 a")
+	s.proxy.down()
+	s.others("b", "c")
+	s.begin("next impatient=1")
+	s.proxy.up()
+	s.expect("ok 1 b")
+	s.reads(2, "c")
+}
+
+// An exception leaves the caller's loop. If the next loop over the read ended at once, the read would look whole.
+func aReadThatHasRaisedNeverEnds(s *session) {
+	aResumedReadKeepsToItsLog(s)
+	s.do("next", "error NO_SUCH_LOG")
+	s.do("next", "error NO_SUCH_LOG")
+}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +31,8 @@ type testCase struct {
 	layout   *api.Layout
 	// inClear is set if the case ends every access token, as a restore does.
 	inClear bool
+	// onlyFor begins the names of the clients that the case is for, if it makes sense only in their language.
+	onlyFor string
 }
 
 var cases = []testCase{
@@ -59,6 +62,8 @@ var cases = []testCase{
 	{name: "read/resumes", run: aReadResumesWhereItWas},
 	{name: "read/limit", run: aResumedReadKeepsItsLimit},
 	{name: "read/next-log", run: aResumedReadKeepsToItsLog},
+	{name: "read/impatient", run: aReadOutlastsItsCallersTimeouts},
+	{name: "read/raised", run: aReadThatHasRaisedNeverEnds, onlyFor: "python"},
 	{name: "read/clean-end", run: aCleanEndIsNotTheEndOfARead, ownNodes: 3, inClear: true},
 	{name: "trim/reader", run: aReaderIsToldOfATrim},
 	{name: "trim/next-log", run: aRetriedTrimSparesTheNextLog},
@@ -92,6 +97,9 @@ func TestClients(t *testing.T) {
 	shared := map[bool]*localcluster.Cluster{false: startCluster(t, 3, false), true: startCluster(t, 3, true)}
 	for _, c := range cases {
 		for _, subject := range subjects {
+			if !strings.HasPrefix(subject.name, c.onlyFor) {
+				continue
+			}
 			t.Run(subject.name+"/"+c.name, func(t *testing.T) {
 				t.Parallel()
 				if v := newSession(t, c.cluster(t, shared[subject.secure]), subject.driver).judge(c); v != nil {

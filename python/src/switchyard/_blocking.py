@@ -2,17 +2,17 @@
 
 import asyncio
 import concurrent.futures
-import contextlib
 import datetime
 import os
 import threading
-from collections.abc import Coroutine, Generator, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterator, Sequence
 from types import TracebackType
 from typing import Any, Self, TypeVar
 
 from switchyard import aio, errors
 from switchyard._client import BUFFER_BYTES, Term
 from switchyard._credentials import StrPath
+from switchyard._iterators import next_chunk
 from switchyard._position import Position
 from switchyard._queue import Send, memory_of
 from switchyard._read import Entry
@@ -62,6 +62,44 @@ class _Background:
 
 _background = _Background()
 _run = _background.run
+
+
+class _Read(Generator[T, None, None]):
+    """Yields the parts of each chunk. A real generator is over once it has raised, and would look like a whole read."""
+
+    def __init__(self, chunks: AsyncGenerator[list[Entry]], parts: Callable[[list[Entry]], list[T]]) -> None:
+        self._chunks: AsyncGenerator[list[Entry]] | None = chunks
+        self._parts, self._lock = parts, threading.Lock()
+        self._rest: Iterator[T] = iter(())
+        # A step that has failed, or whose caller was interrupted, stays the next.
+        self._step: concurrent.futures.Future[list[Entry] | None] | None = None
+
+    def send(self, value: None = None) -> T:
+        if (part := next(self._rest, None)) is not None:
+            return part
+        loop = _background.loop()
+        with self._lock:
+            while (part := next(self._rest, None)) is None:
+                if self._step is None and self._chunks is not None:
+                    self._step = asyncio.run_coroutine_threadsafe(next_chunk(self._chunks), loop)
+                if self._step is None or (chunk := self._step.result()) is None:
+                    raise StopIteration
+                self._rest, self._step = iter(self._parts(chunk)), None
+            return part
+
+    __next__ = send
+
+    def throw(self, *error: Any) -> T:
+        self.close()
+        return super().throw(*error)  # It raises the error.
+
+    def close(self) -> None:
+        """The event loop closes a stream that has been dropped. To wait for that here could block a finalizer."""
+        if self._step is not None:
+            self._step.cancel()
+        self._chunks, self._step, self._rest = None, None, iter(())
+
+    __del__ = close
 
 
 class Client:
@@ -154,7 +192,7 @@ class Log:
         after_segment: int = 0,
         stop_if_read_only: bool = False,
     ) -> Generator[Entry]:
-        chunks = self.read_chunks(
+        chunks = self._log.read_chunks(
             start,
             stop,
             follow=follow,
@@ -164,9 +202,7 @@ class Log:
             after_segment=after_segment,
             stop_if_read_only=stop_if_read_only,
         )
-        with contextlib.closing(chunks):
-            for chunk in chunks:
-                yield from chunk
+        return _Read(chunks, lambda chunk: chunk)
 
     def read_chunks(
         self,
@@ -180,7 +216,6 @@ class Log:
         after_segment: int = 0,
         stop_if_read_only: bool = False,
     ) -> Generator[list[Entry]]:
-        # Once this is dropped, the event loop closes the stream: waiting for that here could block a finalizer.
         chunks = self._log.read_chunks(
             start,
             stop,
@@ -191,12 +226,7 @@ class Log:
             after_segment=after_segment,
             stop_if_read_only=stop_if_read_only,
         )
-
-        async def next_chunk() -> list[Entry] | None:
-            return await anext(chunks, None)
-
-        while chunk := _run(next_chunk()):
-            yield chunk
+        return _Read(chunks, lambda chunk: [chunk])
 
     def tail(self) -> int:
         return _run(self._log.tail())

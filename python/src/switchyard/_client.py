@@ -267,7 +267,7 @@ class Log:
             limit=limit,
             after_segment=after_segment,
         )
-        return Chunks(lambda: reader.chunks(stop_if_read_only=stop_if_read_only and not follow))
+        return Chunks(reader.chunks(stop_if_read_only=stop_if_read_only and not follow))
 
     async def tail(self) -> int:
         """The first unwritten position. It covers every append that was acknowledged, to anyone, before the call."""

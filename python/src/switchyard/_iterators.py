@@ -5,38 +5,48 @@ over it would then end at once, just as a complete read does.
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Iterator
+from collections.abc import AsyncGenerator, Iterator
 from typing import Any
 
 from switchyard._read import Entry
 
 
 class Chunks(AsyncGenerator[list[Entry], None]):
-    """Goes on where it was after a cancellation, and raises an error again at every later step."""
+    """Takes each step in a task, which outlasts a caller that stops waiting. A step that has failed stays the next."""
 
-    def __init__(self, go_on: Callable[[], AsyncGenerator[list[Entry]]]) -> None:
-        self._go_on, self._chunks = go_on, go_on()
-        self._failure: BaseException | None = None
+    def __init__(self, chunks: AsyncGenerator[list[Entry]]) -> None:
+        self._chunks = chunks
+        self._step: asyncio.Task[list[Entry] | None] | None = None
 
     async def asend(self, value: None) -> list[Entry]:
-        if self._failure is not None:
-            raise self._failure.with_traceback(None)
-        try:
-            return await anext(self._chunks)
-        except asyncio.CancelledError:
-            self._chunks = self._go_on()
-            raise
-        except StopAsyncIteration:
-            raise
-        except BaseException as error:
-            self._failure = error
-            raise
+        while self._step is None or not self._step.done():
+            if self._step is None:
+                self._step = asyncio.create_task(next_chunk(self._chunks))
+                self._step.add_done_callback(lambda step: step.cancelled() or step.exception())  # Nobody may come back.
+            await asyncio.wait([self._step])
+        chunk, self._step = self._step.result(), None
+        if chunk is None:
+            raise StopAsyncIteration
+        return chunk
 
     async def athrow(self, *error: Any) -> list[Entry]:
-        return await self._chunks.athrow(*error)
+        await self.aclose()
+        return await super().athrow(*error)  # It raises the error.
 
     async def aclose(self) -> None:
+        if self._step is not None:
+            self._step.cancel()
+            await asyncio.wait([self._step])
+            self._step = None
         await self._chunks.aclose()
+
+    def __del__(self) -> None:
+        if self._step is not None and not self._step.get_loop().is_closed():
+            self._step.get_loop().call_soon_threadsafe(self._step.cancel)
+
+
+async def next_chunk(chunks: AsyncGenerator[list[Entry]]) -> list[Entry] | None:
+    return await anext(chunks, None)
 
 
 class Entries(AsyncGenerator[Entry, None]):

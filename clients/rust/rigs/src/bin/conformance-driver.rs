@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use switchyard_client::{Batch, Client, Log, Read, Reader, Receipt, Result, Writer, WriterOptions};
+use switchyard_client::{Batch, Client, Entry, Log, Read, Reader, Receipt, Result, Writer, WriterOptions};
 
 struct Arguments<'a>(HashMap<&'a str, &'a str>);
 
@@ -78,6 +78,15 @@ impl Driver {
         Ok("ok".into())
     }
 
+    async fn next(&mut self, impatient: bool) -> Option<Result<Entry>> {
+        let patience = if impatient { Duration::ZERO } else { Duration::MAX };
+        loop {
+            if let Ok(next) = tokio::time::timeout(patience, self.reader.next()).await {
+                return next;
+            }
+        }
+    }
+
     /// Carries out a command whose answer has values.
     async fn ask(&mut self, verb: &str, args: &Arguments<'_>) -> Result<String> {
         Ok(match verb {
@@ -92,7 +101,7 @@ impl Driver {
                 let bounds = self.log.bounds().await?;
                 format!("ok {} {} {}", bounds.tail, bounds.fence, bounds.generation)
             }
-            "next" => self.reader.next().await.transpose()?.map_or("end".into(), |e| {
+            "next" => self.next(args.0.contains_key("impatient")).await.transpose()?.map_or("end".into(), |e| {
                 let (data, start, end) = (String::from_utf8_lossy(&e.data), e.batch.start, e.batch.end);
                 format!("ok {} {data} {} {} {start} {end} {}", e.position, e.fence, e.generation, e.segment_id)
             }),
