@@ -1,7 +1,9 @@
 package httpapi_test
 
 import (
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -28,4 +30,19 @@ func TestABodyMayNotContradictTheURL(t *testing.T) {
 	}
 	require.Contains(t, s.ok(t, "GET /v1/logs/orders/tail", ""), `"tail":3,"trim_point":0`)
 	require.Contains(t, s.ok(t, "POST /v1/logs/orders/trim", `{"log": "orders", "before": 2}`), `"trim_point":2`)
+}
+
+func TestAReadMayHaveAChunkedBodyOnlyIfThatIsEmpty(t *testing.T) {
+	_, sites := start(t)
+	s := sites["n1"]
+	s.ok(t, "PUT /v1/logs/orders", "")
+	for body, want := range map[string]int{"": http.StatusOK, `{"from": 2}`: http.StatusBadRequest} {
+		r, err := http.NewRequest(http.MethodGet, string(s)+"/v1/logs/orders/entries", io.NopCloser(strings.NewReader(body)))
+		require.NoError(t, err)
+		r.TransferEncoding, r.Close = []string{"chunked"}, true
+		response, err := http.DefaultClient.Do(r)
+		require.NoError(t, err)
+		response.Body.Close()
+		assert.Equal(t, want, response.StatusCode, "the body is %q", body)
+	}
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"encoding/json"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -91,11 +92,20 @@ func encodeChunk(encoder *json.Encoder, chunk *gateway.Chunk) error {
 	return nil
 }
 
+// hasBody reads from a body whose length is not given, since some proxies send an empty one in chunks.
+func hasBody(r *http.Request) bool {
+	if r.ContentLength >= 0 {
+		return r.ContentLength > 0
+	}
+	_, err := io.ReadFull(r.Body, make([]byte, 1))
+	return err != io.EOF
+}
+
 func readRequest(r *http.Request) (*api.ReadRequest, error) {
 	if !r.ProtoAtLeast(1, 1) { // Without chunks, the close of the connection is all that ends an answer.
 		return nil, api.Errorf(api.Error_INVALID, "a read needs HTTP/1.1, since over 1.0 one that is cut short looks whole; in nginx, set proxy_http_version 1.1")
 	}
-	if r.ContentLength != 0 {
+	if hasBody(r) {
 		return nil, errNoBodyTaken
 	}
 	query, err := parseQuery(r)
