@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -26,7 +27,7 @@ func (l *Log) Lead(ctx context.Context, announcement []byte) (Term, error) {
 	if err != nil {
 		return Term{}, err
 	}
-	w := l.NewWriter(OnlyLog(bounds.LogId)) // The fence means nothing in a later log of the name.
+	w := l.NewWriter(OnlyLog(cmp.Or(l.id, bounds.LogId))) // The fence means nothing in a later log of the name.
 	defer w.Close()
 	fence := max(bounds.Fence, l.terms.leastFence(bounds.LogId, bounds.Generation))
 	position, err := w.Append(ctx, Batch{Entries: [][]byte{announcement}, Fence: fence, Generation: bounds.Generation})

@@ -28,7 +28,7 @@ type Log struct {
 func (l *Log) Name() string { return l.name }
 
 // Only returns a handle that keeps to the log whose ID [Log.Bounds] gave. Once that log is deleted, its reads,
-// its writers, and its changes of trims, cursors, fences and policies fail with [ErrNoSuchLog], even if another log has the name.
+// its writers, [Log.Lead], and its changes of trims, cursors, fences and policies fail with [ErrNoSuchLog], even if another log has the name.
 // Use it wherever a position comes from an earlier call. Its other calls still go by the name.
 func (l *Log) Only(id uint64) *Log { return newLog(l.client, l.name, id, l.closed, l.terms) }
 

@@ -59,3 +59,24 @@ func TestDeposedLeaderCannotIssueAnInvoiceTwice(t *testing.T) {
 	require.NoError(t, err)
 	issues(third, 3)
 }
+
+func TestTheLeaderOfADeletedLedgerLeavesTheNextAlone(t *testing.T) {
+	ctx, cluster := t.Context(), switchyardtest.Start(t).Client()
+	require.NoError(t, cluster.CreateLog(ctx, "ledger", nil))
+	ledger := cluster.Log("ledger")
+	old, err := takeOver(ctx, ledger)
+	require.NoError(t, err)
+	deleted, err := ledger.Bounds(ctx)
+	require.NoError(t, err)
+	require.NoError(t, cluster.DeleteLog(ctx, "ledger"))
+	require.NoError(t, cluster.CreateLog(ctx, "ledger", nil))
+
+	next, err := takeOver(ctx, ledger)
+	require.NoError(t, err)
+	_, err = old.issue(ctx)
+	require.ErrorIs(t, err, client.ErrFenced)
+	_, err = takeOver(ctx, ledger.Only(deleted.LogId))
+	require.ErrorIs(t, err, client.ErrNoSuchLog)
+	_, err = next.issue(ctx)
+	require.NoError(t, err)
+}

@@ -64,15 +64,20 @@ impl Router {
         self.call(|node| async move { node.log().identify(request()).await }).await
     }
 
-    /// Makes a change, with a revision from before it and with the ID of `log` if that is given.
+    /// Makes a change, with a revision from before it and with the ID of `log` if that is given. An ID of zero
+    /// stands for that of the log which has the name now.
     ///
     /// It takes a new revision for as long as other changes come between the two, but not after an attempt that had no
     /// answer. That attempt may have made the change, and another caller may have undone it since.
-    pub async fn change<T, F: Answer<T>>(&self, log: Option<&str>, send: impl Fn(Channel, Guard) -> F) -> Result<T> {
-        let (mut log_id, mut rounds) = (None, 0);
+    pub async fn change<T, F: Answer<T>>(
+        &self,
+        log: Option<(&str, u64)>,
+        send: impl Fn(Channel, Guard) -> F,
+    ) -> Result<T> {
+        let (mut log_id, mut rounds) = (log.map(|(_, id)| id).filter(|&id| id != 0), 0);
         self.in_time(async {
             loop {
-                let (revision, log_id) = if let Some(log) = log {
+                let (revision, log_id) = if let Some((log, _)) = log {
                     let found = self.identify(log).await?;
                     (found.revision, *log_id.get_or_insert(found.log_id))
                 } else {

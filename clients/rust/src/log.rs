@@ -16,6 +16,8 @@ use crate::{
 #[derive(Clone)]
 pub struct Log {
     target: Arc<Target>,
+    /// The only log that the handle is for, or zero.
+    id: u64,
     shared: Arc<Writer>,
 }
 
@@ -44,7 +46,20 @@ impl Log {
     pub(crate) fn new(router: Arc<Router>, name: &str) -> Self {
         let (append_budget, read_budget, terms) = Default::default();
         let target = Arc::new(Target { router, name: name.into(), append_budget, read_budget, terms });
-        Self { shared: Arc::new(Writer::new(target.clone(), WriterOptions::default().independent())), target }
+        Self::of(target, 0)
+    }
+
+    fn of(target: Arc<Target>, id: u64) -> Self {
+        Self { shared: Arc::new(Writer::new(target.clone(), id, WriterOptions::default().independent())), id, target }
+    }
+
+    /// A handle that keeps to the log whose ID [`bounds`](Self::bounds) gave.
+    ///
+    /// Once that log is deleted, its reads, its appends, and its changes of trims, cursors, fences and policies fail
+    /// with `NoSuchLog`, even if another log has the name. Its other calls still go by the name.
+    #[must_use]
+    pub fn only(&self, log_id: u64) -> Self {
+        Self::of(self.target.clone(), log_id)
     }
 
     /// The log's name.
@@ -71,7 +86,7 @@ impl Log {
 
     /// A new writer with these options.
     pub fn writer_with(&self, options: WriterOptions) -> Writer {
-        Writer::new(self.target.clone(), options)
+        Writer::new(self.target.clone(), self.id, options)
     }
 
     /// Makes the caller the log's leader, and shuts out every earlier one, with no lease and no clock.
@@ -83,7 +98,8 @@ impl Log {
     /// This client's batches of the term are `Fenced` in any later log of the same name.
     pub async fn lead(&self, announcement: impl Into<Bytes>) -> Result<Term> {
         let api::TailResponse { fence, generation, log_id, .. } = self.bounds().await?;
-        let writer = self.writer().only(log_id); // The fence means nothing in a later log of the name.
+        let log_id = if self.id == 0 { log_id } else { self.id };
+        let writer = self.only(log_id).writer(); // The fence means nothing in a later log of the name.
         let fence = fence.max(self.target.terms.least_fence(log_id, generation));
         let position = writer.append(Batch::new([announcement]).fence(fence, generation)).await?;
         // A fence lets its equals through, so adding one could make two leaders. No two calls get this sum, since a
@@ -97,7 +113,7 @@ impl Log {
 
     /// Streams entries in order, each once and without gaps. The read begins when it is first polled.
     pub fn read(&self, read: Read) -> Reader {
-        Reader::new(self.target.clone(), read)
+        Reader::new(self.target.clone(), self.id, read)
     }
 
     /// The first unwritten position. It covers every append that was acknowledged, to anyone, before the call.
@@ -125,7 +141,7 @@ impl Log {
             let log = self.name().into();
             node.log().trim(api::TrimRequest { log, before, cancel, log_id, attempt, ..Default::default() }).await
         };
-        Ok(self.router().change(Some(self.name()), send).await?.trim_point)
+        Ok(self.router().change(Some((self.name(), self.id)), send).await?.trim_point)
     }
 
     /// Creates or moves a named cursor, which keeps the entries from `position` on from being trimmed.
@@ -141,7 +157,7 @@ impl Log {
                 api::SetCursorRequest { log, name, position, after_segment_id, log_id, attempt, ..Default::default() };
             node.log().set_cursor(request).await
         };
-        self.router().change(Some(self.name()), send).await.map(drop)
+        self.router().change(Some((self.name(), self.id)), send).await.map(drop)
     }
 
     /// Removes a cursor, if it exists.
@@ -151,7 +167,7 @@ impl Log {
             let request = api::DeleteCursorRequest { log, name, log_id, attempt, ..Default::default() };
             node.log().delete_cursor(request).await
         };
-        self.router().change(Some(self.name()), send).await.map(drop)
+        self.router().change(Some((self.name(), self.id)), send).await.map(drop)
     }
 
     /// Ends a generation of the fence, unless that has ended already, and returns the one that the log is in.
@@ -162,7 +178,7 @@ impl Log {
             let request = api::ResetFenceRequest { log, generation, fence, log_id, ..Default::default() };
             node.log().reset_fence(request).await
         };
-        Ok(self.router().change(Some(self.name()), send).await?.generation)
+        Ok(self.router().change(Some((self.name(), self.id)), send).await?.generation)
     }
 
     /// Opens a segment with this layout, and returns it once it takes appends.
@@ -184,7 +200,7 @@ impl Log {
             let request = api::SetPolicyRequest { log, policy, log_id, confirmed, attempt, ..Default::default() };
             async move { node.admin().set_policy(request).await }
         };
-        self.router().change(Some(self.name()), send).await.map(drop)
+        self.router().change(Some((self.name(), self.id)), send).await.map(drop)
     }
 
     /// The log's segments, cursors and policy, as the metadata store has them now.

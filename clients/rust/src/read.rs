@@ -110,7 +110,8 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub(crate) fn new(target: Arc<Target>, read: Read) -> Self {
+    pub(crate) fn new(target: Arc<Target>, log_id: u64, mut read: Read) -> Self {
+        read.0.log_id = log_id;
         let (sender, chunks) = mpsc::channel(1);
         let fetcher = Fetcher { target, chunks: sender, waiting_since: Mutex::default() };
         Self { entries: Vec::new().into_iter(), chunks, unstarted: Some((fetcher, read)), task: None }

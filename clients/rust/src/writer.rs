@@ -93,6 +93,8 @@ struct Task {
 /// What the callers share with the writer's task.
 struct Shared {
     target: Arc<Target>,
+    /// The only log that the writer may append to, or zero.
+    only_log: u64,
     options: WriterOptions,
     state: Mutex<State>,
     /// Tells the task that the queue is no longer empty.
@@ -125,18 +127,12 @@ impl Shared {
 }
 
 impl Writer {
-    pub(crate) fn new(target: Arc<Target>, options: WriterOptions) -> Self {
+    pub(crate) fn new(target: Arc<Target>, only_log: u64, options: WriterOptions) -> Self {
         let state = State { queue: Queue::new(&options), identity: Identity::default(), attempt: Attempt::default() };
         let (state, queued, answered) = (Mutex::new(state), Notify::new(), Notify::new());
-        let shared = Arc::new(Shared { target, options, state, queued, answered });
+        let shared = Arc::new(Shared { target, only_log, options, state, queued, answered });
         let pipeline = shared.lock().queue.resume();
         Self { task: Arc::new(Task { shared: shared.clone(), handle: OnceLock::new() }), shared, pipeline }
-    }
-
-    /// Keeps a pipeline that has yet to begin to the log with this ID.
-    pub(crate) fn only(self, log_id: u64) -> Self {
-        self.shared.lock().identity.log_id = log_id;
-        self
     }
 
     /// Queues a copy of a batch, and returns a receipt for its position. It waits only while the buffer is full.

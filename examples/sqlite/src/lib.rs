@@ -38,11 +38,12 @@ impl Replica {
     /// Starts a follower from the latest snapshot. It replaces whatever database `dir` has.
     pub async fn open(log: Log, dir: &Path, snapshots: &Path) -> Result<Self> {
         std::fs::create_dir_all(snapshots)?;
+        let identity = log.bounds().await?;
         let mut replica = Self {
             database: Database::open(dir)?,
             snapshots: Snapshots(snapshots.into()),
-            identity: log.bounds().await?,
-            log,
+            log: log.only(identity.log_id),
+            identity,
             reader: None,
             next: 0,
             applied: Mark::default(),
@@ -83,12 +84,25 @@ impl Replica {
             return Ok(Some(latest));
         }
         for other in others {
-            if (self.identity.copy.is_some() || other.log_id.is_none()) && !self.lacks(other.mark).await? {
+            if (self.identity.copy.is_none() && other.log_id.is_some()) || self.lacks(other.mark).await? {
+                continue;
+            }
+            // The log cannot check a mark at its trim point, and another fork's snapshot may be at the same position.
+            if other.log_id.is_none() || self.was_copied(other) || other.mark.position > self.bounds().await?.trim_point
+            {
                 return Ok(Some(other));
             }
         }
         ensure!(trim_point == 0, "the log is trimmed to {trim_point}, which no snapshot of it has reached");
         Ok(None)
+    }
+
+    /// Whether a snapshot is of the log's source, from before the two parted.
+    fn was_copied(&self, snapshot: Snapshot) -> bool {
+        self.identity.copy.as_ref().is_some_and(|copy| {
+            copy.source.as_ref().map(|source| source.log_id) == snapshot.log_id
+                && copy.promoted_at.is_none_or(|end| snapshot.mark.position <= end)
+        })
     }
 
     /// Asks whether the log ends before a mark, or has other entries there.

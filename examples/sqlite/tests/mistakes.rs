@@ -84,3 +84,17 @@ fn a_snapshot_whose_name_has_no_log_still_opens() {
     fs::rename(&saved, format!("{mark}.snapshot")).unwrap();
     assert_eq!(rows(&Process::start(&cluster, "bank", "b")), ["1"]);
 }
+
+#[test]
+fn a_copy_takes_no_snapshot_of_another_fork() {
+    let cluster = Cluster::start(&[]);
+    let live = bank(&cluster);
+    cluster.run(&["log", "copy", "bank", "trial"]);
+    run_all(&Process::start(&cluster, "trial", "b"), &[".lead", "UPDATE t SET a = 99", ".snapshot"]);
+    run_all(&live, &[".lead", "UPDATE t SET a = 2", ".snapshot"]); // Both snapshots are at one position.
+    for [source, copy] in [["bank", "of-bank"], ["trial", "of-trial"]] {
+        cluster.run(&["log", "copy", source, copy]);
+    }
+    assert_eq!(rows(&Process::start(&cluster, "of-bank", "c")), ["2"]);
+    assert_eq!(rows(&Process::start(&cluster, "of-trial", "d")), ["99"]);
+}

@@ -60,7 +60,7 @@ pub(super) fn question() -> api::Batch {
 impl Shared {
     /// Whether the writer goes on to a later log of the same name.
     pub(super) fn roams(&self) -> bool {
-        self.options.independent && self.options.name.is_none()
+        self.options.independent && self.options.name.is_none() && self.only_log == 0
     }
 
     /// Returns the writer's identity, which is new if it had none or if the log may have forgotten it.
@@ -79,7 +79,7 @@ impl Shared {
             return Err(Error::invalid(format!("the writer needs a name of 1 to {MAX_NAME_BYTES} bytes")));
         }
         let bounds = self.target.router.bounds(log).await?;
-        if log_id != 0 && log_id != bounds.log_id && !self.roams() {
+        if [log_id, self.only_log].iter().any(|&id| id != 0 && id != bounds.log_id) && !self.roams() {
             if bounds.copy.is_some() {
                 let message =
                     format!("log {log:?} is a copy, perhaps of the log in which this writer began; use a new writer");

@@ -68,6 +68,24 @@ async fn a_log_is_made_read_trimmed_and_deleted() {
 }
 
 #[tokio::test]
+async fn a_handle_on_only_one_log_spares_the_next() {
+    let cluster = Cluster::start(&[]);
+    let client = cluster.client_at("n1").build().unwrap();
+    let log = client.create_log("orders").await.unwrap();
+    let old = log.only(log.bounds().await.unwrap().log_id);
+    client.delete_log("orders").await.unwrap();
+    client.create_log("orders").await.unwrap();
+    log.append("new").await.unwrap();
+
+    assert_eq!(failure(old.append("old").await), NoSuchLog);
+    assert_eq!(failure(old.writer().append("old").await), NoSuchLog);
+    assert_eq!(failure(old.lead("old").await), NoSuchLog);
+    assert_eq!(failure(old.trim(1).await), NoSuchLog);
+    assert_eq!(failure(text(&old, Read::all()).await), NoSuchLog);
+    assert_eq!(text(&log, Read::all()).await.unwrap(), "new");
+}
+
+#[tokio::test]
 async fn a_heavy_writer_follows_the_sequencer_and_keeps_its_order() {
     let cluster = Cluster::start(&[]);
     let led_by = |node: &str| api::Layout { nodes: vec![node.into()], pin: Some(true), ..Default::default() };
