@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,8 +32,6 @@ type testCase struct {
 	layout   *api.Layout
 	// inClear is set if the case ends every access token, as a restore does.
 	inClear bool
-	// onlyFor begins the names of the clients that the case is for, if it makes sense only in their language.
-	onlyFor string
 }
 
 var cases = []testCase{
@@ -63,7 +62,6 @@ var cases = []testCase{
 	{name: "read/limit", run: aResumedReadKeepsItsLimit},
 	{name: "read/next-log", run: aResumedReadKeepsToItsLog},
 	{name: "read/impatient", run: aReadOutlastsItsCallersTimeouts},
-	{name: "read/raised", run: aReadThatHasRaisedNeverEnds, onlyFor: "python"},
 	{name: "read/clean-end", run: aCleanEndIsNotTheEndOfARead, ownNodes: 3, inClear: true},
 	{name: "trim/reader", run: aReaderIsToldOfATrim},
 	{name: "trim/next-log", run: aRetriedTrimSparesTheNextLog},
@@ -73,6 +71,9 @@ var cases = []testCase{
 	{name: "leave/silent", run: aClientLeavesANodeThatOnlyItCannotReach},
 	{name: "leave/frozen", run: aClientLeavesAFrozenNodeWhenTold, ownNodes: 3},
 }
+
+// raised is a case only for the clients whose errors are exceptions.
+var raised = testCase{name: "read/raised", run: aReadThatHasRaisedNeverEnds}
 
 func TestClients(t *testing.T) {
 	t.Parallel()
@@ -95,9 +96,9 @@ func TestClients(t *testing.T) {
 		subjects = []subject{{"driver", program(*otherDriver), false}, {"driver-tls", program(*otherDriver), true}}
 	}
 	shared := map[bool]*localcluster.Cluster{false: startCluster(t, 3, false), true: startCluster(t, 3, true)}
-	for _, c := range cases {
+	for _, c := range append(slices.Clip(cases), raised) {
 		for _, subject := range subjects {
-			if !strings.HasPrefix(subject.name, c.onlyFor) {
+			if c.name == raised.name && !strings.HasPrefix(subject.name, "python") {
 				continue
 			}
 			t.Run(subject.name+"/"+c.name, func(t *testing.T) {
