@@ -577,6 +577,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A look at the SQLite example's file makes its leader poison the log](bugs/sqlite-reader-poisons-log.md) | Found by a model from other systems' reports, a loss | Fixed |
 | [A SQLite replica of a fork deletes the live database's only snapshot](bugs/sqlite-fork-deletes-snapshot.md) | Found by a model testing the examples, a loss | Fixed |
 | [A SQLite replica answers with rows that its log does not have](bugs/sqlite-answers-beyond-the-tail.md) | Found by a model testing the examples, a wrong answer | Fixed |
+| [A copy of a SQLite log starts from another fork's snapshot](bugs/sqlite-copy-takes-other-snapshot.md) | Found by a model testing the fixes to the examples, a wrong answer | Fixed |
 | [Under a quota, a full deduplication table never empties](bugs/quota-freezes-table.md) | Found by a model testing the core and by a model reviewing the code, a hang | Fixed |
 | [An idle standby grows by its copiers' reports](bugs/idle-standby-grows.md) | Found by a model trying other systems' reported faults, a loss | Fixed |
 | [A batch without entries makes a reader of a copy FORKED](bugs/empty-batch-decides-fork.md) | Found by a model testing the copies, a wrong answer | Fixed |
@@ -600,8 +601,10 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A forked database lists the live database's replicas as its members](bugs/fork-lists-live-members.md) | Found by a model testing the config database, a wrong answer | Fixed |
 | [`db fork` leaves behind snapshots that the new database needs](bugs/fork-leaves-snapshots-behind.md) | Found by a model reviewing the code, a loss | Fixed |
 | [A flush succeeds although batches have failed](bugs/flush-hides-failures.md) | Found by a model testing the clients, a loss | Fixed |
+| [A flush succeeds for new entries under a name that was used before](bugs/flush-confirms-other-entries.md) | Found by a model testing the fixes to the clients, a loss | Fixed |
 | [A replay that has expired is told that its batches did not land](bugs/expired-replay-says-not-landed.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [A pipeline enters the next log of its name](bugs/pipeline-enters-next-log.md) | Found by a model testing the clients, a wrong answer | Fixed |
+| [A deleted log's leader leads the next log of that name too](bugs/term-enters-next-log.md) | Found by two models testing the clients, a loss and a wrong answer | Fixed |
 | [A read that is cut short looks complete](bugs/clean-end-looks-complete.md) | Found by a model reviewing the code, a wrong answer | Fixed |
 | [A batch of generation 0 and fence 0 lands in a later generation](bugs/generation-zero-is-ignored.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [A Python client can append to only 4,000 logs](bugs/python-keeps-idle-streams.md) | Found by a model testing the clients, a limit | Fixed |
