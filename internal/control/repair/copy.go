@@ -48,11 +48,14 @@ func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 	} else if len(parts) == 0 {
 		parts = append(parts, p)
 	}
-	earlier := k.lent[s.ID]
-	if k.inArchive(p) && !mending && len(chain.Sites(p)) > 1 { // One location may have what the segment has lost since.
-		earlier = append(slices.Clip(earlier), p)
-	}
-	source, wrote := k.source(w, s, earlier...), false
+	var others []loglet.Placement
+	source, wrote := k.sourceWith(w, s, func(t *loop.Task) []loglet.Placement {
+		if others == nil {
+			archived, _ := k.archivedCopies(t, w.Chain, s) // The fill fails without them, and is tried again.
+			others = slices.Concat(k.lent[s.ID], archived)
+		}
+		return others
+	}), false
 	if len(parts) > 1 {
 		source = source.Shared(4 * maxChunkBytes)
 	}
@@ -93,8 +96,13 @@ func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 }
 
 // source reads a sealed segment, checked and at the repairer's pace, for as long as
-// that version is in the chain. What the segment's placement cannot give, it looks for in some earlier ones.
-func (k *Repairer) source(w *logState, s *chain.Segment, earlier ...loglet.Placement) loglet.Source {
+// that version is in the chain.
+func (k *Repairer) source(w *logState, s *chain.Segment) loglet.Source {
+	return k.sourceWith(w, s, func(*loop.Task) []loglet.Placement { return nil })
+}
+
+// sourceWith is [Repairer.source], and looks in some other placements for what the segment's own cannot give.
+func (k *Repairer) sourceWith(w *logState, s *chain.Segment, others func(*loop.Task) []loglet.Placement) loglet.Source {
 	var last batch.Batch
 	resumed, chunk := k.Now(), chunkBytes
 	return func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
@@ -103,11 +111,13 @@ func (k *Repairer) source(w *logState, s *chain.Segment, earlier ...loglet.Place
 		}
 		wanted := loglet.Range{From: from, To: to, Limit: chunk}
 		batches, err := k.read(t, s, wanted, w.Chain.ID)
-		for i := 0; err != nil && i < len(earlier); i++ {
+		if err != nil {
 			there := *s
-			there.Placement = earlier[i]
-			if batches, _ = k.read(t, &there, wanted, w.Chain.ID); len(batches) > 0 {
-				err = nil
+			for _, there.Placement = range others(t) {
+				if batches, _ = k.read(t, &there, wanted, w.Chain.ID); len(batches) > 0 {
+					err = nil
+					break
+				}
 			}
 		}
 		if err != nil {

@@ -182,8 +182,18 @@ func (r *rig) archivedPart(dir string, segment uint64) string {
 	return parts[0]
 }
 
-// loseArchived removes that part, and accepts the loss.
+// loseArchived removes that part, and accepts the loss. Earlier copies in archives are away meanwhile, or there would be no loss.
 func (r *rig) loseArchived(dir string, segment uint64) {
+	earlier, err := r.home().Repairer.ArchivedGarbage(r.Task)
+	require.NoError(r.t, err)
+	for _, p := range earlier {
+		parts, _ := filepath.Glob(fmt.Sprintf("%s/*/%016x.*000000", strings.TrimPrefix(p.Location, "file://"), p.ID))
+		for _, part := range parts {
+			away := filepath.Join(r.t.TempDir(), "part")
+			require.NoError(r.t, os.Rename(part, away))
+			defer func() { require.NoError(r.t, os.Rename(away, part)) }()
+		}
+	}
 	require.NoError(r.t, os.Remove(r.archivedPart(dir, segment)))
 	lost, err := r.home().AcceptLoss(r.Task, theLog, segment, new(batch.Position))
 	require.NoError(r.t, err)

@@ -85,7 +85,7 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		err = k.othersCannotRead(t, s.Remains(), left.probes(s.Remains().Placement))
 	}
 	if err == nil && len(left.unread) > 0 {
-		err = k.notInTarget(t, s)
+		err = k.notArchived(t, log.Chain, s)
 	}
 	if err == nil && ended {
 		err = k.endUnknown(t, log, s, left.end)
@@ -130,22 +130,27 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	return lost, err
 }
 
-// notInTarget fails if all of a sealed segment can be read in the archive to which it is moving.
-func (k *Repairer) notInTarget(t *loop.Task, s *chain.Segment) error {
-	if s.End == nil || s.Moving == nil || !k.inArchive(*s.Moving) {
+// notArchived fails if all of a sealed segment can be read in an archive that it has left, or was moving to. It then begins
+// a repair from there, since no caretaker tries one while the segment's nodes are away, or before a scrub has found the damage.
+func (k *Repairer) notArchived(t *loop.Task, c *chain.Chain, s *chain.Segment) error {
+	if s.End == nil {
 		return nil
 	}
-	there := *s
-	there.Placement = *s.Moving
-	var read loglet.Offset
-	for batches := range k.readable(t, &there, 0, s.End.Offset) {
-		read += loglet.Offset(len(batches))
+	copies, err := k.archivedCopies(t, c, s)
+	for _, p := range copies {
+		there := *s
+		there.Placement = p
+		var read loglet.Offset
+		for batches := range k.readable(t, &there, 0, s.End.Offset) {
+			read += loglet.Offset(len(batches))
+		}
+		if read >= s.End.Offset {
+			k.Go(func(t *loop.Task) { k.mend(t, c, s, p) })
+			return api.Errorf(api.Error_INVALID, "segment %d is not lost, since %s has all of it, and repair copies it from there: "+
+				"if 'switchyard status' shows that it cannot, name an archive and a mirror that take writes with 'switchyard archive', and ask again", s.Number, p.Location)
+		}
 	}
-	if read < s.End.Offset {
-		return nil
-	}
-	return api.Errorf(api.Error_INVALID, "segment %d is not lost, since the archive to which it was moving has all of it: see that %s takes writes, and its mirror if it has one, "+
-		"and send the segment there again if that was called off", s.Number, s.Moving.Location)
+	return err
 }
 
 // endUnknown fails if an open segment's sequencer still runs, and has committed more than can be read. A handover

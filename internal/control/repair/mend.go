@@ -16,8 +16,7 @@ import (
 // mend tries to make a sealed segment readable again from an earlier placement of it. The caller finds out whether that has worked.
 func (k *Repairer) mend(t *loop.Task, c *chain.Chain, s *chain.Segment, earlier loglet.Placement) {
 	w := k.logStates[k.logs.Get(c.Name)]
-	// An earlier copy of a segment with fillers has what was given up in their place.
-	if w == nil || w.Chain.ID != c.ID || !w.has(s) || w.Chain.Recovery != nil || s.Unplaced() || s.Salvages > 0 || s.Salvager != nil || k.lent[s.ID] != nil {
+	if w == nil || w.Chain.ID != c.ID || !w.has(s) || !mendable(w.Chain, s) || k.lent[s.ID] != nil {
 		return
 	}
 	next := fill
@@ -34,6 +33,39 @@ func (k *Repairer) mend(t *loop.Task, c *chain.Chain, s *chain.Segment, earlier 
 		k.lent[s.ID] = append(k.lent[s.ID], k.otherStripes(t, earlier)...)
 	}
 	k.round(t, w, []job{{s, next}})
+}
+
+// mendable reports whether repair may use a segment's earlier copies. Those of a segment with fillers have what was given up in their place.
+func mendable(c *chain.Chain, s *chain.Segment) bool {
+	return c.Recovery == nil && !s.Unplaced() && s.Salvages == 0 && s.Salvager == nil
+}
+
+// archivedCopies lists the places in archives that may hold a sealed segment, besides its own: the target of its move, and
+// the garbage that its earlier moves have left. Garbage of a segment with an accepted loss is left out, since it is set aside.
+func (k *Repairer) archivedCopies(t *loop.Task, c *chain.Chain, s *chain.Segment) (copies []loglet.Placement, _ error) {
+	if s.Moving != nil && k.inArchive(*s.Moving) {
+		copies = append(copies, *s.Moving)
+	}
+	if !mendable(c, s) {
+		return copies, nil
+	}
+	garbage, kept, err := k.archivedGarbage(t)
+	if err != nil || len(kept.Of(s.ID)) > 0 {
+		return copies, err
+	}
+	for _, g := range garbage {
+		if chain.ArchivedOf(g.Placement).Log != c.ID {
+			continue
+		}
+		segment, known := g.Segment()
+		if !known {
+			segment, _ = k.segmentIn(t, g.Placement)
+		}
+		if segment == s.ID {
+			copies = append(copies, g.Placement)
+		}
+	}
+	return copies, nil
 }
 
 // otherStripes returns what the other nodes' bins have of a striped placement. An archived segment is written again only as a whole.

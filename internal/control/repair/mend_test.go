@@ -93,14 +93,48 @@ func TestASegmentWhoseHoldersAreAllLostIsMadeAgainFromAReplacedCopy(t *testing.T
 	})
 }
 
+// loseSecondArchive moves a segment to one archive and then to another, which loses it.
+func (r *rig) loseSecondArchive() (first string) {
+	first, second := r.t.TempDir(), r.t.TempDir()
+	r.create(chain.Layout{})
+	r.append(5)
+	r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + first})
+	r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + second})
+	require.NoError(r.t, os.Remove(r.archivedPart(second, 0)))
+	return first
+}
+
+func TestRepairReadsAnEarlierArchiveWhileItsNoticeRuns(t *testing.T) {
+	scenario(t, repair.Options{ArchiveDeleteAfter: time.Hour, ScrubArchiveEvery: 10 * time.Second}, nodes(3), func(r *rig) {
+		r.loseSecondArchive()
+		r.Sleep(time.Minute)
+		require.True(t, r.readsFirstSegment())
+	})
+}
+
+func TestNoLossIsAcceptedOfWhatAnEarlierArchiveHas(t *testing.T) {
+	scenario(t, repair.Options{ArchiveDeleteAfter: time.Hour}, nodes(3), func(r *rig) {
+		r.loseSecondArchive()
+		r.requireNotLost()
+		r.Sleep(time.Minute)
+		require.True(t, r.readsFirstSegment())
+	})
+}
+
+func TestAPurgeJustAfterAMoveKeepsTheOnlyIntactCopy(t *testing.T) {
+	scenario(t, repair.Options{ArchiveDeleteAfter: time.Hour}, nodes(3), func(r *rig) {
+		first := r.loseSecondArchive()
+		garbage, err := r.home().Repairer.ArchivedGarbage(r.Task)
+		require.NoError(t, err)
+		require.NoError(t, r.home().Repairer.Purge(r.Task, garbage))
+		require.True(t, r.readsFirstSegment())
+		require.Empty(t, objectsIn(t, first))
+	})
+}
+
 func TestAnArchiveThatASegmentHasLeftMendsTheNewOne(t *testing.T) {
 	scenario(t, minutesNotice, nodes(3), func(r *rig) {
-		first, second := t.TempDir(), t.TempDir()
-		r.create(chain.Layout{})
-		r.append(5)
-		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + first})
-		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + second})
-		require.NoError(t, os.Remove(r.archivedPart(second, 0)))
+		first := r.loseSecondArchive()
 		r.Sleep(3 * time.Minute)
 		require.True(t, r.readsFirstSegment())
 		require.Empty(t, objectsIn(t, first))

@@ -93,7 +93,7 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 				continue
 			}
 		}
-		err := k.checkShared(t, kept, p, site, stale)
+		err := k.checkShared(t, kept, p, site, stale || w.waived)
 		if err == errNotDue {
 			delete(k.waits, keyOf(p))
 			return err
@@ -139,20 +139,23 @@ func (k *Repairer) sharedGarbageDelay() time.Duration {
 
 // ArchivedGarbage lists the placements that are yet to be deleted from archives. What was given up is not among them until it is purged.
 func (k *Repairer) ArchivedGarbage(t *loop.Task) (placements []loglet.Placement, _ error) {
-	if err := k.logs.Store.SortGarbage(t); err != nil {
-		return nil, err
-	}
-	garbage, err := k.logs.Store.Garbage(t, metastore.Shared)
-	if err != nil {
-		return nil, err
-	}
-	kept, err := k.logs.Store.Kept(t)
+	garbage, _, err := k.archivedGarbage(t)
 	for _, g := range garbage {
-		if k.inArchive(g.Placement) && !kept.Has(g.Placement) {
-			placements = append(placements, g.Placement)
-		}
+		placements = append(placements, g.Placement)
 	}
 	return placements, err
+}
+
+func (k *Repairer) archivedGarbage(t *loop.Task) ([]metastore.Garbage, metastore.AllKept, error) {
+	if err := k.logs.Store.SortGarbage(t); err != nil {
+		return nil, nil, err
+	}
+	garbage, err := k.logs.Store.Garbage(t, metastore.Shared)
+	if err != nil || len(garbage) == 0 {
+		return nil, nil, err
+	}
+	kept, err := k.logs.Store.Kept(t)
+	return slices.DeleteFunc(garbage, func(g metastore.Garbage) bool { return !k.inArchive(g.Placement) || kept.Has(g.Placement) }), kept, err
 }
 
 // Purge deletes archived garbage without waiting for objections. It goes on if the caller is cancelled.
