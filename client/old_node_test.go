@@ -13,19 +13,20 @@ import (
 )
 
 // A node from before 0.2.0 names no cluster with its revision, and drops a layout's commit rule.
+var oldNode = grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+	if with, ok := req.(interface{ GetLayout() *api.Layout }); ok && with.GetLayout() != nil {
+		with.GetLayout().Commit = ""
+	}
+	err := call(ctx, method, req, reply, conn, opts...)
+	if revision, ok := reply.(*api.GetRevisionResponse); ok {
+		revision.ClusterId = ""
+	}
+	return err
+})
+
 func TestACommitRuleIsNotSentToANodeThatWouldIgnoreIt(t *testing.T) {
 	t.Parallel()
-	old := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, opts ...grpc.CallOption) error {
-		if with, ok := req.(interface{ GetLayout() *api.Layout }); ok && with.GetLayout() != nil {
-			with.GetLayout().Commit = ""
-		}
-		err := call(ctx, method, req, reply, conn, opts...)
-		if revision, ok := reply.(*api.GetRevisionResponse); ok {
-			revision.ClusterId = ""
-		}
-		return err
-	})
-	c := switchyardtest.Start(t).Client(client.WithDialOptions(old))
+	c := switchyardtest.Start(t).Client(client.WithDialOptions(oldNode))
 	require.NoError(t, c.CreateLog(t.Context(), "orders", &api.Layout{Commit: api.CommitWitnessed}))
 	for _, rule := range []string{api.CommitFast, "misspelt"} {
 		_, err := c.Log("orders").Swap(t.Context(), &api.Layout{Commit: rule})
@@ -33,5 +34,18 @@ func TestACommitRuleIsNotSentToANodeThatWouldIgnoreIt(t *testing.T) {
 		require.ErrorContains(t, c.CreateLog(t.Context(), "other", &api.Layout{Commit: rule}), "upgrade every node")
 	}
 	_, err := c.Log("orders").Swap(t.Context(), &api.Layout{Commit: api.CommitWitnessed})
+	require.NoError(t, err)
+}
+
+func TestNoLossAndNoResetIsSentToANodeFromBeforeRelease2(t *testing.T) {
+	t.Parallel()
+	c := switchyardtest.Start(t).Client(client.WithDialOptions(oldNode))
+	require.NoError(t, c.CreateLog(t.Context(), "orders", nil))
+	log := c.Log("orders")
+	_, err := log.AcceptLoss(t.Context(), 0, 0)
+	require.ErrorContains(t, err, "upgrade every node")
+	_, err = log.ResetFence(t.Context(), 0, 0)
+	require.ErrorContains(t, err, "upgrade every node")
+	_, err = log.Loss(t.Context(), 0)
 	require.NoError(t, err)
 }

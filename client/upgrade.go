@@ -27,7 +27,7 @@ func (l *Log) ClusterVersion(ctx context.Context) (uint32, error) {
 func requireRelease2(ctx context.Context, to *conn, purpose string) error {
 	node, err := api.NewLogClient(to).GetRevision(ctx, &api.GetRevisionRequest{})
 	if err == nil && node.ClusterId == "" {
-		return api.Errorf(api.Error_INVALID, "the cluster is too old to %s: upgrade every node, and run 'switchyard upgrade confirm'", purpose)
+		return api.Errorf(api.Error_INVALID, "the cluster is too old to %s: upgrade every node, and run 'switchyard upgrade confirm' unless one is down", purpose)
 	}
 	return err
 }

@@ -177,6 +177,11 @@ func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64
 	began := time.Now()
 	response, err := repeatable(ctx, l.client, func() (*api.AcceptLossResponse, error) {
 		return changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.AcceptLossResponse, error) {
+			if giveUpFrom != nil {
+				if err := requireRelease2(ctx, to, "accept a loss safely"); err != nil {
+					return nil, err
+				}
+			}
 			request.LogId, request.Attempt = cmp.Or(request.LogId, id), a
 			return api.NewAdminClient(to).AcceptLoss(ctx, request)
 		})

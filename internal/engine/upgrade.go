@@ -98,6 +98,42 @@ func (e *Engine) ConfirmUpgrade(t *loop.Task) error {
 	}
 }
 
+// leaveVersion1 comes before an accepted loss. A build of version 1 deletes the copies that were given up, and as
+// the next sequencer it lets a deposed leader in. Unlike a confirmation this cannot wait for the nodes that are down,
+// since the loss is usually theirs. If one returns with such a build, it cannot load the metadata, and so keeps its copies.
+func (e *Engine) leaveVersion1(t *loop.Task) error {
+	if e.Store.ClusterVersion() >= version.V2 {
+		return nil
+	}
+	var up, older []string
+	for _, n := range e.Store.Nodes() {
+		if p := e.Peers.Get(n.Name); p.Up && p.Supports < version.V2 {
+			older = append(older, n.Name)
+		} else if p.Up {
+			up = append(up, n.Name)
+		}
+	}
+	if len(older) > 0 {
+		return api.Errorf(api.Error_INVALID, "nothing was given up, since an older build would delete copies that return, and could let a deposed leader in: "+
+			"first upgrade %s, without waiting for a healthy cluster", strings.Join(older, ", "))
+	}
+	if err := e.requireAt(t, up, version.V2); err != nil {
+		return err
+	}
+	return e.Store.RaiseClusterVersion(t, version.V2)
+}
+
+// CheckFenceReset fails at cluster version 1, whose digests have no generation. After a reset,
+// a sequencer could take a raise of the fence for a retry from the last generation, and only acknowledge it.
+func (e *Engine) CheckFenceReset(t *loop.Task) error {
+	if e.Store.ClusterVersion() >= version.V2 {
+		return nil
+	} else if err := e.Store.Sync(t); err != nil || e.Store.ClusterVersion() >= version.V2 {
+		return err
+	}
+	return api.Errorf(api.Error_INVALID, "a reset of the fence needs cluster version %d, or a later raise could pass for a retry: upgrade every node, and run 'switchyard upgrade confirm'", version.V2)
+}
+
 func (e *Engine) requireAt(t *loop.Task, names []string, v version.Version) error {
 	return loop.Each(t, names, func(t *loop.Task, _ int, name string) error {
 		if _, err := requireMethod.Call(t, e.Endpoint, name, &v, requireTimeout); err != nil {

@@ -88,3 +88,26 @@ func TestAConfirmationThatIsCutShortSaysThatThereIsNoWayBack(t *testing.T) {
 	c.restart(t, n3)
 	c.confirmUpgrade(t)
 }
+
+// Those builds would delete the copies that are given up, or take a raise of the fence for a retry.
+func TestALossShutsBuildsOfVersion1OutThoughANodeIsDown(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 4, NodeArgs: []string{"--initial-cluster-version", "1"}})
+	run := command{t: t, endpoints: c.Endpoints()[:1]}
+	c.awaitAllHealthy(t)
+	run.ok("log", "create", "orders", "--replicas", "1", "--nodes", "n4", "--yes")
+	must(c.client.Log("orders").Append(bounded(t), []byte("entry")))(t)
+	require.Contains(t, run.fails("log", "reset-fence", "orders", "--yes"), "needs cluster version 2")
+	run.ok("log", "accept-loss", "orders", "--from", "0", "--yes")
+	require.True(t, opensToOlderBuilds(c.Node("n1")), "nothing was lost")
+
+	c.Node("n4").Kill()
+	log := at(t, c.Node("n1")).Log("orders")
+	segments := must(log.Chain(bounded(t)))(t).Segments
+	await(t, "the loss is accepted", func() bool {
+		lost, err := log.AcceptLoss(bounded(t), segments[len(segments)-1].Number, 0)
+		return err == nil && lost.From < lost.To
+	})
+	require.EqualValues(t, version.V2, must(log.ClusterVersion(bounded(t)))(t))
+	require.False(t, opensToOlderBuilds(c.Node("n1")))
+}

@@ -110,6 +110,11 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	} else if saved > 0 {
 		lost.File = k.Name + ":" + path
 	}
+	if k.BeforeLoss != nil {
+		if err := k.BeforeLoss(t); err != nil {
+			return Loss{}, err
+		}
+	}
 	var abandoned *chain.Successor
 	if !ended {
 		abandoned = successor

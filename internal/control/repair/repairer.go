@@ -61,6 +61,8 @@ type Repairer struct {
 	SaveUnproven func(name string, lines []byte) (path string, _ error)
 	// UnopenedEtcd, if set, says why this node's member of the etcd protocol may have entries that cannot be read just yet, or is empty.
 	UnopenedEtcd func() string
+	// BeforeLoss, if set, must succeed before anything is given up.
+	BeforeLoss func(*loop.Task) error
 
 	logs       *virtuallog.Logs
 	peers      *health.Table

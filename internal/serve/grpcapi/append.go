@@ -43,6 +43,9 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 
 // ResetFence implements [api.LogServer].
 func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*api.ResetFenceResponse, error) {
+	if _, err := call(ctx, s, func(t *loop.Task) (*api.ResetFenceResponse, error) { return nil, s.Engine.CheckFenceReset(t) }); err != nil {
+		return nil, err
+	}
 	share, err := s.awaitCredit(ctx, req.Log, 0)
 	if err != nil {
 		return nil, err
