@@ -26,7 +26,8 @@ they replay it. Start them again afterwards. The config database then raises its
 revision and compacts, so every watcher lists again. Without --yes nothing changes.
 
 If conditional commands lie behind the entry, the replicas list them and wait, since
-those may now get another verdict. See 'switchyard db rejudge'.
+those may now get another verdict. See 'switchyard db rejudge'. An older release's
+replica may not wait, so the skip is refused while one runs.
 
 If some replica has applied the entry, the others need a repair or an upgrade, and
 the skip is refused. The exceptions are commands behind an earlier skip or a loss: one
@@ -83,8 +84,10 @@ func refuseIfApplied(ctx context.Context, log *client.Log, from, to uint64, acce
 	} else if to > tail {
 		return fmt.Errorf("position %d is not written yet: the tail is %d", to-1, tail)
 	}
-	if _, err := replica.Running(ctx, log); err != nil { // This has the replicas report, since their last reports may be seconds old.
+	if older, err := replica.Older(ctx, log); err != nil { // This also has the replicas report, since their last reports may be seconds old.
 		return err
+	} else if len(older) > 0 {
+		return fmt.Errorf("a replica of an older release may judge the commands behind a skip again without asking you: first upgrade or stop %s", strings.Join(older, ", "))
 	}
 	names, err := replica.AppliedBy(ctx, log, from)
 	if err != nil {

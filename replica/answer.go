@@ -42,6 +42,7 @@ func Asked(ctx context.Context, log *client.Log) (*Question, error) {
 	log = log.Only(bounds.LogId)
 	var asked []question
 	end := lookAtEnd(bounds.TrimPoint, bounds.Tail)
+	end.wary = true // The correction may lie further back.
 	for began := time.Now(); ; {
 		err := end.extend(ctx, log, eachSaved(func(message saved) {
 			if message.Question != nil {

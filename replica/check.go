@@ -41,6 +41,8 @@ type report struct {
 	Named bool `json:",omitempty"`
 	// Commands is its [Config.CommandVersion].
 	Commands uint64 `json:",omitempty"`
+	// AsksFirst is always set. See older.go.
+	AsksFirst bool `json:",omitempty"`
 }
 
 func (c *check) outvoted() bool { return c != nil && c.Against > c.For }
@@ -121,7 +123,7 @@ func (cs checks) turnout() (most int) {
 func (r *Replica[R]) checksum() uint64 { return fold(r.History, r.digest.Sum) }
 
 func (r *Replica[R]) ownReport() report {
-	return report{r.Position, r.checksum(), r.digest.Version, r.config.Name, r.proposals.proposer, r.Checks.dispute().outvoted(), r.named, r.config.CommandVersion}
+	return report{r.Position, r.checksum(), r.digest.Version, r.config.Name, r.proposals.proposer, r.Checks.dispute().outvoted(), r.named, r.config.CommandVersion, true}
 }
 
 // openCheck takes part in the check whose entry has just been passed.

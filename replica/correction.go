@@ -25,6 +25,8 @@ type correction struct {
 	MadeAt uint64
 	// Dated passes the entry's time on to the machine, and tells it what is displaced. What a correction without it does to a state must stay as it is.
 	Dated bool `json:",omitempty"`
+	// AsksFirst says that no older replica's report settles it. See older.go.
+	AsksFirst bool `json:",omitempty"`
 	// Position is the entry's own. The log does not hold it, but an applied position does.
 	Position uint64 `json:",omitempty"`
 }
@@ -120,6 +122,8 @@ type lookahead struct {
 	gaps            []span
 	// reported is the furthest position from which a replica has reported.
 	reported uint64
+	// wary leaves older replicas out of that.
+	wary bool
 	// consents has the position of each of the operator's answers.
 	consents map[consent]uint64
 }
@@ -142,7 +146,7 @@ func (s *lookahead) settled() uint64 {
 func (s *lookahead) noteAnswer(position uint64, k kind, body []byte) {
 	switch k {
 	case kindReport:
-		if other, ok := parseMessage[report](body); ok && other.Position <= position {
+		if other, ok := parseMessage[report](body); ok && other.Position <= position && (other.AsksFirst || !s.wary) {
 			s.reported = max(s.reported, other.Position)
 		}
 	case kindSaved:
@@ -170,7 +174,7 @@ func (s *lookahead) extend(ctx context.Context, log *client.Log, hear func(posit
 		s.next++
 		if k, body := parseEntry(e.Data); k == kindCorrection {
 			if c, valid := parseCorrection(body, e.Position, s.afterCorrection); valid {
-				s.corrections = append(s.corrections, c)
+				s.corrections, s.wary = append(s.corrections, c), s.wary || c.AsksFirst
 			}
 			s.afterCorrection = s.next
 		} else if s.noteAnswer(e.Position, k, body); hear != nil {

@@ -78,6 +78,12 @@ func (r *Replica[R]) hearSaved(s saved) {
 		r.vouched.Store(true)
 	}
 	r.SnapshotSize = cmp.Or(max(s.Size, 0), r.SnapshotSize)
+	if s.Size > 0 && s.Position == r.turn.began && (r.forkedAt == nil || s.Position > *r.forkedAt) {
+		r.noteStored(s.Position)
+		if s.Commands < r.Commands && r.heardLive() { // An older replica may not read snapshots back.
+			r.reviewDue.Store(true)
+		}
+	}
 	if !s.Intended && s.Position > 0 && r.Position > r.startTail && s.Position >= r.announced.position {
 		r.announced = announcement{s.Position, time.Now()}
 	}
@@ -134,6 +140,7 @@ type crossing[R any] struct {
 	// parts has the commands that others have passed on so far, by sender.
 	parts  map[uint64]*part
 	others holders
+	older  olderReplicas
 	// namesake is the incarnation that has last spoken under this replica's name, from further on.
 	namesake uint64
 	// written is the furthest snapshot that the log tells of. elsewhere is the furthest that is known, if it is beyond those in the store.
@@ -163,7 +170,7 @@ func (r *Replica[R]) crossGap() error {
 		r.Position = min(omitted.To, next)
 		return nil
 	}
-	c := &crossing[R]{Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}, others: holders{}, parts: map[uint64]*part{}}
+	c := &crossing[R]{Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}, others: holders{}, older: olderReplicas{}, parts: map[uint64]*part{}}
 	if err := c.callRoll(); err != nil {
 		return unlessTrimmed(err)
 	}
@@ -212,6 +219,9 @@ func (r *Replica[R]) crossGap() error {
 			r.config.Logger.Error("a replica may hold lost entries that no other can confirm; start those that are unheard, or choose the one to go on from, usually the furthest",
 				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(), "snapshot_elsewhere", c.elsewhere,
 				"to_choose_one", fmt.Sprintf("switchyard db vouch %s NAME", r.config.Log.Name()))
+		case due && len(c.older) > 0 && c.quiet%recoveryRounds == 1:
+			r.config.Logger.Error("a replica of an older release may judge the commands behind the lost entries again without asking you; upgrade or stop it, and the others go on",
+				"older", slices.Sorted(maps.Keys(c.older)))
 		}
 		if len(c.ahead.plan().without(r.Plan)) == 0 {
 			sleep.For(r.ctx, r.config.RecoveryDelay/recoveryRounds)
@@ -384,17 +394,20 @@ func (c *crossing[R]) exchange(holding, waits, decide bool) error {
 		encodeMessage(kindStuck, stuck{own, c.since, c.unusable, c.asks(), c.History, waits && !own.Outvoted, c.others.unheard()}),
 		encodeMessage(kindSaved, saved{Position: newest}),
 	}
-	if decide && newest <= c.lost[0].From {
-		messages = [][]byte{encodeMessage(kindCorrection, correction{Omit: c.Plan.nextToOmit(c.lost), MadeAt: c.ahead.next, Dated: true})}
+	if len(c.older) > 0 {
+		messages = append(messages, encodeMessage(kindSaved, holdBack))
+	} else if decide && newest <= c.lost[0].From {
+		messages = [][]byte{encodeMessage(kindCorrection, correction{Omit: c.Plan.nextToOmit(c.lost), MadeAt: c.ahead.next, Dated: true, AsksFirst: true})}
 	}
 	if _, err := c.messages.Append(c.ctx, client.Batch{Entries: messages}); err != nil {
 		return err
 	}
 	c.promised = 0
+	c.older.endRound()
 	return c.ahead.extend(c.ctx, c.config.Log, func(_ uint64, k kind, body []byte) {
 		switch k {
 		case kindSaved:
-			if other, ok := parseMessage[saved](body); ok {
+			if other, ok := parseMessage[saved](body); ok && other.Position != holdBack.Position {
 				c.promised, c.chosen = max(c.promised, other.Position), c.chosen || other.Vouched == own.Name
 				c.noteWritten(other)
 				if other.Part != nil {
@@ -411,6 +424,9 @@ func (c *crossing[R]) exchange(holding, waits, decide bool) error {
 			}
 			if other.Position == own.Position && other.Version == own.Version && !other.Outvoted {
 				c.agrees[other.Name] = other.Checksum == own.Checksum
+			}
+			if k == kindStuck {
+				c.older.hear(other.report)
 			}
 			c.passOn(other)
 			c.note(k, other)

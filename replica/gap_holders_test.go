@@ -17,6 +17,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -362,4 +363,73 @@ func TestAReplicaThatHasSeenACheckSinceItsSnapshotStillWaitsForThoseThatTheStore
 	db.awaitWaiting("a")
 	second := db.startLater("late", d)
 	db.requireAlike(count, first(), second())
+}
+
+func TestAReplicaWaitsForASilentOneOfItsName(t *testing.T) {
+	t.Parallel()
+	db, behind := newFragileWithStore(t), &disk{tally: new(tally)}
+	first, second := db.startDisk("twin", behind), db.startAs("twin", new(tally))
+	db.await("they know of each other", func() bool { first.add(1); return first.Supporters() == 2 })
+	first.add(1)
+	first.Close()
+	db.expose()
+	second.add(2)
+	second.Close()
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
+
+	started := db.startLater("twin", behind)
+	db.awaitWaiting("twin")
+	db.vouchFor("twin")
+	started()
+}
+
+// A restore has lost the cursor, so only the log before the gap tells that the store has snapshots.
+func TestAReplicaWithNeitherItsStoreNorItsCursorGivesNothingUp(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "store")
+	db := newFragile(t, replica.Config{Snapshots: blob.Directory(dir), RecoveryDelay: time.Second, SingleReplica: true})
+	a := db.start(new(tally))
+	a.add(3)
+	a.snapshot()
+	a.snapshot() // Its claim follows the word that the first is written.
+	db.expose()
+	a.add(2)
+	a.snapshot()
+	a.Close()
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3")
+	require.NoError(t, db.config.Log.DeleteCursor(db.ctx, "snapshots"))
+
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	started := db.startLater("single", &disk{tally: new(tally)})
+	db.awaitWaiting("single")
+	require.NoError(t, os.Rename(dir+".away", dir))
+	require.Equal(t, 5, started().count())
+}
+
+func TestALossTakesNothingUnaskedFromAReplicaWithoutANameOrAStore(t *testing.T) {
+	t.Parallel()
+	for lack, store := range map[string]blob.Store{"no name": blob.Directory(t.TempDir()), "no store": nil} {
+		t.Run(lack, func(t *testing.T) {
+			if knownbug.Open(t, "lone-holder-taken-back") {
+				return
+			}
+			db := newFragile(t, replica.Config{Snapshots: store})
+			holder := db.startAs(map[string]string{"no store": "holder"}[lack], new(tally))
+			other := db.startAs("other", new(tally))
+			db.await("they know of each other", func() bool { other.add(1); return other.Supporters() == 2 })
+			other.Close()
+			db.expose()
+			holder.add(2)
+			holder.Close() // To the other, that is like a pause.
+			db.lose()
+			db.nodes.Restart("n1", "n2", "n3")
+
+			started := db.startLater("other", &disk{tally: new(tally)})
+			db.awaitWaiting("other")
+			db.vouchFor("other")
+			started()
+		})
+	}
 }

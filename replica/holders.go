@@ -86,7 +86,7 @@ func (c *crossing[R]) lookElsewhere(held holdings) error {
 	if c.elsewhere = slices.Max(append(slices.Collect(maps.Values(cursors)), c.written)); c.elsewhere <= held.newest() {
 		c.elsewhere = 0
 	}
-	c.storeLacks = cursors[c.config.Cursor] > held.newest()
+	c.storeLacks = max(cursors[c.config.Cursor], c.stored.Load()) > held.newest()
 	return nil
 }
 
@@ -103,11 +103,14 @@ func (c *crossing[R]) note(k kind, other stuck) {
 	c.expectAll(other.Unheard)
 }
 
+// namesakeMark makes a name under which no replica is ever heard.
+const namesakeMark = " (a second replica has this name)"
+
 // noteNamesake has all replicas wait if two machines have one name, since they would take one's word for the other's.
 // The first word may be the last of this replica's previous life.
 func (c *crossing[R]) noteNamesake(other stuck) {
 	if c.namesake == other.Incarnation {
-		c.others.expect(other.Name + " (a second replica has this name)")
+		c.others.expect(other.Name + namesakeMark)
 	}
 	c.namesake = other.Incarnation
 }
@@ -116,6 +119,8 @@ func (c *crossing[R]) noteNamesake(other stuck) {
 func (r *Replica[R]) notePeer(other report) {
 	if other.Named && other.Name != r.config.Name {
 		r.Peers[other.Name] = other.Position
+	} else if other.Named && other.Incarnation != r.proposals.proposer && other.Position > r.startTail { // That is no earlier life of this one.
+		r.Peers[other.Name+namesakeMark] = other.Position
 	}
 	r.Checks.forgetClosed(r.Peers)
 }

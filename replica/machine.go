@@ -67,6 +67,12 @@ type Doubter interface {
 	Doubt() string
 }
 
+// A ForkDoubter is a [Doubter] that has more to ask in a forked, restored or promoted log.
+type ForkDoubter interface {
+	// DoubtInFork takes the place of Doubt for a correction that is the log's own. The entries before forkedAt are its source's.
+	DoubtInFork(forkedAt uint64) string
+}
+
 // A Digest summarizes a state.
 type Digest struct {
 	// Version names the way in which Sum is computed. Only sums of one version are

@@ -167,7 +167,11 @@ var errDoubted = errors.New("the state machine has a doubt about a correction")
 
 // doubt is [Doubter.Doubt] for any machine. The lock is held for writing.
 func (r *Replica[R]) doubt() string {
-	if machine, ok := r.machine.(Doubter); ok && r.Position >= r.doubtsSettled {
+	if r.Position < r.doubtsSettled {
+		return ""
+	} else if machine, ok := r.machine.(ForkDoubter); ok && r.forkedAt != nil && r.Position >= *r.forkedAt {
+		return machine.DoubtInFork(*r.forkedAt)
+	} else if machine, ok := r.machine.(Doubter); ok {
 		return machine.Doubt()
 	}
 	return ""

@@ -112,7 +112,7 @@ func TestACorrectionThatAnOlderReplicaHasObeyedIsReplayedWithoutAQuestion(t *tes
 	t.Parallel()
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
 	first := db.append(command("add"), command("if a"))
-	db.skip(first, first+1)
+	db.append(fmt.Appendf([]byte("\xffSR\x05"), `{"Omit":[{"From":%d,"To":%d}],"Dated":true}`, first, first+1)) // as an older release wrote it
 	db.reportAs(fmt.Sprintf(`{"Name": "older", "Version": 9, "Position": %d}`, db.append(replica.CheckEntry())+1))
 	require.Equal(t, 1, db.start(new(tally)).count())
 }

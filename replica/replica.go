@@ -100,13 +100,16 @@ type Replica[R any] struct {
 	trust, snapshotTrust trust
 	// startTail is the log's tail when the replica started.
 	startTail uint64
-	named     bool // See [report].
+	forkedAt  *uint64 // See [ForkDoubter].
+	named     bool    // See [report].
 	logID     uint64
 	lineage   atomic.Pointer[lineage]
 	lastRead  atomic.Pointer[readPoint]
 	// saved is the position of the newest snapshot that the replica knows its store to
 	// have, or that it is writing.
 	saved atomic.Uint64
+	// stored is the position of the newest snapshot that the log says its store was given.
+	stored atomic.Uint64
 	// snapshotting holds a value while the replica tries to take a snapshot.
 	snapshotting chan struct{}
 	// attempt is set while the replica waits to come to its own claim. Whoever takes it out decides its fate.
@@ -213,6 +216,9 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 
 func (r *Replica[R]) catchUp(ctx context.Context, bounds *api.TailResponse) error {
 	r.startTail, r.logID, r.LogID = bounds.Tail, bounds.LogId, bounds.LogId
+	if bounds.Copy != nil {
+		r.forkedAt = bounds.Copy.PromotedAt
+	}
 	r.learnLineage(bounds)
 	r.catchingUp.Add(1)
 	defer r.catchingUp.Add(-1)

@@ -14,6 +14,16 @@ import (
 //
 // If none of the log's last entries comes from a replica, the log may not be a database's. Then Running appends nothing, and hears nobody.
 func Running(ctx context.Context, log *client.Log) (map[string]uint64, error) {
+	reports, err := callCheck(ctx, log)
+	versions := map[string]uint64{}
+	for name, r := range reports {
+		versions[name] = r.Commands
+	}
+	return versions, err
+}
+
+// callCheck returns the last word of each replica that [Running] hears.
+func callCheck(ctx context.Context, log *client.Log) (map[string]report, error) {
 	bounds, err := log.Bounds(ctx)
 	if err != nil {
 		return nil, err
@@ -28,23 +38,23 @@ func Running(ctx context.Context, log *client.Log) (map[string]uint64, error) {
 	if err != nil {
 		return nil, err
 	}
-	versions, s := map[string]uint64{}, lookahead{next: position}
+	reports, s := map[string]report{}, lookahead{next: position}
 	hear := func(_ uint64, k kind, body []byte) {
 		switch k {
 		case kindReport, kindStuck:
 			if other, ok := parseMessage[report](body); ok {
-				versions[other.Name] = other.Commands
+				reports[other.Name] = other
 			}
 		case kindSaved:
 			if other, _ := parseMessage[saved](body); other.Question != nil {
-				versions[other.Question.Asker.Name] = other.Question.Asker.Commands
+				reports[other.Question.Asker.Name] = other.Question.Asker
 			}
 		}
 	}
 	for began := time.Now(); err == nil && time.Since(began) < vouchPatience && sleep.For(ctx, pollInterval); {
 		err = s.extend(ctx, log, hear)
 	}
-	return versions, cmp.Or(err, ctx.Err())
+	return reports, cmp.Or(err, ctx.Err())
 }
 
 // Submit appends a command for a program that runs no replica, and so gets no result. It returns the command's position.

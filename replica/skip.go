@@ -57,7 +57,7 @@ func Skip(ctx context.Context, log *client.Log, from, to uint64, stores ...blob.
 		case to > bounds.Tail:
 			return 0, fmt.Errorf("position %d is not written yet: the tail is %d", to-1, bounds.Tail)
 		}
-		skip := correction{Omit: []span{{from, to}}, MadeAt: bounds.Tail, Dated: true}
+		skip := correction{Omit: []span{{from, to}}, MadeAt: bounds.Tail, Dated: true, AsksFirst: true}
 		if err := (fallback{log.Only(bounds.LogId), bounds, skip}).secure(ctx, stores); err != nil {
 			return 0, err
 		}

@@ -108,6 +108,7 @@ func (r *Replica[R]) guard(ctx context.Context, held holdings) (lags bool, _ err
 	if at, exists := cursors[r.config.Cursor]; exists && at <= wanted {
 		return at < wanted, nil
 	} else if at > held.newest() {
+		r.expectObjects()
 		// The store's volume may not be mounted. After a loss the cursor may be all that tells of its snapshots.
 		if bounds, err := r.bounds(ctx); err != nil || bounds.LostTo > held.newest() {
 			return false, err
@@ -115,6 +116,20 @@ func (r *Replica[R]) guard(ctx context.Context, held holdings) (lags bool, _ err
 	}
 	oldest := slices.Min(append([]uint64{wanted}, positions...))
 	return oldest < wanted, r.setCursor(ctx, oldest)
+}
+
+// noteStored notes that a snapshot has been written to this replica's store.
+func (r *Replica[R]) noteStored(position uint64) {
+	r.stored.Store(position)
+	r.expectObjects()
+}
+
+// expectObjects is for a store that has had snapshots. If it is an empty directory, its volume may not be mounted.
+// Snapshots there would be hidden once it is, and the log would have been trimmed behind them.
+func (r *Replica[R]) expectObjects() {
+	if dir, ok := r.config.Snapshots.(blob.Directory); ok && r.config.Trim {
+		dir.NoteInUse()
+	}
 }
 
 // review reads the snapshots back, has a damaged one replaced, and moves the cursor on if their writer did not get that far.

@@ -1,0 +1,66 @@
+package replica_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+func TestAnOlderReplicasReportIsNoConsent(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
+	first := db.append(command("add"), command("if a"))
+	correction := db.skip(first, first+1)
+	db.append(slices.Repeat([][]byte{fmt.Appendf([]byte("\xffSR\x03"), `{"Name":"old","Position":%d}`, correction+1)}, 300)...)
+	started := db.startLater("new", &disk{tally: new(tally)})
+	require.NoError(t, db.awaitQuestion("if a").Accept(db.ctx))
+	require.Equal(t, 1, started().count())
+}
+
+// The test plays the older replica, and answers each round. That one decides once it has not been promised a snapshot for ten rounds.
+func TestNobodyCrossesAGapWhileAnOlderReplicaIsThere(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{RecoveryDelay: replica.DefaultRecoveryDelay / 2})
+	m := db.start(new(tally))
+	db.expose()
+	m.add(1)
+	db.secure()
+	m.Close()
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
+
+	from, promises := db.tail(), 0
+	started := db.startLater("new", &disk{tally: new(tally)})
+	for e, err := range db.config.Log.Read(db.ctx, client.From(from), client.Follow()) {
+		require.NoError(t, err)
+		require.False(t, bytes.HasPrefix(e.Data, []byte("\xffSR\x05")), "the older replica would obey %s", e.Data)
+		if bytes.HasPrefix(e.Data, []byte("\xffSR\x06")) && bytes.Contains(e.Data, []byte(`"Name":"new"`)) {
+			db.append([]byte("\xffSR\x06" + `{"Name":"old"}`))
+		}
+		if promises += bytes.Count(e.Data, []byte(`"Intended":true`)); promises > 12 {
+			break
+		}
+	}
+	require.Zero(t, started().count(), "it goes on once the older replica has stopped")
+}
+
+// The older replica's snapshot is a damaged file, and the test has its say in the log.
+func TestTheSnapshotOfAnOlderReplicaIsReadBack(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(dir), SingleReplica: true, CommandVersion: 1})
+	db.start(new(tally)).add(1)
+	position := db.append([]byte("\xffSR\x04"+`{"Cursor":"snapshots"}`)) + 1
+	require.NoError(t, os.WriteFile(snapshotPath(dir, position), []byte("damaged"), 0o600))
+	db.append(fmt.Appendf([]byte("\xffSR\x07"), `{"Position":%d,"Size":7}`, position))
+	db.await("another is written", func() bool { return db.snapshotCount() > 1 })
+}

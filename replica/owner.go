@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// CheckOwner fails if a log seems to be another program's, so that a mistyped name puts nothing into it. That is so if it has no gap, and
+// entries but none from a replica, or if its last reports all have another [Digest.Version] than the one given. It appends nothing.
+func CheckOwner(ctx context.Context, log *client.Log, digestVersion uint64) error {
+	for {
+		bounds, err := log.Bounds(ctx)
+		if err != nil {
+			return err
+		}
+		var inUse, own, other bool
+		err = lookAtEnd(bounds.TrimPoint, bounds.Tail).extend(ctx, log, func(_ uint64, k kind, body []byte) {
+			if inUse = inUse || k != kindForeign; k != kindReport {
+				return
+			}
+			if r, ok := parseMessage[report](body); ok {
+				own, other = own || r.Version == digestVersion, other || r.Version != digestVersion
+			}
+		})
+		foreign := other && !own
+		if err == nil && !inUse && bounds.LostTo <= bounds.TrimPoint {
+			foreign, err = onlyForeign(ctx, log, bounds.TrimPoint)
+		}
+		if err == nil && foreign {
+			return fmt.Errorf("log %q holds another program's entries, and not this database's: check its name", log.Name())
+		} else if !errors.Is(err, client.ErrTrimmed) {
+			return err
+		}
+	}
+}
+
+// onlyForeign reads up to the first entry of a replica.
+func onlyForeign(ctx context.Context, log *client.Log, from uint64) (foreign bool, _ error) {
+	for e, err := range log.Read(ctx, client.From(from), client.Borrow()) {
+		if k, _ := parseEntry(e.Data); err != nil || k != kindForeign {
+			return false, err
+		}
+		foreign = true
+	}
+	return foreign, nil
+}
