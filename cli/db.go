@@ -149,6 +149,9 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 		}
 		authorizer.Certified = certified
 	}
+	if err := configdb.CheckLog(ctx, config.Replica.Log); err != nil {
+		return err
+	}
 	heap.Keep(ctx, dbHeap)
 	db, err := configdb.Start(ctx, config)
 	if err != nil {

@@ -53,6 +53,9 @@ needs no snapshot.`,
 			}
 			return nil
 		})
+		if err == nil {
+			err = configdb.CheckLog(cmd.Context(), log)
+		}
 		var position uint64
 		if err == nil && *newURL != "" {
 			from, errFrom := blob.Open(cmd.Context(), *oldURL)

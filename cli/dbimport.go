@@ -44,6 +44,8 @@ The way back is 'etcdctl snapshot save' on any replica, and 'etcdutl snapshot re
 			return flags.explain(reach, err)
 		} else if bounds.LostTo > 0 { // This replica must have no say in what is given up.
 			return fmt.Errorf("log %q has lost entries; import into a new one", args[0])
+		} else if err := configdb.CheckLog(cmd.Context(), log); err != nil {
+			return err
 		}
 		logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError})) // It says why it waits, if it does.
 		db, err := configdb.Start(cmd.Context(), configdb.Config{Replica: replica.Config{Log: log, Logger: logger}, HistoryBytes: math.MaxInt64 / 4})

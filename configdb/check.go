@@ -56,42 +56,68 @@ func checkTxn(req *pb.TxnRequest) error {
 	if _, ok := writesOfTxn(req); !ok {
 		return rpctypes.ErrGRPCDuplicateKey
 	}
-	if scansOf(req) > maxScans || stampScansOf(req) > maxScans {
+	if costOf(req, func(_, _ []byte) int64 { return 1 }) > maxScans {
 		return errTooManyScans
 	}
 	return nil
 }
 
-// scansOf is the most ranges that a transaction can go through, whichever way its comparisons come out.
-func scansOf(req *pb.TxnRequest) (scans int) {
+// freeVisits is how many keys any transaction may go through, and maxPasses how often one may go through a larger database.
+const freeVisits, maxPasses = 1 << 22, 4
+
+var errTooManyVisits = status.Errorf(codes.InvalidArgument,
+	"the transaction's ranges together have over %d keys, and over %d times the database's, which would hold up every replica; split it", freeVisits, maxPasses)
+
+// checkVisits is for a transaction that goes through the log.
+func (db *DB) checkVisits(req *pb.TxnRequest) error {
+	keys := func(key, end []byte) int64 { return db.store.Breadth(&pb.RangeRequest{Key: key, RangeEnd: end}) }
+	if visits := costOf(req, keys); visits > freeVisits && visits > maxPasses*keys([]byte{0}, []byte{0}) {
+		return errTooManyVisits
+	}
+	return nil
+}
+
+// A rangeCost says what it costs to go through a range of keys.
+type rangeCost func(key, end []byte) int64
+
+// of is zero for a single key.
+func (cost rangeCost) of(key, end []byte) int64 {
+	if len(end) == 0 {
+		return 0
+	}
+	return cost(key, end)
+}
+
+func costOf(req *pb.TxnRequest, cost rangeCost) int64 {
+	return max(scansOf(req, cost), stampScansOf(req, cost))
+}
+
+// scansOf is the most that a transaction's ranges can cost, whichever way its comparisons come out.
+func scansOf(req *pb.TxnRequest, cost rangeCost) (scans int64) {
 	for _, ops := range [][]*pb.RequestOp{req.Success, req.Failure} {
-		branch := 0
+		var branch int64
 		for _, op := range ops {
 			if txn := op.GetRequestTxn(); txn != nil {
-				branch += scansOf(txn)
-			} else if len(op.GetRequestRange().GetRangeEnd())+len(op.GetRequestDeleteRange().GetRangeEnd()) > 0 {
-				branch++
+				branch += scansOf(txn, cost)
 			}
+			read, deletion := op.GetRequestRange(), op.GetRequestDeleteRange()
+			branch += cost.of(read.GetKey(), read.GetRangeEnd()) + cost.of(deletion.GetKey(), deletion.GetRangeEnd())
 		}
 		scans = max(scans, branch)
 	}
 	for _, c := range req.Compare {
-		if len(c.RangeEnd) > 0 {
-			scans++
-		}
+		scans += cost.of(c.Key, c.RangeEnd)
 	}
 	return scans
 }
 
-// stampScansOf is how many ranges a transaction's [stamp] has verdicts on. Those are in all its branches, taken or not.
+// stampScansOf is the cost of the ranges that a transaction's [stamp] has verdicts on. Those are in all its branches, taken or not.
 // Its proposer goes through them, and so does every replica for an attempt, or in a replay behind a correction.
-func stampScansOf(req *pb.TxnRequest) (scans int) {
+func stampScansOf(req *pb.TxnRequest, cost rangeCost) (scans int64) {
 	var cs conditions
 	cs.gather(req)
 	for _, c := range cs.compares {
-		if len(c.RangeEnd) > 0 {
-			scans++
-		}
+		scans += cost.of(c.Key, c.RangeEnd)
 	}
 	return scans
 }

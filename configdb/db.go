@@ -152,6 +152,11 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	return db, nil
 }
 
+// CheckLog fails if a log seems to be another program's than a config database's. See [replica.CheckOwner].
+func CheckLog(ctx context.Context, log *client.Log) error {
+	return replica.CheckOwner(ctx, log, digestVersion)
+}
+
 // Close stops the replica. That ends the calls and streams of its servers, which
 // can then stop gracefully.
 func (db *DB) Close() error {

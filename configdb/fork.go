@@ -56,6 +56,13 @@ func (m *machine) fork(c *replica.Command[result], reached uint64) {
 	m.store.Corrected()
 }
 
+// forkAgain applies an opFork without its number, which stands in for one that was left out.
+// The correction has given the keys behind that one lower revisions than they had, so every key moves.
+func (m *machine) forkAgain(c *replica.Command[result]) {
+	m.fork(c, 0)
+	m.store.MoveAll(beyondPosition(c.Position))
+}
+
 // aimAtTime has a forked database's leap beyond a position end at the revision of a time.
 // It cannot if the log's time stands still, or an operator has put the revision ahead of it.
 func (m *machine) aimAtTime(at time.Time, position uint64) bool {

@@ -39,6 +39,9 @@ func (s kvServer) RangeStream(req *pb.RangeRequest, stream pb.KV_RangeStreamServ
 	}
 	var pieces iter.Seq[[]*mvccpb.KeyValue]
 	last, err := read(stream.Context(), s.db, req.Serializable, func() (resp *pb.RangeResponse, err error) {
+		if s.db.lostItsPlace(req) {
+			return nil, rpctypes.ErrGRPCCompacted
+		}
 		resp, pieces, err = s.db.store.RangeInPieces(req, fragmentBytes)
 		return resp, err
 	})
@@ -87,14 +90,21 @@ func (s kvServer) Txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse,
 	}
 	serializable, keys := true, int64(0)
 	for _, op := range slices.Concat(req.Success, req.Failure) {
-		if op.GetRequestRange() == nil {
+		if op.GetRequestRange() == nil && s.db.txnLostItsPlace(req) {
+			return nil, rpctypes.ErrGRPCCompacted
+		} else if op.GetRequestRange() == nil {
 			return propose[*pb.TxnResponse](ctx, s.db, opTxn, req)
 		}
 		serializable, keys = serializable && op.GetRequestRange().Serializable, keys+s.db.store.Breadth(op.GetRequestRange())
 	}
 	// A transaction that only compares has not asked for stale answers.
 	serializable = serializable && len(req.Success)+len(req.Failure) > 0
-	return read(ctx, s.db, serializable, inTurn(ctx, s.db, keys, func() (*pb.TxnResponse, error) { return s.db.store.ReadTxn(req) }))
+	return read(ctx, s.db, serializable, inTurn(ctx, s.db, keys, func() (*pb.TxnResponse, error) {
+		if s.db.txnLostItsPlace(req) {
+			return nil, rpctypes.ErrGRPCCompacted
+		}
+		return s.db.store.ReadTxn(req)
+	}))
 }
 
 func (s kvServer) Compact(ctx context.Context, req *pb.CompactionRequest) (*pb.CompactionResponse, error) {

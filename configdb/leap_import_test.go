@@ -149,12 +149,26 @@ func TestKeysBehindAnImportThatIsLeftOutMoveBeyondItsRevision(t *testing.T) {
 // The clock moves each jump on by far more than the keys that the last one has moved, but an import's revision does not.
 func TestNoRevisionIsReusedAfterTwoSkipsBeyondTheMicroseconds(t *testing.T) {
 	t.Parallel()
-	ctx, log := testContext(t), newLog(t, startCluster(t))
+	skipTwiceBeyondTheMicroseconds(t, newLog(t, startCluster(t)), func() {})
+}
+
+func TestAtVersion3TheSecondSkipBeyondTheMicrosecondsWaitsForABump(t *testing.T) {
+	t.Parallel()
+	log := newOlderLog(t, startCluster(t))
+	skipTwiceBeyondTheMicroseconds(t, log, func() {
+		q := insist(t, func(ctx context.Context) (*replica.Question, error) { return replica.Asked(ctx, log) })
+		require.NoError(t, configdb.BumpRevision(testContext(t), q, 0))
+	})
+}
+
+func skipTwiceBeyondTheMicroseconds(t *testing.T, log *client.Log, answerSecond func()) {
+	ctx := testContext(t)
 	db, endpoint := serveDB(t, log, configdb.Config{LogTimeout: testTimeout})
 	must(db.Import(ctx, etcdFileAt(t, 2*time.Now().UnixMicro())))(t)
 	c := connect(t, endpoint)
-	revisionAfterSkip := func(from, to uint64) int64 {
+	revisionAfterSkip := func(from, to uint64, answer func()) int64 {
 		must(replica.Skip(ctx, log, from, to))(t)
+		answer()
 		return insist(t, func(ctx context.Context) (*clientv3.GetResponse, error) { return c.Get(ctx, "key") }).Header.Revision
 	}
 	from, to := positionsOf(t, log, c, clientv3.OpPut("key", "first"))
@@ -164,6 +178,7 @@ func TestNoRevisionIsReusedAfterTwoSkipsBeyondTheMicroseconds(t *testing.T) {
 		puts = append(puts, slices.Concat([]byte("\xffSR\x01"), make([]byte, 16), []byte{1}, put))
 	}
 	must(log.Append(ctx, puts...))(t)
-	seen := revisionAfterSkip(from, to) + 1 // The next put takes that.
-	require.Greater(t, revisionAfterSkip(positionsOf(t, log, c, clientv3.OpPut("key", "second"))), seen)
+	seen := revisionAfterSkip(from, to, func() {}) + 1 // The next put takes that.
+	from, to = positionsOf(t, log, c, clientv3.OpPut("key", "second"))
+	require.Greater(t, revisionAfterSkip(from, to, answerSecond), seen)
 }

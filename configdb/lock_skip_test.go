@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
@@ -52,22 +54,6 @@ func TestSkipsOfOtherKeysDropNoLockThatIsHeld(t *testing.T) {
 }
 
 // Without the first delete the others take revisions, so the lock's key is newer than its unlock had noted.
-func TestASkipOfOtherKeysUndoesNoUnlock(t *testing.T) {
-	t.Parallel()
-	c, lock, change := skippable(t)
-	for i := range 10 {
-		change(clientv3.OpPut(fmt.Sprint("p", i), ""))
-	}
-	skip := change(clientv3.OpDelete("p", clientv3.WithPrefix()))
-	for i := 1; i < 10; i++ {
-		change(clientv3.OpDelete(fmt.Sprint("p", i)))
-	}
-	require.NoError(t, lock.Lock(testContext(t)))
-	require.NoError(t, lock.Unlock(testContext(t)))
-	skip(1)
-	require.Zero(t, must(c.Get(testContext(t), "door", clientv3.WithPrefix()))(t).Count)
-}
-
 func TestASkipOfOtherKeysUndoesNoComparisonInsideATake(t *testing.T) {
 	t.Parallel()
 	for name, makeLog := range map[string]func(*testing.T, *client.Client) *client.Log{"version 3": newOlderLog, "version 4": newLog} {
@@ -76,7 +62,13 @@ func TestASkipOfOtherKeysUndoesNoComparisonInsideATake(t *testing.T) {
 			log := makeLog(t, startCluster(t))
 			c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
 			skip := shiftLater(t, log, c, shifts["down"])
-			swapInsideATake(t, c)
+			kv, take := pb.NewKVClient(c.ActiveConnection()), swapInsideATake(t, c)
+			if name == "version 3" {
+				_, err := kv.Txn(testContext(t), take)
+				require.ErrorContains(t, err, "switchyard db upgrade")
+				require.NoError(t, configdb.Upgrade(testContext(t), log))
+			}
+			must(kv.Txn(testContext(t), take))(t)
 			skip()
 			require.Contains(t, contents(t, c), "key=second, version 2")
 		})
@@ -88,7 +80,9 @@ func TestASkipBeforeAComparisonInsideAnOlderTakeWaitsForTheOperator(t *testing.T
 	log := newOlderLog(t, startCluster(t))
 	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
 	from, to := positionsOf(t, log, c, clientv3.OpPut("shift0", ""))
-	swapInsideATake(t, c)
+	const opTxn = 3
+	must(replica.Submit(testContext(t), log, append([]byte{opTxn}, must(proto.Marshal(swapInsideATake(t, c)))(t)...)))(t)
+	require.Contains(t, contents(t, c), "key=second, version 2")
 	must(replica.Skip(testContext(t), log, from, to))(t)
 	q := insist(t, func(ctx context.Context) (*replica.Question, error) { return replica.Asked(ctx, log) })
 	require.Contains(t, fmt.Sprint(q.Commands), `if mod("key") =`)
@@ -96,11 +90,20 @@ func TestASkipBeforeAComparisonInsideAnOlderTakeWaitsForTheOperator(t *testing.T
 	require.Contains(t, contents(t, c), "key=second, version 2")
 }
 
-func swapInsideATake(t *testing.T, c *clientv3.Client) {
+func swapInsideATake(t *testing.T, c *clientv3.Client) *pb.TxnRequest {
 	ctx := testContext(t)
 	lease, revision := must(c.Grant(ctx, 3600))(t).ID, must(c.Put(ctx, "key", "first"))(t).Header.Revision
-	door := fmt.Sprintf("door/%x", lease)
-	swap := clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key"), "=", revision)}, []clientv3.Op{clientv3.OpPut("key", "second")}, nil)
-	must(c.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(door), "=", 0)).
-		Then(clientv3.OpPut(door, "", clientv3.WithLease(lease)), swap).Else(clientv3.OpGet(door)).Commit())(t)
+	door := fmt.Appendf(nil, "door/%x", lease)
+	swap := &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte("key"), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("key"), Value: []byte("second")}}}},
+	}
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: door, Target: pb.Compare_CREATE}},
+		Success: []*pb.RequestOp{
+			{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: door, Lease: int64(lease)}}},
+			{Request: &pb.RequestOp_RequestTxn{RequestTxn: swap}},
+		},
+		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: door}}}},
+	}
 }

@@ -111,3 +111,27 @@ func TestObserversThatLeaveTogetherStopNoLock(t *testing.T) {
 	_, err := service.Lock(patient, &v3lockpb.LockRequest{Name: []byte("door"), Lease: int64(second)})
 	require.NoError(t, err, "a lock that has been free for %v", lockPatience-time.Second)
 }
+
+// Such calls borrow each other's puts, and only the call whose put was the last withdraws the key.
+func TestWaitersWithOneLeaseThatAllGiveUpLeaveNoKey(t *testing.T) {
+	t.Parallel()
+	log, config := newLog(t, startCluster(t)), configdb.Config{LogTimeout: testTimeout}
+	c := connect(t, serve(t, log, config), serve(t, log, config))
+	ctx, service := t.Context(), v3lockpb.NewLockClient(c.ActiveConnection())
+	must(service.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("door"), Lease: int64(must(c.Grant(ctx, 600))(t).ID)}))(t)
+	for round := range 40 {
+		lease := must(c.Grant(ctx, 600))(t).ID
+		var waiters sync.WaitGroup
+		for i := range 8 {
+			waiters.Go(func() {
+				soon, cancel := context.WithTimeout(ctx, time.Duration(round*(i+1))*200*time.Microsecond)
+				defer cancel()
+				_, _ = service.Lock(soon, &v3lockpb.LockRequest{Name: []byte("door"), Lease: int64(lease)})
+			})
+		}
+		waiters.Wait()
+	}
+	require.Eventually(t, func() bool {
+		return must(c.Get(ctx, "door/", clientv3.WithPrefix(), clientv3.WithCountOnly()))(t).Count == 1
+	}, testTimeout, 10*time.Millisecond)
+}

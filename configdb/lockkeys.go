@@ -2,6 +2,7 @@ package configdb
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -57,25 +58,25 @@ func takenKey(req *pb.TxnRequest) []byte {
 //	opTake | the replica's position before it asked the caller | 1 if the key was there, or 0 | the transaction
 //
 // No recipe's transaction names a revision. One that does goes as opStampedTake, which has a [stamp] before the transaction.
-// A database of an earlier version has no command that is both. There it is a plain transaction, which may land late as
-// in etcd, because without a stamp a skip of other keys could undo its acknowledged writes.
+// A database of an earlier version has no command that is both. There it is refused: as a plain transaction it could
+// land late, and without a stamp a skip of other keys could undo its acknowledged writes.
 func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	again := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, IgnoreValue: true, IgnoreLease: true}}}
 	txn := &pb.TxnRequest{Compare: req.Compare, Success: req.Success, Failure: append([]*pb.RequestOp{again}, req.Failure...)}
 	op, cs := opTake, conditions{}
-	if cs.gather(req); cs.count() > 0 && db.store.Version() >= stampedTakeVersion {
+	if cs.gather(req); cs.count() > 0 {
 		op = opStampedTake
-	} else if cs.count() > 0 {
-		op = opTxn
+	}
+	if op == opStampedTake && db.store.Version() < stampedTakeVersion {
+		if err := db.sync(ctx); err != nil || db.store.Version() < stampedTakeVersion {
+			return nil, cmp.Or(err, errTakeNeedsUpgrade)
+		}
 	}
 	for {
-		var numbers []uint64
-		if op != opTxn {
-			at, absent := db.store.Verdicts(req.Compare)
-			numbers = []uint64{at.Position, 1}
-			if absent[0].Holds {
-				numbers[1] = 0
-			}
+		at, absent := db.store.Verdicts(req.Compare)
+		numbers := []uint64{at.Position, 1}
+		if absent[0].Holds {
+			numbers[1] = 0
 		}
 		if err := ping.Caller(ctx); err != nil {
 			return nil, etcdError(err)
@@ -89,6 +90,9 @@ func (db *DB) take(ctx context.Context, key []byte, req *pb.TxnRequest) (*pb.Txn
 		return resp, err
 	}
 }
+
+var errTakeNeedsUpgrade = status.Error(codes.FailedPrecondition,
+	"at version 3, a transaction that takes a lock and names a revision could land after it was given up: run 'switchyard db upgrade'")
 
 // neverLate is the position for a take that cannot be void. It only makes earlier ones so.
 const neverLate = math.MaxInt64
@@ -129,34 +133,6 @@ func (m *machine) takeByRevision(req *pb.TxnRequest, answer bool) (response, err
 	}
 	req.Compare = req.Compare[:1]
 	return m.writes.Txn(req, answer)
-}
-
-// A correction moves keys to new revisions, while the recipes and the Election service know a caller's key by its old one.
-
-var errKeyMoved = status.Error(codes.FailedPrecondition, "entries were lost or skipped, and the key has another revision: campaign again and then resign, or revoke the lease")
-
-// lostItsPlace reports whether a request is that of a recipe for the key ahead of its own, which a correction has moved
-// or left out. The keys ahead may have moved beyond the revision that it names, and it would take the lock.
-func (db *DB) lostItsPlace(req *pb.RangeRequest) bool {
-	bounds := func(most int64) bool { return most > 0 && most < math.MaxInt64 }
-	switch {
-	case req.SortOrder != pb.RangeRequest_DESCEND || req.Limit != 1:
-	case req.SortTarget == pb.RangeRequest_CREATE && bounds(req.MaxCreateRevision):
-		predates, _ := db.store.Predates(req.MaxCreateRevision+1, pb.Compare_CREATE, req.Key, req.RangeEnd)
-		return predates
-	case req.SortTarget == pb.RangeRequest_MOD && bounds(req.MaxModRevision): // That is RWMutex, whose reader has its own key outside the range.
-		_, moved := db.store.Predates(req.MaxModRevision+1, pb.Compare_MOD, req.Key, req.RangeEnd)
-		return moved
-	}
-	return false
-}
-
-// checkUnmoved keeps a Resign from doing nothing, and succeeding, because its key has moved.
-func (db *DB) checkUnmoved(key []byte, created int64) error {
-	if _, moved := db.store.Predates(created, pb.Compare_CREATE, key, nil); moved && created > 0 {
-		return errKeyMoved
-	}
-	return nil
 }
 
 // lockKeyAt returns the revision at the log's tail if a request deletes a lock's key, and otherwise 0.

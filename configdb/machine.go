@@ -193,6 +193,9 @@ func (m *machine) apply(c *replica.Command[result]) result {
 		if len(body) == 8 {
 			m.fork(c, numberAt(body, 0))
 			return result{}
+		} else if len(body) == 0 {
+			m.forkAgain(c)
+			return result{}
 		}
 	case opAttempt:
 		if len(body) >= 8 {
@@ -311,6 +314,11 @@ func (db *DB) admit(start []byte, req proto.Message) ([]byte, error) {
 }
 
 func (db *DB) submit(ctx context.Context, command []byte, req proto.Message) (_ result, err error) {
+	if txn, ok := req.(*pb.TxnRequest); ok {
+		if err := db.checkVisits(txn); err != nil {
+			return result{err: err}, nil
+		}
+	}
 	if keys := additions(req); keys > 0 {
 		cost, fits, interrupted := db.reserve(ctx, int64(len(command)), keys)
 		if !fits {

@@ -17,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/switchyard-log/switchyard/blob/blobtest"
+	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/replica"
@@ -72,4 +73,24 @@ func TestOneTransactionDoesNotStopEveryReplica(t *testing.T) {
 	must(replica.Skip(testContext(t), log, before, must(log.Tail(testContext(t)))(t)))(t)
 	require.NoError(t, replicas[1].Start())
 	require.NoError(t, replicas[1].WaitReady(within(20*time.Second)), "a replica that starts after the entry has been skipped")
+}
+
+func TestAWriteMayNotGoThroughALargeDatabaseHundredsOfTimes(t *testing.T) {
+	t.Parallel()
+	c := connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{LogTimeout: testTimeout}))
+	for i := range 130 {
+		var puts []clientv3.Op
+		for j := range 128 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("route/", i, "/", j), ""))
+		}
+		must(c.Txn(testContext(t)).Then(puts...).Commit())(t)
+	}
+	scan := func(times int) error {
+		compares := slices.Repeat([]clientv3.Cmp{clientv3.Compare(clientv3.Version("route/").WithPrefix(), ">", 0)}, times/2)
+		counts := slices.Repeat([]clientv3.Op{clientv3.OpGet("route/", clientv3.WithPrefix(), clientv3.WithCountOnly())}, times/2)
+		_, err := c.Txn(testContext(t)).If(compares...).Then(append(counts, clientv3.OpPut("key", ""))...).Commit()
+		return err
+	}
+	require.NoError(t, scan(8))
+	require.ErrorContains(t, scan(254), "split it")
 }

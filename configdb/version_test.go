@@ -20,18 +20,24 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-const opTake, opAttempt, opUpgrade, opStampedTake = 15, 16, 17, 18
+const refused, opTake, opAttempt, opUpgrade, opStampedTake = 0, 15, 16, 17, 18
 
-// opOfATake takes a lock with a transaction that also names a revision, and returns the operation of its command.
+// opOfATake takes a lock with a transaction that also names a revision, and returns the operation of its command, or refused.
 func opOfATake(t *testing.T, log *client.Log, c *clientv3.Client) byte {
 	contents(t, c) // The replica has caught up.
 	lease := must(c.Grant(testContext(t), 3600))(t)
 	key := fmt.Sprintf("lock/%x", lease.ID)
+	var err error
 	ops := opsOf(t, log, func() {
-		must(c.Txn(testContext(t)).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
+		_, err = c.Txn(testContext(t)).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
 			Then(clientv3.OpPut(key, "", clientv3.WithLease(lease.ID)), clientv3.OpGet("key", clientv3.WithRev(lease.Revision))).
-			Else(clientv3.OpGet(key)).Commit())(t)
+			Else(clientv3.OpGet(key)).Commit()
 	})
+	if err != nil {
+		require.ErrorContains(t, err, "switchyard db upgrade")
+		require.Empty(t, ops)
+		return refused
+	}
 	require.Len(t, ops, 1)
 	return ops[0]
 }
@@ -57,7 +63,7 @@ func TestANewDatabaseBeginsAtTheNewestVersionUnlessItsClusterCanGoBack(t *testin
 		return err
 	})
 	log = newLog(t, cluster.Client(client.WithDialOptions(unconfirmed)))
-	require.EqualValues(t, opAttempt, opOfATake(t, log, connect(t, serve(t, log, config))))
+	require.EqualValues(t, refused, opOfATake(t, log, connect(t, serve(t, log, config))))
 }
 
 func TestNewCommandsWaitForTheVersionWhichASnapshotKeeps(t *testing.T) {
@@ -65,7 +71,7 @@ func TestNewCommandsWaitForTheVersionWhichASnapshotKeeps(t *testing.T) {
 	log, dir := newOlderLog(t, startCluster(t)), t.TempDir()
 	config := configdb.Config{LogTimeout: testTimeout}
 	c := connect(t, serve(t, log, config))
-	require.EqualValues(t, opAttempt, opOfATake(t, log, c))
+	require.EqualValues(t, refused, opOfATake(t, log, c))
 	require.NoError(t, configdb.Upgrade(testContext(t), log))
 	require.EqualValues(t, opStampedTake, opOfATake(t, log, c))
 

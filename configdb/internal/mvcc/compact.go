@@ -94,6 +94,11 @@ func (s *Store) Bump(imported, revision int64) {
 	}
 	s.imported, s.position = imported, s.applying
 	s.mu.Unlock()
+	s.MoveAll(revision)
+}
+
+// MoveAll does what a correction would that left out the first entry.
+func (s *Store) MoveAll(revision int64) {
 	s.Renumber(1, 0, revision)
 	s.Leap(0, revision)
 	s.Corrected()

@@ -40,8 +40,23 @@ func (s *Store) Corrected() {
 	}
 }
 
+// RoomForMoved reports whether the last correction counted from an import's revision, moved keys beyond its leap,
+// and left no room for them. It returns a revision to count from instead. beyond is a leap's length at a position.
+func (s *Store) RoomForMoved(beyond func(position uint64) int64) (from int64, needed bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.imported == 0 || s.corrected.Position == 0 {
+		return 0, false
+	}
+	overrun := s.corrected.Revision - s.imported - beyond(s.corrected.Position-1)
+	return s.imported + movedRoom, 0 < overrun && overrun <= movedRoom
+}
+
 // LastCorrection returns the place just behind that, if there is one. Only the goroutine that writes may call it, also within a [Run].
 func (s *Store) LastCorrection() Place { return s.corrected }
+
+// leastLeap is below the time in microseconds on any clock that has been set, and so below the revision of any key that has moved.
+const leastLeap = 1_000_000_000_000
 
 // Predates reports whether a revision is from before the last correction, and no key in a range was created at it, or
 // by another target last put. If a key there has a later one, but from before that correction too, it may have been moved.
@@ -59,7 +74,7 @@ func (s *Store) Predates(revision int64, target pb.Compare_CompareTarget, key, e
 		if own == revision {
 			return false, false
 		}
-		moved = moved || revision < own && own < s.corrected.Revision
+		moved = moved || max(revision, leastLeap) < own && own < s.corrected.Revision
 	}
 	return true, moved
 }

@@ -1,0 +1,62 @@
+package configdb_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/switchyard-log/switchyard/configdb"
+)
+
+// waysToAsk are requests for whether any key is ahead of the one with a revision.
+func waysToAsk(own int64) map[string]clientv3.Op {
+	ahead := clientv3.OpGet("door/", clientv3.WithPrefix(), clientv3.WithMaxCreateRev(own-1))
+	first := []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision("door/").WithPrefix(), ">", own-1)}
+	return map[string]clientv3.Op{
+		"a list":                   ahead,
+		"a list by puts":           clientv3.OpGet("door/", clientv3.WithPrefix(), clientv3.WithMaxModRev(own), clientv3.WithKeysOnly()),
+		"a list in a transaction":  clientv3.OpTxn(nil, []clientv3.Op{ahead}, nil),
+		"a comparison":             clientv3.OpTxn(first, nil, nil),
+		"a comparison that writes": clientv3.OpTxn(first, []clientv3.Op{clientv3.OpPut("owner", "")}, nil),
+	}
+}
+
+func TestNoWayToAskSaysThatNobodyIsAheadOfAKeyThatHasMoved(t *testing.T) {
+	t.Parallel()
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	skip := shiftLater(t, log, c, shifts["down"])
+	must(c.Put(ctx, "door/holder", ""))(t)
+	old := must(c.Put(ctx, "door/waiter", ""))(t).Header.Revision
+	skip()
+	for way, op := range waysToAsk(old) {
+		_, err := c.Do(ctx, op)
+		assert.ErrorIs(t, err, rpctypes.ErrCompacted, way)
+	}
+	guarded := c.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision("door/waiter"), "=", old)).Then(waysToAsk(old)["a list"])
+	require.False(t, must(guarded.Commit())(t).Succeeded)
+	for way, op := range waysToAsk(must(c.Get(ctx, "door/waiter"))(t).Kvs[0].CreateRevision) {
+		_, err := c.Do(ctx, op)
+		assert.NoError(t, err, way)
+	}
+}
+
+func TestAskingByAnOldRevisionAboutKeysThatHaveNotMovedIsAnswered(t *testing.T) {
+	t.Parallel()
+	ctx, log := testContext(t), newLog(t, startCluster(t))
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	must(c.Put(ctx, "door/a", ""))(t)
+	between := must(c.Put(ctx, "other", ""))(t).Header.Revision
+	must(c.Put(ctx, "other", ""))(t)
+	must(c.Put(ctx, "door/b", ""))(t)
+	shiftLater(t, log, c, shifts["down"])()
+	ways := waysToAsk(between + 1)
+	ways["the last one"] = clientv3.OpGet("door/", append(clientv3.WithLastCreate(), clientv3.WithMaxCreateRev(between))...)
+	for way, op := range ways {
+		_, err := c.Do(ctx, op)
+		assert.NoError(t, err, way)
+	}
+}

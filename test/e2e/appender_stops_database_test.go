@@ -1,0 +1,25 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
+	"github.com/switchyard-log/switchyard/replica"
+)
+
+// A replica needs admin on its log, so this entry cannot come from one of a later release.
+func TestATokenThatMayOnlyAppendStopsNoReplica(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "appender-stops-replicas") {
+		return
+	}
+	c := startSecure(t, small)
+	log := c.createLog(t, "config", nil)
+	_, _ = c.as(t, c.issue(t, "app", "append:config").option()).Log("config").Append(bounded(t), []byte("\xffSR\x7f"))
+	db, err := configdb.Start(bounded(t), configdb.Config{Replica: replica.Config{Log: log}})
+	require.NoError(t, err)
+	db.Close()
+}

@@ -1,0 +1,29 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+)
+
+func TestTheDatabaseWritesNothingIntoAnotherProgramsLog(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3})
+	run := c.command(t)
+	for name, entry := range map[string]string{"orders": "an order", "counter": "\xffSR\x03" + `{"Name":"a","Version":1}`} {
+		must(c.createLog(t, name, nil).Append(bounded(t), []byte(entry)))(t)
+		copied := name + "-copy"
+		run.ok("log", "copy", name, copied)
+		for _, args := range [][]string{{"db", "fork", copied}, {"db", "import", copied, "etcd.snapshot"}, {"db", "--log", copied, "--dir", t.TempDir(), "--listen", "127.0.0.1:0"}} {
+			require.Contains(t, run.fails(args...), "another program's entries")
+		}
+		require.EqualValues(t, 1, must(c.client.Log(copied).Tail(bounded(t)))(t))
+	}
+
+	log := c.createLog(t, "config", nil)
+	require.Zero(t, c.serveDB(t, "config", t.TempDir()).interrupt())
+	must(log.Append(bounded(t), make([][]byte, 1000)...))(t)
+	c.serveDB(t, "config", t.TempDir()).put("stray entries", "keep no database from starting")
+}
