@@ -340,7 +340,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Healthy replicas take acknowledged writes back, long after a loss that they had passed](bugs/writes-beyond-gap-taken-back.md) | DB4, a loss | Fixed |
 | [Replicas exit when a restore voids their access token, with writes that only they held](bugs/replica-exits-without-token.md) | DB3, a loss | Fixed |
 | [Replicas that stopped an entry apart keep none of what the log has lost](bugs/replicas-one-entry-apart.md) | DB9, a loss | Fixed |
-| [Writes that only one replica holds are taken back after a loss](bugs/lone-holder-taken-back.md) | Found in a review, a loss | Fixed |
+| [Writes that only one replica holds are taken back after a loss](bugs/lone-holder-taken-back.md) | Found in a review, a loss | **Partly fixed** |
 | [A replica that starts from a copy of another's snapshots has no cursor, and a trim destroys the database](bugs/replica-without-cursor.md) | Found later, a loss | Fixed |
 | [A replica of a deleted log trims the next log of that name](bugs/replica-trims-next-log.md) | Found later, a loss | Fixed |
 | [The skip that an error asks for takes acknowledged commands away](bugs/raftfsm-blames-batch.md) | DB12, a loss | Fixed |
@@ -599,6 +599,12 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`swap --commit` succeeds at an old node, and changes nothing](bugs/old-node-ignores-commit.md) | Found by a model testing upgrades, a broken promise | Fixed |
 | [`db fork` lowers the revision, and a watcher misses every write](bugs/fork-lowers-revision.md) | Found by a model testing the config database, a wrong answer | Fixed |
 | [A forked database lists the live database's replicas as its members](bugs/fork-lists-live-members.md) | Found by a model testing the config database, a wrong answer | Fixed |
+| [A forked database that loses its `db fork` falls to a thousandth of its revision](bugs/lost-fork-lowers-revision.md) | Found by models testing the clients and the copies, a wrong answer | Fixed |
+| [During an upgrade, an accepted loss destroys returning copies and admits a deposed leader](bugs/loss-during-upgrade.md) | Found by a model testing upgrades, a loss and a wrong answer | Fixed |
+| [Beside a replica of `110b5a70`, a skip or a loss turns transactions unasked](bugs/older-replica-obeys-unasked.md) | Found by a model testing upgrades, a loss | Fixed |
+| [`db import` and `db fork` write into another program's log](bugs/database-enters-foreign-log.md) | Found by a model reviewing the code, damage | Fixed |
+| [A database whose log has reached its quota cannot trim it](bugs/database-at-log-quota.md) | Found by models reviewing the code and testing the database, a stall | **Open** |
+| [Whoever may append to a database's log can stop its replicas](bugs/appender-stops-replicas.md) | Found by a model reviewing the code, a crash | **Open** |
 | [`db fork` leaves behind snapshots that the new database needs](bugs/fork-leaves-snapshots-behind.md) | Found by a model reviewing the code, a loss | Fixed |
 | [A flush succeeds although batches have failed](bugs/flush-hides-failures.md) | Found by a model testing the clients, a loss | Fixed |
 | [A flush succeeds for new entries under a name that was used before](bugs/flush-confirms-other-entries.md) | Found by a model testing the fixes to the clients, a loss | Fixed |

@@ -7,4 +7,4 @@ Found later, leading to a loss. **Fixed.**
 - **Fix.** A snapshot [counts only once it has been read back](../reading-back.md), with all its pieces. A replica that finds a damaged one logs an error, keeps the older one and its log, and has the damaged one replaced.
 - **Attack.** The first fix called for a new snapshot whenever the newest was damaged. A damaged one from beyond the log's tail, such as a rehearsal's, stays the newest, so snapshots were written without end.
 - **Tests.** Those in `replica/readback_test.go`.
-- **Cost.** Each snapshot's writer reads two snapshots. A replica of `110b5a70` still counts by names when its turn comes.
+- **Cost.** Each snapshot's writer reads two snapshots. A replica of `110b5a70` still counts by names when its turn comes. So replicas with a higher `CommandVersion` read back each snapshot that it writes, and replace a damaged one at once: `TestTheSnapshotOfAnOlderReplicaIsReadBack`.

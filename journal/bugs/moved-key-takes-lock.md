@@ -7,6 +7,9 @@ Found in a review and by a tester of the clients, a wrong answer. **Fixed.**
   One that was already watching was told that history is compacted. A `Resign` names its key's old revision, which looked like an earlier term's.
 - **Fix.** That very request, for the last key created up to a revision, fails with `ErrCompacted` if the next revision is from before the last correction and no key in the range was created at it.
   A `Resign` whose key may have moved fails, and says to campaign again or revoke the lease.
-- **Attack.** The recipe `RWMutex` asks by the revision of the last put, and had 242 overlaps in 14 skips. That request now fails too, if a key of its range may have moved. A recipe that asks in yet another way is not covered.
-- **Tests.** `TestAReadWriteLockWhoseKeyHasMovedIsNotToldThatNobodyIsAhead`, `TestARecipeWhoseKeyHasMovedIsNotToldThatNobodyIsAhead` and `TestAResignOfAKeyThatHasMovedDoesNotPassForDone`, in `configdb`.
-- **Cost.** Any other program that makes the same request with a revision from before a correction gets that error too.
+- **Attack.** The recipe `RWMutex` asks by the revision of the last put, and had 242 overlaps in 14 skips. That request now fails too, if a key of its range may have moved.
+- **Attack.** Five other ways to ask were still told that nobody is ahead. Now every range with a highest revision fails if a key may have moved beyond that, in a transaction or a stream too. So does a comparison that all keys of a range are later.
+  A recipe that lists the keys and compares by itself gets their true revisions, its own among them.
+- **Attack.** A model testing the database found the first request refused for ordinary keys that had not moved. That now takes a range which is empty, or begins with a lock's key.
+- **Tests.** `TestAReadWriteLockWhoseKeyHasMovedIsNotToldThatNobodyIsAhead`, `TestARecipeWhoseKeyHasMovedIsNotToldThatNobodyIsAhead` and `TestAResignOfAKeyThatHasMovedDoesNotPassForDone`, in `configdb`, and `moved_test.go` there.
+- **Cost.** Any other program that asks about such keys with a revision from before a correction gets that error too.

@@ -17,3 +17,4 @@ Found by a tester of the clients, a hang. **Fixed.**
 - **Tests.** `TestARecipesLockThatLandsAfterTheUnlockLeavesTheLockFree`, `TestARecipesCampaignThatLandsAfterTheServicesResignLeavesNoLeader` and `TestARecipesCampaignThatLandsAfterAResignDuringAnUpgradeLeavesNoLeader`, in `configdb`.
   For the third fix, `TestARecipesCampaignThatWasSentBesideAnOlderReplicaLeavesNoLeader` and `TestALateLockThatAlsoNamesARevisionLeavesTheLockFree`.
 - **Cost.** A recipe's lock takes a round trip to its caller more. Behind a proxy, which answers the ping, a request that the proxy itself delays [may still land late, as in etcd](client-recipe-frees-lock.md).
+- **Suspected, and not found.** That `Lock` calls which share a put leave its key in the queue if all give up: `TestWaitersWithOneLeaseThatAllGiveUpLeaveNoKey`. The last put always has a call that withdraws it. A key that was put again at the head has been granted, and stays.

@@ -8,5 +8,5 @@ DB3, a loss. **Fixed.**
 - **Fix.** A replica that is refused keeps its state, answers nobody, logs why, and tries again each second. Meanwhile the database takes no access
   token, since it would miss a revocation.
 - **Tests.** `TestADatabaseKeepsItsWritesThroughARestoreThatLacksItsToken` and `TestEndpoints`, in `test/e2e`.
-- **Cost.** A replica whose token is revoked stays up and unhealthy, where it used to exit. One that gets its new token only after the others have
-  crossed the gap has no say in what they keep.
+- **Cost.** A replica whose token is revoked stays up and unhealthy, where it used to exit. At a gap the others
+  [wait for it](lone-holder-taken-back.md) as for any named replica that is silent.

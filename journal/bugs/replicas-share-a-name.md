@@ -5,5 +5,6 @@ Found in a review, a loss. **Fixed.**
 - **How it showed.** In a test. `switchyard db` is named after its host and `--listen`, so two machines with one hostname and a wildcard address have one name. At a gap, the one that was behind corrected away the other's commands.
 - **Cause.** A replica took any word under its name for its own.
 - **Fix.** One that hears another run of its name twice, from further on, has all replicas wait as for one that is not heard, and the log says "a second replica has this name". Stop or rename the one that is behind before `db vouch`, which goes by name.
-- **Tests.** `TestAReplicaGivesUpNothingThatAnotherOfItsNameHolds`, in `replica`.
-- **Cost.** Such a database needs `db vouch` after a loss. A namesake that is silent is not waited for, so names must still differ.
+  One that sees another run of its name report on a check while it runs itself remembers that like any peer, and so also waits for a namesake that is silent.
+- **Tests.** `TestAReplicaGivesUpNothingThatAnotherOfItsNameHolds` and `TestAReplicaWaitsForASilentOneOfItsName`, in `replica`.
+- **Cost.** Such a database needs `db vouch` after a loss. Only the two can tell each other apart, so names must still differ.

@@ -14,5 +14,5 @@ DB7, a hang. **Fixed.**
 - **Attack.** The bound on scans left the answer's size open, which is [now bounded too](unread-ranges-fill-replica.md).
 - **Attack.** A review found that [a stamp](skip-rejudges-locks.md) judges the comparisons of every branch, while the bound counted only the worst path. A tree 16 deep held a replica for 73 s, or put 134 MB into the log.
   A transaction that compares a revision on more than 256 ranges, in all its branches together, is now refused too, whether it would go with a stamp or as an attempt: `TestAStampGoesThroughNoMoreRangesThanATransactionMay`, in `configdb`.
-- **Cost.** Some nested transactions that etcd takes are refused. Each start reads 256 entries more. 256 scans of a large database still hold it up
-  for as long as they take.
+- **Attack.** 256 scans of a large database still held every replica. A write is now refused if its ranges have over 2^22 keys together, and over four times the database's: `TestAWriteMayNotGoThroughALargeDatabaseHundredsOfTimes`.
+- **Cost.** Some transactions that etcd takes are refused. Each start reads 256 entries more.

@@ -45,7 +45,7 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 2.15 | A sequencer that is slow only to receive stays | [A bug](../bugs/slow-to-receive.md) |
 | 2.16 | A request waits unread | [A bug](../bugs/request-waits-unread.md) |
 | 2.17 | A starved store answered nothing for a minute | Not a bug: nodes that hardly run are not up, and nothing keeps the store down afterwards. Five that shared one core with 150 busy loops took 39 and 56 s over a change, and the next within a second of the loops' end. [Earlier runs](../metadata-timing.md#a-starved-store) agree. Slow syncs did keep it down, which was [a bug](../bugs/only-fsync-slow.md) |
-| 2.18 | Whoever may append to a database's log can stop its replicas | Not a bug: that grant is a replica's own, and can as well delete every key. A replica must stop on a command that it does not know, or it would diverge. `TestNoAppendEndsADatabase` shows that no grant on the database allows it, and that `db skip` mends it |
+| 2.18 | Whoever may append to a database's log can stop its replicas | [Open](../bugs/appender-stops-replicas.md). That grant can as well delete every key. A replica must stop on a command that it does not know, or it would diverge. `TestNoAppendEndsADatabase` shows that no grant on the database allows it, and that `db skip` mends it |
 | 3.1, 3.2 | etcd's mapped file, and its memory | [Two](../bugs/mapped-file-read-fails.md) [bugs](../bugs/etcd-overload-memory.md) |
 | 3.3 | The memory guard outside Linux, in an embedded node, and with 15,000 gRPC connections | Not bugs. Outside Linux it does not know which socket holds most, but still closes connections until the memory is back: `TestMemoryThatNoEstimateSeesIsStillWonBack`. Production is documented for Linux alone. A program that embeds a node and sets no limit has none to keep. Connections that do not fit are closed as promised, and retry |
 | 3.4 | The config database's quota can be passed | [A bug](../bugs/quota-in-flight.md) |
@@ -116,6 +116,6 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
 - **Seen once, in [the last check](promises-once-more.md).** `busy-blackout` broke B14 by 0.9 s on shared cores. `TestChaos` in `replica` did not resume after a wipe, on four busy cores, and its seed is lost.
   After a swap from five replicas to three, the old segments kept `node retire` waiting. A swap that lost two of five nodes stopped its log, probably as in [this bug](../bugs/successor-lost-in-swap.md).
-- **Only read, then.** A retired key may tell a node that missed the retirement that all the others have retired. A `Lock` call that shared another's put may leave its key if both give up.
+- **Only read, then.** A retired key may tell a node that missed the retirement that all the others have retired.
   A witness may keep a count of an unmet node before it knows that node for a rival. Private copies of an archive from before [that fix](../bugs/archive-mended-privately.md) are not noticed.
 - **Only read.** A node that cannot see an archive keeps its replaced copies of that archive's segments for ever, and says so only in its debug log.
