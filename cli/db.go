@@ -149,7 +149,8 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 		}
 		authorizer.Certified = certified
 	}
-	if err := configdb.CheckLog(ctx, config.Replica.Log); err != nil {
+	// Digests have no say here, or a stranger's reports could keep a database from starting.
+	if err := replica.CheckOwner(ctx, config.Replica.Log); err != nil {
 		return err
 	}
 	heap.Keep(ctx, dbHeap)

@@ -4,28 +4,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/switchyard-log/switchyard/client"
 )
 
 // CheckOwner fails if a log seems to be another program's, so that a mistyped name puts nothing into it. That is so if it has no gap, and
-// entries but none from a replica, or if its last reports all have another [Digest.Version] than the one given. It appends nothing.
-func CheckOwner(ctx context.Context, log *client.Log, digestVersion uint64) error {
+// entries but none from a replica, or if its last reports all have another [Digest.Version] than any that are given. It appends nothing.
+func CheckOwner(ctx context.Context, log *client.Log, digestVersions ...uint64) error {
 	for {
 		bounds, err := log.Bounds(ctx)
 		if err != nil {
 			return err
 		}
-		var inUse, own, other bool
+		var inUse, own, compared bool
 		err = lookAtEnd(bounds.TrimPoint, bounds.Tail).extend(ctx, log, func(_ uint64, k kind, body []byte) {
 			if inUse = inUse || k != kindForeign; k != kindReport {
 				return
 			}
 			if r, ok := parseMessage[report](body); ok {
-				own, other = own || r.Version == digestVersion, other || r.Version != digestVersion
+				own, compared = own || slices.Contains(digestVersions, r.Version), len(digestVersions) > 0
 			}
 		})
-		foreign := other && !own
+		foreign := compared && !own
 		if err == nil && !inUse && bounds.LostTo <= bounds.TrimPoint {
 			foreign, err = onlyForeign(ctx, log, bounds.TrimPoint)
 		}

@@ -16,11 +16,12 @@ func TestTheDatabaseWritesNothingIntoAnotherProgramsLog(t *testing.T) {
 		must(c.createLog(t, name, nil).Append(bounded(t), []byte(entry)))(t)
 		copied := name + "-copy"
 		run.ok("log", "copy", name, copied)
-		for _, args := range [][]string{{"db", "fork", copied}, {"db", "import", copied, "etcd.snapshot"}, {"db", "--log", copied, "--dir", t.TempDir(), "--listen", "127.0.0.1:0"}} {
+		for _, args := range [][]string{{"db", "fork", copied}, {"db", "import", copied, "etcd.snapshot"}} {
 			require.Contains(t, run.fails(args...), "another program's entries")
 		}
 		require.EqualValues(t, 1, must(c.client.Log(copied).Tail(bounded(t)))(t))
 	}
+	require.Contains(t, run.fails("db", "--log", "orders", "--dir", t.TempDir(), "--listen", "127.0.0.1:0"), "another program's entries")
 
 	log := c.createLog(t, "config", nil)
 	require.Zero(t, c.serveDB(t, "config", t.TempDir()).interrupt())
