@@ -1,9 +1,9 @@
-# A restore takes an archive's second name for its mirror
+# A restore forgets a segment's mirror
 
-Found by a model testing the operator's tools, an outage. **Fixed.**
+Found by a tester of the tools, a loss. **Fixed.**
 
-- **How it showed.** A log's policy was changed to a second name of the same S3 server. After a restore, each segment had the two names as its archive and mirror. One lost object then made a segment unreadable, though the real mirror had it.
-- **Cause.** A segment was found at three locations, which no recorded pair covered, so the rebuild took the first two.
-- **Fix.** It [prefers a recorded pair](../../internal/recovery/walk.go) at both of whose locations the segment was found.
-- **Cost.** None.
-- **Test.** `TestASecondNameOfAnArchiveDoesNotTakeTheMirrorsPlace` in `internal/recovery`.
+- **How it showed.** After a restore, segments were in the archive alone. When that lost objects, `accept-loss` offered to give up entries that were intact in the mirror.
+- **Cause.** A log that had got its mirror later kept it only for the segments that were found there, even if it had not answered. And an `--archive` with another spelling counted as a second location, so a segment became its own mirror.
+- **Fix.** A segment keeps the log's mirror unless that has been listed in full, has other segments of the log, and the backup does not name it for this one. Locations are compared as stores.
+- **Tests.** `TestASegmentKeepsItsMirror`, in `internal/recovery`.
+- **Cost.** A segment that had no mirror may be given one, which is copied once the archives have been taken.
