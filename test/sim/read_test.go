@@ -111,6 +111,32 @@ func TestAParkedReaderIsToldOfATrim(t *testing.T) {
 	})
 }
 
+// The entry and the news of the trim both wait in n4's queue, and either may come out first.
+func TestAParkedReaderWhoseEntryRacesATrimIsToldOrGoesOn(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 4}, func(s *scenario) {
+		var (
+			next batch.Position
+			err  error
+		)
+		reader := s.task.Go(func(t *loop.Task) { err = s.read(t, s.n4, gateway.Range{Follow: true}, forever, &next) })
+		s.soon(time.Second, "the reader is at the tail", func() bool { return next == 1 })
+		wake := s.pause(s.n4)
+		s.write(s.n2)
+		s.swapTo("quorum", "n1", "n2", "n3")
+		s.trimAll(s.n1)
+		s.wait(time.Second)
+
+		wake()
+		s.soon(time.Second, "the reader is at the trim point", func() bool { return next == 2 })
+		s.write(s.n2)
+		s.soon(time.Second, "the reader has been told, or has the next entry", func() bool {
+			return errors.Is(err, &api.Error{Code: api.Error_TRIMMED}) || next == 3
+		})
+		reader.Cancel()
+	})
+}
+
 func TestAParkedReaderAtTheTrimPointGoesOn(t *testing.T) {
 	t.Parallel()
 	tell(t, setting{nodes: 4}, func(s *scenario) {
