@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
@@ -73,11 +74,15 @@ func (n *nemesis) rollBackUnheard(rng *rand.Rand) (string, func()) {
 	return fmt.Sprintf("%s, to when %s was down, with %s late", victim.Name, names(down), names(late)), startLate
 }
 
-// vouchAsTold does what an operator would who knows that every disk is intact: it gives their word for each node that a status names.
-func (n *nemesis) vouchAsTold(ctx context.Context) {
+// vouchAsTold does what an operator would who knows that every disk is intact: it gives their word for each node that a status names
+// in a finding with some reason. The empty reason stands for any.
+func (n *nemesis) vouchAsTold(ctx context.Context, reason string) {
 	named := map[string]bool{}
 	for _, status := range n.workload.status(statusTime) {
 		for _, finding := range slices.Concat(status.GetProblems(), status.GetConsequences()) {
+			if !strings.Contains(finding, reason) {
+				continue
+			}
 			for _, advice := range vouchAdvice.FindAllStringSubmatch(finding, -1) {
 				named[advice[1]] = true
 			}
@@ -90,9 +95,9 @@ func (n *nemesis) vouchAsTold(ctx context.Context) {
 	}
 }
 
-func (n *nemesis) keepVouchingAsTold(rng *rand.Rand) (stop func()) {
+func (n *nemesis) keepVouchingAsTold(rng *rand.Rand, reason string) (stop func()) {
 	return repeat(rng, 1, func(ctx context.Context, _ *rand.Rand) {
-		n.vouchAsTold(ctx)
+		n.vouchAsTold(ctx, reason)
 		sleep.For(ctx, time.Second)
 	})
 }

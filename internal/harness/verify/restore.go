@@ -77,7 +77,7 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	if oneMissing {
 		what += ", and without " + names(late)
 		if len(nodes) < manyNodes { // There are no witnesses to vouch for the disks in its place.
-			defer n.keepVouchingAsTold(rng)()
+			defer n.keepVouchingAsTold(rng, "")()
 		}
 		n.workload.mustFinish(checker.ServiceResumes, "the restored logs did not go on without "+names(late), n.checkTails)
 	} else if len(late) > 0 {
