@@ -223,6 +223,7 @@ func (w *walk) makeHead(last *chain.Segment) {
 		}
 	}
 	h.Restores = append(w.e.pastRestores(w.logEvidence), w.e.restore)
+	w.recallPast()
 	h.ID, h.TrimAsked, h.Overrule = w.id, w.heldTrim(), 0
 	h.TrimTarget = max(h.Trim, h.TrimAsked)
 	if w.known == nil || !w.known.Recovery.Inventoried {
@@ -230,6 +231,20 @@ func (w *walk) makeHead(last *chain.Segment) {
 	} else if h.Policy != w.known.Policy || h.TrimAsked > w.known.TrimAsked {
 		h.TrimPaused = true // An operator has confirmed another policy, or has not seen this trim.
 	}
+}
+
+// recallPast gives the head what tells a reader of a fork when the chain no longer has the reader's segment.
+func (w *walk) recallPast() {
+	h := &w.head
+	for _, record := range w.records {
+		if d := record.Dropped; d != nil && (h.Dropped == nil || d.End.Position >= h.Dropped.End.Position) {
+			h.Dropped = d
+		}
+		if len(chain.Branched(record.Branches, w.e.restore)) >= len(chain.Branched(h.Branches, w.e.restore)) {
+			h.Branches = record.Branches
+		}
+	}
+	h.Branches = slices.DeleteFunc(chain.Branched(h.Branches, w.e.restore), func(b chain.Branch) bool { return !slices.Contains(h.Restores, b.Restore) })
 }
 
 // walkBack adds the segments before those that the walk has, as far as the trim point.
@@ -547,6 +562,9 @@ func (w *walk) chain() (*chain.Chain, error) {
 	change := &chain.Change{Head: w.head, Segments: slices.Clone(w.segments)}
 	slices.Reverse(change.Segments)
 	change.Head.First, change.Head.Recovery = change.Segments[0].Number, nil
+	if d := w.head.Dropped; d != nil && d.Number >= change.Head.First {
+		change.Head.Dropped = nil
+	}
 	if w.recovering() {
 		change.Head.Recovery, w.recovery.By = &w.recovery, w.Name
 	}

@@ -122,6 +122,7 @@ func (s *logState) prepareTakeover(t *loop.Task) error {
 	if err != nil {
 		return err
 	}
+	segment.ID = s.log.Chain.Mark(segment.ID)
 	segment.Sequencer, segment.Incarnation, segment.Placement.Busy = s.Name, s.peers.Get(s.Name).Incarnation, s.busy()
 	return s.Handovers.RecordSuccessor(t, s.log, &chain.Successor{Segment: segment, Layout: s.log.Chain.Layout}, s.broken)
 }
@@ -211,6 +212,7 @@ func (s *logState) planNext(cause *cause, request *chain.SwapRequest) (*chain.Su
 		placement.SpareStandby(candidates, layout.Replicas, standby)
 	}
 	segment, _, err := s.placer.Plan(layout, candidates, chain.Origin{Kind: cause.Kind})
+	segment.ID = s.log.Chain.Mark(segment.ID)
 	segment.Placement.Busy = cause.Busy || s.busy()
 	return &chain.Successor{Segment: segment, Layout: layout}, err
 }

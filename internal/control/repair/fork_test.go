@@ -11,6 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -71,5 +72,86 @@ func TestAReaderIsToldOfAForkThoughItsPositionIsLostOrTrimmed(t *testing.T) {
 		r.trim(11)
 		requireCode(api.Error_TRIMMED, 11, r.resume(10, open))
 		requireCode(api.Error_FORKED, 0, r.resume(10, open+1))
+	})
+}
+
+// The log is restored at position 3. One reader had gone on from there in a segment that the restore missed, and another reads the restored log.
+func TestAReaderOfAMissedSegmentIsToldOfTheForkThoughItsPositionIsLostOrTrimmed(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		code := func(from batch.Position, after uint64) api.Error_Code {
+			return api.AsError(r.resume(from, after)).GetCode()
+		}
+		r.keepManifests()
+		r.create(chain.Layout{Replicas: 1}, "n1")
+		r.append(3)
+		shared, missed := r.chain().Open().ID, r.NewID()
+		r.restore(metastore.NoBackup())
+		r.swap("n1")
+		r.grow(1, 3, "n2")
+		lost := r.chain().Open().ID
+		r.grow(1, 3, "n1")
+		r.grow(2, 3, "n1")
+		r.awaitRepaired()
+		r.kill("n2")
+		r.Sleep(2 * time.Second)
+		_, err := r.home().AcceptLoss(r.Task, theLog, r.chain().Holding(6).Number, new(batch.Position))
+		require.NoError(t, err)
+		r.start("n2")
+
+		require.Equal(t, api.Error_LOST, code(7, lost))
+		require.NoError(t, r.resume(9, lost))
+		require.Equal(t, api.Error_FORKED, code(7, missed))
+		require.Equal(t, api.Error_FORKED, code(9, missed))
+
+		require.NoError(t, r.home().ConfirmLog(r.Task, theLog))
+		r.trim(12)
+		r.await("the segments are dropped", func() bool { return r.sealed()[0].Start == 12 })
+		for range 2 {
+			require.Equal(t, api.Error_TRIMMED, code(3, shared))
+			require.Equal(t, api.Error_TRIMMED, code(7, lost))
+			require.Equal(t, api.Error_FORKED, code(7, missed))
+			require.Equal(t, api.Error_FORKED, code(4, shared))
+			r.Sleep(5 * time.Second)
+			r.restore(metastore.NoBackup())
+		}
+	})
+}
+
+func TestAReaderAtTheTrimPointIsCheckedAfterARestore(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.keepManifests()
+		r.create(chain.Layout{})
+		r.grow(2, 3)
+		last := r.sealed()[0].ID
+		r.trim(3)
+		r.awaitTidy()
+		r.Sleep(15 * time.Second)
+		r.restore(metastore.NoBackup())
+		require.NoError(t, r.resume(3, last))
+		require.Equal(t, api.Error_FORKED, api.AsError(r.resume(3, last+1)).GetCode())
+	})
+}
+
+// All that the log took at first after its restore is lost, so a reader comes to position 6 with the ID that it had at position 3.
+func TestAReaderThatSkipsAGapAfterARestoreIsNotBeyondAFork(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.keepManifests()
+		r.create(chain.Layout{Replicas: 1}, "n1")
+		r.append(3)
+		shared := r.chain().Open().ID
+		r.restore(metastore.NoBackup())
+		r.swap("n2")
+		r.grow(3, 3, "n1")
+		r.awaitRepaired()
+		r.kill("n2")
+		r.Sleep(2 * time.Second)
+		_, err := r.home().AcceptLoss(r.Task, theLog, r.chain().Holding(3).Number, new(batch.Position))
+		require.NoError(t, err)
+		require.NoError(t, r.resume(6, shared))
+
+		require.NoError(t, r.home().ConfirmLog(r.Task, theLog))
+		r.trim(9)
+		r.await("the segments are dropped", func() bool { return r.sealed()[0].Start == 9 })
+		require.Equal(t, api.Error_TRIMMED, api.AsError(r.resume(6, shared)).GetCode())
 	})
 }

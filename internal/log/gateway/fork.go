@@ -51,8 +51,11 @@ func (g *Gateway) CheckPast(t *loop.Task, log *virtuallog.Log, p batch.Position,
 }
 
 // refuted reports whether the chain shows a fork although the entry before a position is lost or trimmed.
-// It does if another segment wrote that entry, or wrote an earlier one after the claimed segment had ended.
+// It does if the claimed segment is of another history, or if another segment wrote that entry, or wrote an earlier one after the claimed segment had ended.
 func refuted(t *loop.Task, c *chain.Chain, p batch.Position, claimed uint64) bool {
+	if claimed != 0 && c.Disowns(claimed, p) {
+		return true
+	}
 	ended := c.Dropped != nil && c.Dropped.ID == claimed
 	for s := range c.Segments.All() {
 		switch t.Breathe(int(s.Number - c.First)); {

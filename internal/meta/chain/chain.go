@@ -67,6 +67,8 @@ type Head struct {
 	Rebuild uint64 `json:"rebuild,omitempty"`
 	// Restores are the IDs of the restores that the log has come through, with the latest last.
 	Restores []uint64 `json:"restores,omitempty"`
+	// Branches say where it went on after each of those, with the latest last. See branch.go.
+	Branches []Branch `json:"branches,omitempty"`
 	// Recovery is set from a restore until the log goes on. See restore.go.
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// TrimPaused is set from a restore until an operator confirms the log, since the restore may have lost a

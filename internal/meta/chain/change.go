@@ -154,6 +154,7 @@ func (c *Chain) Drop(checkpoint uint64) *Change {
 		}
 		if change == nil {
 			change = &Change{Head: c.Head}
+			change.Head.Branches = c.branchesPastGaps()
 		}
 		change.Head.First++
 		if s.Start < s.End.Position {

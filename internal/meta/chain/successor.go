@@ -114,6 +114,7 @@ func (c *Chain) Extend(h *Handover) *Change {
 	sealed.End, sealed.Sealed, sealed.Restored, sealed.Unproven = &h.End, next.Origin.Time, nil, nil
 	change := &Change{Head: c.Head, Segments: []*Segment{&sealed, &next}}
 	change.Head.Layout, change.Head.Successor, change.Head.Recovery, change.Head.RollReason = h.Next.Layout, nil, nil, ""
+	change.Head.Branches = c.branchesWith(&next)
 	if next.Start > h.End.Position {
 		change.Head.LostTo = next.Start
 	}
