@@ -132,7 +132,7 @@ func (e *evidence) detachedBackup(l *logEvidence) bool {
 		}
 	}
 	// The chain may have trimmed all that the nodes know. A segment with one replica may just be on a missing machine.
-	return furthest.Number < l.known.First && len(last.Nodes()) > 1
+	return compareNumbers(furthest, l.known.Segments.At(0)) < 0 && len(last.Nodes()) > 1
 }
 
 // dropDetached leaves out what does not follow from the disks, unless the operator has chosen to go on from that.
@@ -145,6 +145,6 @@ func (e *evidence) dropDetached(l *logEvidence) {
 	}
 	detached := e.detachedSegments(l)
 	l.leaveOut(func(s *traces) bool { return slices.Contains(detached, s) })
-	unlinked := e.unlinkedSegments(l)
+	unlinked := e.unlinkedSegments(l, slices.Contains(e.descent.Ignore, lineage.Detached))
 	l.leaveOut(func(s *traces) bool { return slices.Contains(unlinked, s) })
 }

@@ -43,3 +43,17 @@ func TestABackupThatHasTrimmedAllThatTheDisksKnowIsDetachedThoughMachinesAreMiss
 	record := LogRecord{Open: chain.Link{Number: 1, ID: 1, End: batch.Boundary{Offset: 2, Position: 9}}}
 	require.True(t, e.detachedBackup(&logEvidence{known: known, records: []LogRecord{record}}))
 }
+
+// A machine that missed an accepted loss has answered first, so the chain has the segments that were given up. The log used their numbers again.
+func TestAChainOfSegmentsThatWereGivenUpIsNotDetached(t *testing.T) {
+	const resumed = 2e15
+	placement := loglet.Placement{ID: 2, Members: []loglet.Member{{Node: "a"}, {Node: "b"}, {Node: "c"}}}
+	known, err := (*chain.Chain)(nil).Apply("log", 0, &chain.Change{
+		Head:     chain.Head{ID: 1, First: 10, Trim: 130, LostTo: resumed, Recovery: &chain.Recovery{Inventoried: true}},
+		Segments: []*chain.Segment{{Number: 10, ID: 2, Start: 127, Placement: placement, Restored: &batch.Boundary{Offset: 3, Position: 140}}},
+	})
+	require.NoError(t, err)
+	e := &evidence{segments: map[uint64]*traces{}}
+	record := LogRecord{LostTo: resumed, Open: chain.Link{Number: 8, ID: 1, End: batch.Boundary{Offset: 3, Position: resumed + 1}}}
+	require.False(t, e.detachedBackup(&logEvidence{known: known, records: []LogRecord{record}}))
+}

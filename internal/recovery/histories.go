@@ -46,7 +46,7 @@ func (r *Rebuilder) checkHistories(t *loop.Task, e *evidence) error {
 		shown = slices.Delete(shown, i, i+1)
 	}
 	for _, l := range logs { // Whatever answers next may bring the link that is missing.
-		if unlinked := e.unlinkedSegments(l); len(unlinked) > 0 {
+		if unlinked := e.unlinkedSegments(l, false); len(unlinked) > 0 {
 			provisional = append(provisional, lineage.Input{ID: lineage.Detached, Source: fmt.Sprintf("log %q in %s", l.name, unlinked[0].whereabouts())})
 			break
 		}

@@ -400,7 +400,7 @@ func (w *walk) judge() {
 	case w.recovery.Confirmed || last.Restored == nil:
 	case w.deleted() || w.deletedByEarlierRound(last):
 		w.recovery.Disabled = deletionAskedFor
-	case !w.ours || w.known != nil && w.known.Recovery.Disabled == onlyArchived:
+	case !w.ours || w.known != nil && strings.HasPrefix(w.known.Recovery.Disabled, onlyArchived):
 		w.recovery.Disabled = onlyArchived
 	case w.e.missedRestore(w.logEvidence):
 		w.recovery.Disabled = "only disks that missed an earlier restore remember it, so its name may have been used and deleted since"
@@ -412,6 +412,7 @@ func (w *walk) judge() {
 		// Every node records a log as soon as it hears of it. The records of its deletion may have gone with nodes that were replaced since.
 		w.recovery.Disabled = "no node remembers it, so it may have been deleted"
 	}
+	w.doubtUnlinked()
 	if len(w.described) == 0 && last.Restored != nil && !unwritten {
 		w.leaveUnresolved("no copy of it was found")
 	}
@@ -437,7 +438,7 @@ func (w *walk) judge() {
 
 // deletedByEarlierRound reports whether the stored chain's author has heard of a deletion that this round has not, and no later segment makes that void.
 func (w *walk) deletedByEarlierRound(last *chain.Segment) bool {
-	return w.deletedAt == nil && w.known != nil && w.known.Recovery.Disabled == deletionAskedFor && !later(last, w.known.Open())
+	return w.deletedAt == nil && w.known != nil && strings.HasPrefix(w.known.Recovery.Disabled, deletionAskedFor) && !later(last, w.known.Open())
 }
 
 const (

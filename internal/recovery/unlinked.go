@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
@@ -13,8 +14,10 @@ import (
 // Only a link in the other direction does: from a segment that the nodes know, back to the archived one.
 
 // unlinkedSegments lists the archived segments of the disks' own history that a rebuild would take though no such link leads to them.
-// Those are the ones beyond every manifest. If two disks or more are gone, they are also the ones below a segment of which nothing is left.
-func (e *evidence) unlinkedSegments(l *logEvidence) (unlinked []*traces) {
+// Without all, it lists only those for which the whole restore waits: the ones beyond every manifest and, if two disks or more
+// are gone, the ones below a segment of which nothing is left. The others disable their log: see [walk.doubtUnlinked].
+// A log's first segment does not, since a clone has the same.
+func (e *evidence) unlinkedSegments(l *logEvidence, all bool) (unlinked []*traces) {
 	history := e.latestHistory(l)
 	var reach *chain.Segment // the last segment that a manifest names
 	named, trim := map[uint64]bool{}, batch.Position(0)
@@ -24,12 +27,13 @@ func (e *evidence) unlinkedSegments(l *logEvidence) (unlinked []*traces) {
 			reach = record.open()
 		}
 	}
-	if reach == nil || l.deleted() {
+	if reach == nil && (!all || len(l.records) > 0) || l.deleted() && !all { // Disks of another history have had a question of their own.
 		return nil
 	}
 	disksGone := len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.silent, e.diskLost))))) > 1
+	doubted := l.known != nil && strings.HasSuffix(l.known.Recovery.Disabled, mayBeAClones)
 	inChain := func(s *chain.Segment) bool {
-		return l.known != nil && l.known.Segment(s.Number) != nil && l.known.Segment(s.Number).ID == s.ID
+		return l.known != nil && !(all && doubted) && l.known.Segment(s.Number) != nil && l.known.Segment(s.Number).ID == s.ID
 	}
 	lastFirst := slices.SortedStableFunc(slices.Values(l.described), func(a, b *traces) int { return compareNumbers(&b.description.Segment, &a.description.Segment) })
 
@@ -45,8 +49,8 @@ func (e *evidence) unlinkedSegments(l *logEvidence) (unlinked []*traces) {
 			}
 			// A segment of another history has had a question of its own, and so has whatever an earlier round has put in the chain.
 			chosen := d.Restore != history || isUnnamed || inChain(own) && l.known.Recovery.Inventoried
-			beyond := link == nil && compareNumbers(own, reach) >= 0
-			if !chosen && (beyond || disksGone && !inChain(own)) {
+			beyond := link == nil && reach != nil && compareNumbers(own, reach) >= 0
+			if !chosen && (beyond || (all && own.Number > 0 || disksGone) && !inChain(own)) {
 				unlinked = append(unlinked, s)
 				continue
 			}
@@ -62,4 +66,22 @@ func (e *evidence) unlinkedSegments(l *logEvidence) (unlinked []*traces) {
 		named[link.ID] = true
 	}
 	return unlinked
+}
+
+const mayBeAClones = "no disk or backup leads to some of its archived segments, which may be a clone's " +
+	"(if copies of the disks were ever started without a restore, restore again with --ignore detached)"
+
+// doubtUnlinked disables a log whose chain has an unlinked segment, until the operator has said that no clone wrote it.
+// One damaged object is enough for that, so the other logs do not wait.
+func (w *walk) doubtUnlinked() {
+	if w.recovery.Confirmed || slices.Contains(w.e.descent.From, lineage.Detached) {
+		return
+	}
+	unlinked := map[uint64]bool{}
+	for _, s := range w.e.unlinkedSegments(w.logEvidence, true) {
+		unlinked[s.description.Segment.ID] = true
+	}
+	if slices.ContainsFunc(w.segments, func(s *chain.Segment) bool { return unlinked[s.ID] }) {
+		w.recovery.Disabled = strings.TrimPrefix(w.recovery.Disabled+", and "+mayBeAClones, ", and ")
+	}
 }

@@ -28,7 +28,7 @@ type Recovery struct {
 	Inventoried bool `json:"inventoried,omitempty"`
 	// By names the node that rebuilt the chain.
 	By string `json:"by,omitempty"`
-	// Disabled says why the log may have been deleted. It cannot even be read until an operator has Confirmed it.
+	// Disabled says why the log may have been deleted, or may have a clone's entries. It cannot even be read until an operator has Confirmed it.
 	Disabled  string `json:"disabled,omitempty"`
 	Confirmed bool   `json:"confirmed,omitempty"`
 	// Unchosen is set while the restore waits for an operator to choose among histories, and says how. See package lineage.
