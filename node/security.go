@@ -56,6 +56,9 @@ func loadSecurity(c *Config, dataDir *dataDir) (s security, err error) {
 	if s.identity != nil {
 		s.identity.SetRetired(dataDir.get().Retired)
 		s.keyring, s.metadata, s.etcdProtocol = new(auth.Keyring), s.identity.DialNode, s.identity.DialNode
+		if len(c.Metadata) > 0 || len(dataDir.get().Metadata) > 0 {
+			s.metadata = s.identity.DialOwnEtcd
+		}
 	}
 	if identity, err := certs.Load(c.MetadataCerts, c.Logger); err != nil {
 		return s, err

@@ -104,7 +104,13 @@ func TestANodeGoesByTheNamesInItsCertificate(t *testing.T) {
 // startEtcdWithTLS returns the URL of an etcd that has an authority of its own, and the directory of a certificate that it accepts.
 func startEtcdWithTLS(t *testing.T) (url, identity string) {
 	t.Helper()
-	run, theirs, first := command{t: t}, t.TempDir(), localtest.Ports(t)
+	return startEtcdOf(t, t.TempDir())
+}
+
+// startEtcdOf is startEtcdWithTLS for the authority in a directory.
+func startEtcdOf(t *testing.T, theirs string) (url, identity string) {
+	t.Helper()
+	run, first := command{t: t}, localtest.Ports(t)
 	run.ok("certs", "--dir", theirs, "etcd=127.0.0.1", "user=127.0.0.1")
 	store, peer := fmt.Sprint("https://127.0.0.1:", first+100), fmt.Sprint("http://127.0.0.1:", first+101)
 	binary := strings.TrimSpace(string(must(exec.Command("go", "-C", "../../tools/etcd", "tool", "-n", "server").Output())(t)))

@@ -116,3 +116,18 @@ func TestALateDiskJoinsARestoreOnAnOwnEtcdWithTLS(t *testing.T) {
 	c.startReady(t, c.Nodes()[:2])
 	c.startReady(t, c.Nodes()[2:])
 }
+
+// That etcd's certificate looks like a node's, and nobody admits it to the restored cluster.
+func TestARestoreReachesAnOwnEtcdThatHasTheClustersAuthority(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	store, _ := startEtcdOf(t, dir+"/certs")
+	c := startSecure(t, localcluster.Config{Nodes: 3, Dir: dir, Metadata: []string{store}})
+	c.createLog(t, "orders", nil, "first")
+	c.restoreOnOwnEtcd(t, nil)
+	empty, _ := startEtcdOf(t, dir+"/certs")
+	for _, p := range c.Nodes() {
+		p.Command[slices.Index(p.Command, store)] = empty
+	}
+	c.startReady(t, c.Nodes())
+}

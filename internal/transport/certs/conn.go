@@ -19,6 +19,15 @@ func (id *Identity) DialNode(ctx context.Context, address string) (net.Conn, err
 	})
 }
 
+// DialOwnEtcd connects to an operator's etcd that has a node's certificate. It is no node, so it needs no admission.
+func (id *Identity) DialOwnEtcd(ctx context.Context, address string) (net.Conn, error) {
+	dialed, err := id.DialNode(ctx, address)
+	if c, ok := dialed.(*conn); ok {
+		c.outsider = true
+	}
+	return dialed, err
+}
+
 // Dial connects to a server that is not Switchyard's, such as an operator's etcd.
 func (id *Identity) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return id.dial(ctx, address, func(c *tls.Config) { c.MinVersion = tls.VersionTLS12 })
@@ -53,6 +62,7 @@ type conn struct {
 	secured func() (*tls.Conn, error)
 	outlet  *outlet // of a connection that this end made
 
+	outsider bool // The other end needs no admission.
 	identify sync.Once
 	node     string // at the other end, if it is one
 }

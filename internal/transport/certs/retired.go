@@ -55,7 +55,7 @@ func (id *Identity) Standing(node string) (context.Context, error) {
 	r := &id.retirements
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err := r.check(node); err != nil {
+	if err := r.check(node, false); err != nil {
 		return nil, err
 	}
 	if r.standing == nil {
@@ -69,13 +69,13 @@ func (id *Identity) Standing(node string) (context.Context, error) {
 	return s.Context, nil
 }
 
-func (r *retirements) check(node string) error {
+func (r *retirements) check(node string, outsider bool) error {
 	if names := r.names.Load(); names != nil {
 		if _, found := slices.BinarySearch(*names, node); found {
 			return fmt.Errorf("node %s has been retired, and its certificate with it", node)
 		}
 	}
-	if admitted := r.admitted.Load(); admitted != nil && node != "" && !slices.Contains(*admitted, node) {
+	if admitted := r.admitted.Load(); admitted != nil && !outsider && node != "" && !slices.Contains(*admitted, node) {
 		return fmt.Errorf("node %s has not been admitted to this restored cluster: if it belongs there, run 'switchyard node admit %[1]s'", node)
 	}
 	return nil
@@ -91,7 +91,7 @@ func (c *conn) checkStanding() error {
 			c.node, _ = NodeOf(secured.ConnectionState())
 		}
 	})
-	err := c.id.retirements.check(c.node)
+	err := c.id.retirements.check(c.node, c.outsider)
 	if err != nil {
 		c.id.complaints.add("closed a connection", c.node, err)
 		c.Close()
