@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -130,6 +131,14 @@ that are gone. You thereby give your word that the old store has not had a major
 	return cmd
 }
 
+// addLengthyFlags is [addClientFlags] for a command that visits every archived segment, and hears of no progress meanwhile.
+func addLengthyFlags(cmd *cobra.Command) *clientFlags {
+	flags := addClientFlags(cmd)
+	flags.timeout = time.Hour
+	cmd.Flags().Lookup("timeout").DefValue = flags.timeout.String()
+	return flags
+}
+
 func newTakeArchivesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "take-archives",
@@ -153,7 +162,7 @@ all its nodes were down together, and deletes nothing from its archives until it
 	}
 	from := cmd.Flags().String("from", "", "the `ID` of the cluster that is gone, if several own segments")
 	confirm := addConfirmation(cmd, "the cluster that owns them is gone for good")
-	flags := addClientFlags(cmd)
+	flags := addLengthyFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
 			if err := c.TakeArchives(ctx, *from, confirm.options()...); err != nil {

@@ -23,7 +23,7 @@ segment the time to object. Without --yes this only says how many segments are w
 		Args:    cobra.NoArgs,
 	}
 	confirm := addConfirmation(cmd, "no other cluster needs those segments")
-	flags := addClientFlags(cmd)
+	flags := addLengthyFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
 			if err := c.PurgeArchives(ctx, confirm.options()...); err != nil {

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -59,8 +61,33 @@ func changeAfter[T any](ctx context.Context, c *Client, answered *conn, call cal
 			}
 		}
 		answered = nil
-		return watched(ctx, to, stretch(stall, retry.timeouts), call)
+		patience := stretch(stall, retry.timeouts)
+		if ctx.Value(lengthyKey{}) != nil {
+			return whileServing(ctx, to, patience, call)
+		}
+		return watched(ctx, to, patience, call)
 	})
+}
+
+type lengthyKey struct{}
+
+// lengthy marks a change that takes as long as its segments are many, large or slow to reach. Every attempt begins anew, so none may be cut short.
+func lengthy(ctx context.Context) context.Context { return context.WithValue(ctx, lengthyKey{}, true) }
+
+// whileServing makes one attempt, which goes on for as long as the node says that it is serving.
+func whileServing[T any](ctx context.Context, to *conn, every time.Duration, call call[T]) (T, error) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	probing.Go(func() {
+		for sleep(ctx, every) {
+			if serving, err := watched(ctx, to, silence, probe); !serving {
+				cancel(cmp.Or[error](err, errStalled))
+			}
+		}
+	})
+	return watched(ctx, to, 365*24*time.Hour, call)
 }
 
 // probe asks whether a node is serving. Any other answer of the node's own will do as well.

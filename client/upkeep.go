@@ -176,7 +176,7 @@ func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64
 	request := &api.AcceptLossRequest{Log: l.name, Segment: segment, GiveUpFrom: giveUpFrom, KeepEntries: keep}
 	began := time.Now()
 	response, err := repeatable(ctx, l.client, func() (*api.AcceptLossResponse, error) {
-		return changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.AcceptLossResponse, error) {
+		return changeLog(lengthy(ctx), l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.AcceptLossResponse, error) {
 			if giveUpFrom != nil {
 				if err := requireRelease2(ctx, to, "accept a loss safely"); err != nil {
 					return nil, err
@@ -198,7 +198,7 @@ func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64
 // them and delete them. It must be [Confirmed] if another cluster owns any. If several do, from names one of them.
 func (c *Client) TakeArchives(ctx context.Context, from string, options ...ChangeOption) error {
 	var first error // An attempt that an archive has failed stops its retries too.
-	_, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.TakeArchivesResponse, error) {
+	_, err := changeCluster(lengthy(ctx), c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.TakeArchivesResponse, error) {
 		response, err := api.NewAdminClient(to).TakeArchives(ctx, &api.TakeArchivesRequest{From: from, Attempt: a, Confirmed: confirmed(options)})
 		if a.First {
 			first = err
@@ -215,7 +215,7 @@ func (c *Client) TakeArchives(ctx context.Context, from string, options ...Chang
 // PurgeArchives deletes at once the archived segments that have been trimmed, deleted or moved. It must be [Confirmed] if there
 // are any, since they otherwise stay for a day, in case a cluster on copies of this one's disks still needs them.
 func (c *Client) PurgeArchives(ctx context.Context, options ...ChangeOption) error {
-	_, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.PurgeArchivesResponse, error) {
+	_, err := changeCluster(lengthy(ctx), c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.PurgeArchivesResponse, error) {
 		return api.NewAdminClient(to).PurgeArchives(ctx, &api.PurgeArchivesRequest{Attempt: a, Confirmed: confirmed(options)})
 	})
 	return err

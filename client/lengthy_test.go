@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+const takingArchivesLasts = 5 * time.Minute
+
+func (n *fakeNode) TakeArchives(ctx context.Context, _ *api.TakeArchivesRequest) (*api.TakeArchivesResponse, error) {
+	sleep(ctx, takingArchivesLasts)
+	return &api.TakeArchivesResponse{}, ctx.Err()
+}
+
+func TestALengthyChangeGoesOnWhileItsNodeServes(t *testing.T) {
+	for _, freezes := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startInMemory(t, 3, 0)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*takingArchivesLasts)
+			defer cancel()
+			began, want := time.Now(), takingArchivesLasts
+			if freezes {
+				want += time.Minute
+				time.AfterFunc(time.Minute, f.nodes[0].frozen.shut)
+			}
+			require.NoError(t, f.dial(t).TakeArchives(ctx, ""))
+			require.InDelta(t, want, time.Since(began), float64(10*time.Second))
+		})
+	}
+}
