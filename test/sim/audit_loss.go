@@ -126,7 +126,7 @@ func (a *auditor) checkLoss(name string, remnants []*remnant) {
 			}
 		}
 	}
-	trim := min(c.Trim, a.lost[name].Trim)
+	trim := min(c.Trim, max(a.lost[name].Trim, a.lost[name].TrimAsked)) // A trim that was held back goes on once the log is confirmed.
 	for _, r := range remnants {
 		if len(r.ends) == 0 {
 			continue
