@@ -26,6 +26,14 @@ func (f Directory) prepareRoot() error {
 	if _, used := inUse.Load(f); !used {
 		return cmp.Or(makeDir(string(f)), f.makeFolder(unfinished))
 	}
+	if err := f.CheckMounted(); err != nil {
+		return err
+	}
+	return f.makeFolder(unfinished)
+}
+
+// CheckMounted fails if the directory is missing or empty. One that has been in use never is, even once all its objects are deleted.
+func (f Directory) CheckMounted() error {
 	root, err := os.Open(string(f))
 	if err == nil {
 		_, err = root.Readdirnames(1)
@@ -34,7 +42,7 @@ func (f Directory) prepareRoot() error {
 	if errors.Is(err, fs.ErrNotExist) || err == io.EOF {
 		return fmt.Errorf("%s was in use, and is now missing or empty, as if not mounted; mount its volume, or if it is lost for good, run 'mkdir -p %s' as the user who writes there", f, f.path(unfinished))
 	}
-	return f.makeFolder(unfinished)
+	return nil
 }
 
 // makeFolder makes a folder and those above it, but never the directory itself, whose volume may go at any moment.

@@ -19,8 +19,11 @@ import (
 
 // scrubArchives reads this node's share of the archived segments once in every period.
 func (k *Repairer) scrubArchives(t *loop.Task) {
-	round := rota{period: k.options.ScrubArchiveEvery, done: t.Now()}
-	round.run(t, func(due func(id uint64) bool) {
+	k.logs.Store.AwaitLoaded(t)
+	self, _ := k.logs.Store.Node(k.Name)
+	k.archiveRound = &rota{period: k.options.ScrubArchiveEvery, done: t.Now()}
+	k.archiveRound.resume(t, self.ScrubbedArchives)
+	k.archiveRound.run(t, func(due func(id uint64) bool) {
 		for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool {
 			return s.Whole && k.isArchive(s.Placement.Protocol) && due(s.Placement.ID) && k.caretaker(s) == k.Name
 		}) {
@@ -34,8 +37,14 @@ func (k *Repairer) scrubArchives(t *loop.Task) {
 func (k *Repairer) scrubArchived(t *loop.Task, w *logState, s *chain.Segment) {
 	k.payForScrub(t, s.End.Bytes*uint64(len(chain.Sites(s.Placement))))
 	store := k.logs.Protocols[s.Placement.Protocol]
+	err := store.Fill(t, s.Placement.Of(s.ID), s.End.Offset, lacking)
+	for _, site := range chain.Sites(s.Placement) {
+		if err == nil && strings.HasPrefix(site.Location, "file:") { // What this node has read may lie beneath its own bare mount point.
+			err = k.anyReads(t, w, s, site)
+		}
+	}
 	// A segment that was trimmed or moved meanwhile is expected to be gone.
-	if err := store.Fill(t, s.Placement.Of(s.ID), s.End.Offset, lacking); err != nil && w.has(s) {
+	if err != nil && w.has(s) {
 		k.logger.Warn("an archived segment is damaged, or cannot be read", "log", w.Name(), "segment", s.Number, "error", err)
 		k.revise(t, w, []*chain.Segment{s.Revised(func(s *chain.Segment) { s.Whole = false })})
 	}

@@ -81,7 +81,10 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 	for _, site := range chain.Sites(p) {
 		if !w.waived {
 			given, err := archive.GiveNotice(t, site, now.Add(t.Since(began)))
-			if err != nil || given.IsZero() {
+			if errors.Is(err, chain.ErrNotMounted) { // This is no failure, since an operator may have closed the archive.
+				until = later(until, now.Add(k.lookGap()))
+				continue
+			} else if err != nil || given.IsZero() {
 				failures = append(failures, err)
 				continue
 			}

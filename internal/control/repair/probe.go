@@ -65,14 +65,26 @@ func (k *Repairer) mendsArchive(s *chain.Segment, p loglet.Placement) bool {
 // allRead fails unless every other node that is up reads a segment's last batch at one location.
 // It writes nothing, so it serves for an archive that is full or read-only, and whose objects an operator has put back.
 func (k *Repairer) allRead(t *loop.Task, w *logState, s *chain.Segment, site loglet.Placement) error {
+	return loop.Each(t, k.others(), func(t *loop.Task, _ int, name string) error { return k.reads(t, name, w, s, site) })
+}
+
+// anyReads is like [Repairer.allRead], but one of those nodes is enough.
+func (k *Repairer) anyReads(t *loop.Task, w *logState, s *chain.Segment, site loglet.Placement) (err error) {
+	for _, name := range k.others() {
+		if err = k.reads(t, name, w, s, site); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (k *Repairer) reads(t *loop.Task, name string, w *logState, s *chain.Segment, site loglet.Placement) error {
 	there := *s
 	there.Placement, there.Moving = site, nil
-	return loop.Each(t, k.others(), func(t *loop.Task, _ int, name string) error {
-		if _, err := verifyMethod.Call(t, k.Endpoint, name, &there, k.readPatience(w, s, site)); err != nil {
-			return fmt.Errorf("%s does not see what %s has in %s: %w", name, k.Name, site.Location, err)
-		}
-		return nil
-	})
+	if _, err := verifyMethod.Call(t, k.Endpoint, name, &there, k.readPatience(w, s, site)); err != nil {
+		return fmt.Errorf("%s does not see what %s has in %s: %w", name, k.Name, site.Location, err)
+	}
+	return nil
 }
 
 func (k *Repairer) serveProbe(t *loop.Task, _ string, p *probe) (*rpc.Nothing, error) {

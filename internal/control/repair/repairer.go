@@ -88,6 +88,8 @@ type Repairer struct {
 	unscrubbed map[uint64]error
 	checked    bool
 	scrubRound rota
+	// archiveRound is nil until the scrub of the archives has begun.
+	archiveRound *rota
 	// obstacles has, for a retiring node, a segment that needed it at the last look.
 	obstacles map[string]address
 	// probed is the latest proof that every node sees each archive which has been written to lately.

@@ -22,6 +22,13 @@ type rota struct {
 	done time.Time
 }
 
+// resume goes on from a time in a node's record, if it has one.
+func (r *rota) resume(t *loop.Task, recorded int64) {
+	if recorded != 0 {
+		r.done = t.Now().Add(-max(0, t.Since(time.Unix(recorded, 0))))
+	}
+}
+
 // run calls visit for ever, for one slot of time after another. If it has fallen behind, it does not wait between them.
 func (r *rota) run(t *loop.Task, visit func(due func(id uint64) bool)) {
 	for slot := max(min(r.period/minSlots, maxSlot), time.Millisecond); ; r.done = r.done.Add(slot) {
@@ -42,9 +49,8 @@ func (k *Repairer) OldestCheck() time.Duration {
 // resumeScrub goes on from where this node's record says that the last run had got, and keeps that record up to date.
 // Otherwise the copies that were due while the node was down, or behind, would wait for another period.
 func (k *Repairer) resumeScrub(t *loop.Task) {
-	if self, _ := k.logs.Store.Node(k.Name); self.Scrubbed != 0 {
-		k.scrubRound.done = t.Now().Add(-max(0, t.Since(time.Unix(self.Scrubbed, 0))))
-	}
+	self, _ := k.logs.Store.Node(k.Name)
+	k.scrubRound.resume(t, self.Scrubbed)
 	k.Go(func(t *loop.Task) {
 		for {
 			if t.Sleep(recordScrubEvery); k.logs.Store.ClusterVersion() < version.V2 {
@@ -56,6 +62,9 @@ func (k *Repairer) resumeScrub(t *loop.Task) {
 					return NoSuchNode(k.Name)
 				}
 				n.Scrubbed = k.scrubRound.done.Unix()
+				if k.archiveRound != nil {
+					n.ScrubbedArchives = k.archiveRound.done.Unix()
+				}
 				return nil
 			})
 		}

@@ -43,3 +43,19 @@ func TestAScrubMakesUpForTheTimeThatItsNodeWasDown(t *testing.T) {
 		r.await("every copy has been read", func() bool { return n.DiskMeter().ScrubbedCopies >= 10 })
 	})
 }
+
+func TestTheScrubOfTheArchivesMakesUpForTheTimeThatItsNodesWereDown(t *testing.T) {
+	scenario(t, repair.Options{ScrubArchiveEvery: 24 * time.Hour}, nodes(3), func(r *rig) {
+		dir := t.TempDir()
+		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		r.Sleep(31 * time.Minute)
+		harms["a missing part"].do(t, dir)
+		for _, name := range []string{"n1", "n2", "n3"} {
+			r.kill(name)
+			r.nodes[name].clockError = 24 * time.Hour
+			r.start(name)
+		}
+		r.Sleep(time.Minute)
+		require.False(t, r.sealed()[0].Whole)
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
+	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -126,4 +127,44 @@ func TestAnArchiveWithoutARecordOfTheLogIsOutOfReach(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, r.tail, lost.To, "an operator who knows that it was emptied can still give it up")
 	})
+}
+
+func TestGarbageIsDeletedOnceItsArchiveIsMountedAgain(t *testing.T) {
+	scenario(t, repair.Options{ArchiveDeleteAfter: time.Second}, nodes(3), func(r *rig) {
+		dir := filepath.Join(t.TempDir(), "archive")
+		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		r.grow(1, 1)
+		require.NoError(t, os.Rename(dir, dir+".away"))
+		r.trim(100)
+		r.Sleep(time.Minute)
+		garbage, err := r.home().Repairer.ArchivedGarbage(r.Task)
+		require.NoError(t, err)
+		require.ErrorContains(t, r.home().Repairer.Purge(r.Task, garbage), "not mounted")
+
+		require.NoError(t, os.Rename(dir+".away", dir))
+		r.await("the objects are deleted", func() bool { return len(objectFiles(t, dir)) == 0 })
+	})
+}
+
+// An earlier build has mended the archive into the bare mount point of the node that also scrubs it.
+func TestAnArchivedCopyThatOnlyOneNodeSeesIsNotWhole(t *testing.T) {
+	for _, holder := range []string{"n1", "n2", "n3"} {
+		t.Run(holder, func(t *testing.T) {
+			scenario(t, scrubbing, nodes(3), func(r *rig) {
+				to := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir(), Mirror: "file://" + t.TempDir()}
+				r.archive(to)
+				for name, n := range r.nodes {
+					if name != holder {
+						n.mountPoints = map[string]string{to.Location: "file://" + t.TempDir()}
+					}
+				}
+				r.Sleep(time.Minute)
+				require.False(t, r.sealed()[0].Whole)
+				for _, n := range r.nodes {
+					n.mountPoints = nil
+				}
+				r.awaitRepaired()
+			})
+		})
+	}
 }

@@ -291,7 +291,7 @@ func (s *Store) deleteSite(t *loop.Task, p loglet.Placement) error {
 	if err != nil {
 		return err
 	}
-	objects, err := list(t, blobs, prefix(p))
+	objects, err := listGarbage(t, blobs, p)
 	if err == nil && len(objects) > 0 {
 		err = s.markForDeletion(t, blobs, p)
 	}

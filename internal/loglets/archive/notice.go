@@ -1,12 +1,14 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -26,13 +28,24 @@ func logNotices(p loglet.Placement) string {
 
 func segmentNotices(p loglet.Placement) string { return fmt.Sprintf("%s%016x.", logNotices(p), p.ID) }
 
+// listGarbage lists the objects of a placement that is to be deleted. They only seem to be gone if their volume is not mounted.
+func listGarbage(t *loop.Task, blobs blob.Store, site loglet.Placement) ([]blob.Object, error) {
+	objects, err := list(t, blobs, prefix(site))
+	if dir, ok := blobs.(blob.Directory); ok && err == nil && len(objects) == 0 {
+		if err := request(t, readPatience, func(context.Context) error { return dir.CheckMounted() }); err != nil {
+			return nil, fmt.Errorf("%w: %w", chain.ErrNotMounted, err)
+		}
+	}
+	return objects, err
+}
+
 // GiveNotice implements [chain.Archive].
 func (s *Store) GiveNotice(t *loop.Task, site loglet.Placement, now time.Time) (time.Time, error) {
 	blobs, err := s.open(t, site)
 	if err != nil {
 		return time.Time{}, err
 	}
-	if objects, err := list(t, blobs, prefix(site)); err != nil || len(objects) == 0 {
+	if objects, err := listGarbage(t, blobs, site); err != nil || len(objects) == 0 {
 		return time.Time{}, err
 	}
 	if err := s.Claim(t, site, ""); err != nil {

@@ -112,3 +112,6 @@ func Sites(p loglet.Placement) []loglet.Placement {
 	mirror.Location = a.Mirror
 	return []loglet.Placement{p, mirror}
 }
+
+// ErrNotMounted means that a segment cannot be deleted from a directory, since that is missing or empty.
+var ErrNotMounted = errors.New("a segment may still be in the archive")

@@ -33,6 +33,8 @@ type Node struct {
 	Swept uint64 `json:"swept,omitempty"`
 	// Scrubbed is the time, in seconds since 1970, before which its scrub has read every copy that was due.
 	Scrubbed int64 `json:"scrubbed,omitempty"`
+	// ScrubbedArchives is the same for its share of the archived segments.
+	ScrubbedArchives int64 `json:"scrubbed_archives,omitempty"`
 	// Counts names the nodes, with spaces between, of which it must hear half in order to take access tokens without the store. See hearsay.go.
 	Counts string `json:"counts,omitempty"`
 
