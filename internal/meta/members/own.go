@@ -99,7 +99,8 @@ func (h *Host) giveUp(t *loop.Task) bool {
 // acts only on the word of a live majority: until that has removed the membership,
 // even data that must not vote may be the last copy.
 func (h *Host) rejoin(t *loop.Task) {
-	h.held = "its data directory does not hold its data, and only a majority of the other members can give it a new membership"
+	h.held = "its data directory does not hold its data, and only a majority of the other members can give it a new membership" +
+		" (if most members say so just after a restore, their disks were older copies: restore once more)"
 	if h.failure != nil {
 		h.held = fmt.Sprintf("%v; only a majority of the other members can give it a new membership", h.failure)
 	}

@@ -143,13 +143,13 @@ func (s *Store) readRevision(t *loop.Task, _ Txn) (Revision, error) {
 // LastRead returns the revision as of this node's latest [Store.Refresh].
 func (s *Store) LastRead() Revision { return s.lastRead }
 
-// A restored store counts from one again. So the revisions that clients are given have an offset, which is drawn at each
-// restore. It is far more than a store makes, and leaves them below 2^53, for the sake of JSON.
+// A restored store counts from one again. So the revisions that clients are given have an offset, which is the time of the
+// restore in microseconds. That rises far faster than a store's revision, and leaves them below 2^53, for the sake of JSON.
 func (s *Store) revisionOffset() uint64 {
-	if s.restoration.ID == 0 {
-		return 0
+	if r := s.restoration; r.ID == 0 || r.Offset != 0 {
+		return r.Offset
 	}
-	return (1 + (s.restoration.ID>>1)%8000) << 40
+	return (1 + (s.restoration.ID>>1)%8000) << 40 // The nodes of 0.2.0 use this one.
 }
 
 // ForClient returns a revision as clients know it.

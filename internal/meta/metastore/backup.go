@@ -132,8 +132,8 @@ func ReadBackup(r io.Reader) (*Backup, error) {
 
 // pairs are the keys of a restored store. Every log is recovering, so that it cannot go on
 // by itself: see [chain.Chain.Restored].
-func (b *Backup) pairs(id uint64) []Pair {
-	pairs := []Pair{{Key: restorationKey, Value: encode(Restoration{ID: id, Archives: b.Archives, Without: b.Without})}}
+func (b *Backup) pairs(id uint64, now time.Time) []Pair {
+	pairs := []Pair{{Key: restorationKey, Value: encode(Restoration{ID: id, Offset: uint64(max(now.UnixMicro(), 0)), Archives: b.Archives, Without: b.Without})}}
 	// Disks and archives may hold newer formats than the backup knows of, so only the newest version is sure to cover them.
 	pairs = append(pairs, Pair{Key: clusterVersionKey, Value: encode(version.Newest)})
 	for _, n := range b.Nodes {
@@ -191,7 +191,7 @@ func Restore(t *loop.Task, kv KV, id string, b *Backup) error {
 			// The next round finds out what became of it, here and in fill.
 			_, _ = kv.Commit(t, Txn{If: []Pair{{Key: restoreKey}}, Then: []Pair{{Key: restoreKey, Value: encode(filling{Backup: id})}}})
 		default:
-			_ = fill(t, kv, found[at], append(b.pairs(cmp.Or(lineage.Number(b.Into), t.NewID())), Pair{Key: restoreKey, Value: encode(filling{id, true})}))
+			_ = fill(t, kv, found[at], append(b.pairs(cmp.Or(lineage.Number(b.Into), t.NewID()), t.Now()), Pair{Key: restoreKey, Value: encode(filling{id, true})}))
 		}
 	}
 }

@@ -21,6 +21,8 @@ const restorationKey = livePrefix + "restore"
 type Restoration struct {
 	// ID is the number of the history that the restore has begun: see [lineage.Number]. Earlier versions drew it at random.
 	ID uint64 `json:"id"`
+	// Offset is added to the revisions that clients get. It is zero after a restore by 0.2.0.
+	Offset uint64 `json:"offset,omitempty"`
 	// Archives are URLs at which an operator has said to look for segments.
 	Archives []string `json:"archives,omitempty"`
 	// Without are URLs of archives that are gone, by an operator's word. The restore does not wait for them.
