@@ -165,9 +165,9 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 		w.violate("log %s had been deleted, and a restore has enabled it", c.Name)
 	}
 	decided := c.Recovery == nil || c.Recovery.Undecided == ""
-	// One older disk may be the missing machine, and then a seal ends the last segment.
+	// One older disk may be the missing machine, and then a seal ends the last segment, unless the log has never committed a batch.
 	older := slices.DeleteFunc(slices.Clone(a.older), func(m *machine) bool { return m.leaving })
-	if decided && (len(older) > 1 || len(older) == 1 && open.Restored != nil) {
+	if decided && (len(older) > 1 || len(older) == 1 && open.Restored != nil && a.hasCommitted(c.ID)) {
 		w.violate("log %s goes on by the word of %s, whose disk is an older copy", c.Name, older[0].name)
 	}
 	for s := range c.Segments.All() {
@@ -352,4 +352,9 @@ func (a *auditor) highestPosition(name string) (highest batch.Position) {
 		}
 	}
 	return highest
+}
+
+// hasCommitted reports whether any batch of a log has committed.
+func (a *auditor) hasCommitted(log uint64) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(a.bySegment)), func(d *dossier) bool { return d.logID == log && d.acknowledged() })
 }
