@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
@@ -130,4 +131,31 @@ func TestARestoreReachesAnOwnEtcdThatHasTheClustersAuthority(t *testing.T) {
 		p.Command[slices.Index(p.Command, store)] = empty
 	}
 	c.startReady(t, c.Nodes())
+}
+
+// The rehearsal had no copy of n5, and the live cluster has not run since the others were copied. So no count shows a difference.
+func TestTheRealRestoreTakesALiveDiskThatHasMetARehearsal(t *testing.T) {
+	t.Parallel()
+	if knownbug.Sometimes(t, "live-disk-joins-rehearsal") {
+		return
+	}
+	c := start(t, tolerantCluster(5))
+	c.createLog(t, "orders", on("n1", "n2", "n5"), "first")
+	c.awaitAllHealthy(t)
+	live, n5, others := c.history(t).ClusterId, c.Nodes()[4:], c.Nodes()[:4]
+	c.awaitManifests(t, `"orders"`)
+	liveDisks := c.copyDisks(t)
+
+	c.prepareRestore(t, c.Nodes())
+	c.startReady(t, others)
+	requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "rehearsed", 1)
+	require.NoError(t, n5[0].Start())
+	if n5[0].WaitReady(bounded(t)) == nil {
+		c.awaitManifests(t, `"restores"`)
+	}
+
+	c.Kill()
+	liveDisks(others...)
+	c.restore(t, c.Nodes(), "--from", live)
+	c.requireAgreement(t, "orders", []string{"first"})
 }

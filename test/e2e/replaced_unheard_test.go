@@ -19,6 +19,7 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -190,4 +191,17 @@ func TestAnOwnEtcdEndsAReplacedMachineBeforeItSpeaksToAnyPeer(t *testing.T) {
 	c.requireAcknowledged(t)
 	c.awaitHealthy(t)
 	require.False(t, fileHas(c.Node("n3").Log, "is an older copy"), "an intact disk was refuted")
+}
+
+func TestAReplacementKeepsItsIdentityThoughTheOldMachineMeetsAPeerThatMissedTheMove(t *testing.T) {
+	t.Parallel()
+	if knownbug.Sometimes(t, "replaced-machine-returns") {
+		return
+	}
+	c := startMissedMove(t, localcluster.Config{})
+	c.meet(t)
+	c.restart(t, c.Node("n3"), c.Node("n1"), c.Node("n2"))
+	c.client = c.dial(t, c.Endpoints()...)
+	c.awaitHealthy(t)
+	require.False(t, fileHas(c.Node("n3").Log, "is an older copy"), "the intact replacement counts as a lost disk")
 }

@@ -3,7 +3,10 @@ package vouch
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 func (w *world) restore(names ...string) {
@@ -100,4 +103,38 @@ func TestADiskThatGoesBackToARestoreIsNoRivalOfOneThatWasOlderThen(t *testing.T)
 	w.restartFrom("a", restored)
 	w.run(long)
 	require.True(t, w.nodes["a"].state.lasting)
+}
+
+func TestARivalThatComesLateStopsNoNodeThatServes(t *testing.T) {
+	if knownbug.Open(t, "rehearsal-refutes-live-disks") {
+		return
+	}
+	w := newWorld("a", "b", "c")
+	rehearsed := w.rehearse("c")
+	w.restore(w.names...)
+	w.run(long)
+	w.nodes["c"].disk = rehearsed
+	w.restore("c")
+	w.run(long)
+	require.False(t, w.verdict("a").Refuted)
+}
+
+// d has an empty disk, so it has nothing by which to know the other c for a rival. It then takes part in the next restore.
+func TestANewMachineKeepsNoCountOfARival(t *testing.T) {
+	if knownbug.Open(t, "rehearsal-refutes-live-disks") {
+		return
+	}
+	w := newWorld("a", "b", "c", "d")
+	rehearsed := w.rehearse("c")
+	live := w.nodes["c"].disk
+	w.nodes["c"].disk, w.nodes["d"].disk = rehearsed, image{id: w.newID()}
+	w.restore(w.names...)
+	w.run(long)
+
+	w.nodes["c"].disk = live
+	w.restore(w.names...)
+	w.run(long)
+	for _, name := range w.names {
+		assert.False(t, w.verdict(name).Refuted, name)
+	}
 }
