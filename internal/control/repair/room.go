@@ -59,9 +59,7 @@ func (k *Repairer) serveCramped(_ string, bytes *uint64, reply func(*bool, error
 
 // checkRoom fails if a segment's move would cramp a node. If another has room, that counts against the new copy, which is then placed anew.
 func (k *Repairer) checkRoom(t *loop.Task, s *chain.Segment, target loglet.Placement) (err error) {
-	if anyGroup(s.Placement, func(group []loglet.Member) bool {
-		return len(slices.DeleteFunc(slices.Clone(group), func(m loglet.Member) bool { return !k.fillable(m) })) < 2
-	}) {
+	if k.onLastCopy(s) {
 		return nil
 	}
 	for _, m := range target.AllMembers() {
@@ -80,3 +78,20 @@ func (k *Repairer) checkRoom(t *loop.Task, s *chain.Segment, target loglet.Place
 }
 
 var errCramped = errors.New("appends need the space that is left")
+
+func (k *Repairer) onLastCopy(s *chain.Segment) bool {
+	return anyGroup(s.Placement, func(group []loglet.Member) bool {
+		return len(slices.DeleteFunc(slices.Clone(group), func(m loglet.Member) bool { return !k.fillable(m) })) < 2
+	})
+}
+
+// archivedInstead reports whether a segment is due for an archive, and has a copy to replace for which no node has room.
+// It does not wait for that copy then, since it is archiving that frees the room.
+func (k *Repairer) archivedInstead(c *chain.Chain, s *chain.Segment) bool {
+	replaceable := func(group []loglet.Member) bool {
+		return k.improvable(group) && slices.ContainsFunc(k.view.targets, func(name string) bool {
+			return !slices.Contains(k.staying(group), name) && !k.cramped(name, s.End.Bytes)
+		})
+	}
+	return k.isArchive(k.destination(c, s).Protocol) && anyGroup(s.Placement, k.improvable) && !anyGroup(s.Placement, replaceable) && !k.onLastCopy(s)
+}
