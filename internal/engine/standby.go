@@ -27,7 +27,7 @@ func (e *Engine) CreateStandby(t *loop.Task, name string, request chain.SwapRequ
 	} else if e.Store.ClusterVersion() < version.V2 {
 		return api.Errorf(api.Error_INVALID, "a copy of a log needs cluster version %d: upgrade every node, and run 'switchyard upgrade confirm'", version.V2)
 	}
-	request.Source = source
+	request.Source, request.Marked = source, e.Store.ClusterVersion() >= version.V3
 	return e.CreateLog(t, name, request)
 }
 

@@ -240,11 +240,11 @@ func (w *walk) recallPast() {
 		if d := record.Dropped; d != nil && (h.Dropped == nil || d.End.Position >= h.Dropped.End.Position) {
 			h.Dropped = d
 		}
-		if len(chain.Branched(record.Branches, w.e.restore)) >= len(chain.Branched(h.Branches, w.e.restore)) {
+		if len(chain.Branched(record.Branches, h.Restores)) >= len(chain.Branched(h.Branches, h.Restores)) {
 			h.Branches = record.Branches
 		}
 	}
-	h.Branches = slices.DeleteFunc(chain.Branched(h.Branches, w.e.restore), func(b chain.Branch) bool { return !slices.Contains(h.Restores, b.Restore) })
+	h.Branches = chain.Branched(h.Branches, h.Restores)
 }
 
 // walkBack adds the segments before those that the walk has, as far as the trim point.

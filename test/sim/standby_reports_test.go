@@ -9,6 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -89,5 +90,44 @@ func TestBatchesWithoutEntriesMakeNoReaderOfTheSourceForked(t *testing.T) {
 				s.expect(api.AsError(err).GetCode() == want, "a reader that resumes at %d after segment %d gets %v", p, segment, err)
 			}
 		}
+	})
+}
+
+func TestAReaderOfTheSourceIsToldOfAPromotionThoughItsPositionIsTrimmed(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.createStandby("standby")
+		s.importEntry()
+		_, err := askStandby(s.task, s.n2, func(t *loop.Task, log engine.Log) (batch.Position, error) { return log.Promote(t, nil) })
+		s.succeed(err)
+		var own []uint64
+		for range 4 {
+			own = append(own, s.audit.truth.Chain("standby").Open().ID)
+			s.tellStandby(batch.Record{Count: 1, Entries: batch.PackEntries([][]byte{[]byte("own")})})
+			s.operate(func(t *loop.Task, e *engine.Engine) error {
+				_, err := e.Swap(t, "standby", chain.SwapRequest{ID: t.NewID()})
+				return err
+			})
+		}
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
+			_, err := e.Trim(t, engine.Ref{Name: "standby"}, sourceStart+4)
+			return err
+		})
+		s.wait(10 * time.Second)
+		s.expect(s.audit.truth.Chain("standby").First > 1, "the segments are not dropped")
+
+		resume := func(p batch.Position, segment uint64, want api.Error_Code) {
+			_, err := ask(s.task, s.n4, time.Minute, func(t *loop.Task, n *node) (any, error) {
+				for _, err := range n.engine.Gateway.Read(t, n.engine.Logs.Get("standby"), gateway.Range{From: &p, After: &segment}) {
+					return nil, err
+				}
+				return nil, nil
+			})
+			s.expect(api.AsError(err).GetCode() == want, "a reader that resumes at %d after segment %d gets %v", p, segment, err)
+		}
+		resume(sourceStart+1, 7, api.Error_TRIMMED) // The source's entries are from segment 7.
+		resume(sourceStart+2, 7, api.Error_FORKED)
+		resume(sourceStart+2, own[0], api.Error_TRIMMED)
+		resume(sourceStart+3, own[1], api.Error_TRIMMED)
 	})
 }

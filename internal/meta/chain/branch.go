@@ -16,16 +16,21 @@ import (
 // once in 2^32 divided by this.
 const unseenSegments = 1 << 16
 
-// A Branch is what a log has written since one restore. Only a restored cluster has any, and that starts at cluster version 3 or above.
+// A Branch is what a log has written since one restore, or since its promotion. It needs cluster version 3, at which a restored cluster starts.
 type Branch struct {
 	Restore uint64 `json:"restore"`
 	// From is set once the log has gone on. Every entry from there on has a segment that is marked with this restore or a later one.
 	From *batch.Position `json:"from,omitempty"`
 }
 
-// Branched returns a log's branches after one more restore.
-func Branched(earlier []Branch, restore uint64) []Branch {
-	return append(slices.DeleteFunc(slices.Clone(earlier), func(b Branch) bool { return b.From == nil }), Branch{Restore: restore})
+// promotion stands for the restore's ID in a copy's first branch, whose other side is the copy's source.
+const promotion = 0
+
+// Branched returns a log's branches, given its [Head.Restores] with a new one last.
+func Branched(earlier []Branch, restores []uint64) []Branch {
+	return append(slices.DeleteFunc(slices.Clone(earlier), func(b Branch) bool {
+		return b.Restore != promotion && (b.From == nil || !slices.Contains(restores, b.Restore))
+	}), Branch{Restore: restores[len(restores)-1]})
 }
 
 // Mark turns a random ID into one for the open segment's successor.
@@ -48,11 +53,20 @@ func (c *Chain) hash(id, restore uint64) uint32 {
 
 // branchesWith returns the branches once a segment has opened. A standby's readers may name its source's segments, so its branch waits.
 func (c *Chain) branchesWith(next *Segment) []Branch {
-	last := len(c.Branches) - 1
-	if last < 0 || c.Branches[last].From != nil || !c.marked(next.ID, c.Branches[last].Restore) || next.Source != nil && next.Source.Left == nil {
+	if next.Source != nil && next.Source.Left == nil {
 		return c.Branches
 	}
-	return append(slices.Clip(c.Branches[:last]), Branch{c.Branches[last].Restore, new(next.Start)})
+	branches := slices.Clone(c.Branches)
+	for i, b := range branches {
+		switch {
+		case b.From != nil:
+		case b.Restore == promotion && next.Source != nil:
+			branches[i].From = new(*next.Source.Left)
+		case c.marked(next.ID, b.Restore):
+			branches[i].From = new(next.Start)
+		}
+	}
+	return branches
 }
 
 // branchesPastGaps returns the branches without the lost entries with which they begin. A reader may skip those, and keep the ID that it had.
@@ -75,6 +89,9 @@ func (c *Chain) branchesPastGaps() []Branch {
 func (c *Chain) Disowns(id uint64, p batch.Position) bool {
 	for i, b := range slices.Backward(c.branchesPastGaps()) {
 		if b.From != nil && *b.From < p {
+			if b.Restore == promotion && (id == c.ID || c.marked(id, promotion)) { // The first segment has the log's ID.
+				return false
+			}
 			// A later restore may have no branch, if only a segment or an archive remembered it.
 			return !slices.ContainsFunc(c.Restores, func(restore uint64) bool {
 				return c.marked(id, restore) && !slices.ContainsFunc(c.Branches[:i], func(earlier Branch) bool { return earlier.Restore == restore })

@@ -67,7 +67,7 @@ type Head struct {
 	Rebuild uint64 `json:"rebuild,omitempty"`
 	// Restores are the IDs of the restores that the log has come through, with the latest last.
 	Restores []uint64 `json:"restores,omitempty"`
-	// Branches say where it went on after each of those, with the latest last. See branch.go.
+	// Branches say where it went on after its promotion and after each of those, with the latest last. See branch.go.
 	Branches []Branch `json:"branches,omitempty"`
 	// Recovery is set from a restore until the log goes on. See restore.go.
 	Recovery *Recovery `json:"recovery,omitempty"`
@@ -132,6 +132,8 @@ type SwapRequest struct {
 	Gap *SourceGap `json:"gap,omitempty"`
 	// Source, in the request that creates a log, makes that a standby.
 	Source *Source `json:"-"`
+	// Marked gives that standby a [Branch] for its promotion. It needs cluster version 3.
+	Marked bool `json:"-"`
 }
 
 // A Segment is a range of positions and the loglet that holds it.

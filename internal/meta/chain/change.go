@@ -58,6 +58,9 @@ func Create(request SwapRequest, first Segment) *Change {
 	if source := request.Source; source != nil {
 		first.Source, first.Start, head.Trim, head.TrimTarget = source, source.Start, source.Start, source.Start
 	}
+	if request.Marked {
+		head.Branches = []Branch{{Restore: promotion}}
+	}
 	return &Change{Head: head, Segments: []*Segment{&first}}
 }
 
