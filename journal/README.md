@@ -233,7 +233,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | What a user saw | Which | State |
 |---|---|---|
 | [One node on an older copy of its directory loses acknowledged entries, and forks Raft](bugs/older-disk-decides.md) | LIM1, a loss | Fixed |
-| [A machine that was replaced starts again, and ends or refutes its replacement](bugs/replaced-machine-returns.md) | Found by a tester, an outage | Fixed |
+| [A machine that was replaced starts again, and ends or refutes its replacement](bugs/replaced-machine-returns.md) | Found by a tester, an outage | **Partly fixed** |
 | [A moved node's address is saved before its count](bugs/address-saved-before-count.md) | Found in a review, a hang | Fixed |
 | [0.1.0 opens a later build's directories, and refuses a true retry](bugs/old-build-opens-new-directories.md) | Found in a review, a wrong answer | Fixed |
 | [Two builds that are both called "unknown" pass for one](bugs/unnamed-builds-pass-for-one.md) | Found in a review, a wrong answer | Fixed |
@@ -281,7 +281,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`archive` goes from three copies to one file without asking](bugs/one-copy-unasked.md) | Found in a review, a risk of loss | Fixed |
 | [Another segment's part hides an intact mirror, which `accept-loss` then deletes](bugs/foreign-part-hides-mirror.md) | Found in a review, a loss | Fixed |
 | [A slow archive is called damaged, and `status` offers `accept-loss`](bugs/slow-archive-called-damaged.md) | Found in a review, bad advice and a hang | Fixed |
-| [A damaged archive serves a batch that a writer has made up inside an entry](bugs/batch-within-an-entry.md) | Found by a tester, a wrong answer | Fixed |
+| [A damaged archive serves a batch that a writer has made up inside an entry](bugs/batch-within-an-entry.md) | Found by a tester, a wrong answer | **Partly fixed** |
 | [Another segment's bytes in an archived part stop `accept-loss`](bugs/foreign-part-stops-accept-loss.md) | Found by a tester, a hang or a loss | Fixed |
 | [A directory that is not shared becomes an archive, and `accept-loss` gives up what other nodes can read](bugs/unshared-archive.md) | STOR11, a loss | Fixed |
 | [A node that lacks an archive's mount repairs it into its own mount point](bugs/archive-mended-privately.md) | Found by a tester, leading to a loss | Fixed |
@@ -513,7 +513,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A restore forgets a segment's mirror](bugs/restore-drops-mirror.md) | Found by a tester, a loss | Fixed |
 | [Nodes that lost their disks and founded a new cluster pass for intact in a restore](bugs/emptied-nodes-pass-for-intact.md) | Found by a tester, a loss | Fixed |
 | [A restore merges two clusters if one of them cannot name its ancestors](bugs/unknown-ancestor-merges-clusters.md) | Found in a review, a loss | Fixed |
-| [A rehearsal's machine makes the live disks count as lost](bugs/rehearsal-refutes-live-disks.md) | Found by a tester, leading to a loss | Fixed |
+| [A rehearsal's machine makes the live disks count as lost](bugs/rehearsal-refutes-live-disks.md) | Found by a tester, leading to a loss | **Partly fixed** |
 | [A backup from the middle of a restore passes for a rehearsal's](bugs/backup-during-restore.md) | Found by a tester and the simulator, a false refusal | Fixed |
 | [A restore takes a log whose deletion is forgotten for a second history](bugs/namesake-stops-restore.md) | Found by a tester, a false refusal | **Partly fixed** |
 | [A restore from an archive that is not yet mounted ends with no logs](bugs/restore-from-unmounted-archive.md) | Found by a tester, a wrong answer | Fixed |
@@ -537,7 +537,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [An archive that a log no longer uses stops its restore](bugs/unused-archive-stops-restore.md) | Found by a tester, a loss | Fixed |
 | [A log that a restore never knew comes back after its name was deleted](bugs/missed-log-returns.md) | Found by the simulator, a wrong answer | Fixed |
 | [A later round of a restore enables a log that an earlier round found deleted](bugs/round-forgets-deletion.md) | Found by the simulator, a wrong answer | Fixed |
-| [A restored live disk joins a rehearsal that was started again](bugs/live-disk-joins-rehearsal.md) | Found by a tester, a loss | Fixed |
+| [A restored live disk joins a rehearsal that was started again](bugs/live-disk-joins-rehearsal.md) | Found by a tester, a loss | **Partly fixed** |
 | [A live disk that joins a rehearsal deletes the only copy of some entries](bugs/late-disk-deletes-only-copy.md) | Found in a review, a loss | Fixed |
 | [After a wrong `--from`, a live disk that comes late deletes what it wrote last](bugs/late-ancestor-deletes-its-end.md) | Found in a review, a loss | Fixed |
 | [A live disk that joins a rehearsal deletes what it wrote last](bugs/late-disk-deletes-its-end-in-rehearsal.md) | Found in a review, a loss | Fixed |
@@ -639,6 +639,13 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`--encrypt-to` writes in clear, or drops a key](bugs/backup-drops-keys.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |
 | [`--as-node` cannot back a log up or copy it](bugs/as-node-cannot-copy.md) | Found by a model testing the operator's tools, a refusal | Fixed |
 | [A metadata backup that was confirmed as saved does not outlast a power cut](bugs/saved-file-not-durable.md) | Found by a model testing the operator's tools, a loss | Fixed |
+| [A restore with TLS never reaches an operator's own etcd](bugs/own-etcd-needs-admission.md) | Found by a model testing the operator's tools, a hang | Fixed |
+| [`take-archives` never ends if it takes long](bugs/lengthy-change-never-ends.md) | Found by a model testing the operator's tools, a hang | Fixed |
+| [An archive's garbage is forgotten while its volume is not mounted](bugs/unmounted-archive-forgets-garbage.md) | Found by a model testing the operator's tools, a leak | Fixed |
+| [The scrub of the archives skips what was due while its node was down](bugs/archive-scrub-forgets-place.md) | Found by a model testing the operator's tools, damage that is noticed late | Fixed |
+| [A lost copy for which no node has room keeps its segment out of the archive](bugs/replacement-blocks-archiving.md) | Found by a model testing the operator's tools, a hang | Fixed |
+| [A restore just after an accepted loss asks about a backup that it was not given](bugs/given-up-chain-is-detached.md) | Found by the simulator, a needless question | Fixed |
+| [Some space that archiving should free never comes back](bugs/archives-leave-space.md) | Found by a tester, a leak | **Open** |
 | [A restore of a standby's cluster leaves a cursor at the source](bugs/restored-standby-leaves-cursor.md) | Found by a model testing the operator's tools, a leak | **Open** |
 | [A restore deletes the only intact copy of an archived segment](bugs/restore-deletes-last-intact-copy.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [One clock that is behind has archived segments deleted at once](bugs/notice-dated-by-wrong-clock.md) | Found by a model testing the core, a broken promise | Fixed |

@@ -32,7 +32,7 @@ A client keeps one number and sends it back. The node does all the judging.
 
 ## What it cannot do
 
-A bare position has no protection, and a stored cursor is one. A reader whose position is trimmed or lost learns of the fork [only if the chain still shows it](bugs/gap-hides-fork.md).
+A bare position has no protection, and a stored cursor is one. A reader whose position is trimmed or lost learns of the fork [by a mark in the restored log's IDs](bugs/gap-hides-fork.md).
 If the log has never heard of the reader's segment, the node cannot say where the two parted.
 
 The tests are the files named `fork_test.go` in `test/e2e` and `client`, and `test_fork.py`.

@@ -1,6 +1,6 @@
 # A damaged archive serves a batch that a writer has made up inside an entry
 
-Found by a tester of [the search for intact batches](archive-bit-costs-segment.md), which caused it. A wrong answer. **Fixed.**
+Found by a tester of [the search for intact batches](archive-bit-costs-segment.md), which caused it. A wrong answer. **Partly fixed.**
 
 - **How it showed.** An entry held a well-formed batch with its own segment's ID. After one bit of the real batch's header had flipped in the archive, or the part was cut short there, reads gave the made-up entry, even for an intact position before it.
   It takes a writer who knows the open segment's random ID. The tester read that from a node's disk, and found no call that shows it.
@@ -12,3 +12,5 @@ Found by a tester of [the search for intact batches](archive-bit-costs-segment.m
 - **Tests.** The three tests named `TestABatchWithinAnEntryIsNotServed...` in `internal/loglets/archive`, and `TestAnAcceptedLossSavesWhatFormat4CannotProveBehindALostHeader` in `internal/control/repair`.
 - **Cost.** In format 4, with no intact mirror, a lost header also takes the batches behind it out of the log, and into that file. That goes as far as the next known beginning: about 16 KiB of small batches,
   the rest of a block of large ones, or the rest of the part if the index is lost too.
+- **Still open.** Nothing rewrites format 4 as format 5, so old archives keep that cost. A rewrite was not tried: it would double an archive's space until the old objects may go, and fail for good in one that is read-only.
+  The marked test is `TestALostHeaderInAnArchiveFromBeforeAnUpgradeCostsNoIntactBatch`.

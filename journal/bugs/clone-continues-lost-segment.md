@@ -9,6 +9,7 @@ Found in a review, a wrong answer. **Fixed.**
   So does one below a lost segment, if two disks or more are gone and the backup does not name it. The question is withdrawn if a node or an archive that answers later brings the link.
 - **Rejected.** To call this a case that no restore can know. The operator can know, and was not asked.
 - **Cost.** A restore from older disks with a later archive now takes `--from detached`, and so may one that has lost a majority.
-- **Limit.** With at most one disk gone, a segment below a lost one is still taken on the archive's word, since [one damaged object](bad-object-stops-restore.md) would otherwise stop every log. So are all those of a restore from an archive alone.
-  A clone's is shown there only if the live segment of that number and the one after it are both gone without trace, so that no input knows of the live past.
+- **Second fix.** With at most one disk gone, a segment below a lost one was still taken on the archive's word, and so was every one in a restore on new machines.
+  Such a log is now disabled, with the reason, until `log confirm` or a restore with `--from detached` or `--ignore detached`. Only that log waits, since [one damaged object](bad-object-stops-restore.md) is enough to raise the question.
+  That costs one more `log confirm`, unless the backup names those segments.
 - **Tests.** `unlinked_test.go` in `internal/recovery`.

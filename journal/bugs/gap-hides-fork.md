@@ -5,5 +5,10 @@ Found by a tester, a wrong answer. **Fixed.**
 - **How it showed.** A reader had positions 3 to 7 of another history. The log had other entries from 3 to 6, and had lost 6 to 9. The reader got `LOST`, went on at 9, and never learned of the other entries.
 - **Cause.** The node compared only the entry just before the reader's position, and did so after it had checked the trim point.
 - **Fix.** `FORKED` comes first whenever the chain shows that another segment wrote that entry, or wrote an earlier one after the reader's segment had ended.
-- **What no fix covers.** If the entry is lost or dropped and the chain does not know the reader's segment, that segment may as well have been lost or dropped itself. The reader gets `LOST` or `TRIMMED`, which say that its past is unchecked.
-- **Test.** `TestAReaderIsToldOfAForkThoughItsPositionIsLostOrTrimmed` in `internal/control/repair`.
+- **Second fix.** If the chain did not know the reader's segment, that might as well have been lost or dropped itself, so the reader still got `LOST` or `TRIMMED`.
+  A restored log now [marks its segments' IDs](../../internal/meta/chain/branch.go) with the restore, and records from which position on. A reader beyond that position whose ID lacks the mark gets `FORKED`. The manifests carry the record through later restores.
+  A copy does the same for its promotion, if it was made at cluster version 3.
+- **Rejected.** `FORKED` for every unknown ID. A database's replica that had read a segment which no disk remembers would stop, and might hold the only copy of those writes.
+- **Cost.** Two segments of a restored log with the same number have the same ID once in 2^31 times. An unmarked ID passes for a marked one about once in 65,000 times.
+- **What no fix covers.** The IDs around a fork that 0.2.0 made have no marks, so a lost segment's ID and a missed one's are both just random. Nor is a fork's position known after a restore with neither a disk nor a backup. Such a reader gets `LOST` or `TRIMMED`.
+- **Tests.** `fork_test.go` in `internal/control/repair`, and `TestAReaderOfTheSourceIsToldOfAPromotionThoughItsPositionIsTrimmed` in `test/sim`.

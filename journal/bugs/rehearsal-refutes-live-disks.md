@@ -1,6 +1,6 @@
 # A rehearsal's machine makes the live disks count as lost
 
-Found by a tester of [another fix](abandoned-restore-returns.md), leading to a loss. **Fixed.**
+Found by a tester of [another fix](abandoned-restore-returns.md), leading to a loss. **Partly fixed.**
 
 - **How it showed.** A restore was rehearsed on copies of the disks, and one of those machines was given to a real restore. Every live disk got a new identity, so the next restore needed `accept-loss`.
 - **Cause.** The machine had heard counts from the other copies, which the live disks lack. That is just the evidence by which an older disk is caught, and every witness kept it.
@@ -16,4 +16,7 @@ Found by a tester of [another fix](abandoned-restore-returns.md), leading to a l
   If most of a rehearsal's members are started as they are, that is the rehearsal running, and a restored live disk joins it as a late machine.
 - **Tests.** `TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost`, with a case for each of those, and `TestTheLiveDisksGoOnOnceAClonesMachineHasBeenTakenAway`, in `test/sim`.
   `TestARehearsalsMachineLeavesTheLiveDisksAsTheyAre`, `TestRestoredDisksDoNotJoinARehearsalsMachineThatWasNotRestored` and `TestARehearsalsMachineIsKeptOutOfARestoreIntoAnOwnEtcd`, in `test/e2e`. `rivals_test.go`, in `internal/cluster/vouch`.
-- **Cost.** Optional fields in the counter's file and in a witness's messages. A rival that joins late stops the whole cluster until it is taken away and the nodes start again.
+- **Cost.** Optional fields in the counter's file and in a witness's messages.
+- **Still open, and no fix was tried.** A rival that joins late stops the whole cluster until it is taken away and the nodes start again. To serve on would be a guess, since the late disk may be the live one.
+  And a machine with an empty disk knows nobody for a rival, so it keeps the rival's count. In the next restore it makes the live disk of that name count as an older copy. That was shown in the witnesses' model, and not on real processes.
+  The marked tests are `TestARivalThatComesLateStopsNoNodeThatServes` and `TestANewMachineKeepsNoCountOfARival`.

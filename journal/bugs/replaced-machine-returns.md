@@ -1,6 +1,6 @@
 # A machine that was replaced starts again, and ends or refutes its replacement
 
-Found by a tester of the core, an outage that needs an operator. **Fixed.**
+Found by a tester of the core, an outage that needs an operator. **Partly fixed.**
 
 - **How it showed.** A node was replaced under its name at a new address. Later the old machine booted, with its old settings, and the healthy replacement exited.
   If the directory had been copied to the new machine, the intact copy also gave up its identity for good. With two such machines, three nodes lost their store, and a log on five needed `accept-loss`.
@@ -23,6 +23,7 @@ Found by a tester of the core, an outage that needs an operator. **Fixed.**
 - **What remains, and loses nothing.** The replacement runs on a copy, neither it nor any peer that knows of the move answers, and a peer that has missed the move is up. To that peer and the old machine, this is exactly a restart.
   The two answer nothing, since nobody vouches for their disks, and the old machine ends once an informed peer is up. The copy then counts as a replaced disk, and is filled again from the other replicas.
   It keeps its files. If the other replicas have lost theirs, the log stops, and `accept-loss` keeps every entry that the copy holds.
+  The marked test is `TestAReplacementKeepsItsIdentityThoughTheOldMachineMeetsAPeerThatMissedTheMove`.
 - **Considered.** A node could stay mute until a peer of every majority has answered. But an ordinary restart beside dead nodes looks the same, and there it must be a witness and take `node vouch`.
   The copy could ignore a count from its old address. But that count is also the only proof against a copy that was taken before the old machine's last run.
 - **Tests.** All of `replaced_machine_test.go` and `replaced_unheard_test.go` in `test/e2e`, and of `node/namesake_test.go`.

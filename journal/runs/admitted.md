@@ -110,12 +110,9 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
-- **Four simulated seeds of 20,000 fail in [the check for 0.2.0](promises-of-0.2.0.md).** In two, a member of the `etcd` protocol may vote for another that also lacks its last write, which could be a loss.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, in story 18 of `test/restores`, on a busy machine.** It failed in its last restore, after a log had gone on, apparently in a wait of two minutes. Its message was not kept, and 14 later runs passed.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
 - **Seen once, in [the last check](promises-once-more.md).** `busy-blackout` broke B14 by 0.9 s on shared cores. `TestChaos` in `replica` did not resume after a wipe, on four busy cores, and its seed is lost.
   After a swap from five replicas to three, the old segments kept `node retire` waiting. A swap that lost two of five nodes stopped its log, probably as in [this bug](../bugs/successor-lost-in-swap.md).
 - **Only read, then.** A retired key may tell a node that missed the retirement that all the others have retired.
-  A witness may keep a count of an unmet node before it knows that node for a rival. Private copies of an archive from before [that fix](../bugs/archive-mended-privately.md) are not noticed.
-- **Only read.** A node that cannot see an archive keeps its replaced copies of that archive's segments for ever, and says so only in its debug log.

@@ -44,9 +44,9 @@ The simulator ran 20,000 fresh seeds, in blocks of 250 from 42,000,001 and from 
 
 | Seed | Failure | What is known |
 |---|---|---|
-| 42008461, 42010642 | "n3 may elect n1 in the etcd protocol, and neither has its last write" | This is a check of safety, in a model of three voters. In both seeds n1 gets an older disk and then n2 an empty one, so two of the three disks have lost writes, which is outside promise 1. Whether the members could have noticed that, and waited, was not traced |
-| 42002127 | A second restore, just after an accepted loss, calls the backup "detached" and waits for a choice of history | The simulated operator does not answer, so the log stays stopped. Whether the question was due was not traced |
-| 43000896 | "log scratch goes on by the word of n1, whose disk is an older copy" | Nothing was lost. The log was 3 ms old and had committed nothing, and a restore lets such a log go on without a seal. The check seems to omit that case: with it excused, the seed passes every other check |
+| 42008461, 42010642 | "n3 may elect n1 in the etcd protocol, and neither has its last write" | This is a check of safety, in a model of three voters. In both seeds n1 gets an older disk and then n2 an empty one, so two of the three disks have lost writes, which is outside promise 1. The members could have noticed that, and [now wait](../bugs/emptied-partner-counts.md) |
+| 42002127 | A second restore, just after an accepted loss, calls the backup "detached" and waits for a choice of history | The simulated operator does not answer, so the log stays stopped. The question was not due, and [that is fixed since](../bugs/given-up-chain-is-detached.md) |
+| 43000896 | "log scratch goes on by the word of n1, whose disk is an older copy" | Nothing was lost. The log was 3 ms old and had committed nothing, and a restore lets such a log go on without a seal. The check omitted that case. It now goes by its own record of what has committed, and the seed passes |
 
 `make upgrade-check` passed at `c06bcc32`, which differs from `53b7fd61` only in documents.
 
