@@ -101,9 +101,13 @@ func TestAReaderOfTheSourceIsToldOfAPromotionThoughItsPositionIsTrimmed(t *testi
 		_, err := askStandby(s.task, s.n2, func(t *loop.Task, log engine.Log) (batch.Position, error) { return log.Promote(t, nil) })
 		s.succeed(err)
 		var own []uint64
-		for range 4 {
+		for i := range uint64(4) {
 			own = append(own, s.audit.truth.Chain("standby").Open().ID)
-			s.tellStandby(batch.Record{Count: 1, Entries: batch.PackEntries([][]byte{[]byte("own")})})
+			tail := s.standbyTail()
+			record := batch.Record{Writer: batch.NameWriter("", "w"), Sequence: i, HasEpoch: true, Epoch: tail.Epoch, Count: 1, Entries: batch.PackEntries([][]byte{[]byte("own")})}
+			record.Sign()
+			answer := s.tellStandby(record)
+			s.expect(answer.Code == 0, "an append gets %v", answer)
 			s.operate(func(t *loop.Task, e *engine.Engine) error {
 				_, err := e.Swap(t, "standby", chain.SwapRequest{ID: t.NewID()})
 				return err
