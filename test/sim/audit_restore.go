@@ -324,6 +324,9 @@ func (a *auditor) replay(log *auditedLog, d *dossier, end batch.Boundary) bool {
 	if link := d.previous; link != nil && !a.replay(log, a.bySegment[link.ID], link.End) {
 		return false
 	}
+	if gap := log.table.Copy.GapTo; d.previous != nil && gap != 0 && gap == d.segment.Start { // As in [auditor.sealed].
+		log.table.Skip(gap)
+	}
 	applied := d.replayed
 	if d.previous = nil; d.segment.End != nil {
 		applied = d.segment.End.Offset
