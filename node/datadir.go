@@ -147,11 +147,12 @@ func (f *dataDir) update(edit func(*memory)) error {
 
 // renew gives the data directory a new identity, for good. What it holds stays, and may be
 // read, but it answers for no segment and no membership of an etcd cluster.
-func (f *dataDir) renew() error {
+// Unless it has gone back, a part of it has been emptied.
+func (f *dataDir) renew(goneBack bool) error {
 	err := f.update(func(m *memory) {
 		m.Disk = newID()
 		for _, state := range []*members.State{&m.Members, &m.Etcd.Members} {
-			state.Own, state.Founding, state.Renewed = 0, false, true
+			state.Own, state.Founding, state.Renewed = 0, false, goneBack
 		}
 	})
 	if err != nil {

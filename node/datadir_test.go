@@ -132,7 +132,25 @@ func TestANewIdentityEndsBothMemberships(t *testing.T) {
 	require.NoError(t, err)
 	defer f.close()
 	require.NoError(t, f.update(func(m *memory) { m.Members.Own, m.Etcd.Members.Own = 1, 2 }))
-	require.NoError(t, f.renew())
+	require.NoError(t, f.renew(true))
 	require.Zero(t, f.get().Members.Own)
 	require.Zero(t, f.get().Etcd.Members.Own)
+}
+
+// A partner's empty log is believed only if its disk has gone back.
+func TestADirectoryWhoseVolumeIsEmptyHasNotGoneBack(t *testing.T) {
+	for name, goneBack := range map[string]bool{"an earlier label": true, "no label": false} {
+		f, err := openDataDir(t.TempDir(), "a", "")
+		require.NoError(t, err)
+		defer f.close()
+		require.NoError(t, f.update(func(m *memory) { m.Cluster, m.Members.Own = "c", 1 }))
+		if goneBack {
+			require.NoError(t, f.labelSegments(labelFile, []byte("earlier")))
+		} else {
+			require.NoError(t, os.Remove(f.path(labelFile)))
+		}
+		require.NoError(t, f.takeSegments())
+		require.Zero(t, f.get().Members.Own, name)
+		require.Equal(t, goneBack, f.get().Members.Renewed, name)
+	}
 }

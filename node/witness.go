@@ -44,7 +44,7 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 		},
 		Refuted: func(why string) {
 			r.config.Logger.Warn("this data directory is an older copy, and starts again under a new identity", "why", why)
-			r.loop.Offload(func(context.Context) { r.cancel(cmp.Or(r.dataDir.renew(), errRenewed)) }, func() {})
+			r.loop.Offload(func(context.Context) { r.cancel(cmp.Or(r.dataDir.renew(true), errRenewed)) }, func() {})
 		},
 	})
 	if err != nil {
