@@ -32,3 +32,21 @@ func TestAFullTableEmptiesUnderAQuota(t *testing.T) {
 		s.soon(3*time.Second, "the refused key has landed in the larger table", lands(s, refused))
 	})
 }
+
+func TestAFullTableEmptiesUnderAQuotaThoughTheLogIsHandedOverOften(t *testing.T) {
+	t.Parallel()
+	limits := dedup.DefaultLimits
+	limits.Bytes, limits.Window = 4<<10, 2*time.Second
+	tell(t, setting{limits: limits}, func(s *scenario) {
+		s.setQuota("log", 0, 1<<40)
+		refused := s.fillWithKeys(s.task, s.n2)
+		s.soon(6*limits.Window, "the refused key has landed", func() (landed bool) {
+			s.swapTo("quorum")
+			for i := 0; i < 6 && !landed; i++ {
+				s.wait(100 * time.Millisecond)
+				landed = refused.flush(s.task, s.n2, time.Second)
+			}
+			return landed
+		})
+	})
+}

@@ -66,9 +66,14 @@ func (s *Sequencer) fillsQuota(e batch.Boundary) bool {
 //
 // Only a tick moves the table's clock and its limits. A full table refuses the very appends that would carry one, so
 // it would stay full for good. A tick takes a block of each disk, so these are spaced: a table empties after about 64 of them.
+// The time after a segment's last tick is not counted. So in a young segment they come sooner, and a fifth of its life counts however short that is.
 func (s *Sequencer) tableNeedsTick(now, lastTick time.Time) bool {
 	limits, elapsed := s.limits(), now.Sub(lastTick)
-	return !s.TableFull.Before(now) && elapsed >= time.Second && (elapsed >= limits.Window/64 || limits != s.dedupState.table.Limits())
+	spacing := time.Second
+	if limits == s.dedupState.table.Limits() {
+		spacing = max(spacing, limits.Window/64)
+	}
+	return !s.TableFull.Before(now) && elapsed >= min(spacing, max(100*time.Millisecond, 4*lastTick.Sub(s.log.Opened)))
 }
 
 // answerUnwritten answers the first submissions in the queue, which have been decided and have nothing to write.
