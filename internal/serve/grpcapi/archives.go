@@ -74,7 +74,10 @@ func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest)
 				s.Engine.Recorder.PublishTimelines(t)
 			}
 		case err == nil && req.Confirmed:
-			err = s.Engine.Store.CheckAttempt(t)
+			// A late attempt that finds every archive taken succeeds, but vouches for nothing.
+			if err = s.Engine.Store.CheckAttempt(t); api.AsError(err).GetCode() == api.Error_STALE {
+				return &api.TakeArchivesResponse{}, nil
+			}
 		}
 		if err == nil && req.Confirmed {
 			s.Engine.Repairer.VouchOriginal(t)
