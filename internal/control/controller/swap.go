@@ -69,6 +69,7 @@ func (c *Controller) storeRequest(t *loop.Task, log *virtuallog.Log, request cha
 			settled chain.SwapRequest
 			base    chain.Layout // what its blanks were filled from
 			asked   bool
+			waited  = ahead
 		)
 		settle := func(layout chain.Layout) error {
 			settled, base = request, layout
@@ -97,6 +98,10 @@ func (c *Controller) storeRequest(t *loop.Task, log *virtuallog.Log, request cha
 			}
 			return c.RequestSwap(settled), nil
 		})
+		if err == nil && !asked && waited != 0 && ahead != waited && ahead != request.ID {
+			// Another request has taken the turn. One that can no longer be stored says so now, while its client still listens.
+			err = c.logs.Store.CheckAttempt(t)
+		}
 		if err != nil || asked {
 			return err
 		}
