@@ -39,6 +39,10 @@ func (a Answer) Err() *api.Error {
 	case api.Error_TOKEN_REUSED:
 		return fail("this writer and sequence number were used for a different append; the next free number is %d", a.Value)
 	case api.Error_OUT_OF_SEQUENCE:
+		if a.Value == 0 {
+			return fail("the log remembers no append of this writer: a new one's next sequence number is 0, " +
+				"and one that it has forgotten goes on where it was, with a fresh epoch and with settled equal to its sequence")
+		}
 		return fail("this writer's next sequence number is %d", a.Value)
 	case api.Error_ALREADY_LANDED:
 		return fail("this token was used long ago, and its position is forgotten; the next free number is %d", a.Value)

@@ -30,5 +30,8 @@ func TestANameThatWasNeverUsedStartsAtZero(t *testing.T) {
 
 	r.forgotten.giveUp(batch.PrincipalID{1})
 	require.False(t, r.send(from(500, r.newWriter(1, true))).Failed(), "without fingerprints, any name may be one that goes on")
+	unsettled := from(500, r.newWriter(1, true))
+	unsettled.Settled = 0
+	require.ErrorContains(t, r.send(unsettled).Err(), "settled equal to its sequence", "it must not be told only to start again")
 	require.Equal(t, api.Error_OUT_OF_SEQUENCE, r.send(from(500, r.newWriter(2, true))).Code, "another principal still has its fingerprints")
 }
