@@ -653,6 +653,9 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`accept-loss` gives up entries that an earlier archive still has](bugs/earlier-archive-unused.md) | Found by models testing repair and the operator's tools, a loss | Fixed |
 | [A move whose nodes are lost cannot leave a dead mirror](bugs/stalled-move-keeps-its-mirror.md) | Found by a model testing repair, a stall | Fixed |
 | [A restore takes an archive's second name for its mirror](bugs/restore-takes-alias-for-mirror.md) | Found by a model testing the operator's tools, an outage | Fixed |
+| [A restore takes an archive's second name for its mirror](bugs/second-name-takes-mirror.md) | Found by a model testing the operator's tools, an outage | Fixed |
 | [A node that slept through a restore follows the new cluster's metadata](bugs/old-node-follows-restored-store.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |
 | [While the spares are short of room, a damaged copy is not mended from an intact one](bugs/cramped-spare-stops-mending.md) | Found by a model testing the core, a loss | Fixed |
 | [Followers fall behind while a replica with a weak link feeds them](bugs/read-queues-behind-late-feed.md) | Found by the simulator, a slowdown | Fixed |
+| [A restore from older disks and a later backup brings back a cancelled trim](bugs/older-disks-outvote-backup.md) | Found by a model testing the operator's tools, a loss | Fixed |
+| [A writer that a promotion has forgotten is told that its next number is 0](bugs/forgotten-writer-told-zero.md) | Found by a model testing the clients, a wrong answer | Fixed |

@@ -47,12 +47,12 @@ func (b *Recorder) HasCursors(log uint64) bool {
 	return b.logs.Store.Cursors.OnlyForwardsSince(log) <= b.recordedCursors
 }
 
-// recordedCursors merges what the nodes remember of a log's cursors. Of each store the latest record counts. Nothing
-// says which of two stores was the later, so a cursor that both had is put where it holds more back.
+// recordedCursors merges what the nodes remember of a log's cursors. Of each store the latest record counts, unless the backup is later.
+// Nothing says which of two stores was the later, so a cursor that both had is put where it holds more back.
 func (l *logEvidence) recordedCursors() map[string]batch.Position {
 	latest := map[uint64]LogRecord{}
 	for _, record := range l.records {
-		if record.CursorsRevision >= latest[record.Store].CursorsRevision {
+		if record.CursorsRevision >= latest[record.Store].CursorsRevision && !l.backedUp().Covers(record.Store, int64(record.CursorsRevision)) {
 			latest[record.Store] = record
 		}
 	}
@@ -75,5 +75,15 @@ func (l *logEvidence) latestSettings() LogRecord {
 			latest = record
 		}
 	}
+	if backup := l.backedUp(); backup.Covers(latest.Store, int64(latest.Version)) {
+		latest.Policy = backup.Policy
+	}
 	return latest
+}
+
+func (l *logEvidence) backedUp() chain.BackedUp {
+	if l.known == nil || l.known.Recovery == nil {
+		return chain.BackedUp{}
+	}
+	return l.known.Recovery.BackedUp
 }

@@ -32,5 +32,8 @@ func (w *walk) heldTrim() batch.Position {
 		slices.ContainsFunc(w.records, func(other LogRecord) bool { return other.Store != latest.Store }) {
 		return 0 // Versions can be compared only within one store.
 	}
+	if backup := w.backedUp(); backup.Covers(latest.Store, int64(latest.Version)) {
+		return min(latest.HeldTrim, backup.TrimAsked)
+	}
 	return latest.HeldTrim
 }

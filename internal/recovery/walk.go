@@ -200,7 +200,7 @@ func (w *walk) makeHead(last *chain.Segment) {
 	h, d := &w.head, w.e.segment(last.ID).description
 	if w.known != nil {
 		*h = w.known.Head
-		w.recovery = chain.Recovery{Confirmed: h.Recovery.Confirmed, Last: h.Recovery.Last, Beyond: h.Recovery.Beyond, Chosen: h.Recovery.Chosen}
+		w.recovery = chain.Recovery{Confirmed: h.Recovery.Confirmed, Last: h.Recovery.Last, Beyond: h.Recovery.Beyond, Chosen: h.Recovery.Chosen, BackedUp: h.Recovery.BackedUp}
 	}
 	current := w.inKnown(last.Number, last.ID) != nil
 	if d != nil && !current {

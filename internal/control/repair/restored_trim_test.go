@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
@@ -90,5 +91,33 @@ func TestAHeldTrimIsNotRecordedWhileAnOlderNodeCouldCancelIt(t *testing.T) {
 		require.NoError(t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) { return c.CancelTrim(), nil }))
 		r.restore(metastore.NoBackup())
 		require.EqualValues(t, 2, r.releaseTrim())
+	})
+}
+
+// The manifests are those of earlier copies of the disks.
+func TestABackupThatIsLaterThanTheDisksDecidesWhatIsTrimmed(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.holdTrim()
+		require.NoError(t, r.home().SetCursor(r.Task, theLog, "other", 9))
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Age: time.Hour}}))
+		r.Sleep(time.Second)
+		earlier := map[string][]byte{}
+		for name, n := range r.nodes {
+			earlier[name] = n.manifest
+		}
+
+		_, err := r.home().CancelTrim(r.Task, theLog)
+		require.NoError(t, err)
+		require.NoError(t, r.home().SetCursor(r.Task, theLog, "other", 7))
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{}))
+		for _, name := range r.replaceStore(r.backUp()) {
+			r.nodes[name].manifest = earlier[name]
+			r.start(name)
+		}
+		r.Sleep(30 * time.Second)
+
+		assert.Zero(t, r.chain().Policy)
+		assert.EqualValues(t, 7, r.home().Store.Cursors.Of(r.chain().ID, "other")[0].Position)
+		assert.EqualValues(t, 2, r.releaseTrim())
 	})
 }

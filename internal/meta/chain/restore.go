@@ -54,6 +54,22 @@ type Recovery struct {
 	Last uint64 `json:"last,omitempty"`
 	// Beyond is above every position that the log can have given out.
 	Beyond batch.Position `json:"beyond,omitempty"`
+	// BackedUp is what the restore's backup said of the log, if it also said as of when.
+	BackedUp BackedUp `json:"backed_up,omitzero"`
+}
+
+// BackedUp has the settings by which a log is trimmed, as a backup had them. The disks of a restore may be older or newer.
+type BackedUp struct {
+	// The backup has every change up to Revision of the store that the restore with the ID Store made, or of the first store.
+	Store     uint64         `json:"store,omitempty"`
+	Revision  int64          `json:"revision"`
+	Policy    Policy         `json:"policy,omitzero"`
+	TrimAsked batch.Position `json:"trim_asked,omitempty"`
+}
+
+// Covers reports whether the backup knows of all that a store had at a revision.
+func (b BackedUp) Covers(store uint64, revision int64) bool {
+	return b.Revision > 0 && b.Store == store && revision <= b.Revision
 }
 
 // A Choice names the segment that has some number in a log, of several whose begins may have been written.

@@ -30,6 +30,9 @@ type Backup struct {
 	Nodes        []Node        `json:"nodes"`
 	AccessTokens []AccessToken `json:"tokens,omitempty"`
 	Logs         []BackedUpLog `json:"logs"`
+	// Revision is one up to which the backup has every change, or zero if none is known. Store is the [Restoration.ID] of the store that counted it.
+	Revision Revision `json:"revision,omitempty"`
+	Store    uint64   `json:"store,omitempty"`
 	// Quotas are by their patterns.
 	Quotas map[string]Quota `json:"quotas,omitempty"`
 	// Kept are the records of what was given up, and has not been purged.
@@ -73,7 +76,7 @@ type BackedUpLog struct {
 // Backup returns the mirror as it is, with no commit points, and without what [Store.AddCursorsAndAccessTokens] adds.
 func (s *Store) Backup() *Backup {
 	b := &Backup{Format: formatAt(s.ClusterVersion()), Taken: s.endpoint.Now(), Quotas: s.quotasInForce(), Kept: s.kept.list.Records}
-	b.Ignored = s.restoration.Descent.Ignored()
+	b.Ignored, b.Revision, b.Store = s.restoration.Descent.Ignored(), s.seen, s.restoration.ID
 	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
 		b.Nodes = append(b.Nodes, s.nodes[name])
 	}
@@ -148,6 +151,9 @@ func (b *Backup) pairs(id uint64, now time.Time) []Pair {
 	pairs = append(pairs, b.cursorAndTokenPairs()...)
 	for _, log := range b.Logs {
 		c := log.Chain.Restored(log.CommitPoint, log.Last)
+		if b.Revision > 0 && log.Chain.Recovery == nil {
+			c.Recovery.BackedUp = chain.BackedUp{Store: b.Store, Revision: int64(b.Revision), Policy: log.Chain.Policy, TrimAsked: log.Chain.TrimAsked}
+		}
 		pairs = append(pairs, Pair{Key: headKey(c.Name), Value: encode(c.Head)})
 		for segment := range c.Segments.All() {
 			pairs = append(pairs, Pair{Key: segmentKey(c.Name, c.Head, segment.Number), Value: encode(segment)})

@@ -13,6 +13,7 @@ import (
 func (s *Store) AddCursorsAndAccessTokens(t *loop.Task, b *Backup, storeLost bool) (err error) {
 	table, tokens := s.Cursors, s.AccessTokens
 	if storeLost {
+		b.Revision = 0
 		if pairs, revision := s.cursorMirror.salvage(t); revision > 0 {
 			table = new(Cursors)
 			s.Aside(t, func() { err = table.apply(pairs, revision, true) })
