@@ -75,6 +75,14 @@ func TestEachCheckOfALogsLivesCatchesItsLie(t *testing.T) {
 			s.append(true, noSuchLog)
 			s.Got(1, 0, s.append(true, nil))
 		}},
+		"a pipeline that has failed loses a log that lives": {HonestErrors, func(s *saga) {
+			s.delete()
+			s.Creating(s.now())
+			s.Got(1, 0, s.append(true, nil))
+			s.append(true, uncertainty)
+			s.Created(s.now())
+			s.append(true, noSuchLog)
+		}},
 		"an entry is lost": {NoSilentDrop, func(s *saga) {
 			s.append(false, nil)
 			s.delete()

@@ -17,7 +17,8 @@ import (
 )
 
 // A history of endless refusals is perfectly safe, and a load hides whatever moves only when something is appended. So a run
-// ends idle, under a quota and with a copier at work. The logs must then take a new key, stop growing, and have no full table.
+// ends idle, under a quota and with a copier at work. The logs must then take a new key, stop growing, and have neither
+// a full table nor any new problem.
 const (
 	// mostKeys are more than the table of the log churn holds.
 	mostKeys = 200
@@ -26,21 +27,22 @@ const (
 	standby  = "standby"
 )
 
-// rest reports whether a healed cluster, whose load has stopped, does all that.
-func (w *workload) rest() bool {
+// rest checks that a healed cluster, whose load has stopped, does all that.
+func (w *workload) rest() {
 	w.sayf("idle, under a quota and with a standby")
+	left := w.leftByFaults()
 	copier := exec.Command(w.Binary, append(w.cluster.ClientFlags(),
 		"log", "copy", w.audit.name, standby, "--follow", "--endpoints", strings.Join(w.cluster.Endpoints(), ","))...)
 	copier.SysProcAttr = localcluster.ChildAttributes()
 	if !w.insist(copier.Start(), "starting a copier") {
-		return false
+		return
 	}
 	defer func() { _, _ = copier.Process.Kill(), copier.Wait() }()
-	rested := w.mustFinish(checker.ServiceResumes, "an idle log took no new key", w.refillTable) &&
+	_ = w.mustFinish(checker.ServiceResumes, "an idle log took no new key", w.refillTable) &&
 		w.mustFinish(checker.ServiceResumes, "the standby did not catch up", w.awaitStandby) &&
 		w.mustFinish(checker.NoneStopsAnother, "idle logs went on using up their quota", w.awaitQuiet) &&
-		w.mustFinish(checker.TrueStatus, "the table of an idle log was still said to be full", w.awaitRoom)
-	return w.readBack() && rested
+		w.mustFinish(checker.TrueStatus, "an idle cluster had a full table or a new problem", func(ctx context.Context) error { return w.awaitHealth(ctx, left) })
+	w.readBack()
 }
 
 // refillTable sets the quota, fills the table of the log churn, and waits until that has room again.
@@ -108,12 +110,46 @@ func (w *workload) awaitQuiet(ctx context.Context) error {
 	})
 }
 
-func (w *workload) awaitRoom(ctx context.Context) error {
-	return retry(ctx, func() error {
-		status, err := w.gateways[0].Status(ctx, &api.StatusRequest{})
-		if slices.Contains(status.GetProblems(), finding.TableFull.With(w.churn.name).String()) {
-			return fmt.Errorf("status reports %q", status.Problems)
+// A problem is one that a status reports, without the words, which change with time.
+type problem struct{ code, subject string }
+
+func problemsOf(status *api.StatusResponse) (problems []problem) {
+	for _, f := range status.GetFindings() {
+		if f.Severity == "warning" {
+			continue
 		}
-		return err
+		if len(f.Subjects) == 0 {
+			problems = append(problems, problem{code: f.Code})
+		}
+		for _, subject := range f.Subjects {
+			problems = append(problems, problem{f.Code, subject})
+		}
+	}
+	return problems
+}
+
+// leftByFaults returns what any node finds wrong, except for a full table.
+func (w *workload) leftByFaults() (left []problem) {
+	for _, status := range w.status(statusTime) {
+		left = append(left, problemsOf(status)...)
+	}
+	full := string(finding.TableFull.With(w.churn.name).Code)
+	return slices.DeleteFunc(left, func(p problem) bool { return p.code == full })
+}
+
+// awaitHealth waits until no node reports a problem but the given ones.
+func (w *workload) awaitHealth(ctx context.Context, excused []problem) error {
+	return retry(ctx, func() error {
+		all := w.status(statusTime)
+		for _, g := range w.gateways {
+			status := all[g.name]
+			if status == nil {
+				return fmt.Errorf("%s gives no status", g.name)
+			}
+			if slices.ContainsFunc(problemsOf(status), func(p problem) bool { return !slices.Contains(excused, p) }) {
+				return fmt.Errorf("%s reports %q", g.name, status.Problems)
+			}
+		}
+		return nil
 	})
 }

@@ -110,11 +110,15 @@ func Run(ctx context.Context, config Config) (*checker.History, error) {
 		n.torment(ctx)
 	}
 	r.sayf("healed; everything must now finish")
-	if w.finish() && w.rest() && slices.Contains(r.Faults, killAll.name) {
+	finished := w.finish()
+	if finished && slices.Contains(r.Faults, killAll.name) {
 		// What was just read back may have come from memory.
 		n.inject(killAll, r.random(0))()
-		w.probe(checker.ServiceResumes, "after everything was restarted")
-		w.readBack()
+		served := w.probe(checker.ServiceResumes, "after everything was restarted")
+		finished = w.readBack() && served
+	}
+	if finished {
+		w.rest()
 	}
 	n.reviveCrashed()
 	return r.history, n.searchLogs()
