@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"math"
 	"time"
 
@@ -42,6 +43,8 @@ func (w *writer) ensureEpoch() error {
 	if !w.named {
 		identity.Name = api.RandomWriter + rand.Text()
 	} else if used, err = w.nextSequence(identity); err != nil {
+		return err
+	} else if err = w.useUpExpired(identity, used); err != nil {
 		return err
 	}
 
@@ -107,6 +110,28 @@ func (w *writer) nextSequence(identity *api.Writer) (uint64, error) {
 		return api.NewLogClient(to).Append(ctx, request)
 	})
 	return response.GetPosition(), err
+}
+
+// useUpExpired uses the tokens of a named writer's batches that have expired without landing, since the log takes only the next number.
+// To give them to later batches would upset a program that counts its own. Each is used by a batch that
+// fails its condition, which stops any late attempt of the old pipeline from landing behind the hole.
+func (w *writer) useUpExpired(identity *api.Writer, used uint64) error {
+	w.mu.Lock()
+	confirmed, next := w.queue.confirmed, w.queue.sequence
+	w.mu.Unlock()
+	if used == 0 || used < confirmed { // The gap is not of this writer's making.
+		return nil
+	}
+	for sequence := used; sequence < next; sequence++ {
+		request := &api.AppendRequest{Log: w.log.name, Writer: identity, Settled: sequence, Batch: &api.Batch{Sequence: sequence, Generation: new(uint64(noGeneration))}}
+		_, err := query(w.ctx, w.log.client, func(ctx context.Context, to *conn) (*api.AppendResponse, error) {
+			return api.NewLogClient(to).Append(ctx, request)
+		})
+		if err != nil && !errors.Is(err, ErrFenced) && !errors.Is(err, ErrTokenReused) {
+			return err
+		}
+	}
+	return nil
 }
 
 // stale reports whether the writer should take a new epoch before it sends more. The lock is held.

@@ -115,7 +115,7 @@ type WriterOption func(*Writer)
 // journal/deduplication.md.
 func Named(name string, firstSequence uint64) WriterOption {
 	return func(w *Writer) {
-		w.named, w.name = true, name
+		w.named, w.name, w.queue.confirmed = true, name, firstSequence
 		w.queue.join, w.queue.sequence, w.queue.pipelineStart = false, firstSequence, firstSequence
 	}
 }

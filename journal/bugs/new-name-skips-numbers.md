@@ -2,9 +2,9 @@
 
 Found by a model testing the clients, a wrong answer. **Fixed.**
 
-- **How it showed.** `append --writer never-used --sequence 500` landed in a log that had forgotten some other writer. Sequences 0 to 499 then got `EXPIRED`.
-- **Cause.** A writer that the table has forgotten may go on with its numbering. The table allowed that to every writer that it did not hold, although the fingerprints show which names are new.
-- **Fix.** A named writer chooses its number only if it has a fingerprint, or its principal's have been given up. Any other gets `OUT_OF_SEQUENCE` unless it starts at 0.
-- **Tried.** Holding a forgotten name to the number in its fingerprint. The clients pass over the number of a batch that was `EXPIRED`, so their writers could not go on. A forgotten name needs a new epoch to skip, which a client takes only after it has reported that error.
-- **Cost.** None. Only the sequencer decides this, so no table changes.
-- **Tests.** `TestANameThatWasNeverUsedStartsAtZero` in `internal/log/dedup`. The model there had the same mistake, and now has the stricter rule.
+- **How it showed.** `append --writer never-used --sequence 500` landed in a log that had forgotten some other writer. Sequences 0 to 499 then got `EXPIRED`. A model testing the first fix found that a forgotten name could still skip in that way.
+- **Cause.** A writer that the table has forgotten may go on with its numbering. The table allowed that to every writer that it did not hold, although the fingerprints give each name's next number. The clients relied on it, since they pass over the number of a batch that was `EXPIRED`.
+- **Fix.** A named writer chooses its number only if its principal's fingerprints have been given up. Otherwise it gets `OUT_OF_SEQUENCE`, with the number. A client that goes on after an expiry first uses up the numbers that it has passed over, with empty batches that fail their condition.
+- **Rejected.** Giving those numbers to the next batches. A program that counts its sends would replay them under other tokens, and a late attempt of the old pipeline could land behind them.
+- **Cost.** One call for each expired batch that had not landed. A client of 0.2.0 gets `OUT_OF_SEQUENCE` there, and needs a new writer. No table changes.
+- **Tests.** `TestANameSkipsNoSequenceNumberWhileTheTableCanTellItsNext` in `internal/log/dedup`, and the conformance case `expiry/numbers`. The table's model had the same mistake, and now has the stricter rule.

@@ -28,6 +28,36 @@ func aForgottenNameIsNotToldThatNothingLanded(s *session) {
 	s.holds("a", "b")
 }
 
+// The writer was told of a longer window, so its second batch expires. The log still takes only the next number, and the program counts on its own.
+func aNamedWriterKeepsItsNumbersPastAnExpiry(s *session) {
+	s.do("writer name=importer sequence=0", "ok")
+	s.send("entries=a")
+	s.answered("ok 0")
+	s.forgetName("importer")
+	require.NoError(s.t, s.log.SetPolicy(s.ctx, &api.Policy{})) // The log must not forget the name again.
+	s.swap(&api.Layout{})
+	skipper := s.log.NewWriter(client.Named("importer", 500), client.WithEpoch(must(s.log.Bounds(s.ctx))(s.t).Epoch))
+	_, err := skipper.Append(s.ctx, client.Batch{})
+	require.ErrorIs(s.t, err, client.ErrOutOfSequence)
+
+	s.send("entries=b")
+	s.answered("error EXPIRED 0")
+	s.do("resume", "ok")
+	s.send("entries=c")
+	s.answered("ok 1")
+	s.do("writer name=importer sequence=2", "ok")
+	s.send("entries=c")
+	s.answered("ok 1")
+
+	s.do("writer name=importer sequence=9", "ok")
+	for range 2 {
+		s.send("entries=skipped")
+		s.answered("error OUT_OF_SEQUENCE 3")
+		s.do("resume", "ok")
+	}
+	s.holds("a", "c")
+}
+
 // forgetName has other names crowd one out of the log's table, and leaves the tail as it is.
 func (s *session) forgetName(name string) {
 	require.NoError(s.t, s.log.SetPolicy(s.ctx, &api.Policy{DedupWindow: durationpb.New(time.Second), DedupBytes: 64 << 10}))

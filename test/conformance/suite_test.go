@@ -48,6 +48,7 @@ var cases = []testCase{
 	{name: "flush/replay", run: aFlushLooksPastBatchesThatHadLanded},
 	{name: "flush/independent", run: aFlushTellsOfAnIndependentBatch},
 	{name: "expiry/replay", run: aForgottenNameIsNotToldThatNothingLanded},
+	{name: "expiry/numbers", run: aNamedWriterKeepsItsNumbersPastAnExpiry},
 	{name: "expiry/idle", run: anIdleWriterOutlivesTheLogsMemory},
 	{name: "expiry/unresolved", run: aForgottenAppendIsNotSentAsNew},
 	{name: "expiry/copy", run: func(s *session) { aWriterExpiresInACopyOfItsLog(s, "writer", 1) }},

@@ -9,7 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
-func TestANameThatWasNeverUsedStartsAtZero(t *testing.T) {
+func TestANameSkipsNoSequenceNumberWhileTheTableCanTellItsNext(t *testing.T) {
 	r := newTightRig()
 	from := func(sequence uint64, record batch.Record) batch.Record {
 		record.Sequence, record.Settled, record.PipelineStart, record.Epoch, record.HasEpoch = sequence, sequence, sequence, r.Age, true
@@ -26,7 +26,8 @@ func TestANameThatWasNeverUsedStartsAtZero(t *testing.T) {
 	unused := r.newWriter(1, true)
 	require.Equal(t, Answer{api.Error_OUT_OF_SEQUENCE, 0}, r.send(from(500, unused)))
 	require.False(t, r.send(from(0, unused)).Failed())
-	require.False(t, r.send(from(2, forgotten)).Failed(), "a client goes on past an append that has expired")
+	require.Equal(t, Answer{api.Error_OUT_OF_SEQUENCE, 1}, r.send(from(500, forgotten)))
+	require.False(t, r.send(from(1, forgotten)).Failed())
 
 	r.forgotten.giveUp(batch.PrincipalID{1})
 	require.False(t, r.send(from(500, r.newWriter(1, true))).Failed(), "without fingerprints, any name may be one that goes on")

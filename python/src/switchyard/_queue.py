@@ -96,6 +96,7 @@ class Queue:
         # An earlier run of a named writer used the tokens below this. No later batch is sent until those are answered,
         # so that none lands behind one that turns out to have other bytes.
         self.replay_end = 0
+        self.confirmed = sequence  # the number after the last batch that got a position, or else the first
         # How many batches may be unanswered. It is one after a refusal, and each answer adds one.
         self._allowance = MAX_UNANSWERED
         # So many of the oldest batches were queued before the writer last asked whether the log knows it.

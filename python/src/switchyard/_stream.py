@@ -165,7 +165,7 @@ class Stream:
                 error = unknown_outcome(error)  # An earlier attempt lands if the numbers before it are used first.
             identity.used(batch.first_sent or 0)
             if error is None:  # A log that has forgotten a writer gives it no position.
-                identity.checked = batch.last_sent
+                identity.checked, queue.confirmed = batch.last_sent, queue.sequence
             elif not isinstance(error, errors.AlreadyLanded):
                 error = queue.fail(queue.uncertain_if_named(error))
             batch.finish(outcome.position if error is None else error)

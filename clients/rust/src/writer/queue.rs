@@ -89,6 +89,8 @@ pub(super) struct Queue {
     /// An earlier run of a named writer used the tokens below this. No later batch is sent until those are answered,
     /// so that none lands behind one that turns out to have other bytes.
     pub replay_end: u64,
+    /// The number after the last batch that got a position, or else the first.
+    pub confirmed: u64,
     /// How many batches may be unanswered. It is one after a refusal, and each answer adds one.
     allowance: usize,
     /// So many of the oldest batches were queued before the writer last asked whether the log knows it.
@@ -110,6 +112,7 @@ impl Queue {
             independent: options.independent,
             sequence: options.sequence,
             pipeline_start: options.sequence,
+            confirmed: options.sequence,
             allowance: MAX_UNANSWERED,
             ..Default::default()
         }

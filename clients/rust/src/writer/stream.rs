@@ -254,6 +254,7 @@ impl State {
         let batch = queue.pop().expect("a batch has been sent");
         identity.used(batch.first_sent.expect("the batch has been sent"));
         if outcome.is_ok() {
+            queue.confirmed = queue.sequence;
             identity.checked = batch.last_sent; // A log that has forgotten a writer gives it no position.
         }
         queue.answer(batch, outcome.clone());
