@@ -146,7 +146,7 @@ func (l *Lives) Check(h *History) {
 		case code == api.Error_NO_SUCH_LOG && found:
 			fail(HonestErrors, "failed with %v, and was read in life %d", code, f.life)
 		case a.Pipeline && c.failed && code == api.Error_NO_SUCH_LOG && (during == none || c.pipeline != during): // It keeps to a log that is gone.
-		case during != none && (c.knows == during || code == api.Error_NO_SUCH_LOG && !a.Pipeline):
+		case during != none && (c.knows == during || code == api.Error_NO_SUCH_LOG && (!a.Pipeline || c.pipeline == during)):
 			// Only a caller's first append to a new log may fail: as a pipeline's end, or unresolved as to the old log.
 			fail(HonestErrors, "failed with %v all within life %d: %v", code, during, a.Err)
 		}
