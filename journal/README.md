@@ -269,7 +269,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [One flipped bit in one embedded etcd member trims a log, or is spread to every copy](bugs/member-bit-rot.md) | STOR3, a loss | Fixed |
 | [One damaged etcd member stops a node, says that a key is absent, or applies a write alone](bugs/damaged-member-answers.md) | Found later, a loss | Fixed |
 | [A damaged etcd member takes requests while the others are down, and answers them when they return](bugs/damaged-member-answers-late.md) | Found from a tester's lead, a wrong answer | Fixed |
-| [One flipped bit hides a record in one etcd member, and an acknowledged entry is replaced](bugs/member-lacks-record.md) | Found by a tester, a loss | Fixed |
+| [One flipped bit hides a record in one etcd member, and an acknowledged entry is replaced](bugs/member-lacks-record.md) | Found by a tester, a loss | Partly fixed |
 | [A machine that is late for a restore makes every node delete the `etcd` protocol's entries](bugs/late-machine-erases-etcd.md) | Found by a tester, a loss | Fixed |
 | [One flipped bit in one `node.json` erases the `etcd` protocol on all nodes](bugs/flipped-node-json.md) | Found by a tester, a loss | Fixed |
 | [On six nodes, a disk that remembers an earlier five voters forks the metadata store](bugs/older-disk-earlier-voters.md) | Found later, a loss | Fixed |
@@ -473,7 +473,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [While every disk is slow, a log on `etcd` answers no read for over 10 s](bugs/etcd-on-slow-disks.md) | Found later, an outage | **Partly fixed** |
 | [While every disk is slow, the metadata store answers nothing, and no handover ends](bugs/store-on-slow-disks.md) | Found by the suite, a hang | Fixed |
 | [When only `fsync` is slow, the metadata store stops for over a minute](bugs/only-fsync-slow.md) | Found by a tester, a hang | Fixed |
-| [A reused token was acknowledged for other entries, if those end in their own CRC-32C](bugs/reused-token-acknowledged.md) | Found by a tester, a loss | Fixed |
+| [A reused token was acknowledged for other entries, if those end in their own CRC-32C](bugs/reused-token-acknowledged.md) | Found by a tester, a loss | Partly fixed |
 | [A restore carried out a retirement that had been canceled](bugs/restore-revives-retirement.md) | Found by a tester, a broken promise | Fixed |
 | [A client goes back and forth between a cut-off node and a dead one](bugs/client-never-leaves-cut-node.md) | Found by a tester, a hang | Fixed |
 | [A restore refused the cluster's own backup on a node that had joined later](bugs/own-backup-refused.md) | Found by a tester, a wrong refusal | Fixed |

@@ -2,12 +2,14 @@ package dedup
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -34,4 +36,23 @@ func TestARetryOfWhatAnOlderVersionRecordedGetsItsPosition(t *testing.T) {
 
 	require.Equal(t, Answer{}, r.send(checksummed("pay alice 100")))
 	require.Equal(t, api.Error_TOKEN_REUSED, r.send(checksummed("pay bob 1")).Code)
+}
+
+// Among a hundred thousand entries, two are likely to share a digest of 32 bits.
+func TestAReusedTokenIsNoticedAmongAMillionEntries(t *testing.T) {
+	if knownbug.Open(t, "reused-token-acknowledged") {
+		return
+	}
+	texts := map[uint64]string{}
+	for i := range 1 << 20 {
+		text := fmt.Sprint("pay alice ", i)
+		record := checksummed(text)
+		digest := uint64(record.FullDigest())
+		if other, ok := texts[digest]; ok {
+			r := newRig(DefaultLimits)
+			r.send(checksummed(other))
+			require.Equal(t, api.Error_TOKEN_REUSED, r.send(record).Code, "%q was taken for %q", text, other)
+		}
+		texts[digest] = text
+	}
 }

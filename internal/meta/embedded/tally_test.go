@@ -10,6 +10,7 @@ import (
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
 
@@ -110,5 +111,32 @@ func TestTheTallyOutlastsWritesCompactionsAndABuildThatKeepsNone(t *testing.T) {
 			}
 			return nil
 		})
+	}
+}
+
+func TestAWatchDoesNotSkipAReplacedRecordThatTheDatabaseLacks(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "member-lacks-record") {
+		return
+	}
+	config := alone(t, etcd.Metadata)
+	config.CheckFirst = etcd.CheckMetadata
+	member := startLocal(t, config)
+	n := newNode(t, member, nil, "p/")
+	since := n.put(pair{Key: "head", Value: []byte("first")})
+	n.put(pair{Key: "head", Value: []byte("p/replaced")}, pair{Key: "segment", Value: []byte("1")})
+	n.put(pair{Key: "head", Value: []byte("last")})
+	member.Close()
+	editDatabase(t, config.Dir, hide("replaced"))
+
+	if member = startLocal(t, config); member.Suspect() {
+		return
+	}
+	txns, ended := newNode(t, member, nil, "p/").watch(since)
+	select {
+	case txn := <-txns:
+		require.Len(t, txn, 2, "the watch gave a part of a transaction")
+	case err := <-ended:
+		require.Error(t, err)
 	}
 }
