@@ -26,7 +26,7 @@ func ReadValues(dir string, visit func([]byte)) error {
 	}
 	err := readDatabase(datadir.ToBackendFileName(dir), visit)
 	for _, path := range logs {
-		err = errors.Join(err, readLog(path, func(record *walpb.Record) {
+		_, failure := readLog(path, func(record *walpb.Record) {
 			request := new(pb.InternalRaftRequest)
 			if record.GetType() != wal.EntryType || proto.Unmarshal(wal.MustUnmarshalEntry(record.Data).GetData(), request) != nil {
 				return
@@ -34,7 +34,8 @@ func ReadValues(dir string, visit func([]byte)) error {
 			for _, operation := range request.GetTxn().GetSuccess() {
 				visit(operation.GetRequestPut().GetValue())
 			}
-		}))
+		})
+		err = errors.Join(err, failure)
 	}
 	return err
 }

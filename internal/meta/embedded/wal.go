@@ -1,6 +1,7 @@
 package embedded
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ func ReadPosition(dir string) (p Position, _ error) {
 	logs, _ := filepath.Glob(filepath.Join(dir, "member", "wal", "*.wal"))
 	for _, path := range slices.Backward(logs) {
 		var last, snapshot EntryID
-		err := readLog(path, func(record *walpb.Record) {
+		_, err := readLog(path, func(record *walpb.Record) {
 			switch s := new(walpb.Snapshot); record.GetType() {
 			case wal.StateType:
 				p.Term = max(p.Term, wal.MustUnmarshalState(record.Data).GetTerm())
@@ -66,25 +67,33 @@ func CheckLog(dir string, id, synced uint64) error {
 	if len(logs) == 0 {
 		return errors.New("its data is gone")
 	}
-	switch owner, last, err := scanLog(logs[len(logs)-1]); {
+	path := logs[len(logs)-1]
+	switch owner, last, end, err := scanLog(path); {
 	case err != nil:
 		return err
 	case owner != 0 && owner != id:
 		return fmt.Errorf("its data is that of another member, %x", owner)
 	case last < synced:
+		// An older copy has nothing after its last record.
+		if file, err := os.ReadFile(path); err != nil {
+			return err
+		} else if int64(len(bytes.TrimRight(file, "\x00"))) > end {
+			return fmt.Errorf("its log is damaged after entry %d of at least %d", last, synced)
+		}
 		return fmt.Errorf("%w, which ends at entry %d of at least %d", ErrOlderCopy, last, synced)
 	}
 	return nil
 }
 
-// scanLog returns the ID of the member that wrote a log, if that can be read, and its highest index. The path is that of its last file.
-func scanLog(path string) (owner, last uint64, err error) {
+// scanLog returns the ID of the member that wrote a log, if that can be read, its highest index, and where its records end.
+// The path is that of its last file.
+func scanLog(path string) (owner, last uint64, end int64, err error) {
 	var sequence, first uint64
 	if _, err := fmt.Sscanf(filepath.Base(path), "%016x-%016x.wal", &sequence, &first); err != nil {
-		return 0, 0, fmt.Errorf("the name of %s: %w", path, err)
+		return 0, 0, 0, fmt.Errorf("the name of %s: %w", path, err)
 	}
 	last = max(first, 1) - 1
-	err = readLog(path, func(record *walpb.Record) {
+	end, err = readLog(path, func(record *walpb.Record) {
 		switch snapshot := new(walpb.Snapshot); record.GetType() {
 		case wal.MetadataType:
 			if metadata := new(pb.Metadata); proto.Unmarshal(record.Data, metadata) == nil {
@@ -98,22 +107,22 @@ func scanLog(path string) (owner, last uint64, err error) {
 			}
 		}
 	})
-	return owner, last, err
+	return owner, last, end, err
 }
 
-// readLog visits the records of one file of a log.
-func readLog(path string, visit func(*walpb.Record)) error {
+// readLog visits the records of one file of a log, and returns the offset after the last.
+func readLog(path string, visit func(*walpb.Record)) (end int64, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer file.Close()
 	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
 	for record := new(walpb.Record); ; visit(record) {
 		if err := decoder.Decode(record); errors.As(err, new(*fs.PathError)) {
-			return err
+			return 0, err
 		} else if err != nil {
-			return nil // The log ends here, perhaps with a torn record.
+			return decoder.LastOffset(), nil // The log ends here, perhaps with a torn record.
 		}
 		if record.GetType() == wal.CrcType {
 			decoder.UpdateCRC(record.GetCrc())
