@@ -27,7 +27,7 @@ first run on a directory makes the certificate authority, and later runs use it.
 Copy DIR/NAME to its machine, and give it as --certs. To renew, run this again and
 copy again: nothing needs a restart. Clients need only DIR/ca.crt.
 
-Whoever has a node's data directory, or DIR/ca.key, can do anything to the cluster. Keep
+Whoever has a node's certificates, or DIR/ca.key, can do anything to the cluster. Keep
 ca.key off the nodes.`,
 		Example: `  switchyard certs a=10.0.0.1 b=10.0.0.2 c=10.0.0.3,c.example.com
   switchyard certs --server-only db1=10.0.0.9

@@ -75,7 +75,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Have a stopped node start again in a new cluster, which rebuilds the logs from the
 segments on its nodes and in their archives. That recovers what was appended after the
 backup, and logs that were made after it. With no FILE it does without a backup, which
-costs only the access tokens and the cursors.
+costs only the access tokens and the quotas.
 
   1. Stop every node. If the store is an etcd of your own, delete its keys under switchyard/.
   2. Run this, with the same FILE and flags, on each node and on each new machine that
@@ -85,10 +85,10 @@ costs only the access tokens and the cursors.
   5. Unless this is a rehearsal, run 'switchyard metadata take-archives'.
 
 A log goes on by itself once every node of the old cluster has answered from the disk that
-it had. Until then it is read-only. If a node is gone for good, nobody can tell how far the
-log got, so it waits for 'switchyard log accept-loss'. A log that may have been deleted waits
-for 'switchyard log confirm', and so does trimming. The backup's access tokens wait for
-'switchyard access confirm'.
+it had, or all but one if no other's disk can be an older copy. Until then it is read-only.
+If more are gone for good, nobody can tell how far the log got, so it waits for 'switchyard
+log accept-loss'. A log that may have been deleted waits for 'switchyard log confirm', and so
+does trimming. The backup's access tokens wait for 'switchyard access confirm'.
 
 A restore goes on from one history, normally the cluster that all its disks last served. If the
 disks, the backup or an archive show another, such as a rehearsal, it waits and names both.

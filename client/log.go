@@ -77,7 +77,7 @@ func (l *Log) ResetFence(ctx context.Context, generation, fence uint64) (uint64,
 	return response.GetGeneration(), err
 }
 
-// SetCursor creates or moves a named cursor. No trim passes it.
+// SetCursor creates or moves a named cursor. No trim passes it, unless the log's policy limits what cursors may hold.
 func (l *Log) SetCursor(ctx context.Context, name string, position uint64) error {
 	return l.SetCursorAfterSegment(ctx, name, position, 0)
 }

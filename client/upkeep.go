@@ -122,7 +122,7 @@ func (l *Log) Moving(ctx context.Context) (*api.Progress, error) {
 }
 
 // SetPolicy replaces the log's policy, which [Log.Chain] shows. A policy whose
-// limits the log is already beyond must be [Confirmed], and so must a new archive without a mirror.
+// limits the log is already beyond must be [Confirmed], and so must a new archive in a directory without a mirror, or the loss of a mirror.
 func (l *Log) SetPolicy(ctx context.Context, policy *api.Policy, options ...ChangeOption) error {
 	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.SetPolicyResponse, error) {
 		return api.NewAdminClient(to).SetPolicy(ctx, &api.SetPolicyRequest{Log: l.name, LogId: id, Attempt: a, Policy: policy, Confirmed: confirmed(options)})

@@ -116,3 +116,4 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Seen once, in [the last check](promises-once-more.md).** `busy-blackout` broke B14 by 0.9 s on shared cores. `TestChaos` in `replica` did not resume after a wipe, on four busy cores, and its seed is lost.
   After a swap from five replicas to three, the old segments kept `node retire` waiting. A swap that lost two of five nodes stopped its log, probably as in [this bug](../bugs/successor-lost-in-swap.md).
 - **Only read, then.** A retired key may tell a node that missed the retirement that all the others have retired.
+- **Seen once, in a draft of a test.** A lone embedded member was closed just after it had first started, and took no write for a minute after its restart.
