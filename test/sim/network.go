@@ -143,7 +143,7 @@ func (n *network) reset(from, to string) {
 	if m := n.w.machine(to); m != nil && m.node != nil && n.w.machine(from) != nil {
 		node := m.node
 		n.send(&message{from: from, to: to, method: "reset", arrive: func() {
-			node.deliver(func() { node.engine.Broken(from) })
+			node.hear(func() { node.engine.Broken(from) })
 		}})
 	}
 }
@@ -160,11 +160,20 @@ func (from *node) Send(to string, f rpc.Frame) {
 		case from.store != n.w.store: // The cluster has been restored since, and has another identity.
 		case m.node != nil:
 			node, f := m.node, delivery()
-			node.deliver(func() { node.engine.Receive(from.name, f) })
+			node.hear(func() { node.engine.Receive(from.name, f) })
 		case m.powered:
 			n.reset(to, from.name)
 		}
 	}})
+}
+
+// hear delivers what has come from another node. A real node accepts no connection until its witness has started, so until then that waits.
+func (n *node) hear(f func()) {
+	if n.deaf {
+		n.unheard = append(n.unheard, f)
+	} else {
+		n.deliver(f)
+	}
 }
 
 func (n *network) methodOf(f rpc.Frame) string {
