@@ -661,3 +661,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A writer that a promotion has forgotten is told that its next number is 0](bugs/forgotten-writer-told-zero.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [A swap that waits behind others ends with an unknown outcome](bugs/waiting-swap-ends-unknown.md) | Found by a test that failed on busy cores, a broken promise | Fixed |
 | [A simulated node answers before its first count is on its disk](bugs/simulated-node-answers-before-count.md) | Found by the simulator, a false alarm | Fixed |
+| [Readers of history hold up the appends after a swap](bugs/history-yields-too-slowly.md) | Found by the simulator, a slowdown | Fixed |

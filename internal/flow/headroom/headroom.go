@@ -34,6 +34,8 @@ const (
 	// The limit is set anew at every interval, to a fraction of what was sent or to a little more than it was.
 	interval           = 25 * time.Millisecond
 	decrease, increase = 0.8, 1.05
+	// A long queue lowers it in proportion, since a commit that waits for witnesses passes through five queues in turn.
+	deepestDecrease = 0.5
 	// Readers of history would use all of a limit that has never been tried. So while there are any it rises only to
 	// maxUnused times what is sent, and those that come after a pause of restartAfter start with a share more than that.
 	// Until frames then first queue, the limit rises by startIncrease.
@@ -145,7 +147,8 @@ func (l *Limiter) adjust(now time.Time) {
 	queued, appendsQueued := l.queues()
 	l.claims.adjust(now, elapsed, queued, appendsQueued, l.limit > 2*l.share(), l.share())
 	if queued > target {
-		l.limit, l.starting = max(decrease*min(l.limit, l.sent.rate), l.share()), false
+		factor := min(decrease, max(float64(target)/float64(queued), deepestDecrease))
+		l.limit, l.starting = max(factor*min(l.limit, l.sent.rate), l.share()), false
 	} else if used := l.limit < maxUnused*l.sent.rate; used && l.starting {
 		l.limit *= startIncrease
 	} else if used || !l.sendsHistory() {
