@@ -582,6 +582,9 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [An idle standby grows by its copiers' reports](bugs/idle-standby-grows.md) | Found by a model trying other systems' reported faults, a loss | Fixed |
 | [A batch without entries makes a reader of a copy FORKED](bugs/empty-batch-decides-fork.md) | Found by a model testing the copies, a wrong answer | Fixed |
 | [Two copies of one past are promoted to the same generation](bugs/promotion-reuses-generation.md) | Found by a model testing the copies, a wrong answer | Fixed |
+| [A token lands twice after the loss of a standby's end](bugs/lost-standby-lands-token-twice.md) | Found by a model testing the copies, a wrong answer | Fixed |
+| [An accepted loss lowers the generation of a promoted copy](bugs/lost-promotion-lowers-generation.md) | Found by a model testing the copies, a wrong answer | Fixed |
+| [A cluster of 0.2.0 lets a deposed leader write to its copy of a promoted log](bugs/old-cluster-keeps-branched-generation.md) | Found by a model testing the copies, a wrong answer | Fixed |
 | [A single append that has landed is told NO_SUCH_LOG](bugs/landed-append-told-no-such-log.md) | Found by a model testing the core, a wrong answer | Fixed |
 | [A new name may start at any sequence number](bugs/new-name-skips-numbers.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [Appends that a standby refused make later ones fail with UNKNOWN](bugs/standby-poisons-writers.md) | Found by a model reviewing the code, a wrong refusal | Fixed |

@@ -39,6 +39,15 @@ func (l Log) RequireCopy() error {
 	return api.Errorf(api.Error_INVALID, "log %q is no standby: it was not made as a copy of another", l.Name())
 }
 
+// KeepSourceCounts must come before an import with a generation or an epoch that [dedup.Outgrows] the counts last returned.
+func (l Log) KeepSourceCounts(t *loop.Task, now chain.SourceCounts) (chain.SourceCounts, error) {
+	if c := l.Chain(); l.engine.Store.ClusterVersion() < version.V3 || c.Left() != nil || !dedup.Outgrows(now.Report(), c.SourceCounts.Report()) {
+		return c.SourceCounts, nil
+	}
+	err := l.log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.RaiseSourceCounts(now), c.Refusal() })
+	return l.Chain().SourceCounts, err
+}
+
 // ImportGap makes a standby skip the positions that its source has lost, if its tail is at the first of them. The answer is as for an import.
 func (l Log) ImportGap(t *loop.Task, from, to batch.Position) (dedup.Answer, error) {
 	answer, err := l.decide(t, batch.GapRecord(from, to))

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,6 +15,9 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
 // A Log is a log in a cluster, as a [Source] or a [Target]. It keeps to the first log that it finds under its name.
@@ -32,6 +37,8 @@ type Log struct {
 	id        uint64
 	log       *client.Log
 	principal string
+	// upgraded is set once the cluster is known to be at version 3.
+	upgraded atomic.Bool
 }
 
 func (l *Log) String() string { return fmt.Sprintf("log %q at %s", l.Name, l.Where) }
@@ -233,13 +240,37 @@ func (l *Log) create(ctx context.Context, of *api.Source) error {
 	return nil
 }
 
+// admit refuses a generation that a node of version 0.2.0 would not raise when a loss is accepted. A deposed leader could then write again.
+func (l *Log) admit(ctx context.Context, p *Piece) error {
+	branched := func(r *api.Run) bool { return dedup.Branched(r.Generation, batch.Position(r.Position)) }
+	if l.upgraded.Load() || !dedup.Branched(p.Report.GetGeneration(), batch.Position(p.Report.GetTail())) && !slices.ContainsFunc(p.Runs, branched) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
+	var cluster *api.IdentifyResponse
+	err := l.Client.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		cluster, err = api.NewLogClient(conn).Identify(ctx, &api.IdentifyRequest{Log: l.Name})
+		return err
+	})
+	if err == nil && version.Version(cluster.ClusterVersion) < version.V3 {
+		err = refusal("the source has been promoted, and a copy of it needs cluster version %d: upgrade every node there, run 'switchyard upgrade confirm', and repeat this command", version.V3)
+	}
+	l.upgraded.Store(err == nil)
+	return err
+}
+
 func (l *Log) write(ctx context.Context, pieces <-chan *Piece, stored func(*Piece)) error {
 	ctx, wait := withPatience(ctx, l.Patience)
 	defer wait.end()
-	counted := make(chan *Piece)
+	counted, refused := make(chan *Piece), make(chan error, 1)
 	go func() { // The caller closes its channel when this call returns, if not before.
 		defer close(counted)
 		for p := range pieces {
+			if err := l.admit(ctx, p); err != nil {
+				refused <- err
+				return
+			}
 			wait.add(1)
 			select {
 			case counted <- p:
@@ -252,6 +283,9 @@ func (l *Log) write(ctx context.Context, pieces <-chan *Piece, stored func(*Piec
 		wait.add(-1)
 		stored(p)
 	})
+	if err == nil && len(refused) > 0 {
+		err = <-refused
+	}
 	return l.explain(wait.explain(cmp.Or(err, ctx.Err())))
 }
 

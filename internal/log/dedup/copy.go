@@ -122,6 +122,21 @@ func (t *Table) applyCopied(r *batch.Record) {
 	}
 }
 
+// RecallPromotion promotes a standby that has no record of its promotion, since that is lost or a loss has taken its place.
+// The copiers' reports may be lost too, so it takes one that was kept elsewhere.
+func (t *Table) RecallPromotion(at batch.Position, kept batch.Report) {
+	t.applyCopied(new(kept.Record()))
+	t.applyCopied(&batch.Record{Verdict: batch.Promotion})
+	t.Copy.At = at
+}
+
+// Outgrows reports whether a source has got so far that the report kept for [Table.RecallPromotion] no longer stands for it.
+// The epoch may lag a little, since the gap after a lost end adds far more to it.
+func Outgrows(now, kept batch.Report) bool {
+	const lag = promotionEpochs / 100
+	return now.Generation/promotionResets > kept.Generation/promotionResets || now.Epoch > kept.Epoch+lag
+}
+
 // copyMark begins a checkpoint that has a [Copy]. Any other begins with a window, which is never negative.
 var copyMark = binary.AppendUvarint(nil, math.MaxUint64)
 

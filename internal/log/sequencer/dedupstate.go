@@ -208,15 +208,21 @@ func (l *dedupState) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*dedup
 		}
 	}
 	l.at = end
+	sawPromotion := l.table.Copy.Promoted && filled == 0
 	l.reach(log, open.Start)
 	if filled > 0 || crossesLoss { // A batch without entries may have raised the fence, and its loss leaves no gap.
 		l.restoreFence(c, open.Start)
 	}
-	l.recallPromotion(open.Source)
+	if left := c.Left(); left != nil && !l.table.Copy.Promoted { // Its record was lost with no entry, so no gap stands for it.
+		l.table.Copy.Promoted, l.table.Copy.At = true, *left
+	}
 	if last != nil && last.End.Position < open.Start { // The open segment records the generation, for every later replay.
 		l.table.EndLost()
 		// Even a cluster that gives its own promotions no branch may have copied a generation that has one.
-		if l.table.Copy.Promoted && (h.branch(log) != 0 || l.table.Branched()) {
+		if l.table.Copy.Promoted && (h.branch(log) != 0 || dedup.Branched(l.table.Generation, l.table.Tail)) {
+			if !sawPromotion {
+				l.table.PassBranches()
+			}
 			l.table.BranchOff(c.ID)
 		}
 	}
@@ -233,9 +239,12 @@ func (l *dedupState) reach(log *virtuallog.Log, p batch.Position) {
 	}
 }
 
-// skip takes the table across any lost positions up to p.
+// skip takes the table across any lost positions up to p, and across a promotion that lies among them.
 func (l *dedupState) skip(c *chain.Chain, p batch.Position) {
 	if l.table.Tail < p {
+		if left := c.Left(); left != nil && *left < p && !l.table.Copy.Promoted {
+			l.table.RecallPromotion(*left, c.SourceCounts.Report())
+		}
 		l.table.Skip(p)
 		l.countIn(l.total)
 		l.restoreFence(c, p)

@@ -8,7 +8,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/flow/window"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
-	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -82,11 +81,4 @@ func (s *Sequencer) recordCopy(state dedup.State) {
 		source.CopiedTo, source.Left = c.At, &c.At
 	}
 	s.Segment.Source = &source
-}
-
-// recallPromotion keeps a log from becoming a standby again when the record of its promotion is lost.
-func (l *dedupState) recallPromotion(source *chain.Source) {
-	if c := &l.table.Copy; source != nil && source.Left != nil && !c.Promoted {
-		c.Promoted, c.At = true, *source.Left
-	}
 }

@@ -62,6 +62,8 @@ type Head struct {
 	Migration MigrationTarget `json:"migration,omitzero"`
 	// LostTo is the end of the last gap. See loss.go.
 	LostTo batch.Position `json:"lost_to,omitempty"`
+	// SourceCounts is set in a copy of another log. See source.go.
+	SourceCounts SourceCounts `json:"source_counts,omitzero"`
 
 	// Rebuild is drawn anew whenever a rebuild replaces all the segments at once.
 	Rebuild uint64 `json:"rebuild,omitempty"`

@@ -19,6 +19,28 @@ type Source struct {
 	CopiedFrom uint64         `json:"copied_from,omitempty"`
 }
 
+// SourceCounts are about the highest generation and epoch that a copy has heard of from its source. They are
+// stored before the copy takes in any that is much higher, so they outlive the loss of all its segments.
+type SourceCounts struct {
+	Generation uint64 `json:"generation,omitempty"`
+	Epoch      uint64 `json:"epoch,omitempty"`
+}
+
+// RaiseSourceCounts returns nil if neither count would rise.
+func (c *Chain) RaiseSourceCounts(to SourceCounts) *Change {
+	change := &Change{Head: c.Head}
+	change.Head.SourceCounts = SourceCounts{max(c.SourceCounts.Generation, to.Generation), max(c.SourceCounts.Epoch, to.Epoch)}
+	if change.Head.SourceCounts == c.SourceCounts {
+		return nil
+	}
+	return change
+}
+
+// Report returns the counts as a copier would have reported them.
+func (s SourceCounts) Report() batch.Report {
+	return batch.Report{Generation: s.Generation, Epoch: s.Epoch}
+}
+
 // A SourceGap is positions that a standby skips, because its source has lost them. The standby's sequencer
 // has decided on the gap before any swap request carries it, and from then on keeps the tail at From.
 type SourceGap struct {
@@ -32,6 +54,14 @@ func (c *Chain) FirstPosition() batch.Position {
 		return source.Start
 	}
 	return 0
+}
+
+// Left is where the log left its source, if the open segment records that.
+func (c *Chain) Left() *batch.Position {
+	if source := c.Open().Source; source != nil {
+		return source.Left
+	}
+	return nil
 }
 
 // passSource completes the segment that follows the open one, which ends at a position.

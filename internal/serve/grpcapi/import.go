@@ -61,11 +61,12 @@ func (s *Server) Import(stream api.Log_ImportServer) error {
 			}
 		}
 	})
+	var kept chain.SourceCounts
 	for name := req.Log; err == nil; req, err = stream.Recv() {
 		req.Log = name
 		outcome := make(chan error, 1)
 		outcomes <- outcome
-		if err := s.startImport(ctx, log, req, outcome); err != nil {
+		if err := s.startImport(ctx, log, req, &kept, outcome); err != nil {
 			outcome <- err
 		}
 	}
@@ -80,10 +81,15 @@ func unlessEOF(err error) error {
 }
 
 // startImport submits a request behind the stream's earlier ones. Unless it fails, the outcome follows.
-func (s *Server) startImport(ctx context.Context, log engine.Log, req *api.ImportRequest, outcome chan<- error) error {
+func (s *Server) startImport(ctx context.Context, log engine.Log, req *api.ImportRequest, kept *chain.SourceCounts, outcome chan<- error) error {
 	records, end, err := importRecords(req)
 	if err != nil {
 		return err
+	}
+	if now := sourceCounts(req); dedup.Outgrows(now.Report(), kept.Report()) {
+		if *kept, err = call(ctx, s, func(t *loop.Task) (chain.SourceCounts, error) { return log.KeepSourceCounts(t, now) }); err != nil {
+			return err
+		}
 	}
 	if gap := req.Gap; gap != nil {
 		answer, err := call(ctx, s, func(t *loop.Task) (dedup.Answer, error) {
@@ -108,6 +114,15 @@ func (s *Server) startImport(ctx context.Context, log engine.Log, req *api.Impor
 		})
 	})
 	return nil
+}
+
+// sourceCounts returns the highest generation and epoch in a request.
+func sourceCounts(req *api.ImportRequest) chain.SourceCounts {
+	counts := chain.SourceCounts{Generation: req.Report.GetGeneration(), Epoch: req.Report.GetEpoch()}
+	for _, run := range req.Runs {
+		counts.Generation = max(counts.Generation, run.Generation)
+	}
+	return counts
 }
 
 // importOutcome is nil if the standby has reached a request's end, whether this attempt took it there or another did.

@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+)
+
+// Every log here descends from one that has failed over and back, so its generation and its epochs are far beyond its positions.
+func TestACopyThatLosesItsEndGoesBeyondEveryEarlierGenerationAndEpoch(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 4})
+	run := c.command(t)
+	bounds := func(name string) *api.TailResponse { return must(c.client.Log(name).Bounds(bounded(t)))(t) }
+	c.createLog(t, "source0", nil, "first")
+	for i := range 4 {
+		run.ok("log", "copy", fmt.Sprint("source", i), fmt.Sprint("source", i+1))
+	}
+	on := func(node string, args ...string) []string {
+		return append(args, "--replicas", "1", "--nodes", node, "--pin", "--yes")
+	}
+	run.ok(on("n4", "log", "copy", "source4", "promoted")...)
+	for name, node := range map[string]string{"wholly-lost": "n4", "partly-lost": "n1"} {
+		copier := run.start(on(node, "log", "copy", "source4", name, "--follow")...)
+		await(t, "the standby has the entry", func() bool {
+			tail, _ := c.client.Log(name).Tail(bounded(t))
+			return tail == 1
+		})
+		require.Zero(t, copier.interrupt())
+	}
+	must(c.client.Log("partly-lost").Swap(bounded(t), &api.Layout{Replicas: 1, Nodes: []string{"n4"}}, client.Confirmed))(t)
+	earlier := map[string]*api.TailResponse{"promoted": bounds("promoted"), "wholly-lost": bounds("source4"), "partly-lost": bounds("source4")}
+
+	c.Node("n4").Kill()
+	for name, before := range earlier {
+		_, advice, _ := strings.Cut(run.eventually("log", "accept-loss", name, "--from", "0"), "  switchyard ")
+		run.ok(strings.Fields(advice)...)
+		after := bounds(name)
+		require.Greater(t, after.Generation, before.Generation, name)
+		require.Greater(t, after.Epoch, before.Epoch, name)
+	}
+	// A writer without a fence outlives the loss.
+	w := c.client.Log("promoted").NewWriter(client.InGeneration(earlier["promoted"].Generation))
+	defer w.Close()
+	must(w.Append(bounded(t), client.Batch{Entries: [][]byte{[]byte("next")}}))(t)
+}
+
+func TestAPromotedLogIsNotCopiedToAClusterThatMayHaveOlderNodes(t *testing.T) {
+	t.Parallel()
+	east, west := start(t, small), start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "2"}})
+	run, target := east.command(t), "--target-endpoints="+strings.Join(west.Endpoints(), ",")
+	east.createLog(t, "plain", nil, "first")
+	run.ok("log", "copy", "plain", "promoted")
+
+	run.ok("log", "copy", "plain", "plain", target)
+	require.Contains(t, run.fails("log", "copy", "promoted", "promoted", target), "upgrade confirm")
+	require.Zero(t, must(west.client.Log("promoted").Bounds(bounded(t)))(t).Copy.Report.Generation)
+	west.confirmUpgradeFrom(t, version.V2)
+	run.eventually("log", "copy", "promoted", "promoted", target)
+	require.Equal(t, []string{"first"}, readAll(t, west.client.Log("promoted")))
+}
