@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/switchyard-log/switchyard/blob/internal/stall"
 )
@@ -64,6 +65,14 @@ func (f Directory) Put(ctx context.Context, name string, r io.Reader) error {
 	defer lent.takeBack()
 	_, err := detach(ctx, f, func(ctx context.Context, watch *stall.Watch) (any, error) { return nil, f.put(ctx, watch, name, lent) }, nil)
 	return err
+}
+
+// Birth returns when an object's file was made, which no copy of the file keeps. It is zero if the system does not tell.
+func (f Directory) Birth(ctx context.Context, name string) (time.Time, error) {
+	if err := CheckName(name); err != nil {
+		return time.Time{}, err
+	}
+	return detach(ctx, f, func(context.Context, *stall.Watch) (time.Time, error) { return birth(f.path(name)) }, nil)
 }
 
 // A lentReader keeps a Put that was left behind from using its caller's reader.

@@ -26,7 +26,7 @@ const (
 )
 
 // A Directory is a [Store] at that path. Its calls end when they stall or their contexts end, even if the file system hangs.
-// Once a process has seen an object there, its Puts fail while the directory is missing or empty, as when its volume is not mounted.
+// Once a process has seen an object there, its Puts fail while the directory is missing or bare, as when its volume is not mounted.
 type Directory string
 
 func (f Directory) path(name string) string {
@@ -121,7 +121,7 @@ func (f Directory) open(name string) (*os.File, error) {
 	}
 	file, err := os.Open(f.path(name))
 	if err == nil {
-		f.NoteInUse()
+		inUse.Store(f, name)
 	}
 	return file, err
 }
@@ -156,8 +156,10 @@ func (f Directory) list(watch *stall.Watch, prefix string) ([]Object, error) {
 		}
 		return err
 	})
-	if len(objects) > 0 {
-		f.NoteInUse()
+	if len(objects) > 0 && prefix != "" {
+		inUse.Store(f, objects[0].Name)
+	} else if len(objects) > 0 { // It may be a stray file in the bare mount point, so it takes no known object's place.
+		inUse.LoadOrStore(f, objects[0].Name)
 	}
 	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
 	return objects, err

@@ -2,47 +2,86 @@ package blob
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"sync"
+
+	"github.com/switchyard-log/switchyard/blob/internal/stall"
 )
 
-// When a directory's volume is unmounted, its path leads to nothing, or to an empty mount point. What is put there is hidden once
+// When a directory's volume is unmounted, its path leads to nothing, or to a bare mount point. What is put there is hidden once
 // the volume is back, and by then its writer may have let go of the only other copy. Nothing tells that from a directory that has been
 // lost. So a process that has seen objects in a directory does not begin it again: an operator does, by making its folder for unfinished Puts.
+// A bare mount point need not be empty, so only that folder or a known object shows that the volume is there.
 
-// inUse has each [Directory] in which this process has stored or found an object.
+// inUse has each [Directory] in which this process has stored or found an object, with the name of one if that is known.
 var inUse sync.Map
 
 // NoteInUse is for a caller that knows from its own records that the directory has objects, though this process has not seen any.
-func (f Directory) NoteInUse() { inUse.LoadOrStore(f, nil) }
+func (f Directory) NoteInUse() { inUse.LoadOrStore(f, unfinished) }
+
+// Begin makes the directory if it is new, as a Put would, and notes that it is in use.
+func (f Directory) Begin(ctx context.Context) error {
+	_, err := detach(ctx, f, func(context.Context, *stall.Watch) (any, error) { return nil, f.prepareRoot() }, nil)
+	if err == nil {
+		f.NoteInUse()
+	}
+	return err
+}
+
+// CheckNeighbours fails if the directory is new, and may be on the volume of one of the others, which are in use, while that is away.
+func (f Directory) CheckNeighbours(ctx context.Context, others []Directory) error {
+	_, err := detach(ctx, f, func(context.Context, *stall.Watch) (any, error) {
+		if !f.lacks(unfinished) {
+			return nil, nil
+		}
+		for _, other := range others {
+			if err := other.CheckMounted(); err != nil && other.mayShareVolume(f) {
+				return nil, fmt.Errorf("%s is not begun, since it may be on the same volume as another: %w", f, err)
+			}
+		}
+		return nil, nil
+	}, nil)
+	return err
+}
+
+// mayShareVolume reports whether another directory lies within all that is left of this one's path, which would be the mount point.
+func (f Directory) mayShareVolume(other Directory) bool {
+	if parent := Directory(filepath.Dir(string(f))); f.lacks(".") && parent != f {
+		return parent.mayShareVolume(other)
+	}
+	relative, err := filepath.Rel(string(f), string(other))
+	return err == nil && filepath.IsLocal(relative)
+}
+
+func (f Directory) lacks(name string) bool {
+	_, err := os.Stat(f.path(name))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// CheckMounted fails if the directory is missing or bare. One that has been in use never is, even once all its objects are deleted.
+func (f Directory) CheckMounted() error {
+	if known, used := inUse.Load(f); f.lacks(unfinished) && (!used || f.lacks(known.(string))) {
+		return fmt.Errorf("%s was in use, and is now missing or bare, as if not mounted; mount its volume, or if it is lost for good, run 'mkdir -p %s' as the user who writes there", f, f.path(unfinished))
+	}
+	return nil
+}
 
 // prepareRoot makes the folder for unfinished Puts, and the directory itself if that is new.
 func (f Directory) prepareRoot() error {
 	if _, used := inUse.Load(f); !used {
 		return cmp.Or(makeDir(string(f)), f.makeFolder(unfinished))
-	}
-	if err := f.CheckMounted(); err != nil {
+	} else if !f.lacks(unfinished) { // To make it all the same would begin a directory whose volume has just gone.
+		return nil
+	} else if err := f.CheckMounted(); err != nil {
 		return err
 	}
 	return f.makeFolder(unfinished)
-}
-
-// CheckMounted fails if the directory is missing or empty. One that has been in use never is, even once all its objects are deleted.
-func (f Directory) CheckMounted() error {
-	root, err := os.Open(string(f))
-	if err == nil {
-		_, err = root.Readdirnames(1)
-		root.Close()
-	}
-	if errors.Is(err, fs.ErrNotExist) || err == io.EOF {
-		return fmt.Errorf("%s was in use, and is now missing or empty, as if not mounted; mount its volume, or if it is lost for good, run 'mkdir -p %s' as the user who writes there", f, f.path(unfinished))
-	}
-	return nil
 }
 
 // makeFolder makes a folder and those above it, but never the directory itself, whose volume may go at any moment.

@@ -44,3 +44,15 @@ func TestADirectoryThatWasInUseIsNotBegunAgainUnasked(t *testing.T) {
 		})
 	}
 }
+
+func TestAStrayFileDoesNotMakeABareMountPointPassForItsVolume(t *testing.T) {
+	dir := t.TempDir()
+	store := blob.Directory(dir)
+	require.NoError(t, store.Put(t.Context(), "object", strings.NewReader("x")))
+	require.NoError(t, os.Rename(dir, filepath.Join(t.TempDir(), "away")))
+	require.NoError(t, os.Mkdir(dir, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "NOT_MOUNTED"), nil, 0o600))
+	_, err := store.List(t.Context(), "")
+	require.NoError(t, err)
+	require.ErrorContains(t, store.Put(t.Context(), "object", strings.NewReader("x")), "mount its volume")
+}

@@ -208,6 +208,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	}
 	r.running.Go(r.callChecks)
 	if config.Snapshots != nil {
+		r.beginStore(ctx)
 		r.running.Go(r.takeTurns)
 		r.running.Go(r.watchSnapshots)
 	}

@@ -127,7 +127,7 @@ func (r *Replica[R]) noteStored(position uint64) {
 // expectObjects is for a store that has had snapshots. If it is an empty directory, its volume may not be mounted.
 // Snapshots there would be hidden once it is, and the log would have been trimmed behind them.
 func (r *Replica[R]) expectObjects() {
-	if dir, ok := r.config.Snapshots.(blob.Directory); ok && r.config.Trim {
+	if dir, ok := r.config.Snapshots.(blob.Directory); ok {
 		dir.NoteInUse()
 	}
 }

@@ -31,3 +31,20 @@ func TestNoSegmentIsArchivedWhileTheArchivesVolumeIsAway(t *testing.T) {
 	c.command(t).finishes("archive", "orders", "--to", "file://"+dir, "--yes")
 	c.requireAgreement(t, "orders", []string{"first", "second"})
 }
+
+func TestNoArchiveIsBegunBesideOneWhoseVolumeIsAway(t *testing.T) {
+	t.Parallel()
+	c, volume := start(t, small), filepath.Join(t.TempDir(), "volume")
+	c.createLog(t, "orders", nil, "first")
+	c.command(t).finishes("archive", "orders", "--to", "file://"+volume+"/orders", "--yes")
+	log := c.createLog(t, "bills", nil, "first")
+	swap(t, log, "quorum")
+
+	require.NoError(t, os.Rename(volume, volume+".away"))
+	must(log.Archive(bounded(t), 1, "file://"+volume+"/bills", client.Confirmed))(t)
+	awaitStuck(t, "mount its volume", func() (*api.Progress, error) { return log.Moving(bounded(t)) })
+	require.NoDirExists(t, volume)
+	require.NoError(t, os.Rename(volume+".away", volume))
+	c.command(t).finishes("archive", "bills", "--to", "file://"+volume+"/bills", "--yes")
+	c.requireAgreement(t, "bills", []string{"first"})
+}

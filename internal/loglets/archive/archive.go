@@ -129,29 +129,12 @@ func (s *Store) open(t *loop.Task, p loglet.Placement) (blob.Store, error) {
 	if blobs := s.blobs[p.Location]; blobs != nil {
 		return blobs, nil
 	}
-	blobs, err := loop.Block(t, readPatience, func(ctx context.Context) (blob.Store, error) { return blob.Open(ctx, p.Location) })
+	used := s.directoriesInUse()
+	blobs, err := loop.Block(t, readPatience, func(ctx context.Context) (blob.Store, error) { return openAmong(ctx, p.Location, used) })
 	if err == nil {
 		s.blobs[p.Location] = blobs
 	}
-	// A node that starts while the volume is away must not take the bare mount point for a new archive.
-	if dir, ok := blobs.(blob.Directory); ok && s.hasSegmentsAt(p.Location) {
-		dir.NoteInUse()
-	}
 	return blobs, err
-}
-
-func (s *Store) hasSegmentsAt(location string) bool {
-	if s.Chains == nil {
-		return false
-	}
-	for _, c := range s.Chains() {
-		for segment := range c.Segments.All() {
-			if p := segment.Placement; p.Protocol == api.ArchiveProtocol && (p.Location == location || chain.ArchivedOf(p).Mirror == location) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // Read implements [loglet.Store].
