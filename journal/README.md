@@ -632,6 +632,13 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Imported gaps pass a quota](bugs/gaps-pass-quota.md) | Found by a model testing access control, a broken promise | Fixed |
 | [A read that begins as its log is deleted can crash the node](bugs/deleted-log-listed-twice.md) | Found by a model reviewing the code, a crash that was never seen in a running node | Fixed |
 | [A directory whose volume is away is begun again beneath the mount point](bugs/store-makes-its-root-again.md) | Found by a model reviewing the code, leading to a loss | Fixed |
+| [A following backup reports success although it has lost a part](bugs/idle-follower-vouches-for-lost-part.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |
+| [An idle log never reports a fork, and a dead standby looks up to date](bugs/idle-log-hides-fork.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |
+| [A backup has a part of another history, and its follower confirms it](bugs/backup-takes-another-history.md) | Found by a model testing the operator's tools, a loss | Fixed |
+| [A backup and its duplicate at one mount point share a cursor](bugs/duplicated-backups-share-a-cursor.md) | Found by a model testing the copies, a backup that cannot go on | Fixed |
+| [`log backup` confirms positions whose part has been cut short](bugs/backup-vouches-for-cut-part.md) | Found by a model testing the copies, a wrong answer | Fixed |
+| [A segment is archived beneath a mount point that is not quite empty](bugs/stray-file-passes-for-volume.md) | Found by a model testing the copies, a loss | Fixed |
+| [Replicas write snapshots beneath a bare mount point, and trim behind them](bugs/replica-begins-store-again.md) | Found by a model testing the copies, a loss | Fixed |
 | [A voter that has lost its last write takes the word of an emptied one](bugs/emptied-partner-counts.md) | Found by the simulator, a loss | Fixed |
 | [A replica that has lost its last write ends a segment beside an emptied one](bugs/emptied-replica-counts.md) | Found by a model reviewing the code, a loss | Open |
 | [Repair does not use a replaced copy that is the only intact one](bugs/repair-ignores-replaced-copy.md) | Found by a model reviewing the records of earlier bugs, an outage | Fixed |

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -40,6 +42,8 @@ type Backup struct {
 	// idName is the object with the ID that the target was first seen to have.
 	idName     string
 	recipients []age.Recipient
+	// intact has the parts that seemed to be cut short, and have been read.
+	intact []part
 }
 
 func (b *Backup) String() string { return "the backup at " + b.URL }
@@ -129,18 +133,55 @@ func (b *Backup) identify(ctx context.Context) (identity, error) {
 		b.idNames = []string{name}
 	}
 	b.idName = cmp.Or(b.idName, b.idNames[0])
-	return b.identity(), nil
+	return b.identityOf(ctx, b.idNames)
+}
+
+// identityOf mixes into each ID the time at which its file was made. So two disks that take
+// turns at one mount point have a cursor each, even if one began as a duplicate of the other's files.
+func (b *Backup) identityOf(ctx context.Context, idNames []string) (i identity, _ error) {
+	for _, name := range idNames {
+		id, inherits := strings.CutSuffix(path.Base(name), inheritsSuffix)
+		if dir, ok := b.Store.(blob.Directory); ok {
+			if born, err := dir.Birth(ctx, name); err != nil {
+				return identity{}, err
+			} else if !born.IsZero() {
+				id = fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, id, born.UnixNano())))
+			}
+		}
+		i.ids, i.inherits = append(i.ids, id), i.inherits || inherits
+	}
+	return i, nil
 }
 
 // confirm lists the whole backup, since a part that has gone cuts off all that follow it.
-func (b *Backup) confirm(ctx context.Context, end uint64) (identity, error) {
+func (b *Backup) confirm(ctx context.Context, end uint64, check placeCheck) (identity, error) {
 	now, err := b.listAgain(ctx)
 	if err != nil {
 		return identity{}, err
 	} else if now.end.Position < end {
 		return identity{}, fmt.Errorf("%s has lost the part with position %d", b, now.end.Position)
+	} else if err := b.checkJoints(ctx, now, check); err != nil {
+		return identity{}, err
 	}
-	return now.identity(), nil
+	return b.identityOf(ctx, now.idNames)
+}
+
+func (b *Backup) checkHistory(ctx context.Context, _ Place, check placeCheck) error {
+	return b.checkJoints(ctx, &b.contents, check)
+}
+
+// checkJoints finds the parts that a copier of another history has stored, such as a rehearsal's. A store cannot refuse those.
+func (b *Backup) checkJoints(ctx context.Context, of *contents, check placeCheck) error {
+	for _, joint := range slices.Backward(of.joints) {
+		if forks, err := check(ctx, joint); err != nil {
+			return err
+		} else if forks {
+			p := of.parts[slices.IndexFunc(of.parts, func(p part) bool { return p.to == joint })]
+			return refusal("the log does not have the entries of %s in %s, so its history has changed, or another cluster has written there; back it up to a new URL",
+				of.manifest.folder()+p.name(), b)
+		}
+	}
+	return nil
 }
 
 func (b *Backup) finish(context.Context, uint64, bool) error { return nil }
@@ -168,7 +209,7 @@ func (b *Backup) write(ctx context.Context, pieces <-chan *Piece, stored func(*P
 		group.Go(func() (err error) {
 			if len(u.pieces) > 0 {
 				if err = b.present(ctx); err == nil {
-					err = putPart(ctx, b.Store, m.folder()+u.name(), u.pieces, b.recipients)
+					err = putPart(ctx, b.Store, m.folder(), u.part, u.pieces, b.recipients)
 				}
 			}
 			if err == nil {

@@ -1,6 +1,7 @@
 package logcopy
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -21,10 +22,12 @@ type contents struct {
 	// These are the names of objects.
 	marks   []string
 	idNames []string
-	// parts reach from the manifest's start to end, without a hole. If a part with no bytes comes next, emptyPart names it.
-	parts     []part
-	end       Place
-	emptyPart string
+	// parts reach from the manifest's start to end, without a hole. If a part that has been cut short comes next, that is cut.
+	parts []part
+	end   Place
+	cut   *part
+	// joints are the ends of those parts that may be of another history than the part after them, and the end of the last.
+	joints []Place
 }
 
 // list returns what the store holds now, or nil if a backup has yet to be made there. It fails if the store has anything else.
@@ -53,18 +56,19 @@ func (b *Backup) list(ctx context.Context) (*contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	return contentsOf(m, objects), nil
+	return contentsOf(m, objects, b.intact), nil
 }
 
 // contentsOf makes sense of a listing. A slow copier may have replaced the manifest with one that begins
-// later or ends sooner than the backup does, so the manifest only adds to what the other objects say.
-func contentsOf(stored manifest, objects []blob.Object) *contents {
+// later or ends sooner than the backup does, so the manifest only adds to what the other objects say. The intact parts count whatever their sizes.
+func contentsOf(stored manifest, objects []blob.Object, intact []part) *contents {
 	c, folder := &contents{manifest: stored}, stored.folder()
 	m := &c.manifest
 	if m.End == m.Start { // It vouches for no entry.
 		m.End = 0
 	}
 	var parts []part
+	least := map[string]int64{} // Two copiers may have stored one part with different sizes.
 	for _, o := range objects {
 		name, inside := strings.CutPrefix(o.Name, folder)
 		if !inside {
@@ -72,6 +76,8 @@ func contentsOf(stored manifest, objects []blob.Object) *contents {
 		} else if p, ok := parsePart(name); ok {
 			p.size = o.Size
 			parts, m.Start = append(parts, p), min(m.Start, p.from)
+		} else if p, ok := parseSize(name); ok {
+			least[p.name()] = min(cmp.Or(least[p.name()], p.size), p.size)
 		} else if mark, ok := parseMark(name); ok {
 			c.marks = append(c.marks, o.Name)
 			m.Start, m.End = min(m.Start, mark.Start), max(m.End, mark.End)
@@ -84,22 +90,21 @@ func contentsOf(stored manifest, objects []blob.Object) *contents {
 	c.outdated, c.end = m.mark() != stored.mark(), Place{Position: m.Start}
 	continues := func(p part) bool { return p.from <= c.end.Position && p.to.Position > c.end.Position }
 	for _, p := range parts { // They are in order of their first positions. A copier that was killed may have left some beyond a hole.
-		if p.size > 0 && continues(p) {
-			c.parts, c.end = append(c.parts, p), p.to
+		overlaps := p.from < c.end.Position // Then its copier did not go on from the part before it.
+		if overlaps {
+			c.joints = append(c.joints, c.end)
+		}
+		if continues(p) && (p.size >= max(least[p.name()], 1) || slices.Contains(intact, p)) {
+			if c.parts, c.end = append(c.parts, p), p.to; overlaps {
+				c.joints = append(c.joints, c.end)
+			}
 		}
 	}
+	c.joints = append(c.joints, c.end)
 	if i := slices.IndexFunc(parts, continues); i >= 0 {
-		c.emptyPart = folder + parts[i].name()
+		c.cut = &parts[i]
 	}
 	return c
-}
-
-func (c *contents) identity() (i identity) {
-	for _, name := range c.idNames {
-		id, inherits := strings.CutSuffix(path.Base(name), inheritsSuffix)
-		i.ids, i.inherits = append(i.ids, id), i.inherits || inherits
-	}
-	return i
 }
 
 func (b *Backup) readManifest(ctx context.Context, name string) (m manifest, _ error) {

@@ -22,6 +22,7 @@ import (
 // A backup is a manifest and any number of parts, in a folder that is named for the log's ID and the keys:
 //
 //	FOLDER/backup.json
+//	FOLDER/FROM-TO-SEGMENT-SIZE-bytes
 //	FOLDER/FROM-TO-SEGMENT.part
 //	FOLDER/ids/ID
 //	FOLDER/marks/START-END-GENERATION-EPOCH
@@ -35,11 +36,14 @@ import (
 // IDs and marks are objects with no bytes. An ID is random, and is written once, before the first manifest. A backup that version 0.2.0
 // began gets one later, whose name says so. A mark has the numbers of a manifest, and is deleted only after one that covers it has been stored.
 // So those numbers never fall, whichever copier's manifest comes last.
+//
+// An object with no bytes is stored before each part, and has the part's size in its name. So a listing shows a part that has been cut short.
 
 const (
 	backupFormat   = 1
 	manifestName   = "backup.json"
 	partName       = "%020d-%020d-%016x.part"
+	sizeName       = "%020d-%020d-%016x-%d-bytes"
 	idsFolder      = "ids/"
 	inheritsSuffix = ".inherits"
 	markName       = "marks/%020d-%020d-%d-%d"
@@ -102,6 +106,15 @@ func parsePart(name string) (p part, ok bool) {
 	return p, err == nil && p.name() == name
 }
 
+func (p part) sizeName() string {
+	return fmt.Sprintf(sizeName, p.from, p.to.Position, p.to.Segment, p.size)
+}
+
+func parseSize(name string) (p part, ok bool) {
+	_, err := fmt.Sscanf(name, sizeName, &p.from, &p.to.Position, &p.to.Segment, &p.size)
+	return p, err == nil && p.sizeName() == name
+}
+
 // The options are constant, so neither constructor fails.
 var (
 	compressor = sync.OnceValue(func() *zstd.Encoder {
@@ -115,8 +128,8 @@ var (
 	scratch = sync.Pool{New: func() any { return new(make([]byte, 0, partBytes+2*pieceBytes)) }}
 )
 
-// putPart stores pieces as one object.
-func putPart(ctx context.Context, store blob.Store, name string, pieces []*Piece, recipients []age.Recipient) (err error) {
+// putPart stores pieces as one object in a folder, after its size.
+func putPart(ctx context.Context, store blob.Store, folder string, as part, pieces []*Piece, recipients []age.Recipient) (err error) {
 	room := scratch.Get().(*[]byte)
 	defer scratch.Put(room)
 	plain := *room
@@ -140,7 +153,11 @@ func putPart(ctx context.Context, store blob.Store, name string, pieces []*Piece
 		}
 		object = sealed.Bytes()
 	}
-	return store.Put(ctx, name, bytes.NewReader(object))
+	as.size = int64(len(object))
+	if err := store.Put(ctx, folder+as.sizeName(), bytes.NewReader(nil)); err != nil {
+		return err
+	}
+	return store.Put(ctx, folder+as.name(), bytes.NewReader(object))
 }
 
 var errWrongKey = errors.New("none of the keys fits")

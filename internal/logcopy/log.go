@@ -118,7 +118,7 @@ func (l *Log) read(ctx context.Context, from Place, to uint64, emit func(*Piece)
 		err := l.readEntries(ctx, &k, to, emit)
 		switch {
 		case errors.Is(err, client.ErrForked), errors.Is(err, client.ErrPastTail):
-			return refusal("%s no longer has the entry that was copied before position %d, so its history has changed; copy it to a new target", l, k.at.Position)
+			return errForked(l.String(), k.at)
 		case errors.Is(err, client.ErrTrimmed):
 			return trimmedPast(l, api.AsError(err).Value, k.at.Position)
 		case !errors.Is(err, client.ErrLost):
@@ -142,6 +142,23 @@ func (l *Log) read(ctx context.Context, from Place, to uint64, emit func(*Piece)
 		}
 		from = Place{Position: next}
 	}
+}
+
+func (l *Log) forks(ctx context.Context, at Place) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
+	switch err := l.readEntries(ctx, &packer{at: at}, at.Position, func(*Piece) error { return nil }); {
+	case errors.Is(err, client.ErrForked), errors.Is(err, client.ErrPastTail):
+		return true, nil
+	case errors.Is(err, client.ErrTrimmed), errors.Is(err, client.ErrLost):
+		return false, nil
+	default:
+		return false, err
+	}
+}
+
+func errForked(source string, at Place) error {
+	return refusal("%s no longer has the entry that was copied before position %d, so its history has changed; copy it to a new target", source, at.Position)
 }
 
 func trimmedPast(source fmt.Stringer, start, needed uint64) error {
@@ -213,7 +230,17 @@ func (l *Log) identify(context.Context) (identity, error) {
 }
 
 // confirm has nothing to ask. Each import names the log's ID, and is answered only once it continues the log durably.
-func (l *Log) confirm(ctx context.Context, _ uint64) (identity, error) { return l.identify(ctx) }
+func (l *Log) confirm(ctx context.Context, _ uint64, _ placeCheck) (identity, error) {
+	return l.identify(ctx)
+}
+
+func (l *Log) checkHistory(ctx context.Context, end Place, check placeCheck) error {
+	forks, err := check(ctx, end)
+	if forks {
+		return errForked("the source of "+l.String(), end)
+	}
+	return err
+}
 
 func (l *Log) find(ctx context.Context) (*api.Source, Place, error) {
 	b, err := l.bounds(ctx)

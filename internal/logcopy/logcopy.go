@@ -36,6 +36,8 @@ type Source interface {
 	seek(ctx context.Context, t time.Time) (uint64, error)
 	// reaches fails if the source is known to lack something before a position that it should have.
 	reaches(end uint64) error
+	// forks is a [placeCheck].
+	forks(ctx context.Context, at Place) (bool, error)
 	// read gives emit the pieces from a place to the last end of an atomic batch that is not beyond a position.
 	read(ctx context.Context, from Place, to uint64, emit func(*Piece) error) error
 	// cursors returns the positions of the cursors that the caller's copiers have set, and the prefix of their names.
@@ -56,8 +58,10 @@ type Target interface {
 	create(ctx context.Context, of *api.Source) error
 	// identify returns the identity of the target that has been found.
 	identify(ctx context.Context) (identity, error)
-	// confirm fails unless that target, as it is now, has every position from its start to before an end.
-	confirm(ctx context.Context, end uint64) (identity, error)
+	// checkHistory fails if that target, which was found to have a given end, is not of the source's history.
+	checkHistory(ctx context.Context, end Place, check placeCheck) error
+	// confirm fails unless that target, as it is now, has every position from its start to before an end, and nothing of another history.
+	confirm(ctx context.Context, end uint64, check placeCheck) (identity, error)
 	// write stores pieces until the channel is closed, and calls stored for each in turn once that is durable.
 	write(ctx context.Context, pieces <-chan *Piece, stored func(*Piece)) error
 	// finish ends a fork or a restore that has reached a position. If that is exact, the target must not be longer.
@@ -80,6 +84,7 @@ type Copier struct {
 	OnWarning  func(error)
 
 	cursor   hold
+	history  *history
 	of       *api.Source // as the target has it
 	end      uint64
 	progress Progress
@@ -115,7 +120,8 @@ func (c *Copier) Run(ctx context.Context) (Progress, error) {
 		c.progress.Tail, err = c.end, nil
 	case fenced:
 	case c.Follow && interrupted && c.of != nil:
-		return c.progress, nil
+		_, err = c.Target.confirm(blob.WithPatience(ctx, c.Timeout), c.progress.Tail, c.history.forks)
+		return c.progress, err
 	case c.Follow && interrupted: // The target may just have been made, so its reservation stays.
 		return c.progress, err
 	case c.cursor.lasting && err == nil: // The cursor stays for the next copier. A short run has not moved it yet.
@@ -216,6 +222,12 @@ func (c *Copier) prepare(ctx context.Context) (from Place, _ *api.SourceReport, 
 	case c.bounded() && from.Position > c.end:
 		return from, nil, refusal("%s already goes on to position %d, beyond %d; choose another target, or delete this one", c.Target, from.Position, c.end)
 	}
+	// The source may have been restored since the last pass. No cursor moves, and the target hears nothing, until its history has been checked.
+	seen := &history{source: c.Source, ends: map[uint64]uint64{}}
+	if err := c.Target.checkHistory(ctx, from, seen.forks); err != nil {
+		return from, nil, err
+	}
+	c.history = seen
 	if c.cursor.identity, err = c.Target.identify(ctx); err != nil {
 		return from, nil, err
 	} else if c.of == nil {

@@ -44,17 +44,24 @@ func (b *Backup) load(ctx context.Context) (found bool, _ error) {
 			now.manifest.End = end
 		}
 	}
-	if now != nil {
-		b.contents = *now
+	if now == nil {
+		return false, err
 	}
-	return now != nil, err
+	// A copier of version 0.2.0 records no size, and may have stored a part in fewer bytes than another copier did.
+	if b.contents = *now; b.cut != nil && b.cut.size > 0 {
+		if _, err := b.fetch(ctx, *b.cut); err == nil {
+			b.intact = append(b.intact, *b.cut)
+			return b.load(ctx)
+		}
+	}
+	return true, nil
 }
 
 func (b *Backup) reaches(end uint64) error {
 	if end <= b.end.Position {
 		return nil
-	} else if b.emptyPart != "" {
-		return refusal("%s is damaged from position %d on, since %s has no bytes; --before %[2]d restores what precedes that", b, b.end.Position, b.emptyPart)
+	} else if b.cut != nil {
+		return refusal("%s is damaged from position %d on, since %s has been cut short; --before %[2]d restores what precedes that", b, b.end.Position, b.manifest.folder()+b.cut.name())
 	}
 	return refusal("%s is incomplete: it has no part with position %d; --before %[2]d restores what precedes that", b, b.end.Position)
 }
@@ -153,6 +160,9 @@ func (b *Backup) emitInOrder(ctx context.Context, fetches <-chan chan []*Piece, 
 	}
 	return ctx.Err()
 }
+
+// forks leaves the question to the read, and to the target, which checks each piece against its last entry.
+func (b *Backup) forks(context.Context, Place) (bool, error) { return false, nil }
 
 // Nothing trims a backup.
 func (b *Backup) hold(context.Context, string, uint64) error { return nil }

@@ -80,10 +80,7 @@ func (c *Copier) transfer(ctx context.Context, from Place, report *api.SourceRep
 // confirm checks that the target still has all that has been stored. A volume may have been away when a part was written.
 func (t *transfer) confirm(ctx context.Context) error {
 	tail := t.now().Tail
-	if tail == t.confirmed {
-		return nil
-	}
-	identity, err := t.Target.confirm(ctx, tail)
+	identity, err := t.Target.confirm(ctx, tail, t.history.forks)
 	if err == nil {
 		t.confirmed, t.cursor.identity = tail, identity
 	}
@@ -91,16 +88,19 @@ func (t *transfer) confirm(ctx context.Context) error {
 }
 
 // keep moves the source's cursor behind the target, until the context ends or the target cannot be confirmed.
-// It sets the cursor of an idle source too, since a restore of the source's cluster may have lost it.
+// It does both while the source is idle too, since a backup may lose a part, and a restore of the source's cluster the cursor.
 func (t *transfer) keep(ctx context.Context) error {
 	held, heldAt := t.confirmed, time.Now()
 	for rest := lookEvery; sleep.For(ctx, rest); {
 		began := time.Now()
+		if t.now().Tail == held && began.Sub(heldAt) < idleReportEvery {
+			continue
+		}
 		if err := t.confirm(ctx); err != nil && ctx.Err() == nil {
 			return err
 		}
 		rest = max(lookEvery, restFactor*time.Since(began))
-		if (t.confirmed > held || time.Since(heldAt) >= idleReportEvery) && t.cursor.move(ctx, t.confirmed) == nil {
+		if t.cursor.move(ctx, t.confirmed) == nil {
 			held, heldAt = t.confirmed, time.Now()
 		}
 	}
@@ -108,6 +108,9 @@ func (t *transfer) keep(ctx context.Context) error {
 }
 
 func (t *transfer) send(ctx context.Context, p *Piece) error {
+	if _, to, ok := extent(p); ok {
+		t.history.add(to)
+	}
 	select {
 	case t.pieces <- p:
 		return nil

@@ -112,8 +112,10 @@ func (b backedUp) backUp(store blob.Store, follow bool) *copying {
 }
 
 // follow runs a follower until it holds the log.
-func (b backedUp) follow(dir string, cursors ...uint64) {
-	follower := b.backUp(mounted(dir), true)
+func (b backedUp) follow(dir string, cursors ...uint64) { b.followIn(mounted(dir), cursors...) }
+
+func (b backedUp) followIn(store blob.Store, cursors ...uint64) {
+	follower := b.backUp(store, true)
 	b.awaitCursors(cursors...)
 	follower.stop()
 	must(follower.wait())(b.t)
@@ -198,6 +200,18 @@ func TestACopierMovesOnlyTheCursorOfItsOwnCopy(t *testing.T) {
 			require.EqualValues(t, 3, must(log.Trim(bounded(t), 5))(t))
 			must(log.backUp(mounted(dir), false).wait())(t)
 			log.requireRestores(dir, 5)
+		},
+		"a-duplicate-at-the-same-url": func(t *testing.T, log backedUp, dir string) {
+			log.followIn(blob.Directory(dir), 3)
+			if must(blob.Directory(filepath.Dir(dir)).Birth(t.Context(), filepath.Base(dir)))(t).IsZero() {
+				t.Skip("this system does not tell when a file was made")
+			}
+			duplicate := t.TempDir()
+			require.NoError(t, os.CopyFS(duplicate, os.DirFS(dir)))
+			log.grow(5)
+			log.followIn(blob.Directory(duplicate), 3, 5)
+			must(log.backUp(blob.Directory(dir), false).wait())(t)
+			require.Equal(t, []uint64{5, 5}, log.cursors())
 		},
 		"followers-that-begin-a-backup-at-once": func(t *testing.T, log backedUp, dir string) {
 			store, reached, letGo := holdUp(t, dir, "")
@@ -296,6 +310,53 @@ func TestABackupConfirmsOnlyWhatItsStoreHasNow(t *testing.T) {
 			log.grow(5)
 			must(log.backUp(mounted(dir), false).wait())(t)
 			log.requireRestores(dir, 5)
+		},
+		"a-part-that-is-cut-short": func(t *testing.T, log backedUp, dir string) {
+			must(log.backUp(mounted(dir), false).wait())(t)
+			require.NoError(t, os.Truncate(partsIn(t, dir)[0], 20))
+			log.grow(5)
+			must(log.backUp(mounted(dir), false).wait())(t)
+			log.requireRestores(dir, 5)
+		},
+		"a-whole-part-that-is-smaller-than-another-copiers": func(t *testing.T, log backedUp, dir string) {
+			must(log.backUp(mounted(dir), false).wait())(t)
+			size := must(filepath.Glob(filepath.Join(dir, "*", "*-bytes")))(t)
+			require.Len(t, size, 1)
+			require.NoError(t, os.Rename(size[0], strings.TrimSuffix(size[0], "-bytes")+"0-bytes"))
+			log.requireRestores(dir, 3)
+		},
+		"a-part-that-goes-while-the-log-is-idle": func(t *testing.T, log backedUp, dir string) {
+			follower := log.backUp(mounted(dir), true)
+			log.awaitCursors(3)
+			require.NoError(t, os.Remove(partsIn(t, dir)[0]))
+			await(t, "the part is stored again", func() bool { return len(partsIn(t, dir)) == 1 })
+			follower.stop()
+			must(follower.wait())(t)
+			log.requireRestores(dir, 3)
+		},
+		"a-part-that-goes-just-before-an-interrupt": func(t *testing.T, log backedUp, dir string) {
+			follower := log.backUp(mounted(dir), true)
+			log.awaitCursors(3)
+			require.NoError(t, os.Remove(partsIn(t, dir)[0]))
+			follower.stop()
+			if progress, err := follower.wait(); err == nil && progress.Tail > 0 {
+				log.requireRestores(dir, int(progress.Tail))
+			}
+		},
+		"a-part-of-another-history": func(t *testing.T, log backedUp, dir string) {
+			follower := log.backUp(mounted(dir), true)
+			log.awaitCursors(3)
+			foreign := filepath.Join(filepath.Dir(partsIn(t, dir)[0]), fmt.Sprintf("%020d-%020d-%016x.part", 3, 4, 1))
+			require.NoError(t, os.WriteFile(foreign, []byte("a rehearsal's entry"), 0o600))
+			log.grow(6)
+			_, err := follower.wait()
+			require.ErrorContains(t, err, filepath.Base(foreign))
+			_, err = log.backUp(mounted(dir), false).wait()
+			require.ErrorContains(t, err, filepath.Base(foreign))
+			require.Equal(t, []uint64{3}, log.cursors())
+			require.NoError(t, os.Remove(foreign))
+			must(log.backUp(mounted(dir), false).wait())(t)
+			log.requireRestores(dir, 6)
 		},
 		"a-restore-while-the-backup-grows": func(t *testing.T, log backedUp, dir string) {
 			must(log.backUp(mounted(dir), false).wait())(t)

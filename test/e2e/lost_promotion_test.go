@@ -35,7 +35,7 @@ func TestACopyThatLosesItsEndGoesBeyondEveryEarlierGenerationAndEpoch(t *testing
 		})
 		require.Zero(t, copier.interrupt())
 	}
-	must(c.client.Log("partly-lost").Swap(bounded(t), &api.Layout{Replicas: 1, Nodes: []string{"n4"}}, client.Confirmed))(t)
+	run.ok(on("n4", "swap", "partly-lost")...)
 	earlier := map[string]*api.TailResponse{"promoted": bounds("promoted"), "wholly-lost": bounds("source4"), "partly-lost": bounds("source4")}
 
 	c.Node("n4").Kill()

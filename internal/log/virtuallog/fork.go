@@ -1,6 +1,7 @@
 package virtuallog
 
 import (
+	"errors"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -8,10 +9,19 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// AwaitPosition waits until this node's commit point has reached a position or, once d has passed, until it next hears from the sequencer.
+// AwaitPosition waits until this node's commit point has reached a position, or d has passed.
 func (l *Log) AwaitPosition(t *loop.Task, p batch.Position, d time.Duration) (err error) {
-	for began := t.Now(); err == nil && l.commitPoint.Position < p && t.Since(began) < d; {
-		err = l.awaitMore(t)
+	if l.commitPoint.Position >= p {
+		return nil
+	}
+	err = t.Within(d, func(t *loop.Task) (err error) { // The sequencer of an idle log says nothing.
+		for err == nil && l.commitPoint.Position < p {
+			err = l.awaitMore(t)
+		}
+		return err
+	})
+	if errors.Is(err, loop.ErrTimeout) {
+		return l.checkFollowing()
 	}
 	return err
 }

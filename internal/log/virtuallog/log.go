@@ -177,6 +177,10 @@ func (l *Log) awaitNews(t *loop.Task) error {
 		return l.Gone()
 	}
 	l.advanced.Wait(t)
+	return l.checkFollowing()
+}
+
+func (l *Log) checkFollowing() error {
 	if l.Troubled() > timeouts.Read {
 		return api.Errorf(api.Error_UNKNOWN, "this node cannot follow the sequencer of log %q", l.Name())
 	}
