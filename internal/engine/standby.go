@@ -39,6 +39,22 @@ func (l Log) RequireCopy() error {
 	return api.Errorf(api.Error_INVALID, "log %q is no standby: it was not made as a copy of another", l.Name())
 }
 
+// MayDescendFrom reports whether the log may have entries of the log with an ID. A copy knows only its own
+// source, so the answer is no only if this cluster still has each log of the line, back to one that is no copy.
+func (l Log) MayDescendFrom(id uint64) bool {
+	seen := map[uint64]bool{id: true}
+	for c := l.Chain(); c != nil && c.Refusal() == nil; {
+		source := c.Open().Source
+		if source == nil {
+			return false
+		} else if c = l.engine.Store.Chain(source.Log); seen[source.ID] || c != nil && c.ID != source.ID {
+			break
+		}
+		seen[source.ID] = true
+	}
+	return true
+}
+
 // KeepSourceCounts must come before an import with a generation or an epoch that [dedup.Outgrows] the counts last returned.
 func (l Log) KeepSourceCounts(t *loop.Task, now chain.SourceCounts) (chain.SourceCounts, error) {
 	if c := l.Chain(); l.engine.Store.ClusterVersion() < version.V3 || c.Left() != nil || !dedup.Outgrows(now.Report(), c.SourceCounts.Report()) {

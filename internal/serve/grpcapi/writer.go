@@ -95,14 +95,14 @@ func (s *Server) findFor(ctx context.Context, name string, w *api.Writer) (engin
 	})
 }
 
-// findWritersLog is findFor on the loop. In a copy, a writer that began in any other log has expired.
+// findWritersLog is findFor on the loop. In a copy, a writer that began in a log from which that may descend has expired.
 // NO_SUCH_LOG would tell it that its append is not in this log, though an earlier attempt may have been copied here, through any number of copies.
 func (s *Server) findWritersLog(t *loop.Task, name string, w *api.Writer) (engine.Log, error) {
 	log, err := s.findPinned(t, engine.Ref{Name: name, ID: w.GetLogId()})
 	if !isNoSuchLog(err) || w.GetName() == "" {
 		return log, err
 	}
-	if other, known := s.Engine.Log(name); known && other.RequireCopy() == nil {
+	if other, known := s.Engine.Log(name); known && other.RequireCopy() == nil && other.MayDescendFrom(w.LogId) {
 		err = api.Errorf(api.Error_EXPIRED, "log %q is a copy, which may have entries of the log in which this writer began, but has none of its tokens; read it to see what was copied, and use a new writer", name).With(1)
 	}
 	return log, err
