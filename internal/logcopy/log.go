@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -37,8 +36,6 @@ type Log struct {
 	id        uint64
 	log       *client.Log
 	principal string
-	// upgraded is set once the cluster is known to be at version 3.
-	upgraded atomic.Bool
 }
 
 func (l *Log) String() string { return fmt.Sprintf("log %q at %s", l.Name, l.Where) }
@@ -267,12 +264,14 @@ func (l *Log) create(ctx context.Context, of *api.Source) error {
 	return nil
 }
 
-// admit refuses a generation that a node of version 0.2.0 would not raise when a loss is accepted. A deposed leader could then write again.
-func (l *Log) admit(ctx context.Context, p *Piece) error {
-	branched := func(r *api.Run) bool { return dedup.Branched(r.Generation, batch.Position(r.Position)) }
-	if l.upgraded.Load() || !dedup.Branched(p.Report.GetGeneration(), batch.Position(p.Report.GetTail())) && !slices.ContainsFunc(p.Runs, branched) {
-		return nil
-	}
+// branched reports whether a piece has a generation that a node of version 0.2.0 would not raise when a loss is accepted.
+func branched(p *Piece) bool {
+	return dedup.Branched(p.Report.GetGeneration(), batch.Position(p.Report.GetTail())) ||
+		slices.ContainsFunc(p.Runs, func(r *api.Run) bool { return dedup.Branched(r.Generation, batch.Position(r.Position)) })
+}
+
+// admitBranches fails if the cluster may have such a node. A deposed leader could then write again.
+func (l *Log) admitBranches(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, l.timeout)
 	defer cancel()
 	var cluster *api.IdentifyResponse
@@ -283,7 +282,6 @@ func (l *Log) admit(ctx context.Context, p *Piece) error {
 	if err == nil && version.Version(cluster.ClusterVersion) < version.V3 {
 		err = refusal("the source has been promoted, and a copy of it needs cluster version %d: upgrade every node there, run 'switchyard upgrade confirm', and repeat this command", version.V3)
 	}
-	l.upgraded.Store(err == nil)
 	return err
 }
 
@@ -293,10 +291,14 @@ func (l *Log) write(ctx context.Context, pieces <-chan *Piece, stored func(*Piec
 	counted, refused := make(chan *Piece), make(chan error, 1)
 	go func() { // The caller closes its channel when this call returns, if not before.
 		defer close(counted)
+		admitted := false
 		for p := range pieces {
-			if err := l.admit(ctx, p); err != nil {
-				refused <- err
-				return
+			if !admitted && branched(p) {
+				if err := l.admitBranches(ctx); err != nil {
+					refused <- err
+					return
+				}
+				admitted = true
 			}
 			wait.add(1)
 			select {
