@@ -577,6 +577,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A look at the SQLite example's file makes its leader poison the log](bugs/sqlite-reader-poisons-log.md) | Found by a model from other systems' reports, a loss | Fixed |
 | [A SQLite replica of a fork deletes the live database's only snapshot](bugs/sqlite-fork-deletes-snapshot.md) | Found by a model testing the examples, a loss | Fixed |
 | [A SQLite replica answers with rows that its log does not have](bugs/sqlite-answers-beyond-the-tail.md) | Found by a model testing the examples, a wrong answer | Fixed |
+| [A running SQLite replica saves its snapshot under a bare mount point, and trims](bugs/sqlite-snapshot-under-mount-point.md) | Found by a model reviewing the examples, a loss | Fixed |
 | [A copy of a SQLite log starts from another fork's snapshot](bugs/sqlite-copy-takes-other-snapshot.md) | Found by a model testing the fixes to the examples, a wrong answer | Fixed |
 | [Under a quota, a full deduplication table never empties](bugs/quota-freezes-table.md) | Found by a model testing the core and by a model reviewing the code, a hang | Fixed |
 | [An idle standby grows by its copiers' reports](bugs/idle-standby-grows.md) | Found by a model trying other systems' reported faults, a loss | Fixed |

@@ -37,11 +37,10 @@ pub struct Replica {
 impl Replica {
     /// Starts a follower from the latest snapshot. It replaces whatever database `dir` has.
     pub async fn open(log: Log, dir: &Path, snapshots: &Path) -> Result<Self> {
-        std::fs::create_dir_all(snapshots)?;
         let identity = log.bounds().await?;
         let mut replica = Self {
             database: Database::open(dir)?,
-            snapshots: Snapshots(snapshots.into()),
+            snapshots: Snapshots::new(snapshots)?,
             log: log.only(identity.log_id),
             identity,
             reader: None,

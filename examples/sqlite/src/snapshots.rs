@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Result},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -21,12 +22,25 @@ pub struct Snapshot {
     pub log_id: Option<u64>,
 }
 
-pub struct Snapshots(pub PathBuf);
+pub struct Snapshots {
+    dir: PathBuf,
+    /// Which directory had that path at the start. An unmounted volume leaves another there.
+    identity: (u64, u64),
+}
+
+fn identify(dir: &Path) -> Result<(u64, u64)> {
+    fs::metadata(dir).map(|found| (found.dev(), found.ino()))
+}
 
 impl Snapshots {
+    pub fn new(dir: &Path) -> Result<Self> {
+        fs::create_dir_all(dir)?;
+        Ok(Self { dir: dir.into(), identity: identify(dir)? })
+    }
+
     fn path(&self, Snapshot { mark, log_id }: Snapshot) -> PathBuf {
         let log = log_id.map(|id| format!("-{id}")).unwrap_or_default();
-        self.0.join(format!("{}-{}{log}.snapshot", mark.position, mark.segment_id))
+        self.dir.join(format!("{}-{}{log}.snapshot", mark.position, mark.segment_id))
     }
 
     /// Lists the snapshots of all logs, the latest first.
@@ -37,7 +51,7 @@ impl Snapshots {
             let mark = Mark { position: numbers.next()?.ok()?, segment_id: numbers.next()?.ok()? };
             Some(Snapshot { mark, log_id: numbers.next().transpose().ok()? })
         };
-        let files = fs::read_dir(&self.0)?.filter_map(|file| file.map(parse).transpose());
+        let files = fs::read_dir(&self.dir)?.filter_map(|file| file.map(parse).transpose());
         let mut snapshots = files.collect::<Result<Vec<_>>>()?;
         snapshots.sort_by(|a, b| b.cmp(a));
         Ok(snapshots)
@@ -54,11 +68,14 @@ impl Snapshots {
     /// Saves a database durably, and only then deletes the earlier snapshots of the same log.
     pub fn save(&self, database: &Path, log_id: u64, mark: Mark) -> Result<()> {
         let snapshot = Snapshot { mark, log_id: Some(log_id) };
-        let mut copy = tempfile::NamedTempFile::new_in(&self.0)?;
+        let mut copy = tempfile::NamedTempFile::new_in(&self.dir)?;
         io::copy(&mut File::open(database)?, &mut copy)?;
         copy.as_file().sync_all()?;
         copy.persist(self.path(snapshot))?;
-        File::open(&self.0)?.sync_all()?;
+        File::open(&self.dir)?.sync_all()?;
+        if identify(&self.dir)? != self.identity {
+            return Err(io::Error::other("the directory of snapshots has been replaced: mount its volume, or restart"));
+        }
         for earlier in self.list()?.into_iter().filter(|&other| other.log_id == snapshot.log_id && other < snapshot) {
             let _ = fs::remove_file(self.path(earlier)); // Another replica may have been quicker.
         }

@@ -98,3 +98,16 @@ fn a_copy_takes_no_snapshot_of_another_fork() {
     assert_eq!(rows(&Process::start(&cluster, "of-bank", "c")), ["2"]);
     assert_eq!(rows(&Process::start(&cluster, "of-trial", "d")), ["99"]);
 }
+
+#[test]
+fn no_trim_relies_on_a_snapshot_under_a_bare_mount_point() {
+    let cluster = Cluster::start(&[]);
+    let leader = bank(&cluster);
+    let [mount_point, volume] = ["snapshots", "volume"].map(|name| cluster.dir.path().join(name));
+    fs::rename(&mount_point, &volume).and_then(|()| fs::create_dir(&mount_point)).unwrap();
+    let unmounted = leader.run(".snapshot");
+    fs::remove_dir_all(&mount_point).and_then(|()| fs::rename(&volume, &mount_point)).unwrap();
+    assert!(unmounted.unwrap_err().contains("mount"));
+    assert_eq!(rows(&Process::start(&cluster, "bank", "b")), ["1"]);
+    run_all(&leader, &[".snapshot"]);
+}
