@@ -611,7 +611,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Whoever may append to a database's log can stop its replicas](bugs/appender-stops-replicas.md) | Found by a model reviewing the code, a crash | **Open** |
 | [`db fork` leaves behind snapshots that the new database needs](bugs/fork-leaves-snapshots-behind.md) | Found by a model reviewing the code, a loss | Fixed |
 | [A flush succeeds although batches have failed](bugs/flush-hides-failures.md) | Found by a model testing the clients, a loss | Fixed |
-| [A flush succeeds for new entries under a name that was used before](bugs/flush-confirms-other-entries.md) | Found by a model testing the fixes to the clients, a loss | Fixed |
+| [A flush succeeds for new entries under a name that was used before](bugs/flush-confirms-other-entries.md) | Found by a model testing the fixes to the clients, a loss | Partly fixed |
 | [A replay that has expired is told that its batches did not land](bugs/expired-replay-says-not-landed.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [A pipeline enters the next log of its name](bugs/pipeline-enters-next-log.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [A deleted log's leader leads the next log of that name too](bugs/term-enters-next-log.md) | Found by two models testing the clients, a loss and a wrong answer | Fixed |
