@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/switchyard-log/switchyard/client"
 )
@@ -63,7 +64,11 @@ func (r *Replica[R]) reachTail(ctx context.Context) error {
 
 // announce appends a message, and waits until this replica has heard it.
 func (r *Replica[R]) announce(ctx context.Context, k kind, message any) error {
+	overdue := time.AfterFunc(confirmTimeout, func() { // The writer retries a refusal in silence.
+		r.config.Logger.Error("the log takes no appends, so no snapshot can be taken and nothing trimmed; see 'switchyard status', and raise any quota that 'switchyard quota list' shows as reached")
+	})
 	position, err := r.messages.Append(ctx, client.Batch{Entries: [][]byte{encodeMessage(k, message)}})
+	overdue.Stop()
 	if err != nil {
 		return err
 	}
