@@ -147,7 +147,10 @@ func (l *Limiter) adjust(now time.Time) {
 	queued, appendsQueued := l.queues()
 	l.claims.adjust(now, elapsed, queued, appendsQueued, l.limit > 2*l.share(), l.share())
 	if queued > target {
-		factor := min(decrease, max(float64(target)/float64(queued), deepestDecrease))
+		factor := decrease
+		if len(l.claims.due) == 0 { // Claims keep a longer queue on purpose, which says nothing of how far this limit is too high.
+			factor = min(decrease, max(float64(target)/float64(queued), deepestDecrease))
+		}
 		l.limit, l.starting = max(factor*min(l.limit, l.sent.rate), l.share()), false
 	} else if used := l.limit < maxUnused*l.sent.rate; used && l.starting {
 		l.limit *= startIncrease
