@@ -417,3 +417,27 @@ func TestATrimmedSegmentThatHasLostItsDescriptionKeepsTheRest(t *testing.T) {
 		s.over = true
 	})
 }
+
+// The operator confirms the log on the way to accepting its loss, and so lets the trim go on.
+func TestAHeldTrimThatGoesOnAfterAnAcceptedLossIsNoPartOfIt(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 3}, func(s *scenario) {
+		s.write(s.n1)
+		s.swapTo("quorum", "n1", "n2", "n3")
+		before := s.tail
+		s.write(s.n1)
+		ref := engine.Ref{Name: s.name}
+		s.operate(func(t *loop.Task, e *engine.Engine) error { return e.SetCursor(t, ref, "reader", 0) })
+		s.succeed(s.trim(s.task, s.n1, before, forever))
+		s.wait(15 * time.Second)
+		s.restore(nil, s.n3)
+		s.expectRecovering("may hold a later part")
+		remnants := s.audit.remnants(s.name)
+		s.readKept(s.task, s.client.acceptLoss(s.task))
+		s.soon(time.Second, "n1 knows that the log has gone on", func() bool { return s.n1.node.engine.Store.Chain(s.name).Recovery == nil })
+		s.operate(func(t *loop.Task, e *engine.Engine) error { return e.DeleteCursor(t, ref, "reader") })
+		s.soon(time.Minute, "the log is trimmed", func() bool { return s.chain().Segments.At(0).Start == before })
+		s.audit.checkLoss(s.name, remnants)
+		s.over = true
+	})
+}
