@@ -195,7 +195,7 @@ func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64
 }
 
 // TakeArchives makes a restored cluster the owner of its logs' segments in every archive, so that it can add to
-// them and delete them. It must be [Confirmed] if another cluster owns any. If several do, from names one of them.
+// them and delete them. It must be [Confirmed] if another cluster owns any. If several do, and not all are its ancestors, from names one of them.
 func (c *Client) TakeArchives(ctx context.Context, from string, options ...ChangeOption) error {
 	var first error // An attempt that an archive has failed stops its retries too.
 	_, err := changeCluster(lengthy(ctx), c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.TakeArchivesResponse, error) {

@@ -20,7 +20,7 @@ that accepts a loss and archives what follows leaves segments of a later era, wh
 | **A record for each log at each location, and a command of its own** | One small read before a segment is written or deleted. A takeover by mistake is undone by the same command |
 
 The first cluster to write claims a log. Setting a policy claims it as well, so that a rehearsal cannot get there first. A scrub writes the record again if it is missing or damaged.
-The record is never deleted, since a backup may outlive the log. The command refuses to choose among several owners, because `restore --archive URL` also finds the logs of any other cluster there.
+The record is never deleted, since a backup may outlive the log. The command refuses to choose among several owners, unless all are ancestors, because `restore --archive URL` also finds the logs of any other cluster there.
 
 ## What is left
 

@@ -9,3 +9,5 @@ Found by a model testing restores, a stall. **Fixed.**
 - **Turned down, on paper.** To remember that the old cluster is gone, and take its records wherever they turn up, which would also cover a location that no input of the restore names. A rehearsal that was given the archives by mistake would then take them back from the live cluster.
 - **Cost.** The command asks more locations, and waits for one that hangs.
 - **Test.** `TestTakingTheArchivesCoversThoseThatHoldNoSegment` in `internal/control/repair`.
+- **Second fix.** After several restores, an old backup could lead to a location that an earlier ancestor still owned, and the command refused to choose among two owners. A model testing the first fix found that.
+  If every owner is an ancestor of this cluster, the command now names them all and takes from all. The test is `TestOneCommandTakesTheArchivesOfSeveralAncestors`, in `test/e2e`.

@@ -46,3 +46,18 @@ func TestARestoredClusterDoesNotClaimAnArchiveThatHasLostItsOwnerRecords(t *test
 	cmd.ok("metadata", "take-archives", "--yes")
 	await(t, "the trimmed segments are deleted", func() bool { return len(objects()) == 0 })
 }
+
+func TestOneCommandTakesTheArchivesOfSeveralAncestors(t *testing.T) {
+	t.Parallel()
+	c := start(t, shortNotice)
+	for _, name := range []string{"first", "second"} {
+		c.createLog(t, name, on(), "entry")
+		c.command(t).finishes("archive", name, "--to", blobtest.Directory(t), "--yes")
+		c.awaitManifests(t, `"`+name+`"`)
+		c.restore(t, c.Nodes())
+		c.client = dial(t, c.Endpoints())
+		requireAppend(t, c.client.Log(name), "after the restore", 1)
+	}
+	c.command(t).ok("metadata", "take-archives", "--yes")
+	c.command(t).ok("metadata", "take-archives") // Nothing is left to confirm.
+}

@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -62,15 +63,21 @@ func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest)
 				owned[c.Owner] = append(owned[c.Owner], c)
 			}
 		}
+		// An old backup may lead to an archive that no later restore knew of, and that an earlier ancestor therefore still owns.
+		ancestors := s.Engine.Store.Restoration().Descent.Ancestors()
+		stranger := func(owner string) bool { return !slices.Contains(ancestors, owner) }
 		switch owners := slices.Sorted(maps.Keys(owned)); {
-		case len(owners) > 1:
+		case len(owners) > 1 && slices.ContainsFunc(owners, stranger):
 			// One may be a live cluster, whose log a restore found in an archive that the two share.
 			return nil, api.Errorf(api.Error_INVALID, "several clusters own segments, so name the one that is gone: %s", describeOwners(owned))
-		case len(owners) == 1 && !req.Confirmed:
+		case len(owners) > 0 && !req.Confirmed:
 			return nil, unconfirmed("%s; if that cluster still runs, as it does during a rehearsal, this one will delete entries that it needs", describeOwners(owned))
-		case len(owners) == 1:
+		case len(owners) > 0:
 			if err = s.Engine.Store.MarkAttempt(t); err == nil {
-				_, err = s.Engine.Repairer.ClaimArchives(t, owners[0])
+				for _, owner := range owners {
+					_, failure := s.Engine.Repairer.ClaimArchives(t, owner)
+					err = cmp.Or(err, failure)
+				}
 				s.Engine.Recorder.PublishTimelines(t)
 			}
 		case err == nil && req.Confirmed:
