@@ -70,7 +70,9 @@ func (r *appendRequest) encode(glue []byte, putEntries func(glue []byte, b *batc
 		if b.fence != 0 {
 			fields = appendNumber(fields, batchFence, b.fence)
 		}
-		if b.fence != 0 || b.generation != 0 {
+		if b.foreignTerm {
+			fields = appendNumber(fields, batchGeneration, noGeneration)
+		} else if b.fence != 0 || b.generation != 0 {
 			fields = appendNumber(fields, batchGeneration, b.generation)
 		} else if r.generation.set {
 			fields = appendNumber(fields, batchGeneration, r.generation.number)

@@ -129,8 +129,8 @@ func (s *appendStream) next() (request appendRequest, ok bool) {
 	}
 	request.batches, request.sequence = q.take(mayBegin)
 	for _, b := range request.batches {
-		if b.attempts == 1 && b.fence > 0 && b.fence < w.log.terms.leastFence(w.logID, b.generation) {
-			b.generation = noGeneration
+		if b.attempts == 1 {
+			b.foreignTerm = b.fence > 0 && b.fence < w.log.terms.leastFence(w.logID, b.generation)
 		}
 		stamps.In(stamps.Sent, *b.encoded)
 	}

@@ -59,6 +59,7 @@ var cases = []testCase{
 	{name: "fence/lead", run: noTwoLeadersShareAFence},
 	{name: "fence/next-log", run: aCandidateKeepsToItsLog, ownNodes: 3, inClear: true},
 	{name: "fence/term-of-deleted-log", run: aTermEndsWithItsLog},
+	{name: "fence/term-of-next-log", run: aTermCountsInTheLogThatItsWriterMovesTo},
 	{name: "read/resumes", run: aReadResumesWhereItWas},
 	{name: "read/limit", run: aResumedReadKeepsItsLimit},
 	{name: "read/next-log", run: aResumedReadKeepsToItsLog},

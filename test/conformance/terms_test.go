@@ -43,3 +43,18 @@ func aTermEndsWithItsLog(s *session) {
 	s.answered("ok 3")
 	s.holds("rival", "x", "new", "y")
 }
+
+// The writer still takes the name for the deleted log, to which the term does not belong.
+func aTermCountsInTheLogThatItsWriterMovesTo(s *session) {
+	s.do("writer independent=1", "ok")
+	s.send("entries=a")
+	s.answered("ok 0")
+
+	s.remake()
+	id := must(s.log.Bounds(s.ctx))(s.t).LogId
+	s.awaitCluster("every node has heard of the new log", func() bool { return s.everyNode(func(b *api.TailResponse) bool { return b.LogId == id }) })
+	s.do("lead entries=new", "ok 1 0")
+	s.send("entries=b fence=1 generation=0")
+	s.answered("ok 1")
+	s.holds("new", "b")
+}

@@ -72,6 +72,7 @@ class Batch:
     first_sent: float | None = None
     last_sent: float = 0
     ends_request: bool = False
+    foreign_term: bool = False  # Its fence was won in another log than the one that these attempts go to.
 
     def finish(self, outcome: int | errors.Error) -> None:
         behind: errors.Error | None = None
@@ -190,9 +191,10 @@ class Queue:
                 break
             batch = self.due.popleft()
             expect_tail, fence, generation = batch.conditions
-            if batch.attempts == 0 and 0 < fence < least_fence(generation or 0):
+            if batch.attempts == 0:
+                batch.foreign_term = 0 < fence < least_fence(generation or 0)
+            if batch.foreign_term:
                 generation = NO_GENERATION
-                batch.conditions = Conditions(expect_tail, fence, generation)
             request.batches.add(
                 entries=batch.entries,
                 sequence=self.sequence + len(self.sent),

@@ -54,6 +54,8 @@ pub(super) struct Joined {
     pub first_sent: Option<Instant>,
     pub last_sent: Option<Instant>,
     ends_request: bool,
+    /// Its fence was won in another log than the one that these attempts go to.
+    foreign_term: bool,
 }
 
 impl Joined {
@@ -197,15 +199,15 @@ impl Queue {
             }
             if let Conditions { fence: fence @ 1.., generation: Some(generation), .. } = batch.conditions
                 && batch.attempts == 0
-                && fence < least_fence(generation)
             {
-                batch.conditions.generation = Some(NO_GENERATION);
+                batch.foreign_term = fence < least_fence(generation);
             }
+            let generation = batch.conditions.generation.or(self.generation);
             let rest = api::Batch {
                 sequence: self.sequence.wrapping_add(self.sent as u64),
                 expect_tail: batch.conditions.expect_tail,
                 fence: batch.conditions.fence,
-                generation: batch.conditions.generation.or(self.generation),
+                generation: batch.foreign_term.then_some(NO_GENERATION).or(generation),
                 entries_each: if batch.each < batch.entries { batch.each as u32 } else { 0 },
                 ..Default::default()
             };
