@@ -41,7 +41,7 @@ func (r *Rebuilder) checkHistories(t *loop.Task, e *evidence) error {
 	}
 	// The first disks to answer may be stale ones. What does not follow from them may follow from the rest, so that question must not outlast this round.
 	var provisional []lineage.Input
-	if i := slices.IndexFunc(shown, func(in lineage.Input) bool { return in.ID == lineage.Detached }); i >= 0 && (len(e.silent) > 1 || r.awaitsLateNode(e)) {
+	if i := slices.IndexFunc(shown, func(in lineage.Input) bool { return in.ID == lineage.Detached }); i >= 0 && (len(e.silent) > 0 && len(e.missing()) > 1 || r.awaitsLateNode(e)) {
 		provisional = append(provisional, shown[i])
 		shown = slices.Delete(shown, i, i+1)
 	}

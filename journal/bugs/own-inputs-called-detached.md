@@ -7,5 +7,6 @@ Found by the simulator and in a review, an outage. **Fixed.**
   Now only the stripe with the first batch counts.
 - **A stale disk that answers first.** The archive did not lead back to the last segment of a node that had long been down. The question was written to the store, and stayed after the other disks had answered.
   Now it lasts only for one round of the rebuild, until so many nodes have answered that a log could go on. It also names the nodes that are still silent.
-- **Tests.** `TestOneStripeOfADroppedSuccessorDoesNotDetachTheBackup`, in `internal/recovery`, and `TestARestoreDoesNotAskAboutItsOwnArchiveThoughAStaleDiskAnswersFirst`, in `test/sim`.
+  At first an empty disk counted among those that had answered, so on three nodes the question still outlasted the one late node. Seed 101914 showed that.
+- **Tests.** `TestOneStripeOfADroppedSuccessorDoesNotDetachTheBackup`, in `internal/recovery`, and `TestARestoreDoesNotAskAboutItsOwnArchiveThoughAStaleDiskAnswersFirst` and `TestARestoreDoesNotAskAboutItsOwnArchiveThoughAStaleDiskAndAnEmptyOneAnswerFirst`, in `test/sim`.
   `TestSeeds` showed the first at `1b94eb0c`, with `-seed 8307294 -restores 2`.
