@@ -224,6 +224,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The rebuilt data path on separate machines](runs/peak-on-separate-machines.md) | 60,000 TLS clients beside twelve writers and a bare relay, and real losses of power |
 | [The headline, many logs, copies and clients](runs/quiet-machine.md) | Every run of `eb374785` on a machine that ran nothing else |
 | [A second reading of the last changes before 0.2.0](runs/second-reading.md) | Omitted checkpoints, long drains, busy loops and copies of copies, under faults |
+| [What the witnessed rule costs](runs/cost-of-witnessed.md) | Every run of the new default beside 0.2.0, and the figures that 0.2.0 published |
 
 ## The bugs
 

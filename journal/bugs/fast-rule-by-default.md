@@ -9,5 +9,8 @@ Found by a model testing the log, a loss. **Fixed.**
 - **Why the checks missed it.** The simulator's seeds let two disks go back only to a moment that every node has heard past, and the scenario with two disks named `witnessed`. The model had two older disks only of three.
 - **Tests.** `TestALogWithDefaultSettingsKeepsAnEntryThatTwoOfThreeDisksLose` and `TestAMinorityOfOlderDisksLosesNoEntryOfFiveReplicas` in `test/sim`, `TestALogHasTheFastRuleOnlyIfItIsAskedFor` in `test/e2e`, and `spec/commit.pml` with `N=5 OLD_DISKS=2`.
   Each scenario on five nodes or more that names no rule now runs under both. `verify` draws a rule at each swap, and the recorder's logs have the two by turns.
-- **Cost.** On five nodes or more an append waits for three fsyncs in series and not one. One writer's median at peak went from 2.5 to 5.3 ms in the quiet runs of a trial. Under `fast`, one late replica of five now makes appends wait for the witnesses until it is replaced.
+- **Cost.** On five nodes or more an append waits for three fsyncs in series and not one. These are the medians of [three runs beside 0.2.0](../runs/cost-of-witnessed.md), and include the other fixes since then.
+  One writer's p50 went from 1.1 to 3.5 ms at 1,000 appends a second, where the nodes' cores went from 2.1 to 4.5, and from 2.6 to 5.7 ms at peak. It went from 3.9 to 6.6 ms for twelve writers, and from 13 to 22 ms for 60,000 TLS clients.
+  The highest rate went from 446,000 to 326,000 a second, with ranges that overlap. Failovers differed less than the runs did. After a blackout under the 60,000 clients, one backlog of three had not gone within a minute.
+  Under `fast`, one late replica of five now makes appends wait for the witnesses until it is replaced.
 - **What it does not change.** A log that asks for `fast` still has the risk with a majority of its disks. Under either rule, a replica and its witness that go back together pass unnoticed while the only other node that heard from them is silent.
