@@ -7,10 +7,16 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 // loseFirstNode leaves part of a fleet without a spare, and returns once all their turns are open. The failover's appends take so long.
 func loseFirstNode(t *testing.T, f *fakeCluster, fleet []*member, pause time.Duration) {
+	failOver(t, f, fleet, pause)
+	time.Sleep(linger + fleetSpread/backlogShare)
+}
+
+func failOver(t *testing.T, f *fakeCluster, fleet []*member, pause time.Duration) {
 	f.nodes[0].frozen.shut()
 	f.locked(func() {
 		for _, n := range f.nodes[1:] {
@@ -19,7 +25,6 @@ func loseFirstNode(t *testing.T, f *fakeCluster, fleet []*member, pause time.Dur
 	})
 	f.declareLost(f.nodes[0])
 	appendInPause(t, f, fleet, pause)
-	time.Sleep(linger + fleetSpread/backlogShare)
 }
 
 func appendWithEach(t *testing.T, fleet []*member) {
@@ -122,5 +127,19 @@ func TestAClientWhoseTurnFailsWhileItWaitsForAnAnswerTriesAnotherNode(t *testing
 			}
 		}
 		takes(t, 0, overdueAnswer, func() { appendOne(t, log) })
+	})
+}
+
+func TestClientsLeaveANodeSoonThatIsLostJustAfterAnother(t *testing.T) {
+	if knownbug.Open(t, "second-fault-finds-no-spare") {
+		return
+	}
+	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
+		f.locked(func() { f.spread = 7 * time.Second }) // So it is with 60,000 clients.
+		appendWithEach(t, fleet)
+		failOver(t, f, fleet, ms)
+		f.nodes[1].frozen.shut()
+		f.declareLost(f.nodes[1])
+		takes(t, 0, 500*ms, func() { appendWithEach(t, fleet) })
 	})
 }

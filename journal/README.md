@@ -173,6 +173,9 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Findings with codes](findings.md) | One table has every sentence of `status`, and says which advice takes precedence |
 | [Metrics and probes](watching.md) | Counting on the loop, and few series for each log |
 | [The field's words](vocabulary.md) | A private vocabulary was replaced, and a stranger's ten worst stumbles were mended |
+| [Appends wait while thousands of clients connect](reconnection-storms.md) | An open problem under large loads, and the commands that showed it |
+| [Readers fall behind, or wait, on busy machines](readers-fall-behind.md) | An open problem under large loads, and the commands that showed it |
+| [Ten thousand logs take over 10 s to recover](many-logs-recover-slowly.md) | An open problem under large loads, and the commands that showed it |
 | [Smaller choices](smaller-choices.md) | The command line, the OpenAPI description, and documents whose commands are tested |
 
 | The checks | |
@@ -372,11 +375,11 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Idle strangers lock out new clients and `/livez`](bugs/idle-strangers.md) | SEC8, a hang | Fixed |
 | [One reader's slow bodies get other principals' HTTP appends refused](bugs/slow-http-bodies.md) | SEC9, a broken promise | Fixed |
 | [The deduplication tables of many logs pass `--memory`, and again after a restart](bugs/deduplication-memory.md) | SEC10, a crash | Fixed |
-| [Nothing bounds the logs that the admin of a prefix makes](bugs/unbounded-logs.md) | SEC14, a crash | Fixed |
+| [Nothing bounds the logs that the admin of a prefix makes](bugs/unbounded-logs.md) | SEC14, a crash | **Partly fixed** |
 | [A `db-read` token's watches take an empty replica to 2 GB](bugs/watches-fill-replica.md) | SEC12, a crash | Fixed |
 | [A web page can use a database that has no certificates](bugs/web-page-uses-database.md) | SEC13, access | Fixed |
 | [A node that is cut off from the metadata store accepts a revoked access token](bugs/revoked-token-at-cut-off-node.md) | A4.1, access | **Partly fixed** |
-| [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | Fixed |
+| [A retired machine's key still opens every port](bugs/retired-key.md) | A4.7, access | **Partly fixed** |
 | [A log on `etcd` fills the disks to the last byte, and no trim revives the cluster](bugs/etcd-fills-disks.md) | CORE2 and STOR2, a hang | Fixed |
 | [One node with a slow uplink can stop a log on `etcd` for as long as that lasts](bugs/slow-uplink-stops-log.md) | Found later, an outage | Fixed |
 | [A node with a slow downlink keeps the others from taking over a log](bugs/slow-node-hogs-takeover.md) | Found by a tester, an outage | Fixed |
@@ -387,13 +390,13 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Callers that replace their writer at each timeout keep a cluster stalled after the cause is gone](bugs/impatient-writers.md) | CLT12, a hang | Fixed |
 | [A follower that is far behind never catches up while round trips vary](bugs/reader-never-catches-up.md) | CLT4, a broken promise | Fixed |
 | [Many followers that are far behind stall the appends on a full link](bugs/catch-up-starves-appends.md) | Found later, an outage | Fixed |
-| [On a nearly saturated machine with many followers, a backlog of appends takes over a minute to go](bugs/backlog-drains-slowly.md) | Found by a benchmark, a slowdown | Fixed |
+| [On a nearly saturated machine with many followers, a backlog of appends takes over a minute to go](bugs/backlog-drains-slowly.md) | Found by a benchmark, a slowdown | **Partly fixed** |
 | [Followers that are far behind delay the appends on a full link by a third of a second](bugs/catch-up-slows-appends.md) | Found later, a slowdown | Fixed |
 | [An etcd that has reached its quota stays stopped after a trim, or for good](bugs/etcd-quota-alarm.md) | CORE10 and STOR7, a hang | Fixed |
 | [A slow disk under the `etcd` protocol's leader stops its logs for half a minute](bugs/limping-etcd-leader.md) | SUITE1, an outage | Fixed |
 | [When every disk is slow, handovers go round for ever and the log serves nothing](bugs/all-disks-slow.md) | CORE6, a hang | Fixed |
 | [A directory archive that hangs stops reads, the repair of other logs, and shutdown](bugs/hung-archive.md) | STOR4, a hang | Fixed |
-| [A swap that cannot be met stays pending for ever, and blocks every repair and roll of its log](bugs/unmet-swap.md) | CORE5, a hang | Fixed |
+| [A swap that cannot be met stays pending for ever, and blocks every repair and roll of its log](bugs/unmet-swap.md) | CORE5, a hang | **Partly fixed** |
 | [A swap that loses its new sequencer and most of its new replicas blocks every handover](bugs/successor-lost-in-swap.md) | A2.4, a hang | **Partly fixed** |
 | [A successor that is stuck says for ever that it is working, and nobody takes over](bugs/stuck-successor.md) | Found later, a hang | Fixed |
 | [After a port was closed to one side, nodes stayed cut off for as long again](bugs/reopened-port.md) | CORE4, a broken promise | Fixed |
@@ -408,7 +411,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A log with a long chain cannot be given a policy, or have a loss accepted](bugs/long-chain-message.md) | STOR9, a broken promise | Fixed |
 | [While only the sequencer's node cannot reach the metadata store, nothing repairs or swaps its log](bugs/sequencer-without-store.md) | CORE11, a broken promise | Fixed |
 | [The `etcd` protocol's members defragment together, and the log stops meanwhile](bugs/members-defragment-together.md) | CORE13, a broken promise | Fixed |
-| [Under an overload of the `etcd` protocol a node passes its `--memory`](bugs/etcd-overload-memory.md) | A3.2, a crash | Fixed |
+| [Under an overload of the `etcd` protocol a node passes its `--memory`](bugs/etcd-overload-memory.md) | A3.2, a crash | **Partly fixed** |
 | [A failed read of etcd's mapped database ends the whole node](bugs/mapped-file-read-fails.md) | A3.1, a crash | **Open** |
 | [One flipped bit in a page of an embedded etcd's database ends the whole node at every start](bugs/damaged-page-crashes-node.md) | Found by a tester, a crash | Fixed |
 | [One flipped bit in an etcd member's list of members stops a sound member on another node](bugs/member-list-bit-rot.md) | Found from a tester's lead, an outage | Fixed |
@@ -458,7 +461,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [After a restore without one machine, logs go on seconds later than promised](bugs/restore-oversleeps.md) | Found later, a broken promise | Fixed |
 | [A client certificate's expiry does not end a database's stream](bugs/expired-certificate-keeps-stream.md) | A4.6, access | Fixed |
 | [A restore brings back an access token that was revoked after the backup](bugs/restore-revives-token.md) | A4.2, access | Fixed |
-| [One principal's appends fill the disks, and every log's appends are refused](bugs/appender-fills-disks.md) | A4.3, access | Fixed |
+| [One principal's appends fill the disks, and every log's appends are refused](bugs/appender-fills-disks.md) | A4.3, access | **Partly fixed** |
 | [One principal's connections lock out the others and `/livez`](bugs/principal-takes-every-connection.md) | Found by attacking SEC8, a hang | Fixed |
 | [A stranger takes a database replica to 4 GiB by large frames or a padded ClientHello](bugs/strangers-large-frames.md) | Found by attacking SEC1 and SEC7, a crash | Fixed |
 | [A config file's setting means something other than what was typed](bugs/settings-misread.md) | Found in a review, a wrong answer | Fixed |
@@ -468,7 +471,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Clients cannot connect through HAProxy's gRPC mode](bugs/proxy-that-hangs-up.md) | Found in a review, a broken promise | Fixed |
 | [An operator's own etcd fills while `status` says healthy](bugs/own-etcd-fills-unnoticed.md) | Found in a review, an outage | Fixed |
 | [Reading a restored, read-only log waits 30 s and fails](bugs/read-only-log-called-silent.md) | Found in a review, a hang and a misleading error | Fixed |
-| [An append of 6 MB by gRPC is retried for ever](bugs/oversized-request-retried.md) | Found in a review, a hang | Fixed |
+| [An append of 6 MB by gRPC is retried for ever](bugs/oversized-request-retried.md) | Found in a review, a hang | **Partly fixed** |
 | [A log's ID does not survive jq, nor a binary entry the command line](bugs/ids-and-entries-do-not-round-trip.md) | Found in a review, misleading answers | Fixed |
 | [A modest client loses its connection along with the greedy ones](bugs/modest-client-evicted.md) | Found later, a broken promise | Fixed |
 | [While every disk is slow, a log on `etcd` answers no read for over 10 s](bugs/etcd-on-slow-disks.md) | Found later, an outage | **Partly fixed** |
@@ -545,6 +548,15 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [With an own etcd, restored live disks join a rehearsal that has stopped](bugs/live-disks-take-rehearsals-keys.md) | Found in a review, leading to a loss | Fixed |
 | [A restore from all the live disks calls their own backup or archive detached](bugs/own-inputs-called-detached.md) | Found by the simulator and in a review, an outage | Fixed |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |
+| [A log waits for `node vouch` though a majority is up on intact disks](bugs/restart-beside-dead-node.md) | Found by a model testing the core, an outage | **Open** |
+| [A swap of a log with `--retain-bytes` can outlast the command's timeout](bugs/swap-waits-for-checkpoint.md) | Found by a model reviewing the code, a stall | **Open** |
+| [Clients wait 1.5 s for a node that freezes just after another was lost](bugs/second-fault-finds-no-spare.md) | Found by a benchmark, a slowdown | **Open** |
+| [Moving to a new authority cuts off every running command for good](bugs/new-authority-strands-clients.md) | Found by a model testing the operator's tools, a stall | **Open** |
+| [A restore of a half-upgraded cluster splits it](bugs/mixed-builds-split-restore.md) | Found by a model testing the operator's tools, a stall | **Open** |
+| [A sequencer whose link has loss and jitter holds appends up for over 10 s](bugs/lossy-link-keeps-log.md) | Found by a model testing the core, a stall | **Open** |
+| [The balancer moves no copy while appends exceed 32 MiB a second](bugs/busy-cluster-stays-uneven.md) | Found by a benchmark, uneven disks | **Open** |
+| [`status` says that a log cannot keep up when only one node is slow](bugs/slow-gateway-blames-log.md) | Found by the recorder, a wrong status | **Open** |
+| [A burst of small appends passes a quota by up to 256 KiB](bugs/burst-passes-quota.md) | Found by a model testing quotas, a broken promise | **Open** |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |
 | [With a thousand logs, the loss of one node stops most of them for good](bugs/handover-storm.md) | Found in a review, an outage | Fixed |
 | [One append to each of thousands of idle logs sets off handovers](bugs/reopening-passes-for-stall.md) | Found by a tester, a slowdown | Fixed |

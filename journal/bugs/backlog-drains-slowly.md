@@ -1,6 +1,6 @@
 # On a nearly saturated machine with many followers, a backlog of appends takes over a minute to go
 
-Found by a benchmark, a slowdown. **Fixed.** Only the simulator has shown that. Nothing was lost. The first two fixes were each worse in another way.
+Found by a benchmark, a slowdown. **Partly fixed.** The appends recover, in the simulator, but the followers may not. Nothing was lost. The first two fixes were each worse in another way.
 
 - **How it showed.** [With 60,000 clients, TLS and twelve readers](../runs/cost-of-the-fixes.md) on one machine, the backlog after a kill or a pause of 5 s had not gone within a minute in two runs of three.
   After the pause, 0.1.0 took 12 to 46 s, and its readers fell 44 to 90 s behind.
@@ -49,3 +49,7 @@ Found by a benchmark, a slowdown. **Fixed.** Only the simulator has shown that. 
 
   So the backlog does not return, and the followers do not fall ever further behind. In two runs they had yet to catch up, which with a twentieth to spare may take 100 s.
   Those runs were before [claims yielded to the appends](catch-up-slows-appends.md). Since then some followers [have fallen further behind](../push.md#limits) in one seed of four.
+- **What is left.** The backlog now goes at the followers' expense. They were promised 1.5 times the log's rate even if that slowed the appends, and now get it only while the appends do not queue.
+  With 32 writers, a pause worth 1,252 entries left the slowest 2,579 behind after 10 s, and 2,127 after 25 s. `TestNoFollowerFallsFurtherBehindThanAPauseLeftIt`, in `test/sim`, is marked.
+  No fix for that has been tried yet, beyond the variants above. Try a floor of the log's usual rate for each follower, with what is spare going first to the one furthest behind.
+  [Readers also fall behind under large loads](../readers-fall-behind.md), perhaps for another reason.

@@ -1,6 +1,6 @@
 # On starved machines, a follower that is behind gets less than the log's rate
 
-Found by the recorder, a broken promise (B15). **Fixed.** No entry was lost or wrong. It is the symptom of [reader-never-catches-up](reader-never-catches-up.md) again.
+Found by the recorder, a broken promise (B15). **Fixed.** That holds for the cause below, and [the symptom remains on four cores](../readers-fall-behind.md). No entry was lost or wrong. It is the symptom of [reader-never-catches-up](reader-never-catches-up.md) again.
 
 - **How it showed.** In `catch-up`, seed 1502, two followers got 4.6 and 5.0 MiB a second of a log that grew by 8.4. In `blackout`, seed 1503, the follower that trimming waits for fell behind,
   the disks filled, and appends waited for up to 93 s. That the two have one cause is a guess. [The runs](../runs/pooled-path-attacked.md) shared their cores with other tests.
@@ -26,7 +26,7 @@ Found by the recorder, a broken promise (B15). **Fixed.** No entry was lost or w
 - **Second fix.** In two of those runs the follower by stripes got half or less of what one stream did. Its chunks came with gaps of half a second, which is when it gave its stripes up, and all that they had read ahead.
   A reader that is far behind now waits for two seconds. And a catch-up reads into pooled buffers, where it had made 7 KB of garbage for each append.
 - **Since then.** Seed 1502 held B15 once with the buffers alone, so the longer wait's own gain is not known, and twice with both, at load averages of 110 to 135. So did seed 179900. In one of those runs the followers went from 265 MiB behind to the tail in 24 and 37 s.
-  A machine with too little processor time for the appends themselves has none for a follower either.
+  A machine with too little processor time for the appends themselves has none for a follower either. [That is still open](../readers-fall-behind.md): on four cores, `blackout` still filled the disks.
 - **Cost.** A full link is noticed 50 ms later, as the last column shows. On a machine with no processor time to spare, followers that are behind now take theirs from the appends.
   After a pause of all nodes at the headline's load, the backlog went no sooner without claims, and the readers then stayed 13 to 16 s behind.
 - **Tests.** `TestFollowersAllGainOnANodeThatWaitsForProcessors` and `TestAReplicaMeetsOneClaimThoughDelaysComeInBursts`, in `headroom`. `TestAReaderOfHistoryKeepsItsRequestsWhileAllServersAreLateAlike`, in `stripe`.

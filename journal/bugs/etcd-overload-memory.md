@@ -1,6 +1,6 @@
 # Under an overload of the `etcd` protocol a node passes its `--memory`
 
-A3.2, a crash. **Fixed.** No entry is lost and no answer is wrong.
+A3.2, a crash. **Partly fixed.** No entry is lost and no answer is wrong.
 
 - **How it showed.** Nodes with a `--memory` of 1 GiB had up to 1,579 MiB resident, [in `verify`](../etcd-members.md#under-an-overload).
 - **Cause.** Three things are outside the limit. A member that applies more slowly than the majority commits, as while it defragments, queues the rest in memory without bound.
@@ -16,4 +16,8 @@ A3.2, a crash. **Fixed.** No entry is lost and no answer is wrong.
   `TestAMemberThatAppliesNothingStopsTakingEntriesAndThenCatchesUp`, there too.
   So are `TestAMemberThatAppliesSlowlyHoldsABoundedBacklog`, `TestAMemberKeepsLargeEntriesOnlyUpToAShareOfItsMemory` and `TestEntriesCountAgainstAMembersMemoryUntilTheyAreWritten`.
 - **Cost.** An overloaded log goes at the pace of its slowest member: about 8 MiB a second in that run, and 24 without the fix. Nodes' reports have a new field. A member that has dropped messages may need the whole database.
-  So does one that is behind by an eighth of its leader's memory. On nodes of 1 GiB, a new member whose database takes over a minute and a half to send may not catch up until its logs are less busy.
+  So does one that is behind by an eighth of its leader's memory.
+- **What is left.** Appends go on at 2 MiB a second while the database is sent, and the leader drops those beyond three eighths of its memory. The receiver then needs the database again.
+  So on nodes of 1 GiB, a new member whose database takes over a minute and a half to send may not catch up until its logs are less busy.
+  `TestALeaderKeepsWhatIsAppendedWhileItSendsItsDatabase`, in `internal/meta/embedded`, is marked. It only counts a transfer as under way, and shows the dropped entries. Nobody has run the repeated transfers.
+  No fix has been tried yet. Try slowing the appends further as the kept entries near their bound, or sending those entries from the write-ahead log.

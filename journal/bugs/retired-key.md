@@ -1,6 +1,6 @@
 # A retired machine's key still opens every port
 
-A4.7, access. **Fixed.** A restored cluster lets in only the nodes that its operator names.
+A4.7, access. **Partly fixed.** A restored cluster lets in only the nodes that its operator names.
 
 - **How it showed.** It was a known limit: a node's certificate stayed good until it expired, so the key on a machine that had left could write to the
   metadata store and make access tokens.
@@ -26,3 +26,8 @@ A4.7, access. **Fixed.** A restored cluster lets in only the nodes that its oper
   `TestARetiredMachinesKeyStaysShutWhenEveryDiskThatKnewIsLost` and `TestARestoredClusterLetsANodeInOnceTheOperatorNamesIt`, in `test/e2e`.
 - **The same kind.** A node that was down during a retirement took the key until its store answered. It now asks two others as it starts, which costs up to a second if they are silent. `TestANodeThatMissedARetirementRefusesTheKeyBeforeTheStoreAnswers`.
 - **Attack.** A node that had not been admitted logged only "EOF", and advised `--join`. It now says that its peers hung up, and names `node admit`.
+- **What is left.** No fix has been tried yet for any of these. Both tests are in `test/e2e`, and marked.
+  - An embedded etcd takes the key for that of a member which it calls, if the certificate has that member's host: `TestARetiredMachinesKeyDoesNotPassForAMemberThatIsCalled`. Try checking the list of retired names in etcd's outgoing handshakes.
+  - A node that missed the retirement asks the retired machine too as it starts, and refuses every node that the answer calls retired: `TestARetiredMachinesKeyTurnsNoNodeAgainstTheOthers`.
+    That lasts until the store answers, which by reading it then cannot. Try dropping the answer of a node that another answer calls retired, and asking a third if two accuse each other.
+  - By reading, clients take the key for a server's, since they hear of no retirement, and nodes take it for 5 s after they hear. Neither has a test. Try sending clients the list, and allowing the key only the news of its retirement in those 5 s.

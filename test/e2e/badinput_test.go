@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
@@ -212,4 +213,16 @@ func TestOverloadIsARetryableRefusal(t *testing.T) {
 		}
 	}
 	requireAppend(t, log, "none of the refused has landed", 1+landed)
+}
+
+func TestARequestOverGRPCsOwnLimitGetsATypedError(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "oversized-request-retried") {
+		return
+	}
+	c := start(t, small)
+	c.createLog(t, "orders", nil)
+	request := &api.AppendRequest{Log: "orders", Batch: &api.Batch{Entries: [][]byte{make([]byte, 33<<20)}}}
+	_, err := api.NewLogClient(dialBare(t, c.Node("n1"))).Append(bounded(t), request)
+	requireError(t, api.Error_TOO_LARGE, err)
 }

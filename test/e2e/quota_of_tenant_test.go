@@ -15,6 +15,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 // awaitQuotaEverywhere waits until every node has heard of the quotas. To list them brings a node up to date.
@@ -164,4 +165,18 @@ func TestATenantSeesOnlyItsOwnQuotasAndLiftsNone(t *testing.T) {
 	requireError(t, api.Error_FORBIDDEN, tenant.DeleteQuota(bounded(t), "acme-a"))
 	code, _ := c.fetch(t, c.Node("n1"), token, "DELETE /v1/quotas/acme-a", "")
 	require.Equal(t, http.StatusForbidden, code)
+}
+
+func TestOnlyOneAppendOfABurstCrossesAQuota(t *testing.T) {
+	t.Parallel()
+	if knownbug.Sometimes(t, "burst-passes-quota") {
+		return
+	}
+	const limit, entry = 64 << 10, 1000
+	c := start(t, small)
+	run := c.command(t)
+	run.ok("quota", "set", "orders", "--stored-bytes", "64KiB")
+	log := c.createLog(t, "orders", nil)
+	run.with(strings.Repeat(strings.Repeat("x", entry)+"\n", 1000)).run([]string{"append", "orders", "--timeout", "2s"})
+	require.LessOrEqual(t, len(readAll(t, log)), limit/entry+1)
 }

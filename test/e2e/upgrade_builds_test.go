@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -228,4 +230,31 @@ func TestThisBuildDoesNotJoinTheFirstRelease(t *testing.T) {
 	c.install(localtest.Binary(t))
 	c.restart(t, c.Nodes()...)
 	c.requireAgreement(t, "orders", []string{"first", "second"})
+}
+
+func TestAHalfUpgradedClusterIsRestoredWithTheBuildsThatItHas(t *testing.T) {
+	const variable = "EARLIER_BUILD" // A marked test runs again without its flags.
+	if os.Getenv(variable) == "" {
+		t.Setenv(variable, earlierBuild(t))
+	}
+	if knownbug.Open(t, "mixed-builds-split-restore") {
+		return
+	}
+	c := start(t, localcluster.Config{Binary: os.Getenv(variable), Nodes: 3})
+	log := c.createLog(t, "orders", nil, "a")
+	run, n1, backup := c.command(t), c.Node("n1"), filepath.Join(t.TempDir(), "backup")
+	n1.Stop()
+	n1.Command[0] = localtest.Binary(t)
+	c.restart(t, n1)
+	run.ok("status", "--wait")
+	run.ok("metadata", "backup", backup)
+
+	c.Kill()
+	for _, p := range c.Nodes() {
+		run.of(p.Command[0]).ok("metadata", "restore", backup, "--name", p.Name, "--dir", p.Dir)
+		require.NoError(t, p.Start())
+	}
+	status, complaint, code := run.run([]string{"status", "--wait", "--timeout", "20s"})
+	require.Zero(t, code, "%s%s", status, complaint)
+	requireAppend(t, log, "b", 1)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -15,23 +16,8 @@ func TestABacklogDrainsBesideFollowersOnANearlySaturatedMachine(t *testing.T) {
 	t.Parallel()
 	const writers, small = 8, 25
 	tell(t, nineBusyNodes, func(s *scenario) {
-		s.plan.Scrutiny = 0 // The segment grows too long to be read again and again.
-		b := s.busy(12)
+		b, backlog := s.pauseOnNearlyFullLink(writers, small)
 		defer b.stop()
-		b.tasks[len(b.tasks)-1].Cancel() // That load has no limit on the appends under way, as a client has.
-		backlog := b.appendOnSchedule(writers)
-		shared := &link{rate: 21 * busyRate}
-		for _, m := range s.machines {
-			m.link = shared
-			m.node.engine.Headroom.MinShare = float64(busyRate / 75) // That is the default's part of a log of 150 MB/s.
-		}
-		s.wait(3 * time.Second)
-		s.expect(backlog() <= small && b.furthestBehind() <= small, "the load is too much even before the pause")
-
-		for _, m := range s.machines {
-			s.task.After(5*time.Second, s.pause(m))
-		}
-		s.wait(5 * time.Second)
 		resumed, atFirst := s.now, backlog()
 		for ; backlog() > small; s.wait(100 * time.Millisecond) {
 			s.expect(s.now-resumed < 30*time.Second, "%v after the pause, the backlog of %d appends is %d, and the slowest follower is %d behind",
@@ -65,4 +51,39 @@ func (b *busyLog) furthestBehind() (entries int) {
 		entries = max(entries, int(b.tail)-int(r.next))
 	}
 	return entries
+}
+
+func (s *scenario) pauseOnNearlyFullLink(writers, small int) (*busyLog, func() int) {
+	s.plan.Scrutiny = 0 // The segment grows too long to be read again and again.
+	b := s.busy(12)
+	b.tasks[len(b.tasks)-1].Cancel() // That load has no limit on the appends under way, as a client has.
+	backlog := b.appendOnSchedule(writers)
+	shared := &link{rate: 21 * busyRate}
+	for _, m := range s.machines {
+		m.link = shared
+		m.node.engine.Headroom.MinShare = float64(busyRate / 75) // That is the default's part of a log of 150 MB/s.
+	}
+	s.wait(3 * time.Second)
+	s.expect(backlog() <= small && b.furthestBehind() <= small, "the load is too much even before the pause")
+
+	for _, m := range s.machines {
+		s.task.After(5*time.Second, s.pause(m))
+	}
+	s.wait(5 * time.Second)
+	return b, backlog
+}
+
+// A follower that got even the log's usual rate would pass.
+func TestNoFollowerFallsFurtherBehindThanAPauseLeftIt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Sometimes(t, "backlog-drains-slowly") {
+		return
+	}
+	tellUnder(t, nineBusyNodes, func(s *scenario) {
+		b, backlog := s.pauseOnNearlyFullLink(32, 25)
+		defer b.stop()
+		owed := backlog()
+		s.wait(10 * time.Second)
+		s.expect(b.furthestBehind() <= owed, "a pause of %d entries has left a follower %d behind", owed, b.furthestBehind())
+	})
 }

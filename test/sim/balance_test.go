@@ -9,6 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/control/balance"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -136,5 +137,24 @@ func TestAMoveForBalanceIsCalledOffIfItsTargetDies(t *testing.T) {
 			return !slices.ContainsFunc(slices.Collect(s.chain().Segments.All()), repair.Shifting)
 		})
 		s.expect(copies("n1") == 10 && copies("n2") == 10 && copies("n3") == 10, "a copy is missing")
+	})
+}
+
+func TestSealedCopiesSpreadUnderHeavyAppends(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "busy-cluster-stays-uneven") {
+		return
+	}
+	tell(t, setting{nodes: 4, balance: quickBalance, busy: true, large: true}, func(s *scenario) {
+		s.plan.Scrutiny = 0 // The segment grows too long to be read again and again.
+		copies := s.pileUp()
+		const gap = 7 * time.Millisecond // That makes 36 MiB a second.
+		load := s.task.Every(gap, func() {
+			w := s.newWriter(true)
+			w.add(checker.Batch{Entries: 1}, 256<<10)
+			s.task.Go(func(t *loop.Task) { w.flush(t, s.n1, forever) })
+		})
+		defer load.Cancel()
+		s.soon(15*quickBalance.Window, "the empty node has a copy", func() bool { return copies("n4") > 0 })
 	})
 }

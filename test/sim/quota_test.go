@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/metering"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
@@ -16,6 +17,18 @@ import (
 
 func TestALogThatFillsTheDisksStopsNoOther(t *testing.T) {
 	t.Parallel()
+	fillBesideAnotherLog(t, func(s *scenario) { s.setQuota("log", 0, 512<<10) })
+}
+
+func TestALogThatFillsTheDisksStopsNoOtherByDefault(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "appender-fills-disks") {
+		return
+	}
+	fillBesideAnotherLog(t, func(*scenario) {})
+}
+
+func fillBesideAnotherLog(t *testing.T, configure func(*scenario)) {
 	tell(t, setting{busy: true, large: true}, func(s *scenario) {
 		appended := func(c *client, bytes int) bool {
 			w := c.newWriter(true)
@@ -29,7 +42,7 @@ func TestALogThatFillsTheDisksStopsNoOther(t *testing.T) {
 		}
 		neighbour := s.newClient("neighbour")
 		s.succeed(neighbour.create(s.task, s.n1, chain.SwapRequest{ID: 2, Layout: chain.Layout{Replicas: 3}}))
-		s.setQuota("log", 0, 512<<10)
+		configure(s)
 		s.leaveFree(memfs.SmallOptions().Reserve + 1<<20)
 		s.expect(appended(neighbour, 10), "the other log takes no append while there is room")
 		for appended(s.client, 32<<10) {

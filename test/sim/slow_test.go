@@ -7,6 +7,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -307,5 +308,20 @@ func TestAStandbyThatFallsFarBehindFetchesTheTable(t *testing.T) {
 		first, later := skipped.position(), s.write(s.n1)
 		s.n1.kill()
 		s.expect(s.retry(skipped, s.n2).Value == uint64(first) && s.write(s.n2).position() == later.position()+1, "a retry landed again")
+	})
+}
+
+// Loss makes a link carry little, and makes the sequencer's calls to its rivals time out.
+func TestALogLeavesABadLinkThatLosesTheFirstComparison(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "lossy-link-keeps-log") {
+		return
+	}
+	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
+		s.throttle(messages("", "n1", ""), 2<<20)
+		s.task.After(5*time.Second, s.drop(messages("peers.test", "n1", "")))
+		began := s.now
+		s.flood(s.n2, 32)
+		s.expect(s.now-began < 10*time.Second, "appends waited %v, and the log has moved %d times for slowness", s.now-began, s.handovers(chain.ForSlow))
 	})
 }

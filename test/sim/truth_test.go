@@ -7,6 +7,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -215,5 +216,23 @@ func TestStatusSaysThatAFailoverIsNotRecordedInAStoreThatTakesNoWrites(t *testin
 		resume()
 		s.wait(3 * time.Second)
 		s.says("the metadata store takes no writes", s.n1)
+	})
+}
+
+func TestStatusDoesNotBlameALogForOneSlowGateway(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "slow-gateway-blames-log") {
+		return
+	}
+	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
+		s.perRequest = 1
+		s.slowToReceive(messages("", "n5", ""), 1<<20)
+		flood := s.inBackground(func(t *loop.Task) error { return (&scenario{client: s.client, task: t}).flooding(s.n5, 8) })
+		s.trickle(s.n2, 5*time.Second)
+		s.soon(50*time.Millisecond, "an append through another node has its answer", s.start(s.n2).answered)
+		report := s.clusterStatus(s.n2)
+		problems := strings.Join(append(report.Problems, report.Consequences...), "\n")
+		s.expect(!strings.Contains(problems, "cannot keep up"), "the status says %s", problems)
+		s.soon(time.Minute, "the flood is over", func() bool { return !flood.Running() })
 	})
 }

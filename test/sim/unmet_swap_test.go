@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -90,5 +91,24 @@ func TestASwapThatKeepsFailingIsSetAsideForEverLonger(t *testing.T) {
 
 		mend()
 		s.soon(40*time.Second, "the swap has been made", func() bool { return s.chain().Swap == nil })
+	})
+}
+
+func TestASwapWhoseBeginNeverCommitsCeasesToStopTheLog(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "unmet-swap") {
+		return
+	}
+	tell(t, setting{nodes: 7, busy: true}, func(s *scenario) {
+		s.drop(func(m *message) bool { return m.method == "quorum.append" && (m.to == "n6" || m.to == "n7") })
+		s.inBackground(func(t *loop.Task) error {
+			return s.swap(t, s.n1, chain.SwapRequest{Nodes: []string{"n1", "n6", "n7"}}, 2*time.Second)
+		})
+		s.wait(30 * time.Second) // Its first attempts may stop the log.
+		for began := s.now; s.now-began < 40*time.Second; s.wait(200 * time.Millisecond) {
+			sent := s.now
+			s.soon(10*time.Second, "the append has its answer", s.send(s.n2).answered)
+			s.expect(s.now-sent < 500*time.Millisecond, "long after the swap first failed, an append waited %v", s.now-sent)
+		}
 	})
 }

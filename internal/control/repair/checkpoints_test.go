@@ -58,3 +58,22 @@ func TestALimitOnSizeBoundsALogThatIsHandedOverBeforeEachCheckpointIsWhole(t *te
 		r.requireWithin(512 << 10)
 	})
 }
+
+func TestALimitOnSizeDoesNotHoldASwapPastTheCommandsTimeout(t *testing.T) {
+	if knownbug.Open(t, "swap-waits-for-checkpoint") {
+		return
+	}
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.createWithLargeCheckpoints(1 << 30)
+		for range 210 {
+			r.appendWithKeys(1000)
+		}
+		for _, n := range r.nodes {
+			n.incarnation.slower = 300 * time.Millisecond
+		}
+		r.swap()
+		began := r.Now()
+		r.swap()
+		require.Less(r.t, r.Since(began), 30*time.Second)
+	})
+}

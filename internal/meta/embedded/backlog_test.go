@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -129,4 +130,33 @@ func TestAMemberKeepsLargeEntriesOnlyUpToAShareOfItsMemory(t *testing.T) {
 	eventually(t, func() error { return member.MoveLeader(t.Context(), "e1") })
 	cluster.Members[2].Start() // It needs what has been dropped.
 	cluster.AwaitAll()
+}
+
+func TestALeaderKeepsWhatIsAppendedWhileItSendsItsDatabase(t *testing.T) {
+	t.Parallel()
+	if knownbug.Sometimes(t, "etcd-overload-memory") {
+		return
+	}
+	const memory, entryBytes, written = 32 << 20, 64 << 10, 18 << 20
+	members := etcdtest.New(t, etcd.Data)
+	members.Members[0].Config.Memory = memory
+	members.Members[1].Start()
+	members.Members[2].Start()
+	member := startLocal(t, members.Members[0].Config)
+	members.AwaitAll()
+	eventually(t, func() error { return member.MoveLeader(t.Context(), "e1") })
+	cluster, live := watched{etcdtest.Dial(t, members.Endpoints()[1:]), member}, loop.Start()
+	defer live.Stop()
+
+	defer member.BeginSending()()
+	require.NoError(t, live.Do(t.Context(), func(t *loop.Task) error {
+		l := etcdloglet.New(t.Loop, cluster)
+		p, _ := l.Place(loglet.Request{})
+		appender, err := l.Open(p), l.Prepare(t, p)
+		for i := 0; err == nil && i < written/entryBytes; i++ {
+			err = t.Wait(func(done func(error)) { appender.Append(make([]byte, entryBytes), done) })
+		}
+		return err
+	}))
+	require.GreaterOrEqual(t, member.KeptBytes(), written, "the receiver will need the database again")
 }

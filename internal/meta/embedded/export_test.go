@@ -112,3 +112,9 @@ func (m *Member) ReceiveDamage() {
 func (m *Member) Withheld() bool { return m.withheld.Load() }
 
 var CheckPages, CommittedEntries = checkPages, committedEntries
+
+// BeginSending makes the member count a transfer of its database as under way, until end is called.
+func (m *Member) BeginSending() (end func()) {
+	m.backlog.sending.Add(1)
+	return func() { m.backlog.sending.Add(-1) }
+}

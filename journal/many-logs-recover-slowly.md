@@ -1,0 +1,9 @@
+# Ten thousand logs take over 10 s to recover
+
+This is open, and has no test: it shows only under a load that is too large for CI. A benchmark found it. Nothing was lost.
+
+- **How it shows.** [With 10,000 logs](ten-thousand-logs.md), all serve 10 s after a kill, 16 s after a graceful restart and 28 s after a kill of all nodes.
+  [On too few cores](many-logs.md) that takes from 60 s to over two minutes, and the overload causes needless handovers.
+- **The command.** `bin/manylogs -logs 10000 -rate 5000 -node-flags '--cores 5' -patience 5m -steps targets`, on 32 cores.
+- **Cause.** Each log is handed over by itself and syncs its own files, and the one disk of those runs did about 12,000 syncs a second.
+- **Not tried.** No fix has been tried since those runs. Try sharing one sync among the seals and begins of many logs.
