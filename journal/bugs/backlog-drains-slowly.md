@@ -50,6 +50,6 @@ Found by a benchmark, a slowdown. **Partly fixed.** The appends recover, in the 
   So the backlog does not return, and the followers do not fall ever further behind. In two runs they had yet to catch up, which with a twentieth to spare may take 100 s.
   Those runs were before [claims yielded to the appends](catch-up-slows-appends.md). Since then some followers [have fallen further behind](../push.md#limits) in one seed of four.
 - **What is left.** The backlog now goes at the followers' expense. They were promised 1.5 times the log's rate even if that slowed the appends, and now get it only while the appends do not queue.
-  With 32 writers, a pause worth 1,252 entries left the slowest 2,579 behind after 10 s, and 2,127 after 25 s. `TestNoFollowerFallsFurtherBehindThanAPauseLeftIt`, in `test/sim`, is marked.
+  With 32 writers, a pause worth 1,252 entries left the slowest 2,579 behind after 10 s, and 2,127 after 25 s. On a later build it was 3,181 behind after 10 s. `TestNoFollowerFallsFurtherBehindThanAPauseLeftIt`, in `test/sim`, is marked.
   No fix for that has been tried yet, beyond the variants above. Try a floor of the log's usual rate for each follower, with what is spare going first to the one furthest behind.
   [Readers also fall behind under large loads](../readers-fall-behind.md), perhaps for another reason.
