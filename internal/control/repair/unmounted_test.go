@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -139,7 +140,9 @@ func TestGarbageIsDeletedOnceItsArchiveIsMountedAgain(t *testing.T) {
 		r.Sleep(time.Minute)
 		garbage, err := r.home().Repairer.ArchivedGarbage(r.Task)
 		require.NoError(t, err)
-		require.ErrorContains(t, r.home().Repairer.Purge(r.Task, garbage), "not mounted")
+		err = r.home().Repairer.Purge(r.Task, garbage)
+		require.ErrorContains(t, err, "not mounted")
+		require.False(t, api.AsError(err).Retryable(), "the command would wait in silence")
 
 		require.NoError(t, os.Rename(dir+".away", dir))
 		r.await("the objects are deleted", func() bool { return len(objectFiles(t, dir)) == 0 })
