@@ -152,7 +152,8 @@ func (f *dataDir) renew(goneBack bool) error {
 	err := f.update(func(m *memory) {
 		m.Disk = newID()
 		for _, state := range []*members.State{&m.Members, &m.Etcd.Members} {
-			state.Own, state.Founding, state.Renewed = 0, false, goneBack
+			hadData := state.Own != 0 || state.Founding || state.Renewed // One that was emptied stays so.
+			state.Own, state.Founding, state.Renewed = 0, false, goneBack && hadData
 		}
 	})
 	if err != nil {

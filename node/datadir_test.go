@@ -152,5 +152,9 @@ func TestADirectoryWhoseVolumeIsEmptyHasNotGoneBack(t *testing.T) {
 		require.NoError(t, f.takeSegments())
 		require.Zero(t, f.get().Members.Own, name)
 		require.Equal(t, goneBack, f.get().Members.Renewed, name)
+
+		require.NoError(t, f.labelSegments(labelFile, []byte("that of the volume, which is mounted at last")))
+		require.NoError(t, f.takeSegments())
+		require.Equal(t, goneBack, f.get().Members.Renewed, name)
 	}
 }
