@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -47,12 +49,12 @@ func (b *Recorder) HasCursors(log uint64) bool {
 	return b.logs.Store.Cursors.OnlyForwardsSince(log) <= b.recordedCursors
 }
 
-// recordedCursors merges what the nodes remember of a log's cursors. Of each store the latest record counts, unless the backup is later.
-// Nothing says which of two stores was the later, so a cursor that both had is put where it holds more back.
+// recordedCursors merges what the nodes remember of a log's cursors. Of each store the latest record counts. Nothing
+// says which of two stores was the later, so a cursor that both had is put where it holds more back.
 func (l *logEvidence) recordedCursors() map[string]batch.Position {
 	latest := map[uint64]LogRecord{}
 	for _, record := range l.records {
-		if record.CursorsRevision >= latest[record.Store].CursorsRevision && !l.backedUp().Covers(record.Store, int64(record.CursorsRevision)) {
+		if record.CursorsRevision >= latest[record.Store].CursorsRevision {
 			latest[record.Store] = record
 		}
 	}
@@ -67,6 +69,25 @@ func (l *logEvidence) recordedCursors() map[string]batch.Position {
 	return cursors
 }
 
+// restoreCursors writes the recorded cursors to the store, but moves none forwards if the backup is later than the records.
+func (r *Rebuilder) restoreCursors(t *loop.Task, l *logEvidence) error {
+	store, cursors := r.logs.Store, l.recordedCursors()
+	later := func(record LogRecord) bool { return !l.backedUp().Covers(record.Store, int64(record.CursorsRevision)) }
+	if len(cursors) > 0 && !slices.ContainsFunc(l.records, later) {
+		if err := store.SyncCursors(t); err != nil {
+			return err
+		}
+		store.Aside(t, func() {
+			for _, stored := range store.Cursors.Of(l.id, "") {
+				if stored.Position <= cursors[stored.Name] {
+					delete(cursors, stored.Name)
+				}
+			}
+		})
+	}
+	return store.RestoreCursors(t, l.old, l.name, l.id, cursors)
+}
+
 // latestSettings returns the record with the log's latest policy. The one that has heard of the highest commit point may not have it.
 func (l *logEvidence) latestSettings() LogRecord {
 	latest := l.records[len(l.records)-1]
@@ -76,11 +97,13 @@ func (l *logEvidence) latestSettings() LogRecord {
 		}
 	}
 	if backup := l.backedUp(); backup.Covers(latest.Store, int64(latest.Version)) {
-		latest.Policy = backup.Policy
+		p := &latest.Policy
+		p.Retain, p.Cursors = p.Retain.Or(backup.Policy.Retain), p.Cursors.Or(backup.Policy.Cursors)
 	}
 	return latest
 }
 
+// backedUp may only make the log keep more. A store that has gone back counts its revisions again, so a backup may only seem later.
 func (l *logEvidence) backedUp() chain.BackedUp {
 	if l.known == nil || l.known.Recovery == nil {
 		return chain.BackedUp{}

@@ -121,7 +121,7 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	if next.Recovery == nil && len(w.unanswered()) == 0 {
 		leftovers = w.withLeftOut(w.leftovers(), next, unchosen)
 	}
-	if err := r.logs.Store.RestoreCursors(t, l.old, l.name, l.id, l.recordedCursors()); err != nil {
+	if err := r.restoreCursors(t, l); err != nil {
 		return err
 	}
 	if err := r.logs.Store.Replace(t, l.old, next, leftovers); err != nil {

@@ -121,3 +121,19 @@ func TestABackupThatIsLaterThanTheDisksDecidesWhatIsTrimmed(t *testing.T) {
 		assert.EqualValues(t, 2, r.releaseTrim())
 	})
 }
+
+// A store whose disks have all gone back counts its revisions again, so an earlier backup can have a higher one.
+func TestABackupThatOnlySeemsLaterThanTheDisksHasNothingMoreTrimmed(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.holdTrim()
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Age: time.Hour}}))
+		backup := r.backUp()
+		backup.Revision += 1000
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{}))
+		require.NoError(t, r.home().SetCursor(r.Task, theLog, "other", 3))
+		r.restore(backup)
+
+		assert.Zero(t, r.chain().Policy)
+		assert.EqualValues(t, 3, r.releaseTrim())
+	})
+}

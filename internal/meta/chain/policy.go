@@ -29,6 +29,18 @@ type Limit struct {
 	Age   time.Duration `json:"age,omitempty"`
 }
 
+// Or returns the limit that keeps whatever either of two keeps.
+func (l Limit) Or(other Limit) Limit {
+	return Limit{looser(l.Bytes, other.Bytes), looser(l.Age, other.Age)}
+}
+
+func looser[T uint64 | time.Duration](a, b T) T {
+	if a == 0 || b == 0 {
+		return 0
+	}
+	return max(a, b)
+}
+
 // Check fails if the policy makes no sense.
 func (p Policy) Check() error {
 	if min(p.Retain.Age, p.Cursors.Age, p.ArchiveAfter) < 0 {
