@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The marks of tests, the page of known issues and the journal name each bug by its file in journal/bugs.
+// The marks of tests, the README, the page of known issues and the journal name each bug by its file in journal/bugs.
 func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 	mark := regexp.MustCompile(`(?m)^\s*if knownbug\.\w+\(t, "([\w-]+)"\)|expected to fail: journal/bugs/([\w-]+)\.md`)
 	marked := map[string]bool{}
@@ -30,11 +30,6 @@ func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 		return nil
 	}))
 
-	listed := map[string]bool{}
-	for _, match := range regexp.MustCompile(`\(\.\./journal/bugs/([\w-]+)\.md\)`).FindAllStringSubmatch(read(t, "known-issues.md"), -1) {
-		listed[match[1]] = true
-	}
-
 	files, err := filepath.Glob("../journal/bugs/*.md")
 	require.NoError(t, err)
 	index, open := read(t, "../journal/README.md"), map[string]bool{}
@@ -49,5 +44,11 @@ func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 	}
 	bugs := slices.Sorted(maps.Keys(open))
 	assert.ElementsMatch(t, bugs, slices.Collect(maps.Keys(marked)), "the journal's open bugs (A), and those of the marked tests (B)")
-	assert.ElementsMatch(t, bugs, slices.Collect(maps.Keys(listed)), "the journal's open bugs (A), and the known issues (B)")
+	for _, page := range []string{"known-issues.md", "../README.md"} {
+		listed := map[string]bool{}
+		for _, match := range regexp.MustCompile(`journal/bugs/([\w-]+)\.md\)`).FindAllStringSubmatch(read(t, page), -1) {
+			listed[match[1]] = true
+		}
+		assert.ElementsMatch(t, bugs, slices.Collect(maps.Keys(listed)), "the journal's open bugs (A), and those of %s (B)", page)
+	}
 }
