@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/switchyard-log/switchyard/blob/internal/stall"
 )
@@ -36,19 +37,34 @@ func (f Directory) Begin(ctx context.Context) error {
 
 // CheckNeighbours fails if the directory is new, and may be on the volume of one of the others, which are in use, while that is away.
 func (f Directory) CheckNeighbours(ctx context.Context, others []Directory) error {
-	_, err := detach(ctx, f, func(context.Context, *stall.Watch) (any, error) {
-		if !f.lacks(unfinished) {
-			return nil, nil
+	isNew, err := detach(ctx, f, func(context.Context, *stall.Watch) (bool, error) { return f.lacks(unfinished), nil }, nil)
+	if !isNew {
+		return err
+	}
+	brief, cancel := context.WithTimeout(ctx, neighbourPatience)
+	defer cancel()
+	away := make(chan error, len(others))
+	for _, other := range others {
+		go func() {
+			why, _ := detach(brief, other, func(context.Context, *stall.Watch) (why, _ error) {
+				if other.mayShareVolume(f) {
+					why = other.CheckMounted()
+				}
+				return why, nil
+			}, nil)
+			away <- why
+		}()
+	}
+	for range others {
+		if why := <-away; why != nil {
+			return fmt.Errorf("%s is not begun, since it may be on the same volume as another: %w", f, why)
 		}
-		for _, other := range others {
-			if err := other.CheckMounted(); err != nil && other.mayShareVolume(f) {
-				return nil, fmt.Errorf("%s is not begun, since it may be on the same volume as another: %w", f, err)
-			}
-		}
-		return nil, nil
-	}, nil)
-	return err
+	}
+	return ctx.Err()
 }
+
+// A neighbour that takes neighbourPatience to answer is on a mount that hangs, so its mount point is not bare.
+const neighbourPatience = 2 * time.Second
 
 // mayShareVolume reports whether another directory lies within all that is left of this one's path, which would be the mount point.
 func (f Directory) mayShareVolume(other Directory) bool {

@@ -56,3 +56,12 @@ func TestAStrayFileDoesNotMakeABareMountPointPassForItsVolume(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, store.Put(t.Context(), "object", strings.NewReader("x")), "mount its volume")
 }
+
+func TestADirectoryIsNotBegunOnTheVolumeOfOneThatIsAway(t *testing.T) {
+	volume := t.TempDir()
+	used, next := blob.Directory(filepath.Join(volume, "used")), blob.Directory(filepath.Join(volume, "next"))
+	require.ErrorContains(t, next.CheckNeighbours(t.Context(), []blob.Directory{used}), "mount its volume")
+	require.NoError(t, blob.Directory(t.TempDir()).CheckNeighbours(t.Context(), []blob.Directory{used}))
+	require.NoError(t, used.Begin(t.Context()))
+	require.NoError(t, next.CheckNeighbours(t.Context(), []blob.Directory{used}))
+}

@@ -104,3 +104,16 @@ func TestNoDamagedByteOfABackupGivesOtherEntries(t *testing.T) {
 		require.NoError(t, os.WriteFile(file, intact, 0o600))
 	}
 }
+
+func TestACopierGoesOnFromAWholePartThatIsSmallerThanAnotherCopiers(t *testing.T) {
+	dir := t.TempDir()
+	storePart(t, dir, 0, 4)
+	sizes, err := filepath.Glob(filepath.Join(dir, "*", "*-bytes"))
+	require.NoError(t, err)
+	larger, _ := parseSize(filepath.Base(sizes[0]))
+	larger.size++
+	require.NoError(t, os.Rename(sizes[0], filepath.Join(filepath.Dir(sizes[0]), larger.sizeName())))
+	_, end, err := (&Backup{Store: blob.Directory(dir)}).find(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 4, end.Position)
+}

@@ -56,7 +56,18 @@ func (b *Backup) list(ctx context.Context) (*contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	return contentsOf(m, objects, b.intact), nil
+	for {
+		now := contentsOf(m, objects, b.intact)
+		if now.cut == nil || now.cut.size == 0 {
+			return now, nil
+		}
+		// A copier of version 0.2.0 records no size, and may have stored a part in fewer bytes than another copier did.
+		reader := Backup{Store: b.Store, Identities: b.Identities, contents: *now}
+		if pieces, _ := reader.fetch(ctx, *now.cut); pieces == nil {
+			return now, nil
+		}
+		b.intact = append(b.intact, *now.cut)
+	}
 }
 
 // contentsOf makes sense of a listing. A slow copier may have replaced the manifest with one that begins

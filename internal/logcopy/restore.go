@@ -44,17 +44,10 @@ func (b *Backup) load(ctx context.Context) (found bool, _ error) {
 			now.manifest.End = end
 		}
 	}
-	if now == nil {
-		return false, err
+	if now != nil {
+		b.contents = *now
 	}
-	// A copier of version 0.2.0 records no size, and may have stored a part in fewer bytes than another copier did.
-	if b.contents = *now; b.cut != nil && b.cut.size > 0 {
-		if _, err := b.fetch(ctx, *b.cut); err == nil {
-			b.intact = append(b.intact, *b.cut)
-			return b.load(ctx)
-		}
-	}
-	return true, nil
+	return now != nil, err
 }
 
 func (b *Backup) reaches(end uint64) error {

@@ -40,3 +40,8 @@ func TestALongLineOfPromotionsHasRisingGenerationsThatJSONCarriesExactly(t *test
 	}
 	require.Less(t, generation, uint64(1<<53))
 }
+
+func TestOnlyAPromotionBranchesAGeneration(t *testing.T) {
+	require.True(t, Branched(promoted(t, 0, 12345).Generation, 0))
+	require.False(t, Branched(2_000_000_000_000, 100), "a backup may end before the gap that gave its log this generation")
+}

@@ -34,9 +34,9 @@ func (s *State) BranchOff(branch uint64) {
 // PassBranches moves beyond every generation that a lost promotion can have picked.
 func (s *State) PassBranches() { s.Generation += branches * resetRange }
 
-// Branched reports whether a log's generation is beyond the reach of [Table.EndLost], as a promotion's branch makes it.
+// Branched reports whether a promoted log's generation is beyond the reach of [Table.EndLost], as a promotion's branch makes it.
 func Branched(generation uint64, tail batch.Position) bool {
-	return generation/resetRange > uint64(tail)/resetRange
+	return generation%resetRange >= promotionResets && generation/resetRange > uint64(tail)/resetRange
 }
 
 // inGeneration reports whether a record belongs to the log's generation.
