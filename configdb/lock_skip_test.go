@@ -54,6 +54,22 @@ func TestSkipsOfOtherKeysDropNoLockThatIsHeld(t *testing.T) {
 }
 
 // Without the first delete the others take revisions, so the lock's key is newer than its unlock had noted.
+func TestASkipOfOtherKeysUndoesNoUnlock(t *testing.T) {
+	t.Parallel()
+	c, lock, change := skippable(t)
+	for i := range 10 {
+		change(clientv3.OpPut(fmt.Sprint("p", i), ""))
+	}
+	skip := change(clientv3.OpDelete("p", clientv3.WithPrefix()))
+	for i := 1; i < 10; i++ {
+		change(clientv3.OpDelete(fmt.Sprint("p", i)))
+	}
+	require.NoError(t, lock.Lock(testContext(t)))
+	require.NoError(t, lock.Unlock(testContext(t)))
+	skip(1)
+	require.Zero(t, must(c.Get(testContext(t), "door", clientv3.WithPrefix()))(t).Count)
+}
+
 func TestASkipOfOtherKeysUndoesNoComparisonInsideATake(t *testing.T) {
 	t.Parallel()
 	for name, makeLog := range map[string]func(*testing.T, *client.Client) *client.Log{"version 3": newOlderLog, "version 4": newLog} {

@@ -64,3 +64,14 @@ func TestTheSnapshotOfAnOlderReplicaIsReadBack(t *testing.T) {
 	db.append(fmt.Appendf([]byte("\xffSR\x07"), `{"Position":%d,"Size":7}`, position))
 	db.await("another is written", func() bool { return db.snapshotCount() > 1 })
 }
+
+// Each promise starts its delay afresh, so it never says that it waits. Its memory may have the only copy of the lost writes.
+func TestAnOlderReplicaThatIsHeldBackCanBeVouchedFor(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
+	db.append([]byte("\xffSR\x06"+`{"Name":"old","Position":9}`), []byte("\xffSR\x06"+`{"Name":"wrong","Outvoted":true}`))
+	require.ErrorContains(t, replica.Vouch(db.ctx, db.config.Log, "old"), "no replica", "nobody waits yet")
+	db.append([]byte("\xffSR\x06" + `{"Name":"new","AsksFirst":true,"Waits":true}`))
+	require.ErrorContains(t, replica.Vouch(db.ctx, db.config.Log, "wrong"), "no replica")
+	require.NoError(t, replica.Vouch(db.ctx, db.config.Log, "old"))
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 )
 
@@ -16,6 +17,11 @@ func CheckOwner(ctx context.Context, log *client.Log, digestVersions ...uint64) 
 		bounds, err := log.Bounds(ctx)
 		if err != nil {
 			return err
+		}
+		if len(digestVersions) == 0 {
+			if used, err := endsInUse(ctx, log, bounds); used || err != nil {
+				return err
+			}
 		}
 		var inUse, own, compared bool
 		err = lookAtEnd(bounds.TrimPoint, bounds.Tail).extend(ctx, log, func(_ uint64, k kind, body []byte) {
@@ -36,6 +42,21 @@ func CheckOwner(ctx context.Context, log *client.Log, digestVersions ...uint64) 
 			return err
 		}
 	}
+}
+
+// endsInUse looks for a replica's entry among the last ones. It goes backwards, and so reads nothing from before the newest
+// snapshot, which a replica does not need and whose nodes may be down. A gap or a trim gets the benefit of the doubt.
+func endsInUse(ctx context.Context, log *client.Log, bounds *api.TailResponse) (bool, error) {
+	for next := bounds.Tail; next > lookAtEnd(bounds.TrimPoint, bounds.Tail).next; next-- {
+		for e, err := range log.Read(ctx, client.From(next-1), client.Limit(1)) {
+			if k, _ := parseEntry(e.Data); k != kindForeign || overtaken(err) {
+				return true, nil
+			} else if err != nil {
+				return false, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // onlyForeign reads up to the first entry of a replica.

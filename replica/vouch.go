@@ -22,6 +22,8 @@ func Vouch(ctx context.Context, log *client.Log, name string) error {
 	}
 	log = log.Only(bounds.LogId)
 	var last stuck
+	var heldBack bool // An older replica at a gap never gets to say that it waits: see older.go.
+	var waiter stuck
 	end := lookAtEnd(bounds.TrimPoint, bounds.Tail)
 	for began := time.Now(); ; {
 		err := end.extend(ctx, log, func(_ uint64, k kind, body []byte) {
@@ -29,13 +31,15 @@ func Vouch(ctx context.Context, log *client.Log, name string) error {
 				return
 			}
 			if other, ok := parseMessage[stuck](body); ok && other.Name == name {
-				last = other
+				last, heldBack = other, k == kindStuck && !other.AsksFirst && !other.Outvoted
+			} else if ok && other.Waits && other.AsksFirst {
+				waiter = other
 			}
 		})
 		switch {
 		case err != nil:
 			return err
-		case last.Waits && last.Since >= end.afterCorrection:
+		case (last.Waits || heldBack && waiter.Waits && waiter.Since >= end.afterCorrection) && last.Since >= end.afterCorrection:
 			writer := log.NewWriter()
 			defer writer.Close()
 			_, err := writer.Append(ctx, client.Batch{Entries: [][]byte{encodeMessage(kindSaved, saved{Vouched: name})}})
