@@ -139,13 +139,15 @@ func TestANewIdentityEndsBothMemberships(t *testing.T) {
 
 // A partner's empty log is believed only if its disk has gone back.
 func TestADirectoryWhoseVolumeIsEmptyHasNotGoneBack(t *testing.T) {
-	for name, goneBack := range map[string]bool{"an earlier label": true, "no label": false} {
+	for name, goneBack := range map[string]bool{"an earlier label": true, "no label": false, "a garbled label": false} {
 		f, err := openDataDir(t.TempDir(), "a", "")
 		require.NoError(t, err)
 		defer f.close()
 		require.NoError(t, f.update(func(m *memory) { m.Cluster, m.Members.Own = "c", 1 }))
 		if goneBack {
-			require.NoError(t, f.labelSegments(labelFile, []byte("earlier")))
+			require.NoError(t, f.labelSegments(labelFile, []byte("12345\n")))
+		} else if name == "a garbled label" {
+			require.NoError(t, f.labelSegments(labelFile, []byte("12\xff45\n")))
 		} else {
 			require.NoError(t, os.Remove(f.path(labelFile)))
 		}
@@ -153,7 +155,7 @@ func TestADirectoryWhoseVolumeIsEmptyHasNotGoneBack(t *testing.T) {
 		require.Zero(t, f.get().Members.Own, name)
 		require.Equal(t, goneBack, f.get().Members.Renewed, name)
 
-		require.NoError(t, f.labelSegments(labelFile, []byte("that of the volume, which is mounted at last")))
+		require.NoError(t, f.labelSegments(labelFile, []byte("12345\n"))) // The volume is mounted at last.
 		require.NoError(t, f.takeSegments())
 		require.Equal(t, goneBack, f.get().Members.Renewed, name)
 	}

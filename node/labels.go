@@ -30,7 +30,8 @@ func (f *dataDir) takeSegments() error {
 	case m.Cluster == "" && cluster != "" && !older:
 		err = nil // The data directory is new, and the segments may be another cluster's. Their label stays until [dataDir.adoptSegments].
 	case errors.Is(err, fs.ErrNotExist), err == nil && (older || !bytes.Equal(label, m.label())):
-		err = f.renew(err == nil && m.Cluster != "")
+		_, illegible := fmt.Sscanf(string(label), "%d\n", new(uint64))
+		err = f.renew(illegible == nil && m.Cluster != "")
 	}
 	if err != nil {
 		return err

@@ -7,7 +7,7 @@ Found by the simulator, a loss. **Fixed.**
 - **Cause.** A restarted member takes [its floor](raft-member-loses-last-write.md) from its partners' logs. A partner with no data reported an empty log, and that counted as an answer, though it alone may have had the write.
 - **Fix.** Such a partner counts as silent until the others have removed it. One of three then waits, as it does for a dead partner, and `status` names `node vouch`. With four voters or more the rest do without it, behind a fence.
 - **What was tried.** At first a partner whose disk had been found to be an older copy counted as silent too. Then one rollback and a power cut needed an operator, and a restore stopped if one of its initial members was refuted. That case takes two rollbacks, which [the guarantees](../../docs/guarantees.md#empty-and-older-disks) exclude, so such a partner says that it has gone back, and still counts.
-- **Attack.** A node whose `segments` volume alone was empty, or whose Raft log was damaged, passed for one that had gone back, and a position on `etcd` was given twice. Both now count as emptied, the first even once its volume is mounted again:
+- **Attack.** A node whose `segments` volume alone was empty, or whose label or Raft log was damaged, passed for one that had gone back, and a position on `etcd` was given twice. Both now count as emptied, the first even once its volume is mounted again:
   `TestADirectoryWhoseVolumeIsEmptyHasNotGoneBack` in `node`, and `TestADamagedLogDoesNotPassForAnOlderCopy` in `internal/meta/embedded`.
 - **Tests.** `TestAMemberThatForgetsAWriteDoesNotTakeAnEmptiedPartnersWord` and `TestAnOperatorsWordEndsTheWaitForAnEmptiedPartner` in `test/e2e`, and `floor_emptied_test.go` in `internal/meta/members`.
   Two older tests expected three voters to resume by themselves after a power cut with one empty disk. They now require the wait, and then vouch.

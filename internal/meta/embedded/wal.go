@@ -74,10 +74,10 @@ func CheckLog(dir string, id, synced uint64) error {
 	case owner != 0 && owner != id:
 		return fmt.Errorf("its data is that of another member, %x", owner)
 	case last < synced:
-		// An older copy has nothing after its last record.
+		// An older copy names its member, and has nothing after its last record.
 		if file, err := os.ReadFile(path); err != nil {
 			return err
-		} else if int64(len(bytes.TrimRight(file, "\x00"))) > end {
+		} else if owner == 0 || int64(len(bytes.TrimRight(file, "\x00"))) > end {
 			return fmt.Errorf("its log is damaged after entry %d of at least %d", last, synced)
 		}
 		return fmt.Errorf("%w, which ends at entry %d of at least %d", ErrOlderCopy, last, synced)

@@ -38,7 +38,7 @@ func TestADamagedLogDoesNotPassForAnOlderCopy(t *testing.T) {
 	zeroed := bytes.Clone(latest)
 	clear(zeroed[:512])
 	for name, file := range map[string][]byte{
-		"older": earlier, "zeroed": zeroed, "garbled": bytes.Replace(latest, []byte("acknowledged"), []byte("ACKNOWLEDGED"), 1),
+		"older": earlier, "zeroed": zeroed, "all zeros": make([]byte, len(latest)), "garbled": bytes.Replace(latest, []byte("acknowledged"), []byte("ACKNOWLEDGED"), 1),
 	} {
 		require.NoError(t, os.WriteFile(logs[0], file, 0o600))
 		err := embedded.CheckLog(config.Dir, id, synced)
