@@ -9,6 +9,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -48,4 +49,23 @@ func TestNoLossAndNoResetIsSentToANodeFromBeforeRelease2(t *testing.T) {
 	require.ErrorContains(t, err, "upgrade every node")
 	_, err = log.Loss(t.Context(), 0)
 	require.NoError(t, err)
+}
+
+func TestNoResetIsSentToANodeOf020AtClusterVersion1(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "loss-during-upgrade") {
+		return
+	}
+	// Like a node of 0.2.0, this one says that it is at version 1, and refuses nothing for that.
+	unguarded := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		err := call(ctx, method, req, reply, conn, opts...)
+		if node, ok := reply.(*api.IdentifyResponse); ok {
+			node.ClusterVersion = 1
+		}
+		return err
+	})
+	c := switchyardtest.Start(t).Client(client.WithDialOptions(unguarded))
+	require.NoError(t, c.CreateLog(t.Context(), "orders", nil))
+	_, err := c.Log("orders").ResetFence(t.Context(), 0, 0)
+	require.Error(t, err, "the fence was reset")
 }

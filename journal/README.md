@@ -617,7 +617,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`db fork` lowers the revision, and a watcher misses every write](bugs/fork-lowers-revision.md) | Found by a model testing the config database, a wrong answer | Fixed |
 | [A forked database lists the live database's replicas as its members](bugs/fork-lists-live-members.md) | Found by a model testing the config database, a wrong answer | Fixed |
 | [A forked database that loses its `db fork` falls to a thousandth of its revision](bugs/lost-fork-lowers-revision.md) | Found by models testing the clients and the copies, a wrong answer | Fixed |
-| [During an upgrade, an accepted loss destroys returning copies and admits a deposed leader](bugs/loss-during-upgrade.md) | Found by a model testing upgrades, a loss and a wrong answer | Fixed |
+| [During an upgrade, an accepted loss destroys returning copies and admits a deposed leader](bugs/loss-during-upgrade.md) | Found by a model testing upgrades, a loss and a wrong answer | Partly fixed |
 | [Beside a replica of `110b5a70`, a skip or a loss turns transactions unasked](bugs/older-replica-obeys-unasked.md) | Found by a model testing upgrades, a loss | Fixed |
 | [`db import` and `db fork` write into another program's log](bugs/database-enters-foreign-log.md) | Found by a model reviewing the code, damage | **Partly fixed** |
 | [A database whose log has reached its quota cannot trim it](bugs/database-at-log-quota.md) | Found by models reviewing the code and testing the database, a stall | **Open** |
@@ -652,7 +652,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A backup and its duplicate at one mount point share a cursor](bugs/duplicated-backups-share-a-cursor.md) | Found by a model testing the copies, a backup that cannot go on | Fixed |
 | [`log backup` confirms positions whose part has been cut short](bugs/backup-vouches-for-cut-part.md) | Found by a model testing the copies, a wrong answer | Fixed |
 | [A segment is archived beneath a mount point that is not quite empty](bugs/stray-file-passes-for-volume.md) | Found by a model testing the copies, a loss | Fixed |
-| [Replicas write snapshots beneath a bare mount point, and trim behind them](bugs/replica-begins-store-again.md) | Found by a model testing the copies, a loss | Fixed |
+| [Replicas write snapshots beneath a bare mount point, and trim behind them](bugs/replica-begins-store-again.md) | Found by a model testing the copies, a loss | Partly fixed |
 | [A voter that has lost its last write takes the word of an emptied one](bugs/emptied-partner-counts.md) | Found by the simulator, a loss | Fixed |
 | [A replica that has lost its last write ends a segment beside an emptied one](bugs/emptied-replica-counts.md) | Found by a model reviewing the code, a loss | Open |
 | [Repair does not use a replaced copy that is the only intact one](bugs/repair-ignores-replaced-copy.md) | Found by a model reviewing the records of earlier bugs, an outage | Fixed |
@@ -686,3 +686,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A swap that waits behind others ends with an unknown outcome](bugs/waiting-swap-ends-unknown.md) | Found by a test that failed on busy cores, a broken promise | Fixed |
 | [A simulated node answers before its first count is on its disk](bugs/simulated-node-answers-before-count.md) | Found by the simulator, a false alarm | Fixed |
 | [Readers of history hold up the appends after a swap](bugs/history-yields-too-slowly.md) | Found by the simulator, a slowdown | Fixed |
+| [At cluster version 2, a restored log keeps its generation through an accepted loss](bugs/restored-log-keeps-leader.md) | Found by a model testing the copies, a wrong answer | **Open** |

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -43,4 +44,27 @@ func TestNoSnapshotIsWrittenBeneathABareMountPoint(t *testing.T) {
 		require.NoError(t, os.Mkdir(dir, 0o700))
 		requireRefused(db, m, dir)
 	})
+}
+
+func TestAFirstStartBeforeTheMountDoesNotMakeTheMountPointAStore(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "replica-begins-store-again") {
+		return
+	}
+	dir, bare := t.TempDir(), filepath.Join(t.TempDir(), "bare")
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(dir), SingleReplica: true})
+	db.start(new(tally)).Close()
+	require.NoError(t, os.Rename(dir, bare))
+	db.config.Snapshots = blob.Directory(t.TempDir()) // the volume
+	m := db.start(new(tally))
+	m.add(1)
+	m.snapshot()
+	db.await("the snapshot is announced", db.announcedSnapshot)
+	m.Close()
+
+	db.config.Snapshots = blob.Directory(bare)
+	m = db.start(new(tally))
+	m.add(1)
+	_, err := m.Snapshot(db.ctx)
+	require.Error(t, err, "the snapshot was written beneath the mount point")
 }

@@ -1,6 +1,6 @@
 # During an upgrade, an accepted loss destroys returning copies and admits a deposed leader
 
-Found by a model testing upgrades, a loss and a wrong answer. **Fixed.**
+Found by a model testing upgrades, a loss and a wrong answer. **Partly fixed.**
 
 - **How it showed.** Beside nodes of `110b5a70`, [nothing was set aside](loss-deletes-returning-copies.md) if one of them answered `accept-loss` or held the copies. If one was the first sequencer after the gap, [a deposed leader appended](lost-end-admits-old-leader.md).
 - **Cause.** Both fixes need every node's part, and the command did not wait for the cluster version.
@@ -9,3 +9,4 @@ Found by a model testing upgrades, a loss and a wrong answer. **Fixed.**
 - **Rejected.** To ask for `upgrade confirm` first. That needs every node, and a loss is accepted because some are gone.
 - **Tests.** `TestALossShutsBuildsOfVersion1OutThoughANodeIsDown` in `test/e2e`, and `TestNoLossAndNoResetIsSentToANodeFromBeforeRelease2` in `client`. The node's refusal and the old node's return were run with `110b5a70` itself, and have no test.
 - **Cost.** The nodes that are up must be upgraded while others are down, and none can go back to `110b5a70` afterwards. An older `switchyard` that reaches an old node is not stopped.
+- **What is left.** A node of 0.2.0 that answers at cluster version 1 takes a loss or a reset unguarded, and raises nothing. `TestNoResetIsSentToANodeOf020AtClusterVersion1` is marked. `Identify` could say which version a node supports.

@@ -10,6 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
@@ -65,4 +66,28 @@ func TestAPromotedLogIsNotCopiedToAClusterThatMayHaveOlderNodes(t *testing.T) {
 	west.confirmUpgradeFrom(t, version.V2)
 	run.eventually("log", "copy", "promoted", "promoted", target)
 	require.Equal(t, []string{"first"}, readAll(t, west.client.Log("promoted")))
+}
+
+func TestALogThatIsRestoredAcrossAGapBeginsAGenerationAtItsOwnLoss(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "restored-log-keeps-leader") {
+		return
+	}
+	c := start(t, localcluster.Config{Nodes: 5, NodeArgs: []string{"--initial-cluster-version", "2"}})
+	run, backup := c.command(t), "file://"+t.TempDir()
+	loseEnd := func(log, node string) {
+		c.Node(node).Kill()
+		_, advice, _ := strings.Cut(run.eventually("log", "accept-loss", log, "--from", "0"), "  switchyard ")
+		run.ok(strings.Fields(advice)...)
+	}
+	generation := func() uint64 { return must(c.client.Log("restored").Bounds(bounded(t)))(t).Generation }
+	c.awaitAllHealthy(t)
+	c.createLog(t, "source", &api.Layout{Replicas: 1, Nodes: []string{"n4"}}, "first")
+	run.ok("log", "backup", "source", "--to", backup)
+	loseEnd("source", "n4")
+	run.fails("log", "backup", "source", "--to", backup) // It still records the source's generation.
+	run.ok("log", "restore", "restored", "--from", backup, "--replicas", "1", "--nodes", "n5", "--pin", "--yes")
+	before := generation()
+	loseEnd("restored", "n5")
+	require.Greater(t, generation(), before, "the loss has shut no leader out")
 }
