@@ -95,6 +95,8 @@ type slot struct {
 	// answered counts the right answers, and failures the replicas that stopped on an entry.
 	answered, failures atomic.Uint64
 	failure            atomic.Pointer[replica.EntryError]
+	// looking keeps a life from ending while its state is read, since the next life may have the same machine.
+	looking sync.Mutex
 }
 
 type life struct {
@@ -187,7 +189,11 @@ func (c *chaos) live(s *slot) error {
 	}
 	this := &life{r, l}
 	s.life.Store(this)
-	defer s.life.Store(nil)
+	defer func() {
+		s.looking.Lock()
+		defer s.looking.Unlock()
+		s.life.Store(nil)
+	}()
 	defer r.Close()
 
 	alive, end := context.WithTimeout(c.load, rand.N(6*time.Second))
@@ -340,6 +346,8 @@ func (c *chaos) corrupt(s *slot) {
 // mend waits until a replica has been found out, and then does what an operator would.
 func (c *chaos) mend(s *slot) {
 	c.expect("the wrong are silent", s.name+" is outvoted", func() bool {
+		s.looking.Lock()
+		defer s.looking.Unlock()
 		if r := s.life.Load(); r != nil { // A restart or a restore may have cured it first.
 			_ = r.ReadStale(func() { s.faults.drop.Store(!r.ledger.Wrong && !s.silenced.Load()) })
 		}
