@@ -2412,8 +2412,10 @@ type IdentifyResponse struct {
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The cluster version that the node knows of. It only rises, and every node supports it. Zero, from an older build, means 1.
 	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest cluster version that the node supports. Zero, from an older build, means 2 at most.
+	SupportedVersion uint32 `protobuf:"varint,11,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
@@ -2463,6 +2465,13 @@ func (x *IdentifyResponse) GetRevision() uint64 {
 func (x *IdentifyResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *IdentifyResponse) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
 	}
 	return 0
 }
@@ -3279,12 +3288,13 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\"#\n" +
 	"\x0fIdentifyRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"n\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\"\x9b\x01\n" +
 	"\x10IdentifyResponse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12'\n" +
 	"\x0fcluster_version\x18\n" +
-	" \x01(\rR\x0eclusterVersion\"\x14\n" +
+	" \x01(\rR\x0eclusterVersion\x12+\n" +
+	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"\x14\n" +
 	"\x12GetRevisionRequest\"n\n" +
 	"\x13GetRevisionResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +

@@ -526,7 +526,7 @@ func (n *fakeNode) Tail(_ context.Context, request *api.TailRequest) (*api.TailR
 }
 
 func (n *fakeNode) GetRevision(context.Context, *api.GetRevisionRequest) (*api.GetRevisionResponse, error) {
-	return &api.GetRevisionResponse{Revision: 1, ClusterId: "fake"}, nil
+	return &api.GetRevisionResponse{Revision: 1}, nil
 }
 
 func (n *fakeNode) Swap(context.Context, *api.SwapRequest) (*api.SwapResponse, error) {

@@ -69,7 +69,7 @@ func (l *Log) CancelTrim(ctx context.Context) (trimPoint uint64, err error) {
 // every batch of the earlier ones. It is the way back from a fence that was raised by mistake.
 func (l *Log) ResetFence(ctx context.Context, generation, fence uint64) (uint64, error) {
 	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, _ *api.Attempt) (*api.ResetFenceResponse, error) {
-		if err := requireRelease2(ctx, to, "reset a fence safely"); err != nil {
+		if err := l.requireVersionGuard(ctx, to, "reset a fence"); err != nil {
 			return nil, err
 		}
 		return api.NewLogClient(to).ResetFence(ctx, &api.ResetFenceRequest{Log: l.name, LogId: id, Generation: generation, Fence: fence})

@@ -99,7 +99,7 @@ func TestAnAppendAfterALossDoesNotExpireThoughTheSpareIsSilentlyDead(t *testing.
 }
 
 func (*fakeNode) Identify(context.Context, *api.IdentifyRequest) (*api.IdentifyResponse, error) {
-	return &api.IdentifyResponse{}, nil
+	return &api.IdentifyResponse{ClusterVersion: 2}, nil
 }
 
 // AcceptLoss is as quick as a real node's can be.

@@ -21,6 +21,8 @@ var oldNode = grpc.WithChainUnaryInterceptor(func(ctx context.Context, method st
 	err := call(ctx, method, req, reply, conn, opts...)
 	if revision, ok := reply.(*api.GetRevisionResponse); ok {
 		revision.ClusterId = ""
+	} else if node, ok := reply.(*api.IdentifyResponse); ok {
+		node.ClusterVersion, node.SupportedVersion = 1, 0 // So says 0.2.0 too, at that version.
 	}
 	return err
 })

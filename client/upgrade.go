@@ -39,3 +39,12 @@ func requireCommitRule(ctx context.Context, to *conn, layout *api.Layout) error 
 	}
 	return requireRelease2(ctx, to, "have any commit rule but "+api.CommitWitnessed)
 }
+
+// requireVersionGuard is for a change that is unsafe at cluster version 1. Only a node that supports version 3 knows that.
+func (l *Log) requireVersionGuard(ctx context.Context, to *conn, purpose string) error {
+	node, err := api.NewLogClient(to).Identify(ctx, &api.IdentifyRequest{Log: l.name})
+	if err == nil && node.ClusterVersion < 2 && node.SupportedVersion < 3 {
+		return api.Errorf(api.Error_INVALID, "at cluster version 1, the node that answered is too old to %s safely: upgrade every node that is up", purpose)
+	}
+	return err
+}

@@ -178,7 +178,7 @@ func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64
 	response, err := repeatable(ctx, l.client, func() (*api.AcceptLossResponse, error) {
 		return changeLog(lengthy(ctx), l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.AcceptLossResponse, error) {
 			if giveUpFrom != nil {
-				if err := requireRelease2(ctx, to, "accept a loss safely"); err != nil {
+				if err := l.requireVersionGuard(ctx, to, "accept a loss"); err != nil {
 					return nil, err
 				}
 			}

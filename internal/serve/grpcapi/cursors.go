@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -18,7 +19,7 @@ func (s *Server) Identify(ctx context.Context, req *api.IdentifyRequest) (*api.I
 		}
 		return &api.IdentifyResponse{
 			LogId: log.Chain.ID, Revision: s.Engine.Store.ForClient(s.Engine.Store.LastRead()),
-			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()),
+			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()), SupportedVersion: uint32(version.Newest),
 		}, nil
 	})
 }

@@ -1177,6 +1177,7 @@ class IdentifyResponse(_message.Message):
     LOG_ID_FIELD_NUMBER: _builtins.int
     REVISION_FIELD_NUMBER: _builtins.int
     CLUSTER_VERSION_FIELD_NUMBER: _builtins.int
+    SUPPORTED_VERSION_FIELD_NUMBER: _builtins.int
     log_id: _builtins.int
     """A request that carries this gets NO_SUCH_LOG once the log is deleted. One
     that carries zero goes to whichever log has the name.
@@ -1185,16 +1186,19 @@ class IdentifyResponse(_message.Message):
     """For an Attempt."""
     cluster_version: _builtins.int
     """The cluster version that the node knows of. It only rises, and every node supports it. Zero, from an older build, means 1."""
+    supported_version: _builtins.int
+    """The highest cluster version that the node supports. Zero, from an older build, means 2 at most."""
     def __init__(
         self,
         *,
         log_id: _builtins.int = ...,
         revision: _builtins.int = ...,
         cluster_version: _builtins.int = ...,
+        supported_version: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_version", b"cluster_version", "log_id", b"log_id", "revision", b"revision"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_version", b"cluster_version", "log_id", b"log_id", "revision", b"revision", "supported_version", b"supported_version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
