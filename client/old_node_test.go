@@ -9,7 +9,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -55,14 +54,11 @@ func TestNoLossAndNoResetIsSentToANodeFromBeforeRelease2(t *testing.T) {
 
 func TestNoResetIsSentToANodeOf020AtClusterVersion1(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "loss-during-upgrade") {
-		return
-	}
 	// Like a node of 0.2.0, this one says that it is at version 1, and refuses nothing for that.
 	unguarded := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 		err := call(ctx, method, req, reply, conn, opts...)
 		if node, ok := reply.(*api.IdentifyResponse); ok {
-			node.ClusterVersion = 1
+			node.ClusterVersion, node.SupportedVersion = 1, 0
 		}
 		return err
 	})

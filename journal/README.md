@@ -617,7 +617,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`db fork` lowers the revision, and a watcher misses every write](bugs/fork-lowers-revision.md) | Found by a model testing the config database, a wrong answer | Fixed |
 | [A forked database lists the live database's replicas as its members](bugs/fork-lists-live-members.md) | Found by a model testing the config database, a wrong answer | Fixed |
 | [A forked database that loses its `db fork` falls to a thousandth of its revision](bugs/lost-fork-lowers-revision.md) | Found by models testing the clients and the copies, a wrong answer | Fixed |
-| [During an upgrade, an accepted loss destroys returning copies and admits a deposed leader](bugs/loss-during-upgrade.md) | Found by a model testing upgrades, a loss and a wrong answer | Partly fixed |
+| [During an upgrade, an accepted loss destroys returning copies and admits a deposed leader](bugs/loss-during-upgrade.md) | Found by a model testing upgrades, a loss and a wrong answer | Fixed |
 | [Beside a replica of `110b5a70`, a skip or a loss turns transactions unasked](bugs/older-replica-obeys-unasked.md) | Found by a model testing upgrades, a loss | Fixed |
 | [`db import` and `db fork` write into another program's log](bugs/database-enters-foreign-log.md) | Found by a model reviewing the code, damage | **Partly fixed** |
 | [A database whose log has reached its quota cannot trim it](bugs/database-at-log-quota.md) | Found by models reviewing the code and testing the database, a stall | **Open** |
