@@ -10,7 +10,10 @@ Found by a tester of [the search for intact batches](archive-bit-costs-segment.m
 - **Fix.** [Format 5](../archive.md#whose-part-it-is) stamps each batch with a hash of its placement's ID, which is drawn after the last entry was written.
   In format 4 a batch is served only if it begins where one is known to begin. `accept-loss` saves any other that looks intact to its file, for the operator to judge.
 - **Tests.** The three tests named `TestABatchWithinAnEntryIsNotServed...` in `internal/loglets/archive`, and `TestAnAcceptedLossSavesWhatFormat4CannotProveBehindALostHeader` in `internal/control/repair`.
-- **Cost.** In format 4, with no intact mirror, a lost header also takes the batches behind it out of the log, and into that file. That goes as far as the next known beginning: about 16 KiB of small batches,
+- **What that cost.** In format 4, with no intact mirror, a lost header also took the batches behind it out of the log, and into that file. That went as far as the next known beginning: about 16 KiB of small batches,
   the rest of a block of large ones, or the rest of the part if the index is lost too.
-- **Still open.** Nothing rewrites format 4 as format 5, so old archives keep that cost. A rewrite was not tried: it would double an archive's space until the old objects may go, and fail for good in one that is read-only.
-  The marked test is `TestALostHeaderInAnArchiveFromBeforeAnUpgradeCostsNoIntactBatch`.
+- **Fix for that.** A scrub stores a digest of each batch beside an intact segment of format 4, and the search serves any batch that has its digest. It takes 8 bytes a batch.
+  `TestALostHeaderInAnArchiveFromBeforeAnUpgradeCostsNoIntactBatch` in `internal/control/repair` shows it.
+- **Rejected.** A rewrite as format 5 would double an archive's space until the old objects may go. The next batch's checksum of its predecessor is a CRC, which a writer can match.
+- **No fix is possible** for damage that comes before the digests: before the segment's first scrub, or in an archive that takes no writes. In one run the headers of batches 4 and 5 are zeroed, and batch 5's last entry ends with a made-up batch 5 of the same CRC.
+  In the other, batch 4 is longer and is zeroed whole, and that batch 5 is the true one. The archives have the same bytes. `TestAHeaderThatFormat4LosesBeforeItsFirstScrubCostsNoIntactBatch` is marked.

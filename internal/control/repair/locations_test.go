@@ -73,6 +73,24 @@ func TestAnAcceptedLossSavesWhatFormat4CannotProveBehindALostHeader(t *testing.T
 	})
 }
 
+func TestALostHeaderInAnArchiveFromBeforeAnUpgradeCostsNoIntactBatch(t *testing.T) {
+	scenario(t, scrubbing, nodes(3), func(r *rig) {
+		r.format4, r.entryBytes = true, 3000
+		dir := t.TempDir()
+		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		r.format4 = false
+		r.Sleep(5 * time.Minute)
+		harm{".000000", func(data []byte) []byte {
+			clear(data[bytes.Index(data, r.entry(40))+r.entryBytes-10 : bytes.Index(data, r.entry(41))])
+			return data
+		}}.do(t, dir)
+
+		lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		require.NoError(t, err)
+		require.EqualValues(t, 42, lost.To)
+	})
+}
+
 func TestStatusOffersToAcceptALossOnlyForAnArchiveThatAnswers(t *testing.T) {
 	scenario(t, scrubbing, nodes(3), func(r *rig) {
 		dir := filepath.Join(t.TempDir(), "archive")

@@ -14,16 +14,14 @@ import (
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
-func TestALostHeaderInAnArchiveFromBeforeAnUpgradeCostsNoIntactBatch(t *testing.T) {
+func TestAHeaderThatFormat4LosesBeforeItsFirstScrubCostsNoIntactBatch(t *testing.T) {
 	if knownbug.Open(t, "batch-within-an-entry") {
 		return
 	}
-	scenario(t, scrubbing, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.format4, r.entryBytes = true, 3000
 		dir := t.TempDir()
 		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
-		r.format4 = false
-		r.Sleep(5 * time.Minute)
 		harm{".000000", func(data []byte) []byte {
 			clear(data[bytes.Index(data, r.entry(40))+r.entryBytes-10 : bytes.Index(data, r.entry(41))])
 			return data

@@ -12,7 +12,7 @@
 //	owners/LOG.deleting.ID.CLUSTER  while that cluster deletes a segment
 //	owners/probe.ID                 for a moment, to show that all nodes see the same location
 //
-// Format 4 has no "v5." in its names.
+// Format 4 has no "v5." in its names, and gets ID[:2]/ID.digests from its first scrub (digests.go).
 //
 // The objects are a function of the batches and the placement, so two nodes that fill the same
 // placement write the same bytes, and it does not matter whose land. A placement with

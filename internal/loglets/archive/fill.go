@@ -33,13 +33,15 @@ func (s *Store) fillSite(t *loop.Task, site loglet.Placement, length loglet.Offs
 	if err != nil {
 		return err
 	}
-	flaw := check(t, blobs, site, length)
+	sums, flaw := check(t, blobs, site, length)
 	if flaw != nil && !lasting(flaw) {
 		return classify(flaw)
 	}
 	if flaw == nil {
 		// A scrub thus also replaces an owner's record that has been lost, before another cluster finds it missing.
-		_ = s.Claim(t, site, "")
+		if s.Claim(t, site, "") == nil && len(sums) > 0 {
+			_ = sums.store(t, blobs, site) // A location may be read-only or full, and the segment is intact.
+		}
 		return nil
 	}
 	if _, err := s.claimable(t, blobs, site, ""); err != nil {
@@ -60,15 +62,18 @@ func (s *Store) fillSite(t *loop.Task, site loglet.Placement, length loglet.Offs
 	return err
 }
 
-// check reads every block below length, against an index that is fetched for the purpose.
-func check(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.Offset) error {
+// check reads every block below length, against an index that is fetched for the purpose. In format 4 it returns the batches' digests.
+func check(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.Offset) (sums digests, _ error) {
 	x, err := fetchIndex(t, blobs, site)
 	for at := loglet.Offset(0); err == nil && at < length; {
 		var batches [][]byte
 		batches, err = readBlocks(t, blobs, site, x, loglet.Range{From: at, To: length, Limit: maxRead})
 		at += loglet.Offset(len(batches))
+		if before := sums; err == nil && !chain.ArchivedOf(site).Stamped {
+			sums, err = fetch(t, readPatience, func(context.Context) (digests, error) { return before.with(batches...), nil })
+		}
 	}
-	return err
+	return sums, err
 }
 
 // keepCutOff copies a part that is about to be written over, if it has intact batches from length on. An accepted loss has cut those off.

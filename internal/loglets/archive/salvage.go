@@ -179,7 +179,13 @@ func (s *Store) searchOnce(t *loop.Task, blobs blob.Store, site loglet.Placement
 			return nil, err
 		}
 		number, _ := partNumber(site, part.Name)
-		return newScan(site, x, number, data).run(ctx)
+		sums, err := readDigests(ctx, blobs, site)
+		if err != nil {
+			return nil, err
+		}
+		scan := newScan(site, x, number, data)
+		scan.digests = sums
+		return scan.run(ctx)
 	})
 	if err == nil {
 		s.searches = append(s.searches[max(0, len(s.searches)+1-cachedSearches):], search{searchKey{site.Location, part, site.Segment}, t.Now(), islets})

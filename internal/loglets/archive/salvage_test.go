@@ -161,6 +161,10 @@ func TestARestoreIsToldOfASegmentWhoseIndexIsDamagedOrMissing(t *testing.T) {
 // readBesideForgery archives ten batches, of which the fifth holds made-up versions of the fourth, itself and the sixth.
 // It damages the part, reads each batch, and counts those that are served.
 func readBesideForgery(t *testing.T, a chain.Archived, spoil func(part []byte, fifth int) []byte) (served int) {
+	return readBesideScrubbedForgery(t, a, 0, spoil)
+}
+
+func readBesideScrubbedForgery(t *testing.T, a chain.Archived, scrubs int, spoil func(part []byte, fifth int) []byte) (served int) {
 	looptest.Run(t, func(task *loop.Task) {
 		const segment = 0x0123456789abcdef
 		var batches [][]byte
@@ -177,6 +181,9 @@ func readBesideForgery(t *testing.T, a chain.Archived, spoil func(part []byte, f
 			batches, last, at = append(batches, b), at, b.End()
 		}
 		p, objects := write(t, task, a, 1, t.TempDir(), batches)
+		for range scrubs {
+			require.NoError(t, archive.New(task.Loop, "live").Fill(task, p, loglet.Offset(len(batches)), nil))
+		}
 		part := readFile(t, objects[0])
 		require.NoError(t, os.WriteFile(objects[0], spoil(part, locate(part, batches[4])), 0o600))
 
@@ -202,7 +209,7 @@ func TestABatchWithinAnEntryIsNotServedAfterAFlippedBitInItsHeader(t *testing.T)
 	})
 }
 
-// In format 4 nothing then shows where the next true batch begins. An accepted loss saves the rest in a file.
+// In format 4, until a scrub, nothing then shows where the next true batch begins. An accepted loss saves the rest in a file.
 func TestABatchWithinAnEntryIsNotServedOnceItsHeaderIsGone(t *testing.T) {
 	blank := func(part []byte, fifth int) []byte {
 		clear(part[fifth-4 : fifth+64])
@@ -210,6 +217,7 @@ func TestABatchWithinAnEntryIsNotServedOnceItsHeaderIsGone(t *testing.T) {
 	}
 	require.Equal(t, 9, readBesideForgery(t, chain.Archived{Log: 7, Stamped: true}, blank))
 	require.Equal(t, 4, readBesideForgery(t, chain.Archived{Log: 7}, blank))
+	require.Equal(t, 9, readBesideScrubbedForgery(t, chain.Archived{Log: 7}, 1, blank))
 }
 
 func TestABatchWithinAnEntryIsNotServedFromAPartThatIsCutShort(t *testing.T) {

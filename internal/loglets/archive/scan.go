@@ -10,7 +10,7 @@ import (
 )
 
 // A scan looks for a batch at each byte of a damaged part that is not within one. An entry may hold bytes that look like a batch.
-// In format 5 those lack the stamp, so whatever passes its checksum is proven. In format 4 a batch is proven only if it begins where one is
+// In format 5 those lack the stamp, so whatever passes its checksum is proven. In format 4 a batch is proven only by its digest, or if it begins where one is
 // known to begin: at the start of the part, where the index or a directory says, or behind another whose end is known.
 
 // maxOffset is beyond any segment's last batch.
@@ -31,8 +31,9 @@ type scan struct {
 	// segment is the ID that the batches must carry. If the caller does not know it, the first proven batch sets it.
 	segment uint64
 	// starts are positions at which a batch's length is known to begin.
-	starts map[int]bool
-	found  []islet
+	starts  map[int]bool
+	digests digests
+	found   []islet
 }
 
 // newScan prepares to scan the part with that number. It believes the index about a block only if the block's directory passes its checksum.
@@ -68,6 +69,8 @@ func (s *scan) run(ctx context.Context) ([]islet, error) {
 		if length, candidate := s.measure(at); candidate && ctx.Err() != nil {
 			return nil, ctx.Err()
 		} else if length > 0 {
+			_, offset := s.identity(at)
+			aligned = aligned || s.digests.prove(offset, s.data[at+4:][:length])
 			s.take(at, length, aligned || s.stamp != stamp{})
 			at += 4 + length
 		} else if aligned && s.isRow(at, s.segment) {
