@@ -44,3 +44,9 @@ func TestClosedDirectoriesBesideAndAboveAStoreAreLeftAlone(t *testing.T) {
 		require.ErrorIs(t, err, os.ErrPermission, "a directory that may hold matches must not pass for empty")
 	}
 }
+
+func TestALostDirectoryHoldsUpNoneOnAnotherVolume(t *testing.T) {
+	lost := []Directory{"/no-such-mount-point/archive"}
+	require.ErrorContains(t, Directory("/no-such-mount-point/next").CheckNeighbours(t.Context(), lost), "mount its volume")
+	require.NoError(t, Directory("/proc/next").CheckNeighbours(t.Context(), lost)) // That volume is always mounted.
+}

@@ -68,11 +68,16 @@ const neighbourPatience = 2 * time.Second
 
 // mayShareVolume reports whether another directory lies within all that is left of this one's path, which would be the mount point.
 func (f Directory) mayShareVolume(other Directory) bool {
+	mountPoint := f.existingPart()
+	relative, err := filepath.Rel(string(mountPoint), string(other))
+	return err == nil && filepath.IsLocal(relative) && !onTwoVolumes(mountPoint, other.existingPart())
+}
+
+func (f Directory) existingPart() Directory {
 	if parent := Directory(filepath.Dir(string(f))); f.lacks(".") && parent != f {
-		return parent.mayShareVolume(other)
+		return parent.existingPart()
 	}
-	relative, err := filepath.Rel(string(f), string(other))
-	return err == nil && filepath.IsLocal(relative)
+	return f
 }
 
 func (f Directory) lacks(name string) bool {

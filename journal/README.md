@@ -285,7 +285,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`archive` goes from three copies to one file without asking](bugs/one-copy-unasked.md) | Found in a review, a risk of loss | Fixed |
 | [Another segment's part hides an intact mirror, which `accept-loss` then deletes](bugs/foreign-part-hides-mirror.md) | Found in a review, a loss | Fixed |
 | [A slow archive is called damaged, and `status` offers `accept-loss`](bugs/slow-archive-called-damaged.md) | Found in a review, bad advice and a hang | Fixed |
-| [A damaged archive serves a batch that a writer has made up inside an entry](bugs/batch-within-an-entry.md) | Found by a tester, a wrong answer | **Partly fixed** |
+| [A damaged archive serves a batch that a writer has made up inside an entry](bugs/batch-within-an-entry.md) | Found by a tester, a wrong answer | Partly fixed |
 | [Another segment's bytes in an archived part stop `accept-loss`](bugs/foreign-part-stops-accept-loss.md) | Found by a tester, a hang or a loss | Fixed |
 | [A directory that is not shared becomes an archive, and `accept-loss` gives up what other nodes can read](bugs/unshared-archive.md) | STOR11, a loss | Fixed |
 | [A node that lacks an archive's mount repairs it into its own mount point](bugs/archive-mended-privately.md) | Found by a tester, leading to a loss | Fixed |
@@ -687,3 +687,6 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A simulated node answers before its first count is on its disk](bugs/simulated-node-answers-before-count.md) | Found by the simulator, a false alarm | Fixed |
 | [Readers of history hold up the appends after a swap](bugs/history-yields-too-slowly.md) | Found by the simulator, a slowdown | Fixed |
 | [At cluster version 2, a restored log keeps its generation through an accepted loss](bugs/restored-log-keeps-leader.md) | Found by a model testing the copies, a wrong answer | **Open** |
+| [A copier refuses an encrypted backup in which 0.2.0 has replaced a part](bugs/smaller-encrypted-part-refused.md) | Found by a model testing the fixes to backups, a refusal | Fixed |
+| [A lost archive directory blocks a new archive on another volume](bugs/lost-archive-blocks-new-one.md) | Found by a model testing the fixes to backups, a stall | Fixed |
+| [`purge-archives` waits in silence while the next archive is unreadable](bugs/purge-waits-in-silence.md) | Found by a model testing the fixes to archives, a stall | Fixed |

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -116,4 +117,33 @@ func TestACopierGoesOnFromAWholePartThatIsSmallerThanAnotherCopiers(t *testing.T
 	_, end, err := (&Backup{Store: blob.Directory(dir)}).find(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 4, end.Position)
+}
+
+func TestACopierWithNoKeyTellsAnotherCopiersSmallerPartFromACutOne(t *testing.T) {
+	key, err := age.GenerateX25519Identity()
+	require.NoError(t, err)
+	dir, other := t.TempDir(), t.TempDir()
+	end := func() uint64 {
+		_, end, err := (&Backup{Store: blob.Directory(dir), Recipients: []string{key.Recipient().String()}}).find(t.Context())
+		require.NoError(t, err)
+		return end.Position
+	}
+	m, p := manifest{Format: backupFormat, LogID: 1, Recipients: []string{key.Recipient().String()}}, part{to: Place{Position: 4}}
+	require.NoError(t, m.save(t.Context(), blob.Directory(dir)))
+	put := func(dir string, pieces ...*Piece) []byte {
+		require.NoError(t, putPart(t.Context(), blob.Directory(dir), m.folder(), p, pieces, []age.Recipient{key.Recipient()}))
+		object, err := os.ReadFile(filepath.Join(dir, m.folder(), p.name()))
+		require.NoError(t, err)
+		return object
+	}
+	own, smaller := put(dir, &Piece{LogId: 1}, &Piece{LogId: 1}), put(other, &Piece{LogId: 1})
+	require.Less(t, len(smaller), len(own))
+
+	file := filepath.Join(dir, m.folder(), p.name())
+	for size := range own {
+		require.NoError(t, os.WriteFile(file, own[:size], 0o600))
+		require.Zero(t, end(), "cut to %d bytes", size)
+	}
+	require.NoError(t, os.WriteFile(file, smaller, 0o600))
+	require.EqualValues(t, 4, end())
 }

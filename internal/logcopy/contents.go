@@ -1,6 +1,7 @@
 package logcopy
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -8,6 +9,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"filippo.io/age"
 
 	"github.com/switchyard-log/switchyard/blob"
 )
@@ -63,11 +66,37 @@ func (b *Backup) list(ctx context.Context) (*contents, error) {
 		}
 		// A copier of version 0.2.0 records no size, and may have stored a part in fewer bytes than another copier did.
 		reader := Backup{Store: b.Store, Identities: b.Identities, contents: *now}
-		if pieces, _ := reader.fetch(ctx, *now.cut); pieces == nil {
+		if len(m.Recipients) > 0 && len(b.Identities) == 0 {
+			if unsized, err := reader.unsized(ctx, *now.cut, objects); err != nil {
+				return nil, err
+			} else if !unsized {
+				return now, nil
+			}
+		} else if pieces, _ := reader.fetch(ctx, *now.cut); pieces == nil {
 			return now, nil
 		}
 		b.intact = append(b.intact, *now.cut)
 	}
+}
+
+// unsized reports whether an encrypted part has a sound header that is in none of the records of its size. Another copier has then stored it.
+func (b *Backup) unsized(ctx context.Context, p part, objects []blob.Object) (bool, error) {
+	folder := b.manifest.folder()
+	object, err := b.Store.GetRange(ctx, folder+p.name(), 0, min(p.size, maxPartBytes))
+	if err != nil {
+		return false, err
+	}
+	header, damaged := age.ExtractHeader(bytes.NewReader(object))
+	for _, o := range objects {
+		if sized, ok := parseSize(strings.TrimPrefix(o.Name, folder)); ok && sized.name() == p.name() {
+			if o.Size != int64(len(header)) {
+				return false, nil // The same keys give headers of one length.
+			} else if recorded, err := b.Store.GetRange(ctx, o.Name, 0, o.Size); err != nil || bytes.Equal(recorded, header) {
+				return false, err
+			}
+		}
+	}
+	return damaged == nil, nil
 }
 
 // contentsOf makes sense of a listing. A slow copier may have replaced the manifest with one that begins

@@ -37,7 +37,8 @@ import (
 // began gets one later, whose name says so. A mark has the numbers of a manifest, and is deleted only after one that covers it has been stored.
 // So those numbers never fall, whichever copier's manifest comes last.
 //
-// An object with no bytes is stored before each part, and has the part's size in its name. So a listing shows a part that has been cut short.
+// An object that is stored before each part has the part's size in its name. So a listing shows a part that has been cut short.
+// It holds the part's age header, if any. That is random, so it shows without a key whether the size is that of the part which is there now.
 
 const (
 	backupFormat   = 1
@@ -141,6 +142,7 @@ func putPart(ctx context.Context, store blob.Store, folder string, as part, piec
 	}
 	// A Put that has failed may still be reading, so the object itself is not in pooled memory.
 	object := compressor().EncodeAll(plain, make([]byte, 0, compressor().MaxEncodedSize(len(plain))))
+	var header []byte
 	if len(recipients) > 0 {
 		sealed := bytes.NewBuffer(make([]byte, 0, len(object)+len(object)/1024+4096))
 		w, err := age.Encrypt(sealed, recipients...)
@@ -152,9 +154,12 @@ func putPart(ctx context.Context, store blob.Store, folder string, as part, piec
 			return err
 		}
 		object = sealed.Bytes()
+		if header, err = age.ExtractHeader(bytes.NewReader(object)); err != nil {
+			return err
+		}
 	}
 	as.size = int64(len(object))
-	if err := store.Put(ctx, folder+as.sizeName(), bytes.NewReader(nil)); err != nil {
+	if err := store.Put(ctx, folder+as.sizeName(), bytes.NewReader(header)); err != nil {
 		return err
 	}
 	return store.Put(ctx, folder+as.name(), bytes.NewReader(object))

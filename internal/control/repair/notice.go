@@ -169,7 +169,7 @@ func (k *Repairer) Purge(t *loop.Task, placements []loglet.Placement) error {
 	err := t.Wait(func(done func(error)) { k.Go(func(t *loop.Task) { done(k.empty(t, metastore.Shared)) }) })
 	if other, ok := errors.AsType[*chain.NotOwnerError](err); ok {
 		return api.Errorf(api.Error_INVALID, "some segments stay, because %v: %s", other, ownerAdvice(other))
-	} else if errors.Is(err, chain.ErrNotMounted) {
+	} else if errors.Is(err, chain.ErrNotMounted) || errors.Is(err, errStillNeeded) {
 		return api.Errorf(api.Error_INVALID, "some segments stay: %v", err)
 	}
 	return err

@@ -171,3 +171,18 @@ func TestAnArchivedCopyThatOnlyOneNodeSeesIsNotWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestAPurgeSaysWhyItKeepsTheCopyInAnEarlierArchive(t *testing.T) {
+	scenario(t, repair.Options{ArchiveDeleteAfter: time.Hour}, nodes(3), func(r *rig) {
+		first, second := t.TempDir(), filepath.Join(t.TempDir(), "archive")
+		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + first})
+		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + second})
+		require.NoError(t, os.Rename(second, second+".away"))
+		garbage, err := r.home().Repairer.ArchivedGarbage(r.Task)
+		require.NoError(t, err)
+		err = r.home().Repairer.Purge(r.Task, garbage)
+		require.ErrorContains(t, err, "stays until its segment can be read")
+		require.False(t, api.AsError(err).Retryable(), "the command would wait in silence")
+		require.NotEmpty(t, objectFiles(t, first))
+	})
+}
