@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -32,14 +31,14 @@ func (f credentialFlags) options() (options []client.Option, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("--as-node: %w", err)
 		}
-		return []client.Option{client.WithTLS(identity.Config())}, nil
+		return []client.Option{client.WithTLSFunc(identity.Config)}, nil
 	}
 	if ca := cmp.Or(f.ca, os.Getenv(environmentName("ca"))); ca != "" {
-		trusted, err := certs.ReadAuthorities(ca)
+		trusted, err := certs.FollowAuthorities(ca)
 		if err != nil {
 			return nil, fmt.Errorf("--ca: %w", err)
 		}
-		options = append(options, client.WithTLS(&tls.Config{RootCAs: trusted}))
+		options = append(options, client.WithTLSFunc(trusted))
 	}
 	if f.accessToken == "" && f.accessTokenFile == "" {
 		f.accessToken, f.accessTokenFile = os.Getenv(environmentName("access-token")), os.Getenv(environmentName("access-token-file"))

@@ -50,7 +50,7 @@ type options struct {
 	onlyGRPC bool
 	inOrder  bool
 
-	tls       *tls.Config
+	tls       func() *tls.Config
 	trust     *trust // nil in the clear
 	transport credentials.TransportCredentials
 	caller    credentials.PerRPCCredentials // nil without an access token

@@ -18,7 +18,16 @@ import (
 // It is off because it needs the cluster's authority. Use it whenever the nodes have certificates. At peak TLS added 0.7 ms to
 // an append. See journal/security.md.
 func WithTLS(config *tls.Config) Option {
-	return func(o *options) { o.tls = config }
+	if config == nil {
+		return WithTLSFunc(nil)
+	}
+	return WithTLSFunc(sync.OnceValue(config.Clone))
+}
+
+// WithTLSFunc is [WithTLS] for a program that must outlast a move to a new authority. Each new connection
+// calls current, perhaps concurrently. Sessions are resumed for as long as it returns the same pointer.
+func WithTLSFunc(current func() *tls.Config) Option {
+	return func(o *options) { o.tls = current }
 }
 
 // WithAccessToken shows an access token with every call. It is never sent in the

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,27 +17,43 @@ import (
 // a node that has the wrong certificate. Waiting can only help with the second.
 type trust struct {
 	credentials.TransportCredentials
+	current func() *tls.Config
 
 	mu       sync.Mutex
-	accepted bool             // some node's certificate ever was
-	refused  map[string]error // by endpoint, since the last verdict
+	given    *tls.Config                      // by current, last time
+	made     credentials.TransportCredentials // of given
+	accepted bool                             // some node's certificate ever was
+	refused  map[string]error                 // by endpoint, since the last verdict
 }
 
-func newTrust(config *tls.Config) *trust {
-	config = config.Clone()
-	if config == nil {
-		config = new(tls.Config)
+func newTrust(current func() *tls.Config) *trust {
+	if current == nil {
+		current = func() *tls.Config { return nil }
 	}
-	if config.ClientSessionCache == nil {
-		config.ClientSessionCache = tls.NewLRUClientSessionCache(0)
+	t := &trust{current: current, refused: map[string]error{}}
+	t.TransportCredentials = t.credentials()
+	return t
+}
+
+// credentials returns those for one handshake. New settings start with no sessions, which an old authority may have vouched for.
+func (t *trust) credentials() credentials.TransportCredentials {
+	given := t.current()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.made == nil || given != t.given {
+		config := cmp.Or(given.Clone(), new(tls.Config))
+		if config.ClientSessionCache == nil {
+			config.ClientSessionCache = tls.NewLRUClientSessionCache(0)
+		}
+		t.given, t.made = given, credentials.NewTLS(config)
 	}
-	return &trust{TransportCredentials: credentials.NewTLS(config), refused: map[string]error{}}
+	return t.made
 }
 
 func (t *trust) Clone() credentials.TransportCredentials { return t }
 
 func (t *trust) ClientHandshake(ctx context.Context, endpoint string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, info, err := t.TransportCredentials.ClientHandshake(ctx, endpoint, raw)
+	conn, info, err := t.credentials().ClientHandshake(ctx, endpoint, raw)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if refusal, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {

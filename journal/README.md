@@ -551,7 +551,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A log waits for `node vouch` though a majority is up on intact disks](bugs/restart-beside-dead-node.md) | Found by a model testing the core, an outage | **Open** |
 | [A swap of a log with `--retain-bytes` can outlast the command's timeout](bugs/swap-waits-for-checkpoint.md) | Found by a model reviewing the code, a stall | **Open** |
 | [Clients wait 1.5 s for a node that freezes just after another was lost](bugs/second-fault-finds-no-spare.md) | Found by a benchmark, a slowdown | **Open** |
-| [Moving to a new authority cuts off every running command for good](bugs/new-authority-strands-clients.md) | Found by a model testing the operator's tools, a stall | **Open** |
+| [Moving to a new authority cuts off every running command for good](bugs/new-authority-strands-clients.md) | Found by a model testing the operator's tools, a stall | Fixed |
 | [A restore of a half-upgraded cluster splits it](bugs/mixed-builds-split-restore.md) | Found by a model testing the operator's tools, a stall | **Open** |
 | [A sequencer whose link has loss and jitter holds appends up for over 10 s](bugs/lossy-link-keeps-log.md) | Found by a model testing the core, a stall | **Open** |
 | [The balancer moves no copy while appends exceed 32 MiB a second](bugs/busy-cluster-stays-uneven.md) | Found by a benchmark, uneven disks | **Open** |

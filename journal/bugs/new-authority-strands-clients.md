@@ -1,9 +1,11 @@
 # Moving to a new authority cuts off every running command for good
 
-Found by a model testing the operator's tools, a stall. **Open.**
+Found by a model testing the operator's tools, a stall. **Fixed.**
 
-- **How it shows.** After [the steps for a new authority](../../docs/security.md), `status` is healthy. But a running copier or `append` gets "unknown authority", and `switchyard db` answers 401 to everyone.
-  Copiers and replicas do not exit, so no service manager restarts them.
-- **Cause.** [A command](../../cli/credentials.go) reads `--ca` once, as it starts. By reading, so it is with the files of `--as-node`.
-- **Not tried.** No fix has been tried yet. Try verifying each handshake against the file as it is then, as the nodes do.
-- **Test.** `TestARunningCommandFollowsTheClusterToANewAuthority`, in `test/e2e`, which is marked.
+- **How it showed.** After [the steps for a new authority](../../docs/security.md), `status` was healthy. But a running copier or `append` got "unknown authority", and `switchyard db` answered 401 to everyone.
+  Copiers and replicas did not exit, so no service manager restarted them.
+- **Cause.** [A command](../../cli/credentials.go) read `--ca` once, as it started, and likewise the files of `--as-node`.
+- **Fix.** Each new connection uses the files as they were at most a second ago, as the nodes do, and a change forgets the sessions that could be resumed.
+  The clients take certificates and not files, so a Go program does the same with `client.WithTLSFunc`, and any other dials again.
+- **Test.** `TestARunningCommandFollowsTheClusterToANewAuthority`, in `test/e2e`.
+- **Cost.** One more option in the Go client.

@@ -7,15 +7,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 func TestARunningCommandFollowsTheClusterToANewAuthority(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "new-authority-strands-clients") {
-		return
-	}
 	c := startSecure(t, small)
 	c.createLog(t, "a", nil)
 	run, next, token := c.command(t), t.TempDir(), c.issue(t, "root", "cluster")
@@ -28,6 +23,10 @@ func TestARunningCommandFollowsTheClusterToANewAuthority(t *testing.T) {
 	running := run.lasting().start(append(args, "--timeout", "10s")...)
 	running.send("before")
 	require.Equal(t, "0", running.next())
+	c.createLog(t, "b", nil)
+	asNode := run.lasting().start("append", "b", "--as-node", c.Node("n1").Certs, "--timeout", "30s")
+	asNode.send("before")
+	require.Equal(t, "0", asNode.next())
 
 	both := slices.Concat(read(next, "ca.crt"), read(c.Manifest().CA))
 	write(both, c.Manifest().CA)
@@ -41,4 +40,6 @@ func TestARunningCommandFollowsTheClusterToANewAuthority(t *testing.T) {
 	require.Equal(t, "1\n", run.with("new\n").ok(args...))
 	running.send("after")
 	require.Equal(t, "2", running.next())
+	asNode.send("after")
+	require.Equal(t, "1", asNode.next())
 }

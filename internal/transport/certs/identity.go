@@ -146,6 +146,32 @@ func ReadAuthorities(path string) (*x509.CertPool, error) {
 	return pool, nil
 }
 
+// FollowAuthorities returns a source of a client's settings, which trust what a file held at most a second
+// ago. While the file makes no sense, as when it is being replaced, the last settings stand.
+func FollowAuthorities(path string) (func() *tls.Config, error) {
+	trusted, err := ReadAuthorities(path)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	config, readAt := &tls.Config{RootCAs: trusted}, time.Now()
+	return func() *tls.Config {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(readAt) < rereadAfter {
+			return config
+		}
+		readAt = time.Now()
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // To read a pipe again could wait for ever.
+			return config
+		}
+		if trusted, err := ReadAuthorities(path); err == nil && !trusted.Equal(config.RootCAs) {
+			config = &tls.Config{RootCAs: trusted}
+		}
+		return config
+	}, nil
+}
+
 // current keeps the old files while the new ones make no sense, as when only the
 // key has been replaced so far.
 func (id *Identity) current() *files {
