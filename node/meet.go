@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 	"github.com/switchyard-log/switchyard/internal/serve/httpapi"
+	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -58,6 +60,9 @@ type nodeInfo struct {
 	Own []vouch.Counter `json:"own,omitempty"`
 	// Starting is set until the node has reached its cluster's metadata store.
 	Starting bool `json:"starting,omitempty"`
+
+	// certified is the name in the certificate of whoever gave the answer, if there is TLS.
+	certified string
 }
 
 func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request) {
@@ -93,10 +98,13 @@ func (r *incarnation) fetchNodeInfoWithin(ctx context.Context, address string, t
 	request.Host = "localhost" // The node need not know the name that led to it.
 	r.announceHistory(request)
 	// TLS, if there is any, comes with the connection.
+	var certified atomic.Value
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		return r.identity.DialNode(ctx, address)
+		conn, err := r.identity.DialNode(ctx, address)
+		certified.Store(certs.Holder(conn))
+		return conn, err
 	}
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial}, Timeout: timeout}
 	response, err := client.Do(request)
@@ -109,6 +117,7 @@ func (r *incarnation) fetchNodeInfoWithin(ctx context.Context, address string, t
 		return c, fmt.Errorf("%s answers %s: %s", address, response.Status, strings.TrimSpace(string(reason)))
 	}
 	err = json.NewDecoder(io.LimitReader(response.Body, maxNodeInfoBytes)).Decode(&c)
+	c.certified = certified.Load().(string)
 	return c, err
 }
 
@@ -144,7 +153,10 @@ func (r *incarnation) meet() error {
 		return err
 	}
 	if r.identity != nil {
-		retired, admitted := r.askWhoBelongs()
+		retired, admitted, err := r.askWhoBelongs()
+		if err != nil {
+			return err
+		}
 		r.identity.SetRetired(r.withRetired(r.dataDir.get().Retired, retired))
 		if err := r.restrictToAdmitted(admitted); err != nil {
 			return err

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -79,31 +77,6 @@ const retirementGrace = 5 * time.Second
 // withRetired joins two lists of retired nodes, without this one.
 func (r *incarnation) withRetired(some, more []string) []string {
 	return slices.DeleteFunc(union(some, more), func(name string) bool { return name == r.config.Name })
-}
-
-// askWhoBelongs is for a node that may have been away, before it opens its ports. It waits for two answers.
-// One of those may be the retired one, so their word is not saved, and holds only until the store answers.
-func (r *incarnation) askWhoBelongs() (retired, admitted []string) {
-	self := r.dataDir.get()
-	r.identity.SetAdmitted(r.admittedWith(nil)) // Only a node that has been admitted may name others.
-	ctx, cancel := context.WithCancel(r.ctx)
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	defer cancel()
-	others := slices.DeleteFunc(slices.Collect(maps.Keys(self.Nodes)), func(name string) bool { return name == self.Node })
-	answers := make(chan nodeInfo, len(others))
-	for _, name := range others {
-		asking.Go(func() {
-			answer, _ := r.fetchNodeInfo(ctx, self.Nodes[name])
-			answers <- answer
-		})
-	}
-	for asked, heard := 0, 0; asked < len(others) && heard < 2; asked++ {
-		if answer := <-answers; answer.Cluster == self.Cluster {
-			retired, admitted, heard = append(retired, answer.Retired...), append(admitted, answer.Admitted...), heard+1
-		}
-	}
-	return retired, admitted
 }
 
 // refuseRetired withdraws the certificates of the other nodes that retire.

@@ -1,6 +1,6 @@
 # A retired machine's key still opens every port
 
-A4.7, access. **Partly fixed.** A restored cluster lets in only the nodes that its operator names.
+A4.7, access. **Partly fixed.** Clients still take the key for a server's.
 
 - **How it showed.** It was a known limit: a node's certificate stayed good until it expired, so the key on a machine that had left could write to the
   metadata store and make access tokens.
@@ -26,8 +26,14 @@ A4.7, access. **Partly fixed.** A restored cluster lets in only the nodes that i
   `TestARetiredMachinesKeyStaysShutWhenEveryDiskThatKnewIsLost` and `TestARestoredClusterLetsANodeInOnceTheOperatorNamesIt`, in `test/e2e`.
 - **The same kind.** A node that was down during a retirement took the key until its store answered. It now asks two others as it starts, which costs up to a second if they are silent. `TestANodeThatMissedARetirementRefusesTheKeyBeforeTheStoreAnswers`.
 - **Attack.** A node that had not been admitted logged only "EOF", and advised `--join`. It now says that its peers hung up, and names `node admit`.
-- **What is left.** No fix has been tried yet for any of these. Both tests are in `test/e2e`, and marked.
-  - An embedded etcd takes the key for that of a member which it calls, if the certificate has that member's host: `TestARetiredMachinesKeyDoesNotPassForAMemberThatIsCalled`. Try checking the list of retired names in etcd's outgoing handshakes.
-  - A node that missed the retirement asks the retired machine too as it starts, and refuses every node that the answer calls retired: `TestARetiredMachinesKeyTurnsNoNodeAgainstTheOthers`.
-    That lasts until the store answers, which by reading it then cannot. Try dropping the answer of a node that another answer calls retired, and asking a third if two accuse each other.
-  - By reading, clients take the key for a server's, since they hear of no retirement, and nodes take it for 5 s after they hear. Neither has a test. Try sending clients the list, and allowing the key only the news of its retirement in those 5 s.
+- **The same kind.** An embedded etcd made its own handshakes when it called a member, and so took the key for that member's. The node now makes them, and also closes open connections.
+  `TestARetiredMachinesKeyDoesNotPassForAMemberThatIsCalled`, in `test/e2e`.
+- **Attack.** A node that had missed the retirement asked the retired machine too as it started, and refused every node that the answer called retired.
+  It now [weighs the answers](../../node/belong.go), by the names in their certificates. It drops that of a node which is accused and at odds with most of the others, or which an unaccused node accuses.
+  If two only accuse each other, either may be the retired one, so it waits for another answer and logs why. The cost is that wait, and up to a second for silent nodes after a missed retirement.
+  `TestARetiredMachinesKeyTurnsNoNodeAgainstTheOthers`, in `test/e2e`, and `TestANodeThatWasAwayWeighsWhatTheOthersSay`, in `node`.
+- **What is left.** `TestAClientSendsNothingToARetiredMachinesKey`, in `test/e2e`, is marked.
+  - Whoever reaches only the retired machine takes its key: a new client, a node that joins through it, or one that was away. Each holds the same files, and gets the same bytes, as if the machine had never retired.
+    So it is with a node that was away while most of those that it knew retired. Only a change to their files can tell them, such as a new authority.
+  - A client that reaches other nodes too could be sent the list of retired names. There was no time to try that, in three clients and the database.
+  - Nodes take the key for 5 s after they hear, so that a machine that still runs learns that it has retired. There was no time to try allowing it only that news.

@@ -115,7 +115,6 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
 - **Seen once, in [the last check](promises-once-more.md).** `busy-blackout` broke B14 by 0.9 s on shared cores. `TestChaos` in `replica` did not resume after a wipe, on four busy cores, and its seed is lost.
   After a swap from five replicas to three, the old segments kept `node retire` waiting. A swap that lost two of five nodes stopped its log, probably as in [this bug](../bugs/successor-lost-in-swap.md).
-- **Only read, then.** A retired key may tell a node that missed the retirement that all the others have retired.
 - **Seen once, in a draft of a test.** A lone embedded member was closed just after it had first started, and took no write for a minute after its restart.
 - **Seed 201660 of `bc7cbdb9`,** the only failure of 7,000. The model of the `etcd` protocol has two vouched members that lack the last write. It may judge a disk before a crash loop makes that forget the boot which would refute it. It was not traced.
 - **Two scenarios of lossy links** fail under `fast` if the simulator's founders also wait for their first count. That was not traced.

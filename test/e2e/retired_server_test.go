@@ -40,9 +40,6 @@ func serveWithKeyOf(t *testing.T, p *localcluster.Process, address string, handl
 
 func TestARetiredMachinesKeyDoesNotPassForAMemberThatIsCalled(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "retired-key") {
-		return
-	}
 	c := startSecure(t, localcluster.Config{Nodes: 4})
 	n3, n4 := c.Node("n3"), c.Node("n4")
 	c.retireForGood(t, n4, c.Nodes()[:3]...)
@@ -52,12 +49,8 @@ func TestARetiredMachinesKeyDoesNotPassForAMemberThatIsCalled(t *testing.T) {
 	require.Never(t, called.Load, 20*time.Second, 50*time.Millisecond, "a member of the metadata store took the retired key for n3's")
 }
 
-// On a busy machine the false answer may come too late to be heard.
 func TestARetiredMachinesKeyTurnsNoNodeAgainstTheOthers(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "retired-key") {
-		return
-	}
 	c := startSecure(t, localcluster.Config{Nodes: 5})
 	n1, away, n5 := c.Node("n1"), c.Node("n4"), c.Node("n5")
 	c.command(t).ok("status", "--wait", "--as-node", n1.Certs)
@@ -83,4 +76,23 @@ func TestARetiredMachinesKeyTurnsNoNodeAgainstTheOthers(t *testing.T) {
 	}
 	await(t, "it takes its own key", func() bool { return try(away) == nil })
 	require.NoError(t, try(n1), "it refuses the key of a node that serves")
+}
+
+func TestAClientSendsNothingToARetiredMachinesKey(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "retired-key") {
+		return
+	}
+	c := startSecure(t, localcluster.Config{Nodes: 4})
+	n4, token := c.Node("n4"), c.issue(t, "root", "cluster")
+	c.retireForGood(t, n4, c.Nodes()[:3]...)
+	config := must(certs.Load(n4.Certs, nil))(t).Config()
+	config.NextProtos = []string{"h2"}
+	listener := must(tls.Listen("tcp", n4.Endpoint, config))(t)
+	defer listener.Close()
+	c.command(t).lasting().start("log", "list", "--endpoints", n4.Endpoint, "--ca", c.Manifest().CA, "--access-token", token.text)
+	conn := must(listener.Accept())(t)
+	defer conn.Close()
+	_, err := conn.Read(make([]byte, 1))
+	require.Error(t, err, "the client took the retired key for a node's")
 }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/internal/transport/dial"
 )
 
@@ -21,7 +22,7 @@ import (
 const peerDialTimeout = 2 * time.Second
 
 // takeOverCalls must run before the server starts, and before its stream readers are let go: see [readerHold].
-func takeOverCalls(server *etcdserver.EtcdServer, streams *streamCalls) {
+func takeOverCalls(server *etcdserver.EtcdServer, streams *streamCalls, id *certs.Identity) {
 	raft := *raftField[rafthttp.Transporter](server, "transport")
 	replace := func(owner any, field string, with func(*http.Transport) http.RoundTripper) {
 		theirs := privateField(owner, field).Interface().(*http.Transport)
@@ -30,22 +31,34 @@ func takeOverCalls(server *etcdserver.EtcdServer, streams *streamCalls) {
 		theirs.RegisterProtocol("https", ours)
 	}
 	pooled := func(theirs *http.Transport) http.RoundTripper {
-		ours := withDialer(theirs, dialPeer)
+		ours := withDialer(theirs, id, dialPeer)
 		ours.IdleConnTimeout = time.Minute // When the server stops, etcd closes only its own idle connections.
 		return ours
 	}
 	replace(server, "peerRt", pooled)
 	replace(raft, "pipelineRt", pooled)
 	replace(raft, "streamRt", func(theirs *http.Transport) http.RoundTripper {
-		streams.transport = withDialer(theirs, dialStream)
+		streams.transport = withDialer(theirs, id, dialStream)
 		return streams
 	})
 }
 
-// withDialer copies one of etcd's transports, with its TLS settings and without its proxy.
-func withDialer(theirs *http.Transport, connect func(ctx context.Context, network, address string) (net.Conn, error)) *http.Transport {
+// withDialer copies one of etcd's transports, without its proxy. The identity makes the handshakes, since etcd does not
+// know who has retired. It is the caller that reads Raft's messages, so whoever answers must be a node of the cluster.
+func withDialer(theirs *http.Transport, id *certs.Identity, connect func(ctx context.Context, network, address string) (net.Conn, error)) *http.Transport {
 	ours := theirs.Clone()
 	ours.Proxy, ours.DialContext = nil, connect
+	if id != nil {
+		ours.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			raw, err := connect(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			ctx, cancel := context.WithTimeout(ctx, theirs.TLSHandshakeTimeout)
+			defer cancel()
+			return id.SecurePeerCall(ctx, raw, address)
+		}
+	}
 	return ours
 }
 

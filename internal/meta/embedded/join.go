@@ -22,6 +22,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/switchyard-log/switchyard/internal/transport/certs"
 )
 
 // At a member's first start, etcd would ask its peers about the cluster while the server is being made, which is
@@ -40,26 +42,21 @@ var errPeerLags = errors.New("error validating peerURLs: a peer lists other memb
 func PeerLags(err error) bool { return errors.Is(err, errPeerLags) }
 
 // askPeers returns the cluster as the first peer that answers has it.
-func askPeers(c *embed.Config, peers types.URLsMap, timeout time.Duration) (*membership.RaftCluster, error) {
-	secure, err := c.PeerTLSInfo.ClientConfig()
-	if err != nil {
-		return nil, err
-	}
+func askPeers(c *embed.Config, id *certs.Identity, peers types.URLsMap, timeout time.Duration) (*membership.RaftCluster, error) {
 	others := maps.Clone(peers)
 	delete(others, c.Name)
-	return etcdserver.GetClusterFromRemotePeers(zap.NewNop(), others.URLs(), &http.Transport{
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			return dialPeer(ctx, network, address)
-		},
-		TLSClientConfig: secure, DisableKeepAlives: true, TLSHandshakeTimeout: timeout, ResponseHeaderTimeout: timeout,
-	})
+	connect := func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return dialPeer(ctx, network, address)
+	}
+	settings := &http.Transport{DisableKeepAlives: true, TLSHandshakeTimeout: timeout, ResponseHeaderTimeout: timeout}
+	return etcdserver.GetClusterFromRemotePeers(zap.NewNop(), others.URLs(), withDialer(settings, id, connect))
 }
 
 // checkFirstStart fails if a peer says that this initial member has run before. It has then lost the votes that it gave.
-func checkFirstStart(c *embed.Config, peers types.URLsMap, token string) error {
-	cluster, err := askPeers(c, peers, foundingTimeout)
+func checkFirstStart(c *embed.Config, id *certs.Identity, peers types.URLsMap, token string) error {
+	cluster, err := askPeers(c, id, peers, foundingTimeout)
 	if err != nil {
 		return nil // The others have yet to start.
 	}
@@ -70,8 +67,8 @@ func checkFirstStart(c *embed.Config, peers types.URLsMap, token string) error {
 }
 
 // prepareToJoin writes the empty log with which etcd would begin, so that it takes this start for a restart. It returns the cluster's members.
-func prepareToJoin(c *embed.Config, peers types.URLsMap) (map[types.ID]*membership.Member, error) {
-	cluster, err := askPeers(c, peers, joiningTimeout)
+func prepareToJoin(c *embed.Config, id *certs.Identity, peers types.URLsMap) (map[types.ID]*membership.Member, error) {
+	cluster, err := askPeers(c, id, peers, joiningTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("cannot fetch cluster info from peer urls %s: %w", peers, err)
 	}

@@ -198,7 +198,7 @@ func (m *Member) embedConfig() *embed.Config {
 		c.ClusterState = embed.ClusterStateFlagExisting
 	}
 	if id := m.config.Identity; id != nil {
-		// etcd dials its peers itself. It reads the certificate at each handshake, but the authorities only now.
+		// These hold for any call that etcd makes before [takeOverCalls].
 		trusted, certificate, key := id.Paths()
 		c.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: trusted, CertFile: certificate, KeyFile: key, MinVersion: tls.VersionTLS13}
 		// It is the caller that reads Raft's messages, so whoever answers must be a node. A database on a node's machine is not.

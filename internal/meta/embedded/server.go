@@ -36,9 +36,9 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 			return nil, nil, err
 		}
 		if c.IsNewCluster() {
-			err = checkFirstStart(c, peers, token)
+			err = checkFirstStart(c, m.config.Identity, peers, token)
 		} else {
-			joined, err = prepareToJoin(c, peers)
+			joined, err = prepareToJoin(c, m.config.Identity, peers)
 		}
 		if err != nil {
 			return nil, nil, err
@@ -69,7 +69,7 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 	if err != nil {
 		return nil, nil, err
 	}
-	takeOverCalls(server, &m.streams)
+	takeOverCalls(server, &m.streams, m.config.Identity)
 	if joined != nil {
 		introduce(server, joined)
 	}

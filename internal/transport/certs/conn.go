@@ -38,6 +38,15 @@ func (id *Identity) dial(ctx context.Context, address string, adjust func(*tls.C
 	if err != nil || id == nil {
 		return raw, err
 	}
+	return id.handshake(ctx, raw, address, adjust)
+}
+
+// SecurePeerCall makes the handshake of a connection by which an embedded etcd calls another member, in HTTP/1.
+func (id *Identity) SecurePeerCall(ctx context.Context, raw net.Conn, address string) (net.Conn, error) {
+	return id.handshake(ctx, raw, address, func(c *tls.Config) { c.VerifyConnection, c.NextProtos = requireNode, nil })
+}
+
+func (id *Identity) handshake(ctx context.Context, raw net.Conn, address string, adjust func(*tls.Config)) (net.Conn, error) {
 	config := id.Config()
 	config.ServerName, _, _ = net.SplitHostPort(address)
 	config.NextProtos = []string{"h2"}

@@ -3,6 +3,7 @@ package certs
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -81,17 +82,26 @@ func (r *retirements) check(node string, outsider bool) error {
 	return nil
 }
 
-// checkStanding closes a connection to a node that has been retired, or was never admitted.
-func (c *conn) checkStanding() error {
-	if c.id.retirements.names.Load() == nil && c.id.retirements.admitted.Load() == nil {
-		return nil
+// Holder names the node at the other end of a connection, if its certificate shows one.
+func Holder(connection net.Conn) string {
+	c, ok := connection.(*conn)
+	if !ok {
+		return ""
 	}
 	c.identify.Do(func() {
 		if secured, err := c.secured(); err == nil {
 			c.node, _ = NodeOf(secured.ConnectionState())
 		}
 	})
-	err := c.id.retirements.check(c.node, c.outsider)
+	return c.node
+}
+
+// checkStanding closes a connection to a node that has been retired, or was never admitted.
+func (c *conn) checkStanding() error {
+	if c.id.retirements.names.Load() == nil && c.id.retirements.admitted.Load() == nil {
+		return nil
+	}
+	err := c.id.retirements.check(Holder(c), c.outsider)
 	if err != nil {
 		c.id.complaints.add("closed a connection", c.node, err)
 		c.Close()
