@@ -24,8 +24,8 @@ func (r *Replica[R]) Read(ctx context.Context, read func()) error {
 
 // ReadStale runs read on the state as it is. That needs no network, so it works
 // while the log is out of reach. The state is one that the database has been in,
-// and never older than what this replica showed before. It fails only if the state
-// may be wrong: see [Replica.Trust].
+// and never older than what this replica showed before, unless an operator's correction
+// has taken commands back. It fails only if the state may be wrong: see [Replica.Trust].
 func (r *Replica[R]) ReadStale(read func()) error {
 	if r.beforeRestore.Load() != nil { // A restore holds the lock for as long as it takes.
 		return ErrRecovering
