@@ -47,8 +47,8 @@ const (
 	Error_TOKEN_REUSED Error_Code = 11
 	// The sequence number skips ahead of the next one, which is in value.
 	Error_OUT_OF_SEQUENCE Error_Code = 12
-	// The token was used so long ago that its answer is forgotten. The batch
-	// landed then. One that may have failed or been stopped gets EXPIRED instead.
+	// The token was used so long ago that its answer is forgotten. A batch landed with it, and
+	// forgotten tells whether that was this one. One that may have failed or been stopped gets EXPIRED instead.
 	Error_ALREADY_LANDED Error_Code = 13
 	// The log has forgotten the writer, or cannot tell it from one that it has, and
 	// takes nothing more from it with that epoch or with none. See attempt_did_not_land.
@@ -3002,8 +3002,10 @@ type Error struct {
 	NoneReachedLog bool `protobuf:"varint,6,opt,name=none_reached_log,json=noneReachedLog,proto3" json:"none_reached_log,omitempty"`
 	// With STALE: this very attempt may have made the change, so do not send it with a new revision.
 	MayHaveChanged bool `protobuf:"varint,7,opt,name=may_have_changed,json=mayHaveChanged,proto3" json:"may_have_changed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With ALREADY_LANDED, unless the batches landed before cluster version 3.
+	Forgotten     *Error_Forgotten `protobuf:"bytes,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -3083,6 +3085,78 @@ func (x *Error) GetMayHaveChanged() bool {
 		return x.MayHaveChanged
 	}
 	return false
+}
+
+func (x *Error) GetForgotten() *Error_Forgotten {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
+// A log can compare the batches that are ALREADY_LANDED only all together. So count those answers, and add up their
+// parts modulo 2^64. When an answer has the same count, the batches are the ones that landed if it also has the
+// same sum. If no answer does, they may be other batches, which are not in the log.
+type Error_Forgotten struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the batch that was just sent adds to the sum.
+	Part uint64 `protobuf:"fixed64,1,opt,name=part,proto3" json:"part,omitempty"`
+	// The answer to the last such token has how many batches the log has summed, up to that one. The others have 0.
+	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Sum           uint64 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Error_Forgotten) Reset() {
+	*x = Error_Forgotten{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Error_Forgotten) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Error_Forgotten) ProtoMessage() {}
+
+func (x *Error_Forgotten) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Error_Forgotten.ProtoReflect.Descriptor instead.
+func (*Error_Forgotten) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{39, 0}
+}
+
+func (x *Error_Forgotten) GetPart() uint64 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Error_Forgotten) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Error_Forgotten) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
 }
 
 var File_switchyard_v1_log_proto protoreflect.FileDescriptor
@@ -3326,7 +3400,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x16\n" +
-	"\x14DeleteCursorResponse\"\xa9\x05\n" +
+	"\x14DeleteCursorResponse\"\xb0\x06\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.switchyard.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
@@ -3334,7 +3408,12 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x14attempt_did_not_land\x18\x04 \x01(\bR\x11attemptDidNotLand\x12+\n" +
 	"\x12no_room_for_oldest\x18\x05 \x01(\bR\x0fnoRoomForOldest\x12(\n" +
 	"\x10none_reached_log\x18\x06 \x01(\bR\x0enoneReachedLog\x12(\n" +
-	"\x10may_have_changed\x18\a \x01(\bR\x0emayHaveChanged\"\x8e\x03\n" +
+	"\x10may_have_changed\x18\a \x01(\bR\x0emayHaveChanged\x12<\n" +
+	"\tforgotten\x18\b \x01(\v2\x1e.switchyard.v1.Error.ForgottenR\tforgotten\x1aG\n" +
+	"\tForgotten\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\x06R\x04part\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\x8e\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\r\n" +
@@ -3397,7 +3476,7 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_switchyard_v1_log_proto_goTypes = []any{
 	(Error_Code)(0),               // 0: switchyard.v1.Error.Code
 	(*Writer)(nil),                // 1: switchyard.v1.Writer
@@ -3440,7 +3519,8 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*DeleteCursorRequest)(nil),   // 38: switchyard.v1.DeleteCursorRequest
 	(*DeleteCursorResponse)(nil),  // 39: switchyard.v1.DeleteCursorResponse
 	(*Error)(nil),                 // 40: switchyard.v1.Error
-	(*timestamppb.Timestamp)(nil), // 41: google.protobuf.Timestamp
+	(*Error_Forgotten)(nil),       // 41: switchyard.v1.Error.Forgotten
+	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
@@ -3450,16 +3530,16 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	10, // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
 	7,  // 5: switchyard.v1.AppendStreamResponse.routing:type_name -> switchyard.v1.Routing
 	40, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
-	41, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	42, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
 	14, // 8: switchyard.v1.ReadRequest.share:type_name -> switchyard.v1.Share
 	15, // 9: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
 	13, // 10: switchyard.v1.ReadResponse.stripes:type_name -> switchyard.v1.Stripes
 	7,  // 11: switchyard.v1.ReadResponse.routing:type_name -> switchyard.v1.Routing
-	41, // 12: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
+	42, // 12: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
 	19, // 13: switchyard.v1.TailResponse.copy:type_name -> switchyard.v1.CopyState
 	18, // 14: switchyard.v1.CopyState.source:type_name -> switchyard.v1.Source
 	20, // 15: switchyard.v1.CopyState.report:type_name -> switchyard.v1.SourceReport
-	41, // 16: switchyard.v1.SourceReport.complete_until:type_name -> google.protobuf.Timestamp
+	42, // 16: switchyard.v1.SourceReport.complete_until:type_name -> google.protobuf.Timestamp
 	22, // 17: switchyard.v1.ImportRequest.runs:type_name -> switchyard.v1.Run
 	23, // 18: switchyard.v1.ImportRequest.gap:type_name -> switchyard.v1.Gap
 	20, // 19: switchyard.v1.ImportRequest.report:type_name -> switchyard.v1.SourceReport
@@ -3468,37 +3548,38 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	33, // 22: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
 	33, // 23: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
 	0,  // 24: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
-	3,  // 25: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
-	5,  // 26: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	8,  // 27: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
-	11, // 28: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
-	16, // 29: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	29, // 30: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	31, // 31: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
-	27, // 32: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
-	34, // 33: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	36, // 34: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	38, // 35: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	21, // 36: switchyard.v1.Log.Import:input_type -> switchyard.v1.ImportRequest
-	25, // 37: switchyard.v1.Log.Promote:input_type -> switchyard.v1.PromoteRequest
-	4,  // 38: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 39: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 40: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
-	12, // 41: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	17, // 42: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	30, // 43: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	32, // 44: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
-	28, // 45: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
-	35, // 46: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	37, // 47: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	39, // 48: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	24, // 49: switchyard.v1.Log.Import:output_type -> switchyard.v1.ImportResponse
-	26, // 50: switchyard.v1.Log.Promote:output_type -> switchyard.v1.PromoteResponse
-	38, // [38:51] is the sub-list for method output_type
-	25, // [25:38] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	41, // 25: switchyard.v1.Error.forgotten:type_name -> switchyard.v1.Error.Forgotten
+	3,  // 26: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
+	5,  // 27: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
+	8,  // 28: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
+	11, // 29: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
+	16, // 30: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
+	29, // 31: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	31, // 32: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
+	27, // 33: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	34, // 34: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	36, // 35: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	38, // 36: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	21, // 37: switchyard.v1.Log.Import:input_type -> switchyard.v1.ImportRequest
+	25, // 38: switchyard.v1.Log.Promote:input_type -> switchyard.v1.PromoteRequest
+	4,  // 39: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 40: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	9,  // 41: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
+	12, // 42: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	17, // 43: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	30, // 44: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	32, // 45: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
+	28, // 46: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	35, // 47: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	37, // 48: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	39, // 49: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	24, // 50: switchyard.v1.Log.Import:output_type -> switchyard.v1.ImportResponse
+	26, // 51: switchyard.v1.Log.Promote:output_type -> switchyard.v1.PromoteResponse
+	39, // [39:52] is the sub-list for method output_type
+	26, // [26:39] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_log_proto_init() }
@@ -3519,7 +3600,7 @@ func file_switchyard_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,9 +30,10 @@ that has landed gets its old position, or a dash if the log has forgotten that.
 A run that comes after the log has forgotten the writer fails instead of appending
 the lines a second time. A log that has had a loss accepted, or has forgotten a
 million names, takes a new name only with --epoch. Use a name for one input only.
-The log can compare only a writer's last 4,096 lines, so a run that ends before
-those fails. The command looks for the earlier ones in the log, once it has sent
-the rest, and fails if it cannot read them there.
+The log compares a writer's last 4,096 lines one by one, and the earlier ones all
+together. A run fails at its end if one of those has changed, or if it stops among
+them. If the log cannot compare them, as after an upgrade, the command looks for
+them there, and fails if it cannot read them.
 
 A pipe ends in the same way if the program that writes it is killed. So with
 --writer, text from a pipe must end with a newline, though a file's need not.
@@ -168,7 +169,7 @@ func (a *appender) run(ctx context.Context, stdin io.Reader, stdout io.Writer) e
 			return a.blame(line, errInterrupted)
 		case r, more := <-receipts:
 			if !more && sendErr == nil {
-				return a.forgotten.confirm(ctx, a.log, a.flags.timeout)
+				return a.confirm(ctx)
 			} else if !more {
 				return sendErr
 			}
@@ -178,6 +179,15 @@ func (a *appender) run(ctx context.Context, stdin io.Reader, stdout io.Writer) e
 			line += r.entries
 		}
 	}
+}
+
+// confirm fails unless the lines that got a dash are in the log. All have their answers.
+func (a *appender) confirm(ctx context.Context) error {
+	err := a.writer.Flush(ctx)
+	if errors.Is(err, client.ErrAlreadyLanded) {
+		return a.forgotten.confirm(ctx, a.log, a.flags.timeout)
+	}
+	return err
 }
 
 // await prints a batch's answer when it comes. Only this wait counts towards

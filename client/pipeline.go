@@ -7,14 +7,14 @@ import (
 )
 
 // Resume returns a writer that goes on after this one's failure, in the same log and generation, and with the next
-// unused token. If this writer has not failed, it returns this one. To close either closes both.
+// unused token. If a Flush would not fail, it returns this one. To close either closes both.
 //
 // This writer stays failed. So a goroutine that still uses it can neither send past a failure that it has
 // not seen, nor have a Flush succeed because another goroutine has dealt with that failure.
 func (w *Writer) Resume() *Writer {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.newest.failure != nil {
+	if w.fail(w.newest.uncompared); w.newest.failure != nil {
 		w.newest = &Writer{writer: w.writer}
 	}
 	return w.newest

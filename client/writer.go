@@ -46,7 +46,7 @@ type Writer struct {
 	*writer
 	// failure is that of the first batch that failed, and is never cleared. The lock guards it.
 	failure error
-	// uncompared is the latest answer, while that is [ErrAlreadyLanded]. The lock guards it.
+	// uncompared is set while a batch that got [ErrAlreadyLanded] may not be the one that landed. The lock guards it.
 	uncompared error
 }
 
@@ -83,6 +83,7 @@ type writer struct {
 	activity           activity
 	patience           patience
 	receipts           receipts
+	replay             replay
 	// Closed when either of queue.memory and finished moves; nil if nobody waits.
 	progress chan struct{}
 	alarm    *time.Timer // see wakeAfter
@@ -287,8 +288,9 @@ func (w *Writer) Append(ctx context.Context, b Batch) (position uint64, err erro
 // Once a batch of this writer has failed, every Flush returns that first failure, whoever sent the batch and whoever has
 // been told of it. Other batches may have landed, and only their done says which.
 //
-// [ErrAlreadyLanded] stops nothing, but Flush returns it while it is the latest answer. The log has then compared
-// none of these batches with those that used their tokens, so they may be other batches, and not in the log.
+// [ErrAlreadyLanded] stops nothing, but Flush returns it until the log has compared all the batches that got it with
+// those that used their tokens. If some differ, Flush returns [ErrTokenReused]. The log compares them at the last
+// of them, and only if the replay began where the name or its latest run did. [Writer.Resume] goes on without that.
 func (w *Writer) Flush(ctx context.Context) error {
 	w.mu.Lock()
 	for target := w.accepted; w.finished < target; w.mu.Lock() {

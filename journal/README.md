@@ -477,7 +477,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [While every disk is slow, a log on `etcd` answers no read for over 10 s](bugs/etcd-on-slow-disks.md) | Found later, an outage | **Partly fixed** |
 | [While every disk is slow, the metadata store answers nothing, and no handover ends](bugs/store-on-slow-disks.md) | Found by the suite, a hang | Fixed |
 | [When only `fsync` is slow, the metadata store stops for over a minute](bugs/only-fsync-slow.md) | Found by a tester, a hang | Fixed |
-| [A reused token was acknowledged for other entries, if those end in their own CRC-32C](bugs/reused-token-acknowledged.md) | Found by a tester, a loss | Partly fixed |
+| [A reused token was acknowledged for other entries, if those end in their own CRC-32C](bugs/reused-token-acknowledged.md) | Found by a tester, a loss | Fixed |
 | [A restore carried out a retirement that had been canceled](bugs/restore-revives-retirement.md) | Found by a tester, a broken promise | Fixed |
 | [A client goes back and forth between a cut-off node and a dead one](bugs/client-never-leaves-cut-node.md) | Found by a tester, a hang | Fixed |
 | [A restore refused the cluster's own backup on a node that had joined later](bugs/own-backup-refused.md) | Found by a tester, a wrong refusal | Fixed |
@@ -624,7 +624,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Whoever may append to a database's log can stop its replicas](bugs/appender-stops-replicas.md) | Found by a model reviewing the code, a crash | **Open** |
 | [`db fork` leaves behind snapshots that the new database needs](bugs/fork-leaves-snapshots-behind.md) | Found by a model reviewing the code, a loss | Fixed |
 | [A flush succeeds although batches have failed](bugs/flush-hides-failures.md) | Found by a model testing the clients, a loss | Fixed |
-| [A flush succeeds for new entries under a name that was used before](bugs/flush-confirms-other-entries.md) | Found by a model testing the fixes to the clients, a loss | Partly fixed |
+| [A flush succeeds for new entries under a name that was used before](bugs/flush-confirms-other-entries.md) | Found by a model testing the fixes to the clients, a loss | Fixed |
 | [A replay that has expired is told that its batches did not land](bugs/expired-replay-says-not-landed.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [A pipeline enters the next log of its name](bugs/pipeline-enters-next-log.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [A deleted log's leader leads the next log of that name too](bugs/term-enters-next-log.md) | Found by two models testing the clients, a loss and a wrong answer | Fixed |

@@ -1,11 +1,14 @@
 # A flush succeeds for new entries under a name that was used before
 
-Found by a model testing the fixes to the clients, a loss. **Partly fixed.**
+Found by a model testing the fixes to the clients, a loss. **Fixed.**
 
 - **How it showed.** A name had appended 10,000 batches, and a second run sent 1,000 others under it. The flush succeeded, and none was in the log. In Go this came with [the fix to flushes](flush-hides-failures.md).
 - **Cause.** The log keeps the digests of a writer's last 4,096 batches, and answers `ALREADY_LANDED` to any bytes under an older token. A flush took that for success, as [the command line did](rerun-confirms-other-lines.md).
-- **Fix.** A flush returns `ALREADY_LANDED` while that is the latest answer. A true replay reaches the batches that the log compares, and another input that is as long fails there with `TOKEN_REUSED`.
-- **What is left.** A replay whose newer batches all match counts as a true one. If it has changed only a batch whose digest is gone, that batch's own answer is `ALREADY_LANDED`, as a true one's is. Only a read of the log tells the two apart, as the command line does. That too is content if another writer has appended the same bytes.
-  `TestAFlushDoesNotConfirmAnEarlyBatchThatHasChangedSinceTheFirstRun` is marked. A running digest of each named writer's batches is left to try.
-- **Tests.** The conformance case `flush/replay`, which used to require the success.
-- **Cost.** A true replay that flushes among the forgotten batches gets the error too. Its writer goes on.
+- **First fix.** A flush returned `ALREADY_LANDED` while that was the latest answer. So a replay whose newer batches all matched still passed, though an early one had changed.
+- **Fix.** A flush returns that error until every such batch has been compared. From cluster version 3 the table [sums the digests that it drops](../../internal/log/dedup/dropped.go), since the name's first batch and since the start of a pipeline.
+  Each `ALREADY_LANDED` has its batch's part of the sum, and the last has the sum. A client only adds, so none needs the log's hash function. If the sums differ, the flush returns `TOKEN_REUSED`.
+  The command line goes by that too, and reads the log only if no sum fits.
+- **Rejected.** Mixing a client's running digest into each batch's own would call a true replay a reuse whenever it began at another number.
+- **Tests.** `TestAFlushDoesNotConfirmAnEarlyBatchThatHasChangedSinceTheFirstRun`, `dropped_test.go` in `internal/log/dedup`, and the conformance case `flush/replay`.
+- **Cost.** A true replay of forgotten batches gets the error too if it flushes among them, begins in the middle of an earlier run, or repeats a run from before version 3. Its writer goes on, and a resumed one flushes again.
+  A named writer that has dropped answers takes 32 bytes more. New batches still land behind a changed one, since no single batch can be blamed.

@@ -7,5 +7,5 @@ Found by a model testing the clients, a loss. **Fixed.**
 - **Fix.** A run fails if it ends on such an answer, since none of its lines has then been compared. A true repeat reaches the lines that the log remembers, and another input that is as long fails there with `TOKEN_REUSED`.
   That left a repeat in which only earlier lines had changed. So the command also looks for every forgotten line in the log, in order, backwards from the first position that it was told.
 - **Cost.** A repeat of over 4,096 lines reads them back, and keeps 8 bytes for each. It fails, after appending the rest, if it has no grant to read or they have been trimmed. A changed input is searched for down to the trim point.
-- **Turned down, on paper.** A running digest of each writer's batches would need no read, but it would change the table, its checkpoint and the API.
+- **Later.** The log now [compares the forgotten lines itself](flush-confirms-other-entries.md), so the command reads them back only if it has no sum for them.
 - **Tests.** `TestAppendLandsNoHalfLineAndConfirmsNoOtherRunsLines` and `TestAppendDoesNotConfirmAnEarlyLineThatHasChangedSinceTheFirstRun`.

@@ -64,6 +64,21 @@ func aFlushLooksPastBatchesThatHadLanded(s *session) {
 		s.send("entries=other")
 	}
 	s.do("flush", "error TOKEN_REUSED")
+
+	replay := func(sequence, first, outcome string) {
+		s.do("writer name=importer sequence="+sequence, "ok")
+		s.send("entries=" + first)
+		for range 2 * forgotten {
+			s.send("entries=row")
+		}
+		s.do("flush", outcome)
+		s.do("flush", outcome)
+		s.do("resume", "ok")
+		s.send("entries=row")
+		s.do("flush", "ok")
+	}
+	replay("0", "corrected", "error TOKEN_REUSED")
+	replay("1", "corrected", "error ALREADY_LANDED") // The log has no sum that begins there.
 }
 
 func aFlushTellsOfAnIndependentBatch(s *session) {

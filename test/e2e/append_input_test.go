@@ -76,23 +76,29 @@ func TestAppendDoesNotConfirmAnEarlyLineThatHasChangedSinceTheFirstRun(t *testin
 	t.Parallel()
 	run, lines := start(t, small).command(t), numberedLines("row", 5000)
 	run.ok("log", "create", "orders")
-	run.with("first\n").ok("append", "orders", "--writer", "import")
+	run.with("head\nfirst\n").ok("append", "orders", "--writer", "import")
 	for range 9 { // The search takes more than one read to get past these.
 		run.with(strings.Repeat("other\n", 8000)).ok("append", "orders", "--atomic")
 	}
-	run.with("first\n"+lines).ok("append", "orders", "--writer", "import")
+	run.with("head\nfirst\n"+lines).ok("append", "orders", "--writer", "import")
+	_, why, code := run.with("head\nother\n" + lines).run([]string{"append", "orders", "--writer", "import"})
+	require.NotZero(t, code, "the command took another writer's line for its own")
+	require.Contains(t, why, "not in the log")
+
+	// The log cannot compare a run that begins in the middle of another, so the command reads it.
 	repeat := func(first string) (why string, code int) {
-		_, why, code = run.with(first + lines).run([]string{"append", "orders", "--writer", "import"})
+		_, why, code = run.with(first + lines).run([]string{"append", "orders", "--writer", "import", "--sequence", "1"})
 		return why, code
 	}
 
-	why, code := repeat("corrected\n")
+	why, code = repeat("corrected\n")
 	require.Equal(t, 1, code, "the command confirmed a line that is not in the log")
 	require.Contains(t, why, "other lines")
 	why, code = repeat("first\n")
 	require.Zero(t, code, why)
 
-	run.ok("trim", "orders", "--before", "1")
+	run.ok("trim", "orders", "--before", "2")
+	run.with("head\nfirst\n"+lines).ok("append", "orders", "--writer", "import")
 	why, code = repeat("corrected\n")
 	require.Equal(t, 1, code, why)
 	require.Contains(t, why, "not confirmed")

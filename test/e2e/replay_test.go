@@ -6,14 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 func TestAFlushDoesNotConfirmAnEarlyBatchThatHasChangedSinceTheFirstRun(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "flush-confirms-other-entries") {
-		return
-	}
 	log, ctx := start(t, small).createLog(t, "orders", nil), bounded(t)
 	run := func(entry string) error {
 		w := log.NewWriter(client.Named("import", 0))
@@ -25,5 +21,6 @@ func TestAFlushDoesNotConfirmAnEarlyBatchThatHasChangedSinceTheFirstRun(t *testi
 		return w.Flush(ctx)
 	}
 	require.NoError(t, run("first"))
-	require.Error(t, run("corrected"), "the flush confirmed a batch that is not in the log")
+	require.ErrorIs(t, run("corrected"), client.ErrTokenReused, "the flush confirmed a batch that is not in the log")
+	require.NoError(t, run("first"))
 }

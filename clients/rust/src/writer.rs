@@ -3,6 +3,7 @@
 mod identity;
 mod queue;
 mod receipt;
+mod replay;
 mod shortcut;
 mod stream;
 mod wire;
@@ -190,8 +191,10 @@ impl Writer {
     /// Once a batch of this writer has failed, every flush returns that first failure, whoever sent the batch and
     /// whoever has been told of it. Other batches may have landed, and only their receipts say which.
     ///
-    /// `AlreadyLanded` stops nothing, but a flush returns it while it is the latest answer. The log has then compared
-    /// none of these batches with those that used their tokens, so they may be other batches, and not in the log.
+    /// `AlreadyLanded` stops nothing, but a flush returns it until the log has compared all the batches that got it
+    /// with those that used their tokens. If some differ, it returns `TokenReused`. The log compares them at the last
+    /// of them, and only if the replay began where the name or its latest run did. [`Self::resume`] goes on without
+    /// that.
     pub async fn flush(&self) -> Result<()> {
         let sends = self.shared.lock().queue.pushed;
         self.shared.target.router.in_time(self.shared.until(|queue| queue.popped >= sends)).await?;

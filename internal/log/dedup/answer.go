@@ -11,13 +11,15 @@ type Answer struct {
 	Code api.Error_Code
 	// Value is the position, or else the number that the code describes.
 	Value uint64
+	// Forgotten may come with ALREADY_LANDED.
+	Forgotten *Forgotten
 }
 
 var verdictCodes = [...]api.Error_Code{
 	batch.WrongTail: api.Error_WRONG_TAIL, batch.Fenced: api.Error_FENCED, batch.Forbidden: api.Error_FORBIDDEN,
 }
 
-func (r remembered) answer() Answer { return Answer{Code: verdictCodes[r.verdict], Value: r.value} }
+func (r remembered) answer() Answer { return Answer{Code: verdictCodes[r.verdict()], Value: r.value} }
 
 // Err explains an answer that is not a position.
 func (a Answer) Err() *api.Error {
@@ -45,7 +47,11 @@ func (a Answer) Err() *api.Error {
 		}
 		return fail("this writer's next sequence number is %d", a.Value)
 	case api.Error_ALREADY_LANDED:
-		return fail("this token was used long ago, and its position is forgotten; the next free number is %d", a.Value)
+		e := fail("this token was used long ago, and its position is forgotten; the next free number is %d", a.Value)
+		if f := a.Forgotten; f != nil {
+			e.Forgotten = &api.Error_Forgotten{Part: f.Part, Count: f.Count, Sum: f.Sum}
+		}
+		return e
 	case api.Error_EXPIRED:
 		return fail("the log has forgotten this writer or key or its answer, or cannot tell it from one that it has; read the log to see what has landed, " +
 			"and send the rest under a new name, with the epoch that a tail check gives")

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -40,9 +39,6 @@ func TestARetryOfWhatAnOlderVersionRecordedGetsItsPosition(t *testing.T) {
 
 // Among a hundred thousand entries, two are likely to share a digest of 32 bits.
 func TestAReusedTokenIsNoticedAmongAMillionEntries(t *testing.T) {
-	if knownbug.Open(t, "reused-token-acknowledged") {
-		return
-	}
 	texts := map[uint64]string{}
 	for i := range 1 << 20 {
 		text := fmt.Sprint("pay alice ", i)

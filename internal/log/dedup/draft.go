@@ -23,6 +23,8 @@ type Draft struct {
 	Ceiling int
 	// OmitGenerations records digests without the fence's generation, which is all that a sequencer of cluster version 1 recognizes.
 	OmitGenerations bool
+	// NarrowDigests records digests of 32 bits, which is all that a node of cluster version 2 can read.
+	NarrowDigests bool
 	// IsCopy is set if the log was made as a copy of another. See copy.go.
 	IsCopy bool
 	// Branch goes into the record of a promotion. See [State.BranchOff].
@@ -101,10 +103,13 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 		}
 	}
 
-	if d.OmitGenerations {
+	switch {
+	case d.OmitGenerations:
 		r.Digest = r.StrongDigest()
-	} else {
+	case d.NarrowDigests:
 		r.Digest = r.FullDigest()
+	default:
+		r.Digest = r.WideDigest()
 	}
 	if !busy {
 		p = d.pending.add(r.Writer)
@@ -144,8 +149,8 @@ func (d *Draft) repeat(r *batch.Record, w, p *writer, next, stoppedBelow uint64)
 	case !ok && min(r.PipelineStart, r.Sequence) < stoppedBelow:
 		return Answer{Code: api.Error_EXPIRED} // It may be one that failed its condition, or was stopped.
 	case !ok:
-		return Answer{Code: api.Error_ALREADY_LANDED, Value: next}
-	case original.digest != r.FullDigest() && !d.repeatsOlder(r, original):
+		return Answer{Code: api.Error_ALREADY_LANDED, Value: next, Forgotten: w.describeDropped(r)}
+	case original.digest() != r.WideDigest() && original.digest() != r.FullDigest() && !d.repeatsOlder(r, original):
 		return Answer{Code: api.Error_TOKEN_REUSED, Value: next}
 	}
 	return original.answer()
@@ -155,8 +160,8 @@ func (d *Draft) repeat(r *batch.Record, w, p *writer, next, stoppedBelow uint64)
 // generation, or as the gateway sent it. Such a digest cannot show that the generation is the same. But if the original had
 // been this record, and had landed, then the log's fence would have come as far as the record's.
 func (d *Draft) repeatsOlder(r *batch.Record, original remembered) bool {
-	same := original.digest == r.StrongDigest() || original.digest == r.Digest
-	return same && (r.Fence == 0 || original.verdict != batch.Landed || d.state.reached(r))
+	same := original.digest() == r.StrongDigest() || original.digest() == r.Digest
+	return same && (r.Fence == 0 || original.verdict() != batch.Landed || d.state.reached(r))
 }
 
 // judge checks a record's conditions.

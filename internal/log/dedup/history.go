@@ -19,10 +19,22 @@ type history struct {
 }
 
 type remembered struct {
-	value   uint64
-	digest  uint32
-	verdict batch.Verdict
+	value uint64
+	// packed has the digest, then a bit that is set if the record started a pipeline, and then the verdict.
+	packed uint64
 }
+
+func newRemembered(value uint64, digest batch.Digest, verdict batch.Verdict, startsPipeline bool) remembered {
+	packed := uint64(digest) | uint64(verdict)<<(batch.DigestBits+1)
+	if startsPipeline && digest.Wide() { // A checkpoint of cluster version 2 has no room for the bit.
+		packed |= 1 << batch.DigestBits
+	}
+	return remembered{value, packed}
+}
+
+func (r remembered) digest() batch.Digest   { return batch.Digest(r.packed % (1 << batch.DigestBits)) }
+func (r remembered) startsPipeline() bool   { return r.packed>>batch.DigestBits&1 != 0 }
+func (r remembered) verdict() batch.Verdict { return batch.Verdict(r.packed >> (batch.DigestBits + 1)) }
 
 func (h *history) len() int { return int(h.kept) }
 
@@ -77,7 +89,7 @@ func (h *history) find(sequence uint64) (remembered, bool) {
 // failedBetween reports whether a remembered answer in [from, to) is a failed condition.
 func (h *history) failedBetween(from, to uint64) bool {
 	for sequence := max(from, h.sequence-uint64(h.kept)); sequence < min(to, h.sequence); sequence++ {
-		if h.latest(int(h.sequence-sequence)).verdict != batch.Landed {
+		if h.latest(int(h.sequence-sequence)).verdict() != batch.Landed {
 			return true
 		}
 	}

@@ -80,7 +80,7 @@ func (m *model) decide(r batch.Record) (answer Answer, fresh bool) {
 		return Answer{Code: api.Error_STOPPED}, false
 	case r.Sequence > next:
 		return Answer{Code: api.Error_OUT_OF_SEQUENCE, Value: next}, false
-	case r.Sequence < next && history[r.Sequence-first].Digest != r.FullDigest():
+	case r.Sequence < next && history[r.Sequence-first].Digest != r.FullDigest() && history[r.Sequence-first].Digest != r.WideDigest():
 		return Answer{Code: api.Error_TOKEN_REUSED, Value: next}, false
 	case r.Sequence < next:
 		return history[r.Sequence-first].answer, false
@@ -181,13 +181,14 @@ func (m *machine) Append(t *rapid.T) {
 	r.MayNotRaise, r.HasGeneration, r.EndsGeneration = oneIn(3, "may not raise"), oneIn(2, "has generation"), oneIn(20, "ends generation")
 	r.Generation = uint64(max(0, int(state.Generation)+rapid.SampledFrom([]int{0, 0, 0, 0, 1, -1}).Draw(t, "generation")))
 	r.Conditional, r.ExpectTail = oneIn(3, "conditional"), state.Tail+batch.Position(rapid.IntRange(0, 1).Draw(t, "wrong by"))
-	r.Digest = rapid.SampledFrom([]uint32{1, 1, 1, 2}).Draw(t, "digest")
+	r.Digest = rapid.SampledFrom([]batch.Digest{1, 1, 1, 2}).Draw(t, "digest")
 	r.Count = int((r.Sequence + uint64(r.Digest)) % 3) // so that a repeat with the same digest has the same entries
 	r.Entries = batch.PackEntries(make([][]byte, r.Count))
-	r.Digest += uint32(r.Fence) << 8 // A signed record's digest covers its fence.
+	r.Digest += batch.Digest(r.Fence) << 8 // A signed record's digest covers its fence.
 
 	sent := r
 	want, wantFresh := m.model.decide(r)
+	m.draft.NarrowDigests = oneIn(4, "at version 2")
 	got, fresh := m.draft.Decide(&r)
 	if (got != want || fresh != wantFresh) && (fresh || !m.model.allows(sent, got, want, wantFresh)) {
 		t.Fatalf("%+v was answered %v (fresh: %v), want %v (%v)", sent, got, fresh, want, wantFresh)

@@ -24,9 +24,9 @@ func TestANameSkipsNoSequenceNumberWhileTheTableCanTellItsNext(t *testing.T) {
 	require.Nil(t, r.writers.get(forgotten.Writer))
 
 	unused := r.newWriter(1, true)
-	require.Equal(t, Answer{api.Error_OUT_OF_SEQUENCE, 0}, r.send(from(500, unused)))
+	require.Equal(t, Answer{Code: api.Error_OUT_OF_SEQUENCE}, r.send(from(500, unused)))
 	require.False(t, r.send(from(0, unused)).Failed())
-	require.Equal(t, Answer{api.Error_OUT_OF_SEQUENCE, 1}, r.send(from(500, forgotten)))
+	require.Equal(t, Answer{Code: api.Error_OUT_OF_SEQUENCE, Value: 1}, r.send(from(500, forgotten)))
 	require.False(t, r.send(from(1, forgotten)).Failed())
 
 	r.forgotten.giveUp(batch.PrincipalID{1})

@@ -77,7 +77,7 @@ type State struct {
 
 // advance moves the state past a record, and returns the record's answer.
 func (s *State) advance(r *batch.Record) remembered {
-	answer := remembered{value: uint64(s.Tail), digest: r.Digest, verdict: r.Verdict}
+	answer := newRemembered(uint64(s.Tail), r.Digest, r.Verdict, r.Sequence == r.PipelineStart)
 	s.Age += uint64(max(r.Count, 1))
 	switch r.Verdict {
 	case batch.Landed:
@@ -178,7 +178,7 @@ func (t *Table) trim(w *writer) {
 	if w.named {
 		keep += t.depth
 	}
-	w.keep(min(keep, t.limits.Answers))
+	w.retain(min(keep, t.limits.Answers))
 }
 
 // A table of up to tinyTable bytes needs all its room, and keeps no unnamed writer beyond the window.

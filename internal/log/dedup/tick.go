@@ -41,7 +41,7 @@ type Room struct{ Named, Unnamed, Fingerprints int }
 // Tell adds the room to a tick.
 func (room Room) Tell(tick batch.Record) batch.Record {
 	tick.PipelineStart, tick.ExpectTail = uint64(room.Named), batch.Position(room.Fingerprints)
-	tick.Digest = uint32(min(room.Unnamed, math.MaxInt32))
+	tick.Digest = batch.Digest(min(room.Unnamed, math.MaxInt32))
 	return tick
 }
 

@@ -21,6 +21,7 @@ type writer struct {
 	lastUsed  time.Duration
 
 	history
+	dropped *dropped // nil until it has a batch
 	// first is the sequence number at which the table met the writer.
 	// Its client has the answers below settled. first <= settled < sequence.
 	first, settled uint64

@@ -47,15 +47,26 @@ type submitRequest struct {
 
 // A submitReply has a code and a value for each answer, as varints. Reflection would take longer than deciding them did.
 type submitReply struct {
-	Answers []byte
+	Answers   []byte
+	Forgotten []forgottenAnswer `cbor:",omitempty"`
+}
+
+// A forgottenAnswer has the rest of the answer at an index.
+type forgottenAnswer struct {
+	Index uint
+	dedup.Forgotten
 }
 
 func packAnswers(answers []dedup.Answer) *submitReply {
 	packed := make([]byte, 0, 7*len(answers))
-	for _, a := range answers {
+	var forgotten []forgottenAnswer
+	for i, a := range answers {
 		packed = binary.AppendUvarint(binary.AppendUvarint(packed, uint64(a.Code)), a.Value)
+		if a.Forgotten != nil {
+			forgotten = append(forgotten, forgottenAnswer{uint(i), *a.Forgotten})
+		}
 	}
-	return &submitReply{packed}
+	return &submitReply{packed, forgotten}
 }
 
 func (r *submitReply) unpack(count int) ([]dedup.Answer, error) {
@@ -70,6 +81,12 @@ func (r *submitReply) unpack(count int) ([]dedup.Answer, error) {
 	}
 	if len(answers) != count {
 		return nil, fmt.Errorf("%d answers to %d records", len(answers), count)
+	}
+	for _, f := range r.Forgotten {
+		if f.Index >= uint(count) {
+			return nil, batch.ErrMalformed
+		}
+		answers[f.Index].Forgotten = &f.Forgotten
 	}
 	return answers, nil
 }

@@ -99,7 +99,7 @@ func TestTheLargestAppendFitsInABatch(t *testing.T) {
 	entries := slices.Repeat([][]byte{make([]byte, api.MaxBatchBytes/api.MaxBatchEntries)}, api.MaxBatchEntries)
 	r := Record{
 		Sequence: math.MaxUint64, Epoch: math.MaxUint64, Settled: math.MaxUint64, ExpectTail: math.MaxUint64, Fence: math.MaxUint64,
-		Count: len(entries), Entries: PackEntries(entries),
+		PipelineStart: math.MaxUint64, Generation: math.MaxUint64, Digest: Widen(0), Each: len(entries), Count: len(entries), Entries: PackEntries(entries),
 	}
 	head := r.AppendHead(nil)
 	if _, _, err := new(Record).ParseHead(head); err != nil || len(head)+len(r.Entries) > r.MaxSize() || r.MaxSize() > MaxBody {
@@ -111,14 +111,14 @@ func TestTheLargestAppendFitsInABatch(t *testing.T) {
 func TestTheDigestIsTheChecksumOfTheConditionsAndTheEntries(t *testing.T) {
 	r := Record{Fence: 0x0102, Each: 3, Conditional: true, ExpectTail: 0xf4, Entries: PackEntries([][]byte{[]byte("entry")})}
 	r.Sign()
-	if want := crc32.Checksum([]byte("\x02\x01\x00\x00\x00\x00\x00\x00\x03\x00\x00\x00\xf4\x00\x00\x00\x00\x00\x00\x00\x0a\x05entry"), castagnoli); r.Digest != want {
+	if want := crc32.Checksum([]byte("\x02\x01\x00\x00\x00\x00\x00\x00\x03\x00\x00\x00\xf4\x00\x00\x00\x00\x00\x00\x00\x0a\x05entry"), castagnoli); r.Digest != Digest(want) {
 		t.Errorf("the digest is %x, not %x", r.Digest, want)
 	}
 }
 
 func TestTheDigestCoversEntriesTheirBoundsAndConditions(t *testing.T) {
 	pack := func(entries string) Entries { return PackEntries(bytes.Split([]byte(entries), []byte(","))) }
-	seen := map[uint32]bool{}
+	seen := map[Digest]bool{}
 	for _, r := range []Record{
 		{},
 		{Entries: pack("")},
@@ -190,7 +190,7 @@ func TestEveryFieldOfARecordIsInItsDigestOrMayDifferInARetry(t *testing.T) {
 		"HasGeneration": "every record with a fence has it",
 		"Count":         "it follows from the entries",
 	}
-	digest := func(r Record) uint32 { r.Sign(); return r.FullDigest() }
+	digest := func(r Record) [2]Digest { r.Sign(); return [...]Digest{r.FullDigest(), r.WideDigest()} }
 	original := Record{Conditional: true, Fence: 1, HasGeneration: true}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Record]()) {
 		if mayDiffer[field.Name] != "" {
@@ -205,7 +205,7 @@ func TestEveryFieldOfARecordIsInItsDigestOrMayDifferInARetry(t *testing.T) {
 		default:
 			value.Set(reflect.ValueOf(2).Convert(field.Type))
 		}
-		if digest(changed) == digest(original) {
+		if a, b := digest(changed), digest(original); a[0] == b[0] || a[1] == b[1] {
 			t.Errorf("an append with another %s would pass for a retry", field.Name)
 		}
 	}

@@ -4,11 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"iter"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -76,7 +74,7 @@ type Record struct {
 	HasGeneration, EndsGeneration bool
 
 	// Digest tells a retry from another append that reuses its token.
-	Digest  uint32
+	Digest  Digest
 	Verdict Verdict
 	Count   int
 	// Each is set if a client has joined several atomic batches, of so many entries each, under one token.
@@ -86,12 +84,15 @@ type Record struct {
 
 const (
 	fixedHead = 16 + 4 + 1 + 1
-	maxHead   = fixedHead + 10*binary.MaxVarintLen64
+	// The count, size and each take far fewer bytes than this allows them, which leaves room for the rest of a wide digest.
+	maxHead = fixedHead + 10*binary.MaxVarintLen64
+
+	wideFlag = 1 << 6
 )
 
 // flags has the record's booleans as bits. [Record.setFlags] undoes it.
 func (r *Record) flags() (flags byte) {
-	for bit, set := range [...]bool{r.HasEpoch, r.Named, r.Conditional, r.MayNotRaise, r.HasGeneration, r.EndsGeneration} {
+	for bit, set := range [...]bool{r.HasEpoch, r.Named, r.Conditional, r.MayNotRaise, r.HasGeneration, r.EndsGeneration, r.Digest.Wide()} {
 		if set {
 			flags |= 1 << bit
 		}
@@ -102,38 +103,6 @@ func (r *Record) flags() (flags byte) {
 func (r *Record) setFlags(flags byte) {
 	r.HasEpoch, r.Named, r.Conditional = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	r.MayNotRaise, r.HasGeneration, r.EndsGeneration = flags&8 != 0, flags&16 != 0, flags&32 != 0
-}
-
-// Sign sets the digest from the entries and the conditions.
-func (r *Record) Sign() {
-	conditions := le.AppendUint64(make([]byte, 0, 20), r.Fence)
-	if r.Each != 0 {
-		conditions = le.AppendUint32(conditions, uint32(r.Each))
-	}
-	if r.Conditional {
-		conditions = le.AppendUint64(conditions, uint64(r.ExpectTail))
-	}
-	crc := ^uint32(0)
-	for _, b := range conditions { // Package crc32 would move these few bytes to the heap.
-		crc = castagnoli[byte(crc)^b] ^ crc>>8
-	}
-	r.Digest = crc32.Update(^crc, castagnoli, r.Entries)
-}
-
-// StrongDigest is the digest that the sequencer records for a signed record. A CRC alone is the same for all entries of one
-// length that end in their own CRC, as a database's often do. Gateways send the CRC, which is all that tables stored by 0.1.0 hold.
-func (r *Record) StrongDigest() uint32 { return r.Digest ^ uint32(xxhash.Sum64(r.Entries)) }
-
-// FullDigest is [Record.StrongDigest] with the fence's generation too. A record without a fence has none to raise. Its
-// generation is only the one in which its writer began, and differs when a program replays its input after a reset.
-func (r *Record) FullDigest() uint32 {
-	if r.Fence == 0 {
-		return r.StrongDigest()
-	}
-	var generations [16]byte
-	le.PutUint64(generations[:], r.Generation)
-	le.PutUint64(generations[8:], r.GenerationAfter())
-	return r.StrongDigest() ^ uint32(xxhash.Sum64(generations[:]))
 }
 
 // GenerationAfter is the log's generation once a record has landed.
@@ -149,10 +118,13 @@ func (r *Record) MaxSize() int { return maxHead + len(r.Entries) }
 
 // AppendHead encodes all of the record but its entries:
 //
-//	| writer (16) | digest (4) | verdict (1) | flags (1) | varints |
+//	| writer (16) | digest (4) | verdict (1) | flags (1) | rest of a wide digest (4) | varints |
 //	varints: sequence, epoch, settled, pipeline start, expected tail, fence, generation, count, size, each
 func (r *Record) AppendHead(b []byte) []byte {
-	b = append(le.AppendUint32(append(b, r.Writer[:]...), r.Digest), byte(r.Verdict), r.flags())
+	b = append(le.AppendUint32(append(b, r.Writer[:]...), uint32(r.Digest)), byte(r.Verdict), r.flags())
+	if r.Digest.Wide() {
+		b = le.AppendUint32(b, uint32(r.Digest>>32))
+	}
 	for _, v := range [...]uint64{
 		r.Sequence, r.Epoch, r.Settled, r.PipelineStart, uint64(r.ExpectTail), r.Fence, r.Generation,
 		uint64(r.Count), uint64(len(r.Entries)), uint64(r.Each),
@@ -171,6 +143,13 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 		return 0, nil, ErrMalformed
 	}
 	verdict, flags, rest := Verdict(b[20]), b[21], b[fixedHead:]
+	digest := Digest(le.Uint32(b[16:]))
+	if flags&wideFlag != 0 {
+		if len(rest) < 4 {
+			return 0, nil, ErrMalformed
+		}
+		digest, rest = Widen(uint64(digest)|uint64(le.Uint32(rest))<<32), rest[4:]
+	}
 	var v [10]uint64
 	for i := range v {
 		var n int
@@ -185,7 +164,7 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 		return 0, nil, ErrMalformed
 	}
 	// To build a whole Record and copy it would take as long as all the rest.
-	r.Writer, r.Digest, r.Verdict, r.Entries = WriterID(b), le.Uint32(b[16:]), verdict, nil
+	r.Writer, r.Digest, r.Verdict, r.Entries = WriterID(b), digest, verdict, nil
 	r.Sequence, r.Epoch, r.Settled, r.PipelineStart, r.ExpectTail = v[0], v[1], v[2], v[3], Position(v[4])
 	r.Fence, r.Generation, r.Count, r.Each = v[5], v[6], int(v[7]), int(v[9])
 	r.setFlags(flags)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from switchyard import errors
 from switchyard._failures import FAILED_CONDITION, stopped_by, unknown_outcome
+from switchyard._replay import Replay
 from switchyard._terms import NO_GENERATION
 from switchyard.v1 import log_pb2
 
@@ -55,7 +56,7 @@ class Pipeline:
     """The batches of one `Writer`. Its first failure is never cleared."""
 
     failure: errors.Error | None = None
-    uncompared: errors.AlreadyLanded | None = None  # while that is the latest answer
+    uncompared: errors.Error | None = None  # while a batch that was AlreadyLanded may not be the one that landed
 
 
 @dataclasses.dataclass(slots=True)
@@ -97,6 +98,7 @@ class Queue:
         # An earlier run of a named writer used the tokens below this. No later batch is sent until those are answered,
         # so that none lands behind one that turns out to have other bytes.
         self.replay_end = 0
+        self.replay = Replay()
         self.confirmed = sequence  # the number after the last batch that got a position, or else the first
         # How many batches may be unanswered. It is one after a refusal, and each answer adds one.
         self._allowance = MAX_UNANSWERED
@@ -265,6 +267,7 @@ class Queue:
 
     def resume(self) -> Pipeline:
         """The newest pipeline, which is a new one if the last has failed. So all the earlier ones have failed."""
+        self.pipeline.failure = self.pipeline.failure or self.pipeline.uncompared
         if self.pipeline.failure is not None:
             self.pipeline = Pipeline()
         return self.pipeline

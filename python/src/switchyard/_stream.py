@@ -166,11 +166,12 @@ class Stream:
             identity.used(batch.first_sent or 0)
             if error is None:  # A log that has forgotten a writer gives it no position.
                 identity.checked, queue.confirmed = batch.last_sent, queue.sequence
-            elif not isinstance(error, errors.AlreadyLanded):
+            elif isinstance(error, errors.AlreadyLanded):
+                queue.pipeline.uncompared = queue.replay.add(error, outcome.error.forgotten)
+            else:
                 error = queue.fail(queue.uncertain_if_named(error))
             batch.finish(outcome.position if error is None else error)
             if error is None or isinstance(error, errors.AlreadyLanded):
-                queue.pipeline.uncompared = error
                 continue
             if not queue.independent:
                 answers_due = bool(queue.sent)

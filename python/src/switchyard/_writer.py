@@ -58,8 +58,9 @@ class Writer:
         Once a batch of this writer has failed, every flush raises that first failure, whoever sent the batch and
         whoever has been told of it. Other batches may have landed, and only their futures say which.
 
-        `AlreadyLanded` stops nothing, but a flush raises it while it is the latest answer. The log has then compared
-        none of these batches with those that used their tokens, so they may be other batches, and not in the log.
+        `AlreadyLanded` stops nothing, but a flush raises it until the log has compared all the batches that got it with
+        those that used their tokens. If some differ, it raises `TokenReused`. The log compares them at the last of
+        them, and only if the replay began where the name or its latest run did. `resume` goes on without that.
         """
         await self._sender.drain()
         if (error := self._pipeline.failure or self._pipeline.uncompared) is not None:
@@ -71,7 +72,7 @@ class Writer:
         This writer stays failed. So a task that still uses it can neither send past a failure that it has not seen,
         nor have a flush succeed because another task has dealt with that failure. To close either closes both.
         """
-        return self if self._pipeline.failure is None else Writer(self._sender)
+        return Writer(self._sender) if self._pipeline.failure or self._pipeline.uncompared else self
 
     async def close(self) -> None:
         """Stops the writer at once. What is unanswered fails with `Unknown`, and is not sent again."""

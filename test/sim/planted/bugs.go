@@ -420,7 +420,7 @@ var bugs = []bug{
 		{"internal/log/dedup/table.go", "w.pastEpoch = max(w.pastEpoch, past+1)", "if w.named { past++ } else { past = r.Epoch }; w.pastEpoch = max(w.pastEpoch, past)"},
 	}},
 	{"busy-writers-evict-answers", "", []edit{
-		{"internal/log/dedup/table.go", "w.keep(min(keep, t.limits.Answers))", "if t.Len() > 2 { keep = 1 }; w.keep(min(keep, t.limits.Answers))"},
+		{"internal/log/dedup/table.go", "w.retain(min(keep, t.limits.Answers))", "if t.Len() > 2 { keep = 1 }; w.retain(min(keep, t.limits.Answers))"},
 	}},
 	{"full-table-evicts-writers", "", []edit{
 		{"internal/log/dedup/table.go", "for idle(t.unnamed.oldest) &&", "for t.unnamed.bytes > t.limits.Bytes/4 || idle(t.unnamed.oldest) &&"},

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::{
     receipt::{Answer, Receipt},
+    replay::Replay,
     wire::{Request, put_entry},
 };
 use crate::{
@@ -84,8 +85,9 @@ pub(super) struct Queue {
     /// The newest pipeline. All the earlier ones have failed.
     pipeline: Pipeline,
     pipeline_start: u64,
-    /// The latest answer, while that is `AlreadyLanded`.
+    /// Set while a batch of the newest pipeline that was `AlreadyLanded` may not be the one that landed.
     pub uncompared: Option<Error>,
+    replay: Replay,
     /// The generation of the batches that name none, unless any will do.
     pub generation: Option<u64>,
     /// An earlier run of a named writer used the tokens below this. No later batch is sent until those are answered,
@@ -290,9 +292,10 @@ impl Queue {
             Code::Expired if self.named => Error::new(Code::Expired, error),
             _ => error,
         });
-        self.uncompared = outcome.clone().err().filter(|error| error.code() == Code::AlreadyLanded);
-        if let (Err(error), None) = (&outcome, &self.uncompared) {
-            self.pipeline.get_or_init(|| error.clone());
+        match &outcome {
+            Err(error) if error.code() == Code::AlreadyLanded => self.uncompared = self.replay.add(error),
+            Err(error) => _ = self.pipeline.get_or_init(|| error.clone()),
+            Ok(_) => {}
         }
         batch.answer.give(outcome);
     }
@@ -305,6 +308,9 @@ impl Queue {
 
     /// Returns the newest pipeline, which is a new one if the last has failed.
     pub fn resume(&mut self) -> Pipeline {
+        if let Some(error) = self.uncompared.take() {
+            self.pipeline.get_or_init(|| error);
+        }
         if self.pipeline.get().is_some() {
             self.pipeline = Pipeline::default();
         }

@@ -1467,8 +1467,8 @@ class Error(_message.Message):
         OUT_OF_SEQUENCE: Error._Code.ValueType  # 12
         """The sequence number skips ahead of the next one, which is in value."""
         ALREADY_LANDED: Error._Code.ValueType  # 13
-        """The token was used so long ago that its answer is forgotten. The batch
-        landed then. One that may have failed or been stopped gets EXPIRED instead.
+        """The token was used so long ago that its answer is forgotten. A batch landed with it, and
+        forgotten tells whether that was this one. One that may have failed or been stopped gets EXPIRED instead.
         """
         EXPIRED: Error._Code.ValueType  # 14
         """The log has forgotten the writer, or cannot tell it from one that it has, and
@@ -1530,8 +1530,8 @@ class Error(_message.Message):
     OUT_OF_SEQUENCE: Error.Code.ValueType  # 12
     """The sequence number skips ahead of the next one, which is in value."""
     ALREADY_LANDED: Error.Code.ValueType  # 13
-    """The token was used so long ago that its answer is forgotten. The batch
-    landed then. One that may have failed or been stopped gets EXPIRED instead.
+    """The token was used so long ago that its answer is forgotten. A batch landed with it, and
+    forgotten tells whether that was this one. One that may have failed or been stopped gets EXPIRED instead.
     """
     EXPIRED: Error.Code.ValueType  # 14
     """The log has forgotten the writer, or cannot tell it from one that it has, and
@@ -1569,6 +1569,36 @@ class Error(_message.Message):
     its position to another. The reader's entries before value are the log's too. Value is 0 if nothing shows that any are.
     """
 
+    @_typing.final
+    class Forgotten(_message.Message):
+        """A log can compare the batches that are ALREADY_LANDED only all together. So count those answers, and add up their
+        parts modulo 2^64. When an answer has the same count, the batches are the ones that landed if it also has the
+        same sum. If no answer does, they may be other batches, which are not in the log.
+        """
+
+        DESCRIPTOR: _descriptor.Descriptor
+
+        PART_FIELD_NUMBER: _builtins.int
+        COUNT_FIELD_NUMBER: _builtins.int
+        SUM_FIELD_NUMBER: _builtins.int
+        part: _builtins.int
+        """What the batch that was just sent adds to the sum."""
+        count: _builtins.int
+        """The answer to the last such token has how many batches the log has summed, up to that one. The others have 0."""
+        sum: _builtins.int
+        def __init__(
+            self,
+            *,
+            part: _builtins.int = ...,
+            count: _builtins.int = ...,
+            sum: _builtins.int = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["count", b"count", "part", b"part", "sum", b"sum"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     CODE_FIELD_NUMBER: _builtins.int
     MESSAGE_FIELD_NUMBER: _builtins.int
     VALUE_FIELD_NUMBER: _builtins.int
@@ -1576,6 +1606,7 @@ class Error(_message.Message):
     NO_ROOM_FOR_OLDEST_FIELD_NUMBER: _builtins.int
     NONE_REACHED_LOG_FIELD_NUMBER: _builtins.int
     MAY_HAVE_CHANGED_FIELD_NUMBER: _builtins.int
+    FORGOTTEN_FIELD_NUMBER: _builtins.int
     code: Global___Error.Code.ValueType
     message: _builtins.str
     value: _builtins.int
@@ -1595,6 +1626,10 @@ class Error(_message.Message):
     """
     may_have_changed: _builtins.bool
     """With STALE: this very attempt may have made the change, so do not send it with a new revision."""
+    @_builtins.property
+    def forgotten(self) -> Global___Error.Forgotten:
+        """With ALREADY_LANDED, unless the batches landed before cluster version 3."""
+
     def __init__(
         self,
         *,
@@ -1605,10 +1640,11 @@ class Error(_message.Message):
         no_room_for_oldest: _builtins.bool = ...,
         none_reached_log: _builtins.bool = ...,
         may_have_changed: _builtins.bool = ...,
+        forgotten: Global___Error.Forgotten | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["forgotten", b"forgotten"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt_did_not_land", b"attempt_did_not_land", "code", b"code", "may_have_changed", b"may_have_changed", "message", b"message", "no_room_for_oldest", b"no_room_for_oldest", "none_reached_log", b"none_reached_log", "value", b"value"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt_did_not_land", b"attempt_did_not_land", "code", b"code", "forgotten", b"forgotten", "may_have_changed", b"may_have_changed", "message", b"message", "no_room_for_oldest", b"no_room_for_oldest", "none_reached_log", b"none_reached_log", "value", b"value"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
