@@ -59,7 +59,8 @@ class Driver:
             case "writer":
                 if self.writer:
                     await settled(self.writer.close())
-                self.writer = self.log.writer(a.get("name"), int(a.get("sequence", 0)), independent="independent" in a)
+                sequence, epoch = int(a.get("sequence", 0)), int(a["epoch"]) if "epoch" in a else None
+                self.writer = self.log.writer(a.get("name"), sequence, epoch=epoch, independent="independent" in a)
             case "send":
                 try:
                     self.sends.append(await settled(writer.send(*entries, **conditions)))

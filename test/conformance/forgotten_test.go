@@ -28,17 +28,15 @@ func aForgottenNameIsNotToldThatNothingLanded(s *session) {
 	s.holds("a", "b")
 }
 
-// The writer was told of a longer window, so its second batch expires. The log still takes only the next number, and the program counts on its own.
+// The writer was told of a longer window, so its second batch expires. It passes over that number, but over none that the program has skipped.
 func aNamedWriterKeepsItsNumbersPastAnExpiry(s *session) {
+	must(s.log.NewWriter(client.Named("skipper", 0)).Append(s.ctx, client.Batch{}))(s.t)
 	s.do("writer name=importer sequence=0", "ok")
 	s.send("entries=a")
 	s.answered("ok 0")
 	s.forgetName("importer")
 	require.NoError(s.t, s.log.SetPolicy(s.ctx, &api.Policy{})) // The log must not forget the name again.
 	s.swap(&api.Layout{})
-	skipper := s.log.NewWriter(client.Named("importer", 500), client.WithEpoch(must(s.log.Bounds(s.ctx))(s.t).Epoch))
-	_, err := skipper.Append(s.ctx, client.Batch{})
-	require.ErrorIs(s.t, err, client.ErrOutOfSequence)
 
 	s.send("entries=b")
 	s.answered("error EXPIRED 0")
@@ -55,6 +53,9 @@ func aNamedWriterKeepsItsNumbersPastAnExpiry(s *session) {
 		s.answered("error OUT_OF_SEQUENCE 3")
 		s.do("resume", "ok")
 	}
+	s.do(fmt.Sprint("writer name=skipper sequence=500 epoch=", must(s.log.Bounds(s.ctx))(s.t).Epoch), "ok")
+	s.send("entries=skipped")
+	s.answered("error OUT_OF_SEQUENCE 1")
 	s.holds("a", "c")
 }
 

@@ -108,6 +108,9 @@ func (d *goClient) obey(ctx context.Context, verb string, a arguments) ([]any, e
 		if a["name"] != "" {
 			options = append(options, client.Named(a["name"], a.number("sequence")))
 		}
+		if a["epoch"] != "" {
+			options = append(options, client.WithEpoch(a.number("epoch")))
+		}
 		if a["independent"] != "" {
 			options = append(options, client.Independent())
 		}

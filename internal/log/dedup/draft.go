@@ -80,8 +80,8 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 		return Answer{Code: api.Error_EXPIRED}, false
 	case stranger && (r.Sequence < next || !r.HasEpoch && d.table.forgotten.mayHave(r.Writer)):
 		return Answer{Code: api.Error_EXPIRED}, false
-	case stranger && d.table.mayHaveLostCount(r) && r.Settled >= r.Sequence && r.Sequence <= math.MaxInt64:
-		// A writer that was idle for long goes on with its numbering. It has
+	case stranger && d.table.mayHaveForgotten(r) && r.Settled >= r.Sequence && r.Sequence <= math.MaxInt64:
+		// A writer that was idle for long goes on with its numbering, past any appends that have expired. It has
 		// the answers to all its earlier appends, so none of them can be overtaken.
 		// From a number in the lower half it can never count far enough to wrap around.
 		next = r.Sequence
@@ -129,10 +129,9 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	return decided.answer(), true
 }
 
-// mayHaveLostCount reports whether a writer that is not in the table may have used sequence numbers of which nothing is left.
-// While its principal has fingerprints, a named writer's next number is known: it is in its fingerprint, or else it is zero.
-func (t *Table) mayHaveLostCount(r *batch.Record) bool {
-	return t.horizon > 0 && (!r.Named || t.forgotten.givenUp(r.Writer.Principal()))
+// mayHaveForgotten reports whether a writer that is not in the table may once have been. The fingerprints tell that of a named one.
+func (t *Table) mayHaveForgotten(r *batch.Record) bool {
+	return t.horizon > 0 && (!r.Named || t.forgotten.mayHave(r.Writer))
 }
 
 // repeat answers a record whose token is used up.

@@ -9,7 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
-func TestANameSkipsNoSequenceNumberWhileTheTableCanTellItsNext(t *testing.T) {
+func TestANamePassesOnlyOverNumbersThatItCanHaveSettled(t *testing.T) {
 	r := newTightRig()
 	from := func(sequence uint64, record batch.Record) batch.Record {
 		record.Sequence, record.Settled, record.PipelineStart, record.Epoch, record.HasEpoch = sequence, sequence, sequence, r.Age, true
@@ -26,8 +26,11 @@ func TestANameSkipsNoSequenceNumberWhileTheTableCanTellItsNext(t *testing.T) {
 	unused := r.newWriter(1, true)
 	require.Equal(t, Answer{Code: api.Error_OUT_OF_SEQUENCE}, r.send(from(500, unused)))
 	require.False(t, r.send(from(0, unused)).Failed())
-	require.Equal(t, Answer{Code: api.Error_OUT_OF_SEQUENCE, Value: 1}, r.send(from(500, forgotten)))
-	require.False(t, r.send(from(1, forgotten)).Failed())
+	skipping := from(2, forgotten)
+	skipping.Settled = 1
+	require.Equal(t, Answer{Code: api.Error_OUT_OF_SEQUENCE, Value: 1}, r.send(skipping))
+	require.False(t, r.send(from(2, forgotten)).Failed(), "a client goes on past an append that has expired")
+	require.Equal(t, api.Error_EXPIRED, r.send(from(1, forgotten)).Code, "that append could land out of order")
 
 	r.forgotten.giveUp(batch.PrincipalID{1})
 	require.False(t, r.send(from(500, r.newWriter(1, true))).Failed(), "without fingerprints, any name may be one that goes on")

@@ -63,6 +63,7 @@ impl Driver {
                 let sequence = args.number("sequence").unwrap_or(0);
                 let named = args.0.get("name").map(|&name| WriterOptions::default().named(name, sequence));
                 let options = args.with("independent", named.unwrap_or_default(), |options, _| options.independent());
+                let options = args.with("epoch", options, WriterOptions::epoch);
                 (self.writer, self.former) = (self.log.writer_with(options), None);
             }
             "send" => self.sends.push_back(writer.send(args.batch()).await),
