@@ -471,7 +471,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Clients cannot connect through HAProxy's gRPC mode](bugs/proxy-that-hangs-up.md) | Found in a review, a broken promise | Fixed |
 | [An operator's own etcd fills while `status` says healthy](bugs/own-etcd-fills-unnoticed.md) | Found in a review, an outage | Fixed |
 | [Reading a restored, read-only log waits 30 s and fails](bugs/read-only-log-called-silent.md) | Found in a review, a hang and a misleading error | Fixed |
-| [An append of 6 MB by gRPC is retried for ever](bugs/oversized-request-retried.md) | Found in a review, a hang | **Partly fixed** |
+| [An append of 6 MB by gRPC is retried for ever](bugs/oversized-request-retried.md) | Found in a review, a hang | **Fixed** |
 | [A log's ID does not survive jq, nor a binary entry the command line](bugs/ids-and-entries-do-not-round-trip.md) | Found in a review, misleading answers | Fixed |
 | [A modest client loses its connection along with the greedy ones](bugs/modest-client-evicted.md) | Found later, a broken promise | Fixed |
 | [While every disk is slow, a log on `etcd` answers no read for over 10 s](bugs/etcd-on-slow-disks.md) | Found later, an outage | **Partly fixed** |

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
@@ -217,12 +216,15 @@ func TestOverloadIsARetryableRefusal(t *testing.T) {
 
 func TestARequestOverGRPCsOwnLimitGetsATypedError(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "oversized-request-retried") {
-		return
-	}
 	c := start(t, small)
 	c.createLog(t, "orders", nil)
 	request := &api.AppendRequest{Log: "orders", Batch: &api.Batch{Entries: [][]byte{make([]byte, 33<<20)}}}
 	_, err := api.NewLogClient(dialBare(t, c.Node("n1"))).Append(bounded(t), request)
+	requireError(t, api.Error_TOO_LARGE, err)
+
+	stream, err := api.NewLogClient(dialBare(t, c.Node("n1"))).AppendStream(bounded(t))
+	require.NoError(t, err)
+	_ = stream.Send(&api.AppendStreamRequest{Log: "orders", Batches: []*api.Batch{request.Batch}}) // Only Recv says why a stream has ended.
+	_, err = stream.Recv()
 	requireError(t, api.Error_TOO_LARGE, err)
 }

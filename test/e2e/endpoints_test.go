@@ -209,12 +209,12 @@ func TestEndpoints(t *testing.T) {
 			requireError(t, api.Error_TOO_LARGE, send(root.on(bounded(t)), conn, method, big))
 		}
 		huge := &api.AppendRequest{Log: "kept", Batch: &api.Batch{Entries: [][]byte{make([]byte, 32<<20)}}}
-		assert.Equal(t, codes.ResourceExhausted, status.Code(send(root.on(bounded(t)), conn, api.Log_Append_FullMethodName, huge)), "refused before it is received")
+		requireError(t, api.Error_TOO_LARGE, send(root.on(bounded(t)), conn, api.Log_Append_FullMethodName, huge))
 		assert.Equal(t, codes.Unauthenticated, status.Code(send(bounded(t), conn, api.Log_Append_FullMethodName, big)), "refused before its size is looked at")
 		garbage := new(emptypb.Empty)
 		garbage.ProtoReflect().SetUnknown([]byte{0x0a, 0xff})
 		for _, method := range []string{api.Log_Append_FullMethodName, api.Log_AppendStream_FullMethodName} {
-			assert.Equal(t, codes.Internal, status.Code(send(root.on(bounded(t)), conn, method, garbage)))
+			requireError(t, api.Error_INVALID, send(root.on(bounded(t)), conn, method, garbage))
 		}
 
 		long := accessToken{text: root.text + strings.Repeat("A", 32<<10)}

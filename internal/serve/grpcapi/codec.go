@@ -33,9 +33,6 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
-	if req, ok := v.(*checked); ok {
-		return req.decode(data)
-	}
 	if req, ok := v.(*appendRequest); ok {
 		message := buffer.Get(data.Len())
 		data.CopyTo(message.B)

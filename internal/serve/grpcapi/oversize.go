@@ -1,50 +1,63 @@
 package grpcapi
 
 import (
-	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/transport/uncompressed"
 )
 
 // When a request is over gRPC's limit, or the codec fails, gRPC ends the call with a status of its own. That status has
-// no [api.Error], so a client would take the outcome for unknown and send the request again. The limit is therefore set well
-// above the API's, and the codec passes its refusals around gRPC, in a [checked].
-const maxReceivedBytes = 32 << 20
+// no [api.Error], so a client would take the outcome for unknown and send the request again. So requests are read
+// here, from the stream beneath gRPC's, and one that is too large is refused by its header.
 
-// A checked request is what the codec decodes into.
-type checked struct {
-	message any
-	refusal error
+// messages is the part of gRPC's transport stream that gRPC itself reads requests with.
+type messages interface {
+	ReadMessageHeader(header []byte) error
+	Read(n int) (mem.BufferSlice, error)
 }
 
-func (c *checked) decode(data mem.BufferSlice) error {
-	if data.Len() > api.MaxMessageBytes {
-		c.refusal = api.Errorf(api.Error_TOO_LARGE, "a request has at most %d bytes, and one append %d", api.MaxMessageBytes, api.MaxBatchBytes)
-		return nil
+// receiveChecked decodes the next request of a call. It leaves that to receive if a program has been built with a gRPC that hides its [messages].
+func receiveChecked(ctx context.Context, receive func(any) error, message any) error {
+	stream, ok := grpc.ServerTransportStreamFromContext(ctx).(messages)
+	if !ok {
+		return receive(message)
 	}
-	err := codec{}.Unmarshal(data, c.message)
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
-		c.refusal, err = refusal, nil
+	var header [5]byte
+	if err := stream.ReadMessageHeader(header[:]); err != nil {
+		return err
 	}
-	return err
-}
-
-func receiveChecked(receive func(any) error, message any) error {
-	c := checked{message: message}
-	err := receive(&c)
-	return cmp.Or(err, c.refusal)
+	size := binary.BigEndian.Uint32(header[1:])
+	if header[0] != 0 {
+		return api.Errorf(api.Error_INVALID, "%v", uncompressed.ErrCompressed)
+	} else if size > api.MaxMessageBytes {
+		return api.Errorf(api.Error_TOO_LARGE, "a request has at most %d bytes, and one append %d", api.MaxMessageBytes, api.MaxBatchBytes)
+	}
+	data, err := stream.Read(int(size))
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	} else if err != nil {
+		return err
+	}
+	defer data.Free()
+	err = codec{}.Unmarshal(data, message)
+	if _, refused := errors.AsType[*api.Error](err); err == nil || refused {
+		return err
+	}
+	return api.Errorf(api.Error_INVALID, "the request cannot be decoded: %v", err)
 }
 
 type checkedStream struct{ grpc.ServerStream }
 
 func (s checkedStream) RecvMsg(message any) error {
-	return receiveChecked(s.ServerStream.RecvMsg, message)
+	return receiveChecked(s.Context(), s.ServerStream.RecvMsg, message)
 }
 
 // checkStream must be the first interceptor, since the others look at the messages.
@@ -60,7 +73,7 @@ func (r checkedUnary) RegisterService(service *grpc.ServiceDesc, implementation 
 	wrapped.Methods = slices.Clone(service.Methods)
 	for i, method := range service.Methods {
 		wrapped.Methods[i].Handler = func(server any, ctx context.Context, receive func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
-			return method.Handler(server, ctx, func(message any) error { return receiveChecked(receive, message) }, intercept)
+			return method.Handler(server, ctx, func(message any) error { return receiveChecked(ctx, receive, message) }, intercept)
 		}
 	}
 	r.ServiceRegistrar.RegisterService(&wrapped, implementation)

@@ -104,7 +104,7 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 		// thousands do so at once.
 		grpc.ReadBufferSize(64 << 10),
 		grpc.WriteBufferSize(32 << 10),
-		grpc.MaxRecvMsgSize(maxReceivedBytes),
+		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
 		grpc.ChainStreamInterceptor(checkStream),
 		uncompressed.Only(),
 		grpc.MaxConcurrentStreams(4096),

@@ -8,6 +8,9 @@ import (
 	"google.golang.org/grpc"
 )
 
+// ErrCompressed is the reason for refusing a compressed request.
+var ErrCompressed = errors.New("this server takes no compressed requests: turn compression off")
+
 // Only has a gRPC server refuse compressed requests. One of 4 KiB could become 4 MiB that no socket has
 // counted. Switchyard asks for no compressor, but gzip is registered with gRPC by a package that etcd imports.
 func Only() grpc.ServerOption {
@@ -20,5 +23,5 @@ type noGzip struct{}
 func (noGzip) Type() string { return "gzip" }
 
 func (noGzip) Do(io.Reader) ([]byte, error) {
-	return nil, errors.New("this server takes no compressed requests: turn compression off")
+	return nil, ErrCompressed
 }
