@@ -60,9 +60,6 @@ func TestALimitOnSizeBoundsALogThatIsHandedOverBeforeEachCheckpointIsWhole(t *te
 }
 
 func TestALimitOnSizeDoesNotHoldASwapPastTheCommandsTimeout(t *testing.T) {
-	if knownbug.Open(t, "swap-waits-for-checkpoint") {
-		return
-	}
 	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.createWithLargeCheckpoints(1 << 30)
 		for range 210 {

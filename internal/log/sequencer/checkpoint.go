@@ -18,7 +18,7 @@ func (s *Sequencer) sendBegin(description []byte) {
 	s.descriptionBytes = uint64(len(description))
 	s.dedupState.encode(s.host.Loop, func(checkpoint []byte, _ virtuallog.ReadPosition) {
 		s.unwritten, s.checkpointBytes = checkpoint, uint64(len(checkpoint))
-		s.sendPart()
+		s.sendParts()
 	})
 	if s.cutDelay() == 0 {
 		s.cut(description) // Appends that are waiting already share the begin's fsync.
@@ -29,7 +29,7 @@ func (s *Sequencer) sendBegin(description []byte) {
 	if whole {
 		body, s.unwritten = s.unwritten, nil
 	}
-	s.partOut = true
+	s.partsOut++
 	s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.batchTime(), description, body, whole)}, 0)
 }
 
@@ -41,15 +41,20 @@ func (s *Sequencer) LargeCheckpoint() uint64 {
 	return s.checkpointBytes
 }
 
-// sendPart sends the next part of the checkpoint, if it is due.
-func (s *Sequencer) sendPart() {
-	if !s.is(Open) || s.partOut || s.unwritten == nil {
-		return
+// sendParts sends the parts of the checkpoint that are due.
+func (s *Sequencer) sendParts() {
+	for s.is(Open) && s.unwritten != nil && (s.partsOut == 0 || s.holdsUpSwap() && s.window.Bytes() < s.window.Size()/2) {
+		part, last := s.unwritten[:min(len(s.unwritten), partBytes)], len(s.unwritten) <= partBytes
+		s.unwritten, s.partsOut = s.unwritten[len(part):], s.partsOut+1
+		if last {
+			s.unwritten = nil
+		}
+		s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.batchTime(), nil, part, last)}, 0)
 	}
-	part, last := s.unwritten[:min(len(s.unwritten), partBytes)], len(s.unwritten) <= partBytes
-	s.unwritten, s.partOut = s.unwritten[len(part):], true
-	if last {
-		s.unwritten = nil
-	}
-	s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.batchTime(), nil, part, last)}, 0)
+}
+
+// holdsUpSwap reports whether a swap is waiting for the checkpoint, as it does in a log with a limit on size.
+// One part for each commit could take minutes on slow disks, so the parts may then fill half of the window.
+func (s *Sequencer) holdsUpSwap() bool {
+	return s.log.Chain.Swap != nil && s.log.Chain.Policy.Retain.Bytes > 0
 }
