@@ -38,4 +38,14 @@ Found in a review of a test, a slowdown. **Fixed.** It came with the fix of [rea
   On a machine with noise, four followers then kept the claims' limit hovering just too high for a probe. So a limit that keeps falling is now held down until the noise is known.
 - **A second bug.** All the followers that one node fetched for shared one claim at a replica, and so did all the reads of one connection at its node. So one caught up while the others fell further behind.
   Each read now has a claim, in proportion to its share of the stripes, and a node claims their sum.
+- **A third round.** Four more bytes in each record moved two seeds to 203 ms. A trace showed two causes. The claims' limit rose to twice what was met, and readers in arrears then took it all at once.
+  And a relay that was demoted for its full link was told a queue of −130 ms, so it raised its limit. The limit now rises to 1.25 times, and such a figure is passed over.
+
+  | The worst append of each of 80 runs, from 20 seeds | Median | Third worst | Worst |
+  |---|--:|--:|--:|
+  | Before | 90 | 166 | 203 |
+  | Negative queues passed over | 84 | 158 | 215 |
+  | The lower ceiling | 79 | 147 | 191 |
+  | **Both** | 76 | 118 | 160 |
+
 - **Tests.** `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveFromTheirStart` and `TestFollowersAtOneNodeAllCatchUpThoughRoundTripsVary`, in `test/sim`, and `TestClaimsFillALinkWithoutMakingALongQueue`, in `headroom`.

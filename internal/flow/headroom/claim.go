@@ -19,6 +19,8 @@ const (
 	standingIntervals            = 3
 	claimTarget                  = 2 * target
 	claimDecrease, claimIncrease = 0.7, 1.1
+	// The limit rises only to maxUnclaimed times what is met, since readers in arrears take all the rest in one burst.
+	maxUnclaimed = 1.25
 	// A round trip waits for a processor about waitsPerTrip times. The longest such wait fades over about
 	// lateMemory samples, and counts as at most maxLate, so that one pause of the node does not excuse every queue for long.
 	waitsPerTrip        = 4
@@ -105,7 +107,7 @@ func (c *claims) adjust(now time.Time, elapsed, queued, appendsQueued time.Durat
 		c.limit, c.cut = claimDecrease*min(c.limit, c.met.rate), now
 	case c.onlyBusy(now):
 		c.limit = math.MaxInt64
-	case c.limit >= maxUnused*c.met.rate+share:
+	case c.limit >= maxUnclaimed*c.met.rate+share:
 	case queued-excused <= c.base+claimTarget:
 		c.limit = max(claimIncrease*c.limit, share/2)
 	}

@@ -89,8 +89,9 @@ type Limiter struct {
 
 	// adjusted is when the present interval began.
 	adjusted time.Time
-	// queued is what the last append said.
+	// queued is what an append said at the time told.
 	queued time.Duration
+	told   time.Time
 	// Of the appends that the node has taken, ended are those that it sent no further.
 	sent, taken, ended meter
 	claims             claims
@@ -109,7 +110,11 @@ func (l *Limiter) Appended(bytes int, last bool, queued time.Duration) {
 	if l == nil {
 		return
 	}
-	l.appended, l.queued = l.loop.Now(), queued
+	// A relay whose link is full is sent to the end of the path. It is then told its delay less that of the member
+	// before it, whose moving mean still has the wait behind this link. That is far below zero, and says nothing.
+	if l.appended = l.loop.Now(); queued > -target || l.appended.Sub(l.told).Abs() > drainTime {
+		l.queued, l.told = queued, l.appended
+	}
 	l.taken.bytes += float64(bytes)
 	if last {
 		l.ended.bytes += float64(bytes)

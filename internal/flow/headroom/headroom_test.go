@@ -281,6 +281,21 @@ func TestClaimsFillALinkWithoutMakingALongQueue(t *testing.T) {
 	}
 }
 
+func TestAChangeOfTheRelayDoesNotHideAQueue(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l := New(task.Loop, func() (time.Duration, bool) { return 0, true })
+		queuedAfter := func(told time.Duration) time.Duration {
+			l.Appended(1<<10, true, told)
+			queued, _ := l.queues()
+			return queued
+		}
+		require.Equal(t, 12*target, queuedAfter(12*target))
+		require.Equal(t, 12*target, queuedAfter(-5*target))
+		task.Sleep(2 * drainTime)
+		require.Zero(t, queuedAfter(-5*target), "an old queue would hold the readers back for good")
+	})
+}
+
 func TestEvenAFewClaimsYieldToAppendsThatStarve(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		l, sent := New(task.Loop, func() (time.Duration, bool) { return 0, true }), 0.0
