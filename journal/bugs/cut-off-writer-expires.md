@@ -10,6 +10,8 @@ REC8, a broken promise. **Fixed.**
   The first tries kept 128 KiB and then an eighth of the table, for small checkpoints. The recorder's `expiry` scenario has too many clients for the one, and a fleet of 60,000 for the other.
 - **The limit.** No bounded table can answer after any absence. It cannot tell a client that is cut off from one that has crashed, so it would have to keep an answer for every client that ever crashed, or refuse new ones for good.
   A goodbye from the others would only put that off. So `EXPIRED` stays, for the writer that has been away longest when the room is needed, and [the guarantees](../../docs/deduplication.md) say when.
+- **Two runs.** In one, a writer's batch lands and its answer is lost. In the other, the request is lost, and another writer appends the same bytes. In both the writer is then cut off while others come and go, and the log is trimmed.
+  With more such writers than the cluster keeps bits, two of these pasts leave the same state. The retry must land in one and not in the other, so the only true answer is that the outcome is unknown for good. That is `EXPIRED`.
 - **Tests.** `cutoff_test.go`, in `internal/log/dedup`, and `TestAWriterThatIsCutOffForLongerThanTheWindowGetsItsAnswers`, in `test/e2e`. The tests that need a writer to be forgotten on time now use a table of 64 KiB.
   The recorder's `expiry`, seed 2, which first showed it, now holds.
 - **Attack.** A cut beside 60,000 writers, and then a swap. It held, where the earlier build expired the writer.

@@ -10,6 +10,8 @@ Found in a review, a broken promise. **Fixed.** No release had the bug.
 - **The gap.** At first the limit was 5 s, and a script could have a loss accepted within that. A node watches a log fail for 2 s before it shows its loss, and again before it accepts it, so `switchyard accept-loss` takes 4 s, in any release.
   The Go client's `AcceptLoss` takes as long by waiting before it returns. A node that waited would outlast its callers' timeout. Only a program that calls the API by itself, and skips the preview, can still be quicker.
   An append that begins *during* the outage, within 4 s of its writer's last answer, may expire like a busy writer's.
+- **Two runs.** Such an append is sent to a node that never answers. In one run the machines had already lost power. In the other they commit it, a reader gets it, and they lose power before any other node hears of it.
+  The client and the surviving nodes see the same in both. To send it again as new would show that reader the entry twice, so `EXPIRED` is the true answer. A question before every append would only make the time for this shorter.
 - **Options.** To keep the spare fresh with a request every 1.5 s would cost an idle fleet of 60,000 clients 40,000 messages a second. To ask after 2 s, as before, gave 3.4% of the headline's appends a second round trip.
   If that load's gaps are exponential, about 0.3% of them are over 4 s. That is an estimate, and was not measured.
 - **Test.** `TestAnAppendAfterALossDoesNotExpireThoughTheSpareIsSilentlyDead` and `TestAnAppendJustAfterTheQuickestLossDoesNotExpire`, in `client`.
