@@ -48,6 +48,10 @@ type LogStatus struct {
 	Copies *int
 	// Stopped is set if some clients get no service.
 	Stopped bool
+
+	// queueing has the nodes at which its appends do not drain, and prompt is set if they hardly wait at another.
+	queueing []string
+	prompt   bool
 }
 
 func (s *ClusterStatus) add(found ...finding.Finding) { s.found = append(s.found, found...) }
@@ -181,6 +185,9 @@ func (e *Engine) describeLogs(t *loop.Task, s *ClusterStatus, heard []*nodeRepor
 			named = append(named, log)
 			l := statusOf(part.Name)
 			l.Add(part.Load)
+			if l.prompt = l.prompt || part.Load.Prompt(); part.Load.Saturated {
+				l.queueing = append(l.queueing, part.Node)
+			}
 			if part.Tail != nil && (l.Tail == nil || *part.Tail > *l.Tail) {
 				l.Tail = part.Tail
 			}
@@ -237,7 +244,9 @@ func (e *Engine) diagnoseLog(s *ClusterStatus, c *chain.Chain, fault string, com
 		l.Stopped = false
 	}
 	// In a severe overload a gateway can go without an answer for seconds, though the sequencer commits.
-	if l.Saturated && (!l.Stopped || commits) {
+	if overloaded := l.Saturated && (!l.Stopped || commits); overloaded && l.prompt && !slices.Contains(l.queueing, open.Sequencer) {
+		s.add(finding.GatewaysOverloaded.With(c.Name, strings.Join(l.queueing, ", "), open.Sequencer))
+	} else if overloaded {
 		s.add(finding.LogOverloaded.With(c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol))
 	}
 	if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimTarget > c.Trim && e.Store.Cursors.Reach(c) > c.Trim) {

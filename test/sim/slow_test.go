@@ -7,7 +7,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -314,9 +313,6 @@ func TestAStandbyThatFallsFarBehindFetchesTheTable(t *testing.T) {
 // Loss makes a link carry little, and makes the sequencer's calls to its rivals time out.
 func TestALogLeavesABadLinkThatLosesTheFirstComparison(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "lossy-link-keeps-log") {
-		return
-	}
 	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
 		s.throttle(messages("", "n1", ""), 2<<20)
 		s.task.After(5*time.Second, s.drop(messages("peers.test", "n1", "")))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/engine"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -221,9 +220,6 @@ func TestStatusSaysThatAFailoverIsNotRecordedInAStoreThatTakesNoWrites(t *testin
 
 func TestStatusDoesNotBlameALogForOneSlowGateway(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "slow-gateway-blames-log") {
-		return
-	}
 	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
 		s.perRequest = 1
 		s.slowToReceive(messages("", "n5", ""), 1<<20)

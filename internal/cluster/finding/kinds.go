@@ -211,6 +211,9 @@ var (
 	LogOverloaded = kind("LOG_OVERLOADED", Fault, Log,
 		"log %[1]q cannot keep up, and %[2]s entries wait at the nodes alone",
 		"send it less, or swap it from %[3]s to a faster protocol or faster nodes", storeDown, logStuck, swapping)
+	GatewaysOverloaded = kind("LOG_OVERLOADED", Fault, Log,
+		"appends to log %[1]q queue at %[2]s, though they hardly wait at another node",
+		"check the links to its sequencer on %[3]s; if those are sound, send it less", storeDown, logStuck, swapping)
 	TableFull = kind("DEDUP_TABLE_FULL", Fault, Log,
 		"log %[1]q refuses appends, because its deduplication table is full",
 		"have its clients reuse their writers and settle their answers, or run 'switchyard log policy %[1]s' with more --dedup-bytes or a shorter --dedup-window; "+

@@ -113,7 +113,8 @@ func (t *Table) stalled() float64 {
 func (t *Table) Lossy() bool { return t.stalled() > lossyShare }
 
 // Faster returns the first of some nodes that would carry this one's traffic much better, if this one's link is what limits it.
-func (t *Table) Faster(task *loop.Task, way Direction, candidates []string) (name string, found bool) {
+// If none of them answered, the comparison has shown nothing: the questions cross the link that is in doubt.
+func (t *Table) Faster(task *loop.Task, way Direction, candidates []string) (name string, unanswered bool) {
 	if t.self.stalled > starvedShare {
 		return "", false
 	}
@@ -128,13 +129,15 @@ func (t *Table) Faster(task *loop.Task, way Direction, candidates []string) (nam
 		}
 		want = 2 * max(want, own)
 	}
+	unanswered = true
 	for _, name := range candidates {
 		result, err := testMethods[way].Call(task, t.endpoint, name, &testRequest{want}, pingTimeout)
 		if err == nil && result.Passed && result.Stalled < max(stalled, lossyShare)/4 {
-			return name, true
+			return name, false
 		}
+		unanswered = unanswered && err != nil
 	}
-	return "", false
+	return "", unanswered
 }
 
 // carry sends filler to all other nodes but one, or draws it from them, until so many bytes

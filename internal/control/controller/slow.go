@@ -62,7 +62,15 @@ type comparison struct {
 	task  *loop.Task
 	ended time.Time
 	// faster is the node that it found, if any.
-	faster string
+	faster     string
+	unanswered bool
+}
+
+func (c *comparison) due() time.Time {
+	if c.unanswered {
+		return c.ended.Add(symptomBreak)
+	}
+	return c.ended.Add(compareEvery)
 }
 
 // suffers reports whether a log that this node sequences may be held back by the node's link.
@@ -77,7 +85,7 @@ func (s *logState) reviewLink(own *sequencer.Sequencer) {
 	}
 	s.symptom.note(s.Now())
 	c := &s.comparison
-	if !s.symptom.lasting(s.Now()) || c.task.Running() || s.Since(c.ended) < compareEvery {
+	if !s.symptom.lasting(s.Now()) || c.task.Running() || s.Now().Before(c.due()) {
 		return
 	}
 	if candidates := s.reliefs(); len(candidates) > 0 {
@@ -86,7 +94,7 @@ func (s *logState) reviewLink(own *sequencer.Sequencer) {
 			way = health.Receiving
 		}
 		c.task = s.Go(func(t *loop.Task) {
-			c.faster, _ = s.peers.Faster(t, way, candidates[:min(rivals, len(candidates))])
+			c.faster, c.unanswered = s.peers.Faster(t, way, candidates[:min(rivals, len(candidates))])
 			c.ended = t.Now()
 			s.reviewAll()
 		})

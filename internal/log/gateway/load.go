@@ -40,6 +40,11 @@ func (l *Load) Add(other Load) {
 	}
 }
 
+// Prompt reports whether appends were answered, and nearly all in well under the time that makes a queue long.
+func (l *Load) Prompt() bool {
+	return len(l.Waits) > 0 && !l.Saturated && l.Latency(0.99) <= standingAge/2
+}
+
 // Latency is a quantile of the waits, rounded up to a bound, or zero if there were none.
 func (l *Load) Latency(quantile float64) time.Duration {
 	var total, below uint64
