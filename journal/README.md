@@ -273,7 +273,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [One flipped bit in one embedded etcd member trims a log, or is spread to every copy](bugs/member-bit-rot.md) | STOR3, a loss | Fixed |
 | [One damaged etcd member stops a node, says that a key is absent, or applies a write alone](bugs/damaged-member-answers.md) | Found later, a loss | Fixed |
 | [A damaged etcd member takes requests while the others are down, and answers them when they return](bugs/damaged-member-answers-late.md) | Found from a tester's lead, a wrong answer | Fixed |
-| [One flipped bit hides a record in one etcd member, and an acknowledged entry is replaced](bugs/member-lacks-record.md) | Found by a tester, a loss | Partly fixed |
+| [One flipped bit hides a record in one etcd member, and an acknowledged entry is replaced](bugs/member-lacks-record.md) | Found by a tester, a loss | Fixed |
 | [A machine that is late for a restore makes every node delete the `etcd` protocol's entries](bugs/late-machine-erases-etcd.md) | Found by a tester, a loss | Fixed |
 | [One flipped bit in one `node.json` erases the `etcd` protocol on all nodes](bugs/flipped-node-json.md) | Found by a tester, a loss | Fixed |
 | [On six nodes, a disk that remembers an earlier five voters forks the metadata store](bugs/older-disk-earlier-voters.md) | Found later, a loss | Fixed |

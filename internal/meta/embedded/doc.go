@@ -46,6 +46,7 @@
 //   - bbolt's pages (pages.go), the write-ahead log's files (wal.go), the MVCC records (revisions.go, tally.go), and the
 //     buckets of members and the field numbers of a Raft request (roster.go) are read without etcd's help.
 //   - server.go and ports.go do what embed.StartEtcd does, so a setting that etcd adds is zero until it is passed on there.
+//   - A watch that is catching up reads its records in one range without a limit, and nothing else does (history.go).
 //   - etcd passes on a local Raft message that seems to come from one of Raft's own threads (election.go).
 //   - etcd takes a start on an empty write-ahead log for a restart, and then asks no peer (join.go).
 //   - etcd takes one batch of Raft's output at a time, and has synced it when it calls Advance (gate.go, wal.go).

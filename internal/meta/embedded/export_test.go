@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
@@ -55,6 +56,21 @@ func (m *Member) ForgetAMember() {
 	tx.LockOutsideApply()
 	defer tx.Unlock()
 	tx.UnsafeDelete(schema.Members, key)
+}
+
+// LoseRecord takes one from the database behind etcd's back.
+func (m *Member) LoseRecord(revision, sub int64) {
+	m.server.KV().Commit()
+	tx := m.server.Backend().BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	tx.UnsafeDelete(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: revision, Sub: sub}, mvcc.NewRevBytes()))
+}
+
+// Reload has the member take its own database as it would one that the leader had sent.
+func (m *Member) Reload() error {
+	m.server.KV().Commit()
+	return m.server.KV().Restore(m.server.Backend())
 }
 
 // WedgeDatabase does what a failed commit of the database does: its lock is never released, and a

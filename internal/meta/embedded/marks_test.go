@@ -118,13 +118,15 @@ func TestAMemberThatStartsWithADamagedKeyDoesNotSayThatItIsAbsent(t *testing.T) 
 
 // runningWithARottenRevision returns a node on the only member, and the true revision of the marked key.
 // The database is mapped, so the member sees the flip as it would on reading that page from its disk again.
-func runningWithARottenRevision(t *testing.T) (*node, *embedded.Member, metastore.Revision) {
+func runningWithARottenRevision(t *testing.T, restarted bool) (*node, *embedded.Member, metastore.Revision) {
 	config := alone(t, etcd.Metadata)
 	member := startLocal(t, config)
 	// bbolt may read a bucket that is much smaller than a page from a copy.
 	revision := newNode(t, member, nil, "/").put(pair{Key: markedKey, Value: bytes.Repeat([]byte("1"), 2048)})
-	member.Close()
-	member = startLocal(t, config)
+	if restarted {
+		member.Close()
+		member = startLocal(t, config)
+	}
 	n := newNode(t, member, nil, "/")
 	for range 3 {
 		n.put(pair{Key: "another", Value: []byte("1")})
@@ -136,7 +138,7 @@ func runningWithARottenRevision(t *testing.T) (*node, *embedded.Member, metastor
 
 func TestARevisionThatRotsUnderARunningMemberIsNotBelieved(t *testing.T) {
 	t.Parallel()
-	n, member, revision := runningWithARottenRevision(t)
+	n, member, revision := runningWithARottenRevision(t, true)
 	if pairs, _, err := n.tryList(markedKey, 0); err == nil {
 		require.Equal(t, revision, pairs[0].Revision)
 	}
@@ -169,8 +171,14 @@ func TestTheScrubFindsARottenRevisionInARecordThatHasBeenReplaced(t *testing.T) 
 
 func TestAWatchDoesNotBelieveARottenRevision(t *testing.T) {
 	t.Parallel()
-	n, member, revision := runningWithARottenRevision(t)
-	txns, _ := n.watch(revision - 1)
+	n, member, revision := runningWithARottenRevision(t, true)
+	txns, ended := n.watch(revision - 1)
+	require.Error(t, receive(t, ended))
+	require.Empty(t, txns)
+	member.Close()
+
+	n, member, revision = runningWithARottenRevision(t, false)
+	txns, _ = n.watch(revision - 1)
 	eventually(t, func() error {
 		if require.Empty(t, txns); !member.Suspect() {
 			return errors.New("the watch has not met the record")
@@ -182,7 +190,7 @@ func TestAWatchDoesNotBelieveARottenRevision(t *testing.T) {
 // A member that found a condition false which the others found true would lack their write.
 func TestAMemberWithARottenRevisionJudgesConditionsAsTheOthersDo(t *testing.T) {
 	t.Parallel()
-	n, _, revision := runningWithARottenRevision(t)
+	n, _, revision := runningWithARottenRevision(t, true)
 	_, _ = n.tryCommit(txn{If: []pair{{Key: markedKey, Revision: revision}}, Then: []pair{{Key: "won", Value: []byte("1")}}})
 	n.put(pair{Key: "another", Value: []byte("2")})
 	pairs, _ := n.list("won", 0)

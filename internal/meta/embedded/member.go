@@ -93,6 +93,8 @@ type Member struct {
 	// database is the one that etcd has now. It does not close that while databaseMu is held.
 	databaseMu sync.Mutex
 	database   checkedBackend
+
+	history history
 }
 
 // farewell is how long a leader that is closing waits for a successor.

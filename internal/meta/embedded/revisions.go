@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -133,8 +134,14 @@ func (s checkedStore) restore(b backend.Backend, starting bool) error {
 	s.member.databaseMu.Lock()
 	s.member.database = checked
 	s.member.databaseMu.Unlock()
+	s.member.history.restart(math.MaxInt64)
 	if err := s.WatchableKV.Restore(checked); err != nil {
 		return err
+	}
+	if revision := s.Rev(); revision > 1 {
+		s.member.history.restart(revision)
+	} else {
+		s.member.history.restart(0) // The first revision has no record.
 	}
 	return checked.checkTally(s.WatchableKV, starting)
 }
@@ -160,6 +167,9 @@ func (b checkedBatch) UnsafeRange(bucket backend.Bucket, key, end []byte, limit 
 func (m *Member) checkedRange(r backend.UnsafeReader, bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
 	if keys, values = r.UnsafeRange(bucket, key, end, limit); bucket.ID() == schema.Key.ID() {
 		values = m.mend(keys, values, len(end) > 0)
+		if len(end) > 0 && limit == 0 && m.history.check(key, end, len(keys)) { // Only a watch reads without a limit.
+			m.suspect.Store(true)
+		}
 	}
 	return keys, values
 }

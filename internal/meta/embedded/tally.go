@@ -49,6 +49,7 @@ func (b checkedBatch) UnsafeSeqPut(bucket backend.Bucket, filed, record []byte) 
 	if t := b.tally; bucket.ID() == schema.Key.ID() {
 		key, _ := protowire.ConsumeBytes(record[1:])
 		t.revision, t.unsaved = int64(binary.BigEndian.Uint64(filed)), true
+		b.member.history.add(t.revision)
 		if was, _, _, err := t.index.Get(key, t.revision); err == nil {
 			t.sum -= weight(key, was.Main)
 		}

@@ -10,7 +10,6 @@ import (
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
 
@@ -116,9 +115,6 @@ func TestTheTallyOutlastsWritesCompactionsAndABuildThatKeepsNone(t *testing.T) {
 
 func TestAWatchDoesNotSkipAReplacedRecordThatTheDatabaseLacks(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "member-lacks-record") {
-		return
-	}
 	config := alone(t, etcd.Metadata)
 	config.CheckFirst = etcd.CheckMetadata
 	member := startLocal(t, config)
