@@ -150,6 +150,11 @@ func (f *dataDir) update(edit func(*memory)) error {
 // Unless it has gone back, a part of it has been emptied.
 func (f *dataDir) renew(goneBack bool) error {
 	err := f.update(func(m *memory) {
+		if goneBack {
+			m.WentBack = append([]uint64{m.Disk}, m.WentBack[:min(len(m.WentBack), 7)]...)
+		} else {
+			m.WentBack = nil
+		}
 		m.Disk = newID()
 		for _, state := range []*members.State{&m.Members, &m.Etcd.Members} {
 			hadData := state.Own != 0 || state.Founding || state.Renewed // One that was emptied stays so.

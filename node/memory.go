@@ -25,6 +25,8 @@ type memory struct {
 	// Disk is drawn when the data directory is made, so an empty one never passes for the one
 	// that it replaces, and again when it turns out to be an older copy.
 	Disk uint64 `json:"disk"`
+	// WentBack has the last few identities under which it turned out to be one, since any part of it was last emptied.
+	WentBack []uint64 `json:"went_back,omitempty"`
 	// Ticket is what the data directory brings to the founding of a cluster, and InitialMembers
 	// the settings that it looked for one with.
 	Ticket         uint64 `json:"ticket"`

@@ -53,7 +53,7 @@ func (m *machine) wipe() {
 
 // backUp returns the directory as a power cut would leave it now.
 func (m *machine) backUp() dataDir {
-	return dataDir{m.fs.Crash(m.w.Rand), m.disk, m.counter, m.etcd, m.manifest, m.charter}
+	return dataDir{m.fs.Crash(m.w.Rand), m.disk, m.wentBack, m.counter, m.etcd, m.manifest, m.charter}
 }
 
 // restore gives a machine that is down its disk as it once was.
@@ -106,11 +106,11 @@ func (m *machine) restorePart(earlier dataDir) {
 }
 
 func (m *machine) restoreSegments(earlier dataDir) {
-	m.restore(dataDir{earlier.fs, m.disk, m.counter, m.etcd, m.manifest, m.charter})
+	m.restore(dataDir{earlier.fs, m.disk, m.wentBack, m.counter, m.etcd, m.manifest, m.charter})
 }
 
 func (m *machine) restoreCounter(earlier dataDir) {
-	m.restore(dataDir{m.fs, m.disk, earlier.counter, m.etcd, m.manifest, m.charter})
+	m.restore(dataDir{m.fs, m.disk, m.wentBack, earlier.counter, m.etcd, m.manifest, m.charter})
 }
 
 // restoreCopy puts back all the files of one copy, or removes them if it had none then.
@@ -133,7 +133,7 @@ func (m *machine) restoreCopy(earlier dataDir) {
 			fs.CopyFrom(earlier.fs, f.Name)
 		}
 	}
-	m.restore(dataDir{fs, m.disk, m.counter, m.etcd, m.manifest, m.charter})
+	m.restore(dataDir{fs, m.disk, m.wentBack, m.counter, m.etcd, m.manifest, m.charter})
 }
 
 // loseRecordedCopies removes the files of the copies whose extents are in the machine's record, and reports whether

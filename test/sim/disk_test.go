@@ -35,6 +35,7 @@ func TestAReplicaThatLostAnEntryCannotCutItOff(t *testing.T) {
 				s.wait(5 * time.Second)
 				s.expect(s.chain().Open().Number == 0, "n2 and n3 decided the tail without n1")
 				s.n1.start()
+				s.onCall = name != "an older disk"
 				s.awaitSegment(1)
 			})
 		})
@@ -58,7 +59,7 @@ func TestDamageToTheLastWriteBeforeAPowerCutCannotCutItOff(t *testing.T) {
 		s.expect(s.chain().Open().Number == 0, "n2 and n3 decided the tail without n1")
 		s.heal()
 		s.n1.start()
-		s.awaitSegment(1)
+		s.waitsForTheOperator(s.n3, "the log has been handed over", s.hasOpened(1))
 		s.expect(s.retry(last, s.n3).Value == 1, "the last entry was lost")
 	})
 }
@@ -230,6 +231,7 @@ func TestAPartThatIsPutBackAloneCannotCutOffAnEntry(t *testing.T) {
 				}
 				s.expect(s.chain().Open().Number == 0, "n2 and n3 decided the tail without n1")
 				s.heal()
+				s.onCall = name != "the counter" // Any other part looks like a damaged copy.
 				s.awaitSegment(1)
 				s.expect(s.retry(last, s.n3).Value == 1, "the last entry was lost")
 			})

@@ -2,27 +2,52 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
+	"time"
 )
 
-// On three nodes n1 and n2 commit an append that n3 misses. n2 loses that write, and n1, which alone could tell, returns empty.
+// On three nodes n1 and n2 commit an append that n3 misses. n2 loses that write, and n1, which alone could tell, returns empty or damaged.
 func TestAReplicaThatLosesItsLastWriteDoesNotEndASegmentBesideAnEmptiedOne(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "emptied-replica-counts") {
-		return
+	for name, harm := range map[string]func(*machine){"empty": (*machine).wipe, "damaged": func(m *machine) { m.corrupt(1) }} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{}, func(s *scenario) {
+				s.keepInUse()
+				earlier, mend := s.n2.backUp(), s.drop(messages("quorum.append", "", "n3"))
+				last := s.write(s.n1)
+				s.n1.cutPower()
+				s.n2.cutPower()
+				harm(s.n1)
+				s.n2.restore(earlier)
+				mend()
+				s.n1.start()
+				s.n2.start()
+				s.keepsOrWaits(last)
+			})
+		})
 	}
+}
+
+func TestAnEmptiedReplicaNeedsNoOperatorSoonAfterTheOthersHaveRestarted(t *testing.T) {
+	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
-		s.keepInUse()
-		earlier, mend := s.n2.backUp(), s.drop(messages("quorum.append", "", "n3"))
-		last := s.write(s.n1)
+		for _, m := range s.machines {
+			m.kill()
+			m.start()
+			s.wait(2 * time.Second)
+		}
 		s.n1.cutPower()
-		s.n2.cutPower()
 		s.n1.wipe()
-		s.n2.restore(earlier)
-		mend()
 		s.n1.start()
-		s.n2.start()
-		s.keepsOrWaits(last)
+		s.write(s.n2)
 	})
+}
+
+// resumesOnTheOperatorsWord requires a restored log of three nodes, of which one has lost data, to take no append until
+// the others have been vouched for, and then to go on where it was.
+func (s *scenario) resumesOnTheOperatorsWord() {
+	tail := s.tail
+	s.soon(rebuildLimit, "the log is rebuilt", func() bool { return s.chain().Recovery == nil })
+	next := s.send(s.n2)
+	s.waitsForTheOperator(s.n2, "an append has its answer", next.answered)
+	s.expect(next.position() == tail, "the log does not go on at %d", tail)
 }

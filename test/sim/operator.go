@@ -2,6 +2,7 @@ package sim
 
 import (
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
@@ -28,6 +29,12 @@ func (w *world) vouchAsTold(t *loop.Task, at *machine) (given int) {
 func (w *world) vouchFor(t *loop.Task, at, m *machine) error {
 	w.tracef(Outline, "operator", "vouches for %s", m.name)
 	w.reach(VouchedByHand)
+	if !w.plan.Vouching {
+		if m.node != nil {
+			m.node.byHand = true
+		}
+		return nil
+	}
 	_, err := ask(t, at, 2*time.Second, func(t *loop.Task, n *node) (any, error) { return nil, vouch.ByHand(t, n.engine.Endpoint, m.name) })
 	return err
 }
@@ -40,4 +47,20 @@ func (w *world) keepVouching(machines []*machine) *loop.Task {
 			w.vouchAsTold(t, pick(w.dice, machines...))
 		}
 	})
+}
+
+// callOperatorIfBlank has the operator vouch, a second after a seal that every replica answered has asked for that because one has lost data.
+// No node can tell that from a run in which a second replica has lost its last writes.
+func (w *world) callOperatorIfBlank(sealErr error) {
+	if sealErr == nil || !w.onCall {
+		return
+	}
+	if why := sealErr.Error(); strings.Contains(why, "has lost data") && !strings.Contains(why, "does not answer") && vouchAdvice.MatchString(why) {
+		w.onCall = false
+		w.outside.loop.Go(func(t *loop.Task) {
+			t.Sleep(time.Second)
+			w.vouchAsTold(t, pick(w.dice, w.machines...))
+			w.onCall = true
+		})
+	}
 }

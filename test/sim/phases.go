@@ -23,6 +23,7 @@ const livenessLimit = 20 * time.Second
 
 // direct takes a run through its phases.
 func (w *world) direct(t *loop.Task) {
+	w.onCall = true
 	var loads []*workload
 	w.within(t, "start", func(t *loop.Task) {
 		for i := range w.plan.Logs {

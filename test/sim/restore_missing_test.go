@@ -60,7 +60,8 @@ func TestARestoreWithoutAnyOneMachineLosesNothing(t *testing.T) {
 				lost := s.machine(c.lost)
 				if lost.cutPower(); c.wiped {
 					lost.wipe()
-					s.restoreWithout()
+					s.restore(nil)
+					s.resumesOnTheOperatorsWord()
 					return
 				}
 				s.restoreWithout(lost)

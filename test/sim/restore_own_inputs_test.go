@@ -26,6 +26,7 @@ func TestARestoreDoesNotAskAboutItsOwnArchiveThoughAStaleDiskAndAnEmptyOneAnswer
 		s.archiveWithoutN3()
 		s.n2.cutPower()
 		s.n2.wipe()
+		s.onCall = true
 		s.restoreFrom("", nil, s.n2, s.n3)
 		s.wait(15 * time.Second)
 		s.bringBack(s.machines)

@@ -392,6 +392,7 @@ func TestANodeThatHadNotJoinedTheRestoredStoreIsNotTakenToHaveLostData(t *testin
 		s.n2.cutPower()
 		s.n1.corrupt(1)
 		reconnect()
+		s.onCall = true
 	})
 }
 

@@ -20,14 +20,6 @@ func (s *scenario) writeWithoutN2() (earlier dataDir) {
 	return earlier
 }
 
-// goOnWith brings back the machine that has the last entry, and requires the log to go on after that.
-func (s *scenario) goOnWith(m *machine) {
-	tail := s.tail
-	s.bringBack([]*machine{m})
-	s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
-	s.expect(s.write(s.n2).position() == tail, "the log does not go on at %d", tail)
-}
-
 func TestANodeWhoseCopiesHaveVanishedCountsAsAMissingMachine(t *testing.T) {
 	t.Parallel()
 	tell(t, setting{}, func(s *scenario) {
@@ -53,7 +45,8 @@ func TestARestoreWithEveryMachineLosesNothingThatHasVanishedFromOne(t *testing.T
 		s.n1.restoreSegments(earlier)
 		s.restore(nil, s.n3)
 		s.expectRecovering("n3 may hold a later part")
-		s.goOnWith(s.n3)
+		s.bringBack(s.machines)
+		s.resumesOnTheOperatorsWord()
 	})
 }
 

@@ -52,6 +52,9 @@ func run(seed uint64, restores int, out io.Writer, detail Detail) Result {
 
 // A world is everything that one run simulates.
 type world struct {
+	// onCall is set while an operator is free for [world.callOperatorIfBlank]. Every seed has one.
+	onCall bool
+
 	clock
 	dice
 	tracer

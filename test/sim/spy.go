@@ -167,6 +167,7 @@ func (s spy) SealAndTell(t *loop.Task, p loglet.Placement, tell func(loglet.Offs
 	tail, err := seal(t, p)
 	w.tracef(Calls, s.p.name, "seal: tail %d, error %v", tail, err)
 	w.reachIf(SealFailed, err != nil)
+	w.callOperatorIfBlank(err)
 	if err == nil && !w.audit.condemned(d) {
 		w.reachIf(TailsDiffer, len(d.tails) > 0 && !slices.Contains(d.tails, tail))
 		d.tails = append(d.tails, tail)

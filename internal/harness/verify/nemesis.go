@@ -97,7 +97,9 @@ func (n *nemesis) takeTurns(ctx context.Context) {
 func (n *nemesis) endRound(rng *rand.Rand) bool {
 	n.reviveCrashed()
 	if n.wiped && len(n.cluster.Nodes()) < manyNodes { // One of three voters that restarts beside an emptied one waits for an operator.
-		defer n.keepVouchingAsTold(rng, "has lost its data")()
+		defer n.keepVouchingAsTold(rng, "has lost")()
+	} else if n.diskLost && len(n.cluster.Nodes()) < manyNodes { // So does a replica beside a damaged one.
+		defer n.keepVouchingAsTold(rand.New(rand.NewPCG(0, 0)), "has lost data")()
 	}
 	n.wiped = false
 	return n.admitNodes() && n.finishRestore() && n.dismissGuest(fork(rng)) && n.mend()

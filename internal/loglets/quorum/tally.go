@@ -35,7 +35,14 @@ type report struct {
 	// Everything below Commit is committed, though this replica may have holes
 	// there. It has synced everything from Commit to Tail.
 	Commit, Tail loglet.Offset
+	// WentBack is set if the replica is damaged only in that its disk was found to be an older copy.
+	WentBack bool `cbor:",omitempty"`
 }
+
+// blank reports whether the replica has lost data otherwise than by a rollback. It may have been the only other holder of
+// a batch that an unrefuted disk has lost, so it does no more for that disk than an absent one. To hide a batch beside a
+// replica that went back takes a second rollback, and a power cut that sets one disk back should need no operator.
+func (r *report) blank() bool { return r.Assurance == Damaged && !r.WentBack }
 
 // A tally decides a tail from the reports of a segment's members. It is nil for
 // each member that has not answered.
@@ -47,9 +54,9 @@ type tally []*report
 // A committed batch was synced on a majority. If a majority is sure, one of them
 // has it. If all have answered, one of them has it unless a majority lost it, so
 // a majority must have stood up to whatever could show that. Either way a majority
-// is sealed, so nothing more commits.
+// is sealed, so nothing more commits. No unrefuted disk may make a majority with blank ones.
 func (reports tally) decide() (floor, tail loglet.Offset, ok bool) {
-	answered, sure, sound := 0, 0, 0
+	answered, sure, sound, blank, unrefuted := 0, 0, 0, 0, 0
 	for _, r := range reports {
 		if r == nil {
 			continue
@@ -61,13 +68,18 @@ func (reports tally) decide() (floor, tail loglet.Offset, ok bool) {
 		if r.Assurance != Damaged && r.Assurance != Unsure {
 			sound++
 		}
+		if r.blank() {
+			blank++
+		} else if r.Assurance == Unrefuted {
+			unrefuted++
+		}
 		floor, tail = max(floor, r.Commit), max(tail, r.Tail)
 	}
 	need := len(reports)/2 + 1
-	return floor, tail, sure >= need || answered == len(reports) && sound >= need
+	return floor, tail, sure >= need || answered == len(reports) && sound >= need && (blank == 0 || unrefuted == 0 || blank+1 < need)
 }
 
-// withoutAbsent gives up on the members that have not answered, and returns what the others' reports are then worth.
+// withoutAbsent gives up on the members that have not answered or are blank, and returns what the others' reports are then worth.
 //
 // If too few of the absent took appends to make a majority with any one member, each committed batch was synced
 // on two that have answered. One older disk then hides nothing, just as when all have answered.
@@ -78,7 +90,7 @@ func (reports tally) withoutAbsent(members []loglet.Member) tally {
 		if members[i].Incarnation == 0 {
 			continue
 		}
-		if r == nil {
+		if r == nil || r.blank() {
 			absent++
 		}
 		if r == nil || r.Assurance != Sure {
@@ -95,7 +107,7 @@ func (reports tally) trusting(trusted func(Assurance) bool) tally {
 	reports = slices.Clone(reports)
 	for i, r := range reports {
 		if r != nil && trusted(r.Assurance) {
-			reports[i] = &report{Sure, r.Commit, r.Tail}
+			reports[i] = &report{Assurance: Sure, Commit: r.Commit, Tail: r.Tail}
 		}
 	}
 	return reports

@@ -38,7 +38,7 @@ func hidesACommit(reports tally) bool {
 }
 
 func TestATallyDecidesExactlyWhenNoCommitCanBeHidden(t *testing.T) {
-	answers := []*report{nil, {Assurance: Sure}, {Assurance: Unrefuted}, {Assurance: Damaged}}
+	answers := []*report{nil, {Assurance: Sure}, {Assurance: Unrefuted}, {Assurance: Damaged, WentBack: true}}
 	for _, n := range []int{1, 3, 5} {
 		for choice := range 1 << (2 * n) {
 			reports, damaged := make(tally, n), 0
@@ -109,8 +109,31 @@ func TestDisksThatHaveNotBeenComparedDecideNoTailThoughAllAnswer(t *testing.T) {
 }
 
 func TestWhatAnyReplicaHasCountsTowardsTheTail(t *testing.T) {
-	reports := tally{{Sure, 2, 3}, {Damaged, 1, 9}, {Unsure, 5, 6}, {Sure, 0, 0}, {Sure, 4, 4}}
+	reports := tally{{Sure, 2, 3, false}, {Damaged, 1, 9, false}, {Unsure, 5, 6, false}, {Sure, 0, 0, false}, {Sure, 4, 4, false}}
 	if floor, tail, ok := reports.decide(); floor != 5 || tail != 9 || !ok {
 		t.Errorf("decided %v that the window is %d to %d, want 5 to 9", ok, floor, tail)
+	}
+}
+
+func TestNoDiskThatLostItsLastWritesDecidesATailBesideDamagedOnes(t *testing.T) {
+	answers := []*report{nil, {Assurance: Sure}, {Assurance: Damaged}, {Assurance: Unrefuted}}
+	for _, n := range []int{3, 5} {
+		for choice := range 1 << (2 * n) {
+			reports, members := make(tally, n), slices.Repeat([]loglet.Member{{Incarnation: 1}}, n)
+			for i := range reports {
+				reports[i] = answers[choice>>(2*i)&3]
+			}
+			_, _, atOnce := reports.decide()
+			_, _, atLast := reports.withoutAbsent(members).decide()
+			if ok := atOnce || atLast; ok == hiddenByOneDisk(reports, 1<<n-1) {
+				t.Errorf("decided is %v for %d members, when %v", ok, n, reports.explain(members))
+			}
+		}
+	}
+}
+
+func TestOneRollbackAndAPowerCutNeedNoOperator(t *testing.T) {
+	if _, _, ok := (tally{{Assurance: Damaged, WentBack: true}, {Assurance: Unrefuted}, {Assurance: Unrefuted}}).decide(); !ok {
+		t.Error("the tail is not decided")
 	}
 }
