@@ -70,6 +70,8 @@ The numbers are the review's, and the pages give them as A1.17 and so on.
 | 5.9 | A SIGBUS whose stack was not kept | It came on a dead disk, and etcd's database is the only data that a node maps, so it is [3.1](../bugs/mapped-file-read-fails.md) |
 | 5.10 | Stalls of up to 4.3 s, and false failovers | Not bugs: each is within the 10 s of promise 6, and a false failover costs one handover |
 | 5.11 | The run at full size was not read back | Not a bug, but a measurement that is [still to be made](../README.md#what-is-left-open) |
+| Seed 201660 of `bc7cbdb9` | The model of the `etcd` protocol has two vouched members that lack the last write | A fault of the model. n1 lost only its last moments, which the floors cover. The one count that its disk lacked was of a run on a yet older copy, which had been refuted at once. A crash loop then rightly forgot that boot. The model now asks only of the boots that the disk must keep, and the seed passes |
+| A lead | A polled connection's `link.raw` is nil after `detach` | Not a bug: from then on TLS calls only the link's `Read` and `Write`, which go to the poller, and `hangUp` tests for nil |
 | A lead | `node list` calls a learner a member, and two of the first three died just after two had joined | Not a bug: [a member](../../docs/glossary.md) is a voter or a learner, as in etcd. `status` is unhealthy until five vote, so `status --wait` is what says that two may be lost |
 | A lead | A Raft leader skips its ticks while it [applies many entries](../bugs/member-panics-at-restart.md) | Not a bug: etcd ticks on the goroutine that handles Raft's output, so it never ticks during one anyway. A tick is lost only if it falls as the output is handed over, and the entries themselves keep the followers from standing |
 | A lead | The node that is asked to rescue a broken log treats its segment as working | Not a bug: it waits 200 ms for a drain and then seals, and its guards are old replicas, most of which the seal needs anyway. The tests of [the slow uplink](../bugs/slow-uplink-stops-log.md) take that path |
@@ -116,6 +118,5 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Seen once, in [the last check](promises-once-more.md).** `busy-blackout` broke B14 by 0.9 s on shared cores. `TestChaos` in `replica` did not resume after a wipe, on four busy cores, and its seed is lost.
   After a swap from five replicas to three, the old segments kept `node retire` waiting. A swap that lost two of five nodes stopped its log, probably as in [this bug](../bugs/successor-lost-in-swap.md).
 - **Seen once, in a draft of a test.** A lone embedded member was closed just after it had first started, and took no write for a minute after its restart.
-- **Seed 201660 of `bc7cbdb9`,** the only failure of 7,000. The model of the `etcd` protocol has two vouched members that lack the last write. It may judge a disk before a crash loop makes that forget the boot which would refute it. It was not traced.
 - **Two scenarios of lossy links** fail under `fast` if the simulator's founders also wait for their first count. That was not traced.
 - **Only read.** A transaction that writes checks for moved keys without a sync, so a replica that lags may let it through.

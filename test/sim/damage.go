@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -84,16 +85,26 @@ func (m *machine) corrupt(share float64) {
 func (m *machine) restoreAndRestart(earlier dataDir) {
 	const runs = 100
 	m.restore(earlier)
+	if len(m.counter) == 0 {
+		return
+	}
+	m.etcd.irrefutable = !m.w.central.members.couldRefute(m.sinceCompared())
 	for range runs {
-		if len(m.counter) == 0 {
-			return
-		}
 		found, err := vouch.Parse(m.counter)
 		must(err)
 		record := vouch.NewState(m.name, m.disk, m.w.Uint64(), found).Record()
 		record.Parts = found.Parts
 		m.counter = record.Encode()
 	}
+}
+
+// sinceCompared returns a twin whose disk has forgotten the boots before the last in which every node answered, as a crash loop may make it.
+// A count that only those boots would lack is from a run on a yet older copy, which any member refuted before that run could vote.
+func (m *machine) sinceCompared() *machine {
+	record, err := vouch.Parse(m.counter)
+	must(err)
+	record.Own = slices.DeleteFunc(record.Own, func(c vouch.Counter) bool { return c.Boot < record.Compared })
+	return &machine{name: m.name, dataDir: dataDir{disk: m.disk, counter: record.Encode()}}
 }
 
 // restorePart gives a machine that is down an older copy of one part of its directory.

@@ -141,5 +141,5 @@ func (e *etcdMembers) running(i int) bool {
 
 // couldRefute reports whether another member has saved a count that a machine's disk lacks.
 func (e *etcdMembers) couldRefute(m *machine) bool {
-	return slices.ContainsFunc(e.w.machines[:len(e.memberships)], func(other *machine) bool { return other != m && m.isRefutedBy(other) })
+	return slices.ContainsFunc(e.w.machines[:len(e.memberships)], func(other *machine) bool { return other.name != m.name && m.isRefutedBy(other) })
 }
