@@ -333,6 +333,9 @@ func TestAPartOfADirectoryThatIsPutBackAloneDecidesNothing(t *testing.T) {
 			awaitProblem(t, at(t, n1), problem)
 			require.NoError(t, n2.Start())
 			require.NoError(t, c.WaitReady(bounded(t)))
+			if part == "segments" { // Only n1 could have told that n2 has its last writes.
+				require.Equal(t, []string{"n2"}, c.vouchAsTold(t, "orders", c.Nodes()...))
+			}
 			c.requireAgreement(t, "orders", []string{"first", "acknowledged"})
 			requireAppend(t, c.client.Log("more"), "first", 0)
 			c.awaitAllHealthy(t)
