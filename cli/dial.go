@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -47,6 +48,19 @@ func (f *clientFlags) bounded(cmd *cobra.Command, do func(context.Context) error
 	return f.explain(ctx, do(ctx))
 }
 
+// problems asks the cluster what is wrong with it, for a third of --timeout and at most 5 s. It returns nothing if that fails.
+func (f *clientFlags) problems() []string {
+	c, err := f.dial()
+	if err != nil {
+		return nil
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), min(f.timeout/3, 5*time.Second))
+	defer cancel()
+	status, _ := c.StatusPage(ctx, &api.StatusRequest{Limit: 1})
+	return status.GetProblems()
+}
+
 // explain adds what to do next to the error of a call that was made with ctx.
 func (f *clientFlags) explain(ctx context.Context, err error) error {
 	if err == nil {
@@ -57,6 +71,9 @@ func (f *clientFlags) explain(ctx context.Context, err error) error {
 	case failure.Code == api.Error_REFUSED && errors.Is(context.Cause(ctx), errNoProgress):
 		return fmt.Errorf("gave up after %s: %w; 'switchyard status' may say more", f.timeout, err)
 	case failure.Retryable() && errors.Is(context.Cause(ctx), errNoProgress):
+		if problems := f.problems(); len(problems) > 0 {
+			return fmt.Errorf("gave up after %s: %w; 'switchyard status' says: %s", f.timeout, err, strings.Join(problems, " | "))
+		}
 		return fmt.Errorf("gave up after %s: %w; check that a cluster runs at %s, and its 'switchyard status'", f.timeout, err, strings.Join(f.endpoints, ","))
 	case failure.Retryable() && ctx.Err() != nil:
 		return errInterrupted
