@@ -269,7 +269,10 @@ type Batch struct {
 	Generation *uint64 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	// For a client that joins several callers' batches under one token, to save the log
 	// work: each of those has this many entries. Readers are then told their bounds.
-	EntriesEach   uint32 `protobuf:"varint,6,opt,name=entries_each,json=entriesEach,proto3" json:"entries_each,omitempty"`
+	EntriesEach uint32 `protobuf:"varint,6,opt,name=entries_each,json=entriesEach,proto3" json:"entries_each,omitempty"`
+	// With entries_each: no other attempt at this batch may have landed, so the client could still send its callers'
+	// batches apart. It is then refused if it would cross a quota of bytes stored. See Error.at_stored_quota.
+	Divisible     bool `protobuf:"varint,7,opt,name=divisible,proto3" json:"divisible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +347,13 @@ func (x *Batch) GetEntriesEach() uint32 {
 		return x.EntriesEach
 	}
 	return 0
+}
+
+func (x *Batch) GetDivisible() bool {
+	if x != nil {
+		return x.Divisible
+	}
+	return false
 }
 
 type AppendRequest struct {
@@ -3003,7 +3013,10 @@ type Error struct {
 	// With STALE: this very attempt may have made the change, so do not send it with a new revision.
 	MayHaveChanged bool `protobuf:"varint,7,opt,name=may_have_changed,json=mayHaveChanged,proto3" json:"may_have_changed,omitempty"`
 	// With ALREADY_LANDED, unless the batches landed before cluster version 3.
-	Forgotten     *Error_Forgotten `protobuf:"bytes,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Forgotten *Error_Forgotten `protobuf:"bytes,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// With no_room_for_oldest: the limit is a quota of bytes stored. If that was the batch's only attempt, no batch
+	// behind it has landed either. It may then be divided, and all be sent under a new name.
+	AtStoredQuota bool `protobuf:"varint,9,opt,name=at_stored_quota,json=atStoredQuota,proto3" json:"at_stored_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3094,6 +3107,13 @@ func (x *Error) GetForgotten() *Error_Forgotten {
 	return nil
 }
 
+func (x *Error) GetAtStoredQuota() bool {
+	if x != nil {
+		return x.AtStoredQuota
+	}
+	return false
+}
+
 // A log can compare the batches that are ALREADY_LANDED only all together. So count those answers, and add up their
 // parts modulo 2^64. When an answer has the same count, the batches are the ones that landed if it also has the
 // same sum. If no answer does, they may be other batches, which are not in the log.
@@ -3169,7 +3189,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x18\n" +
 	"\areplays\x18\x04 \x01(\bR\areplaysB\b\n" +
-	"\x06_epoch\"\xe0\x01\n" +
+	"\x06_epoch\"\xfe\x01\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12$\n" +
@@ -3179,7 +3199,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04H\x01R\n" +
 	"generation\x88\x01\x01\x12!\n" +
-	"\fentries_each\x18\x06 \x01(\rR\ventriesEachB\x0e\n" +
+	"\fentries_each\x18\x06 \x01(\rR\ventriesEach\x12\x1c\n" +
+	"\tdivisible\x18\a \x01(\bR\tdivisibleB\x0e\n" +
 	"\f_expect_tailB\r\n" +
 	"\v_generation\"\xff\x01\n" +
 	"\rAppendRequest\x12\x10\n" +
@@ -3400,7 +3421,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x16\n" +
-	"\x14DeleteCursorResponse\"\xb0\x06\n" +
+	"\x14DeleteCursorResponse\"\xd8\x06\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.switchyard.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
@@ -3409,7 +3430,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x12no_room_for_oldest\x18\x05 \x01(\bR\x0fnoRoomForOldest\x12(\n" +
 	"\x10none_reached_log\x18\x06 \x01(\bR\x0enoneReachedLog\x12(\n" +
 	"\x10may_have_changed\x18\a \x01(\bR\x0emayHaveChanged\x12<\n" +
-	"\tforgotten\x18\b \x01(\v2\x1e.switchyard.v1.Error.ForgottenR\tforgotten\x1aG\n" +
+	"\tforgotten\x18\b \x01(\v2\x1e.switchyard.v1.Error.ForgottenR\tforgotten\x12&\n" +
+	"\x0fat_stored_quota\x18\t \x01(\bR\ratStoredQuota\x1aG\n" +
 	"\tForgotten\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\x06R\x04part\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +

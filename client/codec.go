@@ -46,7 +46,7 @@ const (
 	writerName, writerEpoch, writerLogID, writerReplays                       = 1, 2, 3, 4
 	batchEntries, batchSequence, batchExpectTail, batchFence, batchGeneration = 1, 2, 3, 4, 5
 	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4
-	batchEntriesEach, responseSpans                                           = 6, 5
+	batchEntriesEach, batchDivisible, responseSpans                           = 6, 7, 5
 	responseStripes, responseNextSlot                                         = 6, 7
 	responseRouting                                                           = 16
 	responseSegment                                                           = 20

@@ -80,6 +80,9 @@ func (r *appendRequest) encode(glue []byte, putEntries func(glue []byte, b *batc
 		if b.each < b.entries {
 			fields = appendNumber(fields, batchEntriesEach, uint64(b.each))
 		}
+		if b.divisible() {
+			fields = appendNumber(fields, batchDivisible, 1)
+		}
 		glue = protowire.AppendTag(glue, requestBatches, protowire.BytesType)
 		glue = protowire.AppendVarint(glue, uint64(b.bytes+len(fields)))
 		glue = append(putEntries(glue, b), fields...)

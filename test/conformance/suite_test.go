@@ -42,6 +42,7 @@ var cases = []testCase{
 	{name: "resend/next-log", run: noAppendLandsInTwoLogsOfOneName},
 	{name: "pipeline/stops", run: aPipelineStopsAtItsFirstFailure},
 	{name: "pipeline/chain", run: eachSendOfAChainGetsItsOwnAnswer},
+	{name: "pipeline/quota", run: onlyOneSendCrossesAQuota},
 	{name: "pipeline/next-log", run: aPipelineKeepsToItsLog},
 	{name: "flush/shared", run: everyCallerOfAFailedWriterIsTold},
 	{name: "flush/abandoned", run: aFlushTellsOfAnAppendThatWasGivenUpOn},

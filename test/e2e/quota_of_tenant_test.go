@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -169,14 +170,26 @@ func TestATenantSeesOnlyItsOwnQuotasAndLiftsNone(t *testing.T) {
 
 func TestOnlyOneAppendOfABurstCrossesAQuota(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "burst-passes-quota") {
-		return
-	}
 	const limit, entry = 64 << 10, 1000
 	c := start(t, small)
 	run := c.command(t)
 	run.ok("quota", "set", "orders", "--stored-bytes", "64KiB")
 	log := c.createLog(t, "orders", nil)
 	run.with(strings.Repeat(strings.Repeat("x", entry)+"\n", 1000)).run([]string{"append", "orders", "--timeout", "2s"})
+	require.LessOrEqual(t, len(readAll(t, log)), limit/entry+1)
+}
+
+// A client that sends a joined batch again, after an attempt that had no answer, cannot call it divisible.
+func TestOnlyOneAppendOfAResentBatchCrossesAQuota(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "burst-passes-quota") {
+		return
+	}
+	const limit, entry = 64 << 10, 1000
+	c := start(t, small)
+	c.command(t).ok("quota", "set", "orders", "--stored-bytes", "64KiB")
+	log := c.createLog(t, "orders", nil)
+	joined := &api.Batch{Entries: slices.Repeat([][]byte{make([]byte, entry)}, 250), EntriesEach: 1}
+	_, _ = api.NewLogClient(dialBare(t, c.Node("n1"))).Append(bounded(t), &api.AppendRequest{Log: "orders", Batch: joined})
 	require.LessOrEqual(t, len(readAll(t, log)), limit/entry+1)
 }

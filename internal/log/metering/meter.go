@@ -44,10 +44,11 @@ type segmentSize struct{ Number, ID, Bytes uint64 }
 //
 // An append is let in while there is any room, however large it is, and so none is refused for good. Against a rate, what
 // the log has appended lately counts twice. A busy log thus stops first, and leaves room for the quiet ones under the same quota.
-func (m *Meter) Admit(now time.Time, bytes int) Refusal {
+// Appends that have been joined must all fit the room, if they are still divisible.
+func (m *Meter) Admit(now time.Time, bytes int, divisible bool) Refusal {
 	recent := m.recent.add(0, now, burst)
 	for _, a := range m.accounts {
-		if a.StoredBytes > 0 && a.Stored >= a.StoredBytes {
+		if a.StoredBytes > 0 && (a.Stored >= a.StoredBytes || divisible && a.Stored+uint64(bytes) > a.StoredBytes) {
 			return a.refuse(overStored)
 		}
 	}

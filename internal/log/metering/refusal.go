@@ -38,5 +38,7 @@ func (r Refusal) Err(log string) *api.Error {
 	if r&overStored != 0 {
 		limit = "bytes stored: trim or delete a log"
 	}
-	return api.Errorf(api.Error_REFUSED, "log %q has reached the quota %q of %s, or have the quota raised; see 'switchyard quota list'", log, pattern, limit).With(1)
+	e := api.Errorf(api.Error_REFUSED, "log %q has reached the quota %q of %s, or have the quota raised; see 'switchyard quota list'", log, pattern, limit).With(1)
+	e.AtStoredQuota = r&overStored != 0
+	return e
 }

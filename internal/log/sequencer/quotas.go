@@ -18,12 +18,12 @@ import (
 func (s *Sequencer) meter() *metering.Meter { return s.host.Quotas.Meter(s.log) }
 
 // admitter returns the [dedup.Draft.Admit] for one batch.
-func (s *Sequencer) admitter(now time.Time) func(bytes int) uint64 {
+func (s *Sequencer) admitter(now time.Time) func(bytes int, divisible bool) uint64 {
 	m := s.meter()
 	if m == nil {
 		return nil
 	}
-	return func(bytes int) uint64 { return uint64(m.Admit(now, bytes)) }
+	return func(bytes int, divisible bool) uint64 { return uint64(m.Admit(now, bytes, divisible)) }
 }
 
 // measure tells the meter how large the segment is with the batches in flight. The checkpoint

@@ -50,6 +50,7 @@ func FuzzAppendRequest(f *testing.F) {
 				Sequence: b.Sequence, Fence: b.Fence, ExpectTail: batch.Position(b.GetExpectTail()), Conditional: b.ExpectTail != nil,
 				Generation: b.GetGeneration(), HasGeneration: b.Fence > 0 || b.Generation != nil,
 				Count: len(b.Entries), Each: int(b.EntriesEach), Entries: batch.PackEntries(b.Entries),
+				Divisible: b.Divisible && b.EntriesEach > 0 && int(b.EntriesEach) < len(b.Entries),
 			}
 			r.Sign()
 			require.Equal(t, slices.Concat(r.AppendHead(nil), r.Entries), slices.Concat(got.Records[i].AppendHead(nil), got.Records[i].Entries))

@@ -17,7 +17,7 @@ import (
 const (
 	requestBatches, requestSettled, requestPipelineStart, requestIndependent = 3, 4, 6, 7
 
-	batchSequence, batchExpectTail, batchFence, batchGeneration, batchEntriesEach = 2, 3, 4, 5, 6
+	batchSequence, batchExpectTail, batchFence, batchGeneration, batchEntriesEach, batchDivisible = 2, 3, 4, 5, 6, 7
 )
 
 // An appendRequest is an api.AppendStreamRequest whose batches are records already, with only their writer missing.
@@ -135,7 +135,7 @@ func (req *appendRequest) decodeBatch(encoded []byte) error {
 	b, rest := &numbers, encoded[len(leading):]
 	for len(rest) > 0 {
 		field, kind, value, n := consumeField(rest)
-		if n < 0 || kind != protowire.VarintType || field < batchSequence || field > batchEntriesEach {
+		if n < 0 || kind != protowire.VarintType || field < batchSequence || field > batchDivisible {
 			break
 		}
 		switch rest = rest[n:]; field {
@@ -149,6 +149,8 @@ func (req *appendRequest) decodeBatch(encoded []byte) error {
 			generation, numbers.Generation = value, &generation
 		case batchEntriesEach:
 			numbers.EntriesEach = uint32(value)
+		case batchDivisible:
+			numbers.Divisible = value != 0
 		}
 	}
 	if len(rest) > 0 {
@@ -186,6 +188,7 @@ func newRecord(entries batch.Entries, count, size int, b *api.Batch) (batch.Reco
 		Sequence: b.GetSequence(), Fence: b.GetFence(), Count: count, Each: each, Entries: entries.Append(b.GetEntries()...),
 		ExpectTail: batch.Position(b.GetExpectTail()), Conditional: b != nil && b.ExpectTail != nil,
 		Generation: b.GetGeneration(), HasGeneration: b.GetFence() > 0 || b != nil && b.Generation != nil,
+		Divisible: b.GetDivisible() && 0 < each && each < count,
 	}
 	r.Sign()
 	return r, nil

@@ -185,7 +185,7 @@ func TestEveryFieldOfARecordIsInItsDigestOrMayDifferInARetry(t *testing.T) {
 	const token, progress, outcome = "it is part of the token", "it says how far the writer has got", "the log sets it"
 	mayDiffer := map[string]string{
 		"Writer": token, "Sequence": token, "Epoch": token, "HasEpoch": token, "Named": token,
-		"Settled": progress, "PipelineStart": progress, "Digest": outcome, "Verdict": outcome,
+		"Settled": progress, "PipelineStart": progress, "Divisible": progress, "Digest": outcome, "Verdict": outcome,
 		"MayNotRaise":   "it follows from the access token, and the first answer stands",
 		"HasGeneration": "every record with a fence has it",
 		"Count":         "it follows from the entries",

@@ -78,8 +78,10 @@ type Record struct {
 	Verdict Verdict
 	Count   int
 	// Each is set if a client has joined several atomic batches, of so many entries each, under one token.
-	Each    int
-	Entries Entries
+	Each int
+	// Divisible is set if that client could still send them apart.
+	Divisible bool
+	Entries   Entries
 }
 
 const (
@@ -92,7 +94,7 @@ const (
 
 // flags has the record's booleans as bits. [Record.setFlags] undoes it.
 func (r *Record) flags() (flags byte) {
-	for bit, set := range [...]bool{r.HasEpoch, r.Named, r.Conditional, r.MayNotRaise, r.HasGeneration, r.EndsGeneration, r.Digest.Wide()} {
+	for bit, set := range [...]bool{r.HasEpoch, r.Named, r.Conditional, r.MayNotRaise, r.HasGeneration, r.EndsGeneration, r.Digest.Wide(), r.Divisible} {
 		if set {
 			flags |= 1 << bit
 		}
@@ -102,6 +104,7 @@ func (r *Record) flags() (flags byte) {
 
 func (r *Record) setFlags(flags byte) {
 	r.HasEpoch, r.Named, r.Conditional = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	r.Divisible = flags&128 != 0
 	r.MayNotRaise, r.HasGeneration, r.EndsGeneration = flags&8 != 0, flags&16 != 0, flags&32 != 0
 }
 

@@ -50,6 +50,8 @@ def from_message(error: log_pb2.Error) -> errors.Error:
     made = _BY_CODE.get(error.code, errors.Error)(error.message, error.value)
     if field := _NAMED_FIELDS.get(error.code):
         setattr(made, field, getattr(error, field) or error.value == 1)  # An older node sets only the value.
+    if isinstance(made, errors.Refused):
+        made.at_stored_quota = error.at_stored_quota
     return made
 
 

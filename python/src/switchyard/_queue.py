@@ -5,7 +5,7 @@ import collections
 import concurrent.futures
 import dataclasses
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from switchyard import errors
@@ -74,6 +74,20 @@ class Batch:
     last_sent: float = 0
     ends_request: bool = False
     foreign_term: bool = False  # Its fence was won in another log than the one that these attempts go to.
+
+    @property
+    def divisible(self) -> bool:
+        """Whether it has several sends with entries, and no attempt that may have landed."""
+        return self.each < len(self.entries) and self.attempts == 0
+
+    def pieces(self) -> Iterator["Batch"]:
+        """A batch for each send. Nothing joins those, since they count as having been sent."""
+        ends = [offset for _, offset in self.sends[1:]] + [len(self.entries)]
+        for (answer, offset), end in zip(self.sends, ends, strict=True):
+            entries, tail = self.entries[offset:end], self.conditions.expect_tail
+            conditions = self.conditions._replace(expect_tail=None if tail is None else tail + offset)
+            size = memory_of(entries) - _SEND_OVERHEAD
+            yield Batch(conditions, entries, size, len(entries), [(answer, 0)], first_sent=self.first_sent)
 
     def finish(self, outcome: int | errors.Error) -> None:
         behind: errors.Error | None = None
@@ -204,6 +218,7 @@ class Queue:
                 fence=fence,
                 generation=self.generation if generation is None else generation,
                 entries_each=batch.each if batch.each < len(batch.entries) else 0,
+                divisible=batch.divisible,
             )
             if batch.attempts == 0:
                 batch.first_sent = now
@@ -238,6 +253,20 @@ class Queue:
         self._allowance = 1
         if self.sent:
             self.sent[0].attempts -= 1
+
+    def divide(self) -> bool:
+        """Acts on a refusal for a quota of bytes stored, and returns whether the batches now need new tokens.
+
+        Only one send may cross such a quota, so those of the oldest batch go one by one. The batches that were sent
+        behind it get new tokens in any case, which makes them divisible again.
+        """
+        if self._named or not self.sent or self.unresolved:
+            return False
+        self.rewind()
+        if not self.oldest.divisible:
+            return len(self) > 1 and self.due[1].attempts > 0
+        self.due.extendleft(reversed(list(self.due.popleft().pieces())))
+        return True
 
     def turned_away(self) -> None:
         """Notes that nothing has landed of what the current stream was sent and has not answered."""

@@ -93,6 +93,8 @@ class Stream:
         except errors.Refused as error:
             if error.no_room_for_oldest:
                 queue.refused()
+            if error.at_stored_quota and queue.divide():
+                raise Spent from error
             raise
         except errors.Unknown as error:
             if timed_out(error) and sum(batch.size for batch in queue.sent) > _SMALL_BYTES:

@@ -122,6 +122,8 @@ class Refused(Error):
     """There was no room for the batch in time. It is safe to send it again."""
 
     code = log_pb2.Error.REFUSED
+    at_stored_quota = False
+    """The log has no room in a quota of bytes stored."""
     no_room_for_oldest = False
     """For an append: the log had no room to remember the answer to the oldest unanswered batch."""
 

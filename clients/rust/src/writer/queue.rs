@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::{
     receipt::{Answer, Receipt},
     replay::Replay,
-    wire::{Request, put_entry},
+    wire::{Request, put_entry, take_entries},
 };
 use crate::{
     Batch, Error, MAX_BATCH_ENTRIES, WriterOptions,
@@ -60,6 +60,36 @@ pub(super) struct Joined {
 }
 
 impl Joined {
+    /// Whether it has several sends with entries, and no attempt that may have landed.
+    fn divisible(&self) -> bool {
+        self.each < self.entries && self.attempts == 0
+    }
+
+    /// Makes a batch of each send that has entries. The last is charged for the sends that have none.
+    fn into_pieces(mut self) -> Vec<Self> {
+        let Self { each, first_sent, .. } = self;
+        let mut pieces = Vec::new();
+        for offset in (0..self.entries as u64).step_by(each) {
+            let expect_tail = self.conditions.expect_tail.map(|tail| tail.wrapping_add(offset));
+            let conditions = Conditions { expect_tail, ..self.conditions };
+            let sealed = take_entries(each, &mut self.sealed);
+            let (size, sends) = if self.sealed.is_empty() { (self.size, self.sends) } else { (sealed.len(), 1) };
+            (self.size, self.sends) = (self.size - size, self.sends - sends);
+            pieces.push(Self {
+                conditions,
+                sealed,
+                entries: each,
+                size,
+                each,
+                sends,
+                first_sent,
+                ..Default::default()
+            });
+        }
+        self.answer.divide(pieces.iter().map(|piece| piece.answer.clone()).collect(), each as u64);
+        pieces
+    }
+
     /// Whether a send may share this token. If a pipeline's batch finds the tail that it expects, so does a send that
     /// expects the tail which that batch leaves.
     fn can_take(&self, batch: &Batch, size: usize, independent: bool) -> bool {
@@ -211,6 +241,7 @@ impl Queue {
                 fence: batch.conditions.fence,
                 generation: batch.foreign_term.then_some(NO_GENERATION).or(generation),
                 entries_each: if batch.each < batch.entries { batch.each as u32 } else { 0 },
+                divisible: batch.divisible(),
                 ..Default::default()
             };
             request.batches.push((batch.sealed.clone(), rest));
@@ -249,6 +280,23 @@ impl Queue {
         if self.sent > 0 {
             self.batches[0].attempts -= 1;
         }
+    }
+
+    /// Acts on a refusal for a quota of bytes stored, and returns whether the batches now need new tokens.
+    ///
+    /// Only one send may cross such a quota, so those of the oldest batch go one by one. The batches that were sent
+    /// behind it get new tokens in any case, which makes them divisible again.
+    pub fn divide(&mut self) -> bool {
+        if self.named || self.sent == 0 || self.unresolved() {
+            return false;
+        }
+        if !self.batches[0].divisible() {
+            return self.batches.get(1).is_some_and(|next| next.attempts > 0);
+        }
+        self.rewind();
+        let whole = self.batches.pop_front().expect("a batch has been sent");
+        whole.into_pieces().into_iter().rev().for_each(|piece| self.batches.push_front(piece));
+        true
     }
 
     /// Notes that nothing has landed of what the current stream was sent and has not answered.

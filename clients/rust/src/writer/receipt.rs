@@ -12,6 +12,9 @@ use crate::Result;
 struct Slot {
     outcome: Option<Result<u64>>,
     waiting: Vec<Waker>,
+    /// If the batch has been divided, the answers to its pieces, which have so many entries each.
+    pieces: Vec<Answer>,
+    each: u64,
 }
 
 /// The answer to one token.
@@ -24,8 +27,16 @@ impl Answer {
     }
 
     pub fn give(self, outcome: Result<u64>) {
-        let answered = Slot { outcome: Some(outcome), waiting: Vec::new() };
-        let before = std::mem::replace(&mut *self.0.lock().unwrap(), answered);
+        self.fill(Slot { outcome: Some(outcome), ..Default::default() });
+    }
+
+    /// Has each receipt wait for the piece that its send is now in.
+    pub fn divide(self, pieces: Vec<Answer>, each: u64) {
+        self.fill(Slot { pieces, each, ..Default::default() });
+    }
+
+    fn fill(self, slot: Slot) {
+        let before = std::mem::replace(&mut *self.0.lock().unwrap(), slot);
         before.waiting.into_iter().for_each(Waker::wake);
     }
 }
@@ -46,8 +57,18 @@ impl Future for Receipt {
     type Output = Result<u64>;
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Result<u64>> {
-        let Self { answer, offset, chained, waker } = self.get_mut();
-        let Slot { outcome, waiting } = &mut *answer.0.lock().unwrap();
+        let this = self.get_mut();
+        let Self { answer, offset, chained, waker } = this;
+        let mut slot = answer.0.lock().unwrap();
+        if let Some(last) = slot.pieces.len().checked_sub(1) {
+            let index = (*offset / slot.each).min(last as u64);
+            let offset = *offset - index * slot.each;
+            let moved = slot.pieces[index as usize].receipt(offset, *chained && (index == 0 || offset > 0));
+            drop(slot);
+            *this = moved;
+            return Pin::new(this).poll(cx);
+        }
+        let Slot { outcome, waiting, .. } = &mut *slot;
         match (outcome, *waker) {
             (Some(Err(error)), _) if *chained && error.is_failed_condition() => Poll::Ready(Err(error.to_stopped())),
             (Some(outcome), _) => Poll::Ready(outcome.clone().map(|position| position + *offset)),

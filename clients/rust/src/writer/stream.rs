@@ -286,6 +286,9 @@ impl State {
                 _ if !self.attempt.heard => self.queue.turned_away(),
                 _ => {}
             }
+            if error.details().at_stored_quota && self.queue.divide() {
+                return self.conclude(End::Spent, roams);
+            }
             // A stream ends as expired if its node has only a copy of the writer's log.
             if matches!(error.code(), Code::NoSuchLog | Code::Expired) && roams {
                 // What may have landed in the deleted log, and been read there, must not land again in the next.

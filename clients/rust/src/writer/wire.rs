@@ -6,7 +6,7 @@
 use bytes::{BufMut, Bytes};
 use prost::{
     Message,
-    encoding::{WireType::LengthDelimited, encode_key, encode_varint},
+    encoding::{WireType::LengthDelimited, decode_key, decode_varint, encode_key, encode_varint},
 };
 use tokio_stream::Stream;
 use tonic::{
@@ -32,6 +32,16 @@ pub(super) struct Request {
 pub(super) fn put_entry(entry: &[u8], entries: &mut Vec<u8>) {
     begin_field(ENTRIES_OF_BATCH, entry.len(), entries);
     entries.extend_from_slice(entry);
+}
+
+/// Takes so many entries from the start of what [`put_entry`] has written.
+pub(super) fn take_entries(count: usize, entries: &mut Bytes) -> Bytes {
+    let mut rest = &entries[..];
+    for _ in 0..count {
+        let length = decode_key(&mut rest).and_then(|_| decode_varint(&mut rest)).expect("this writer encoded it");
+        rest = &rest[length as usize..];
+    }
+    entries.split_to(entries.len() - rest.len())
 }
 
 fn begin_field(number: u32, length: usize, buffer: &mut impl BufMut) {

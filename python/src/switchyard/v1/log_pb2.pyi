@@ -83,6 +83,7 @@ class Batch(_message.Message):
     FENCE_FIELD_NUMBER: _builtins.int
     GENERATION_FIELD_NUMBER: _builtins.int
     ENTRIES_EACH_FIELD_NUMBER: _builtins.int
+    DIVISIBLE_FIELD_NUMBER: _builtins.int
     sequence: _builtins.int
     """Counts the writer's batches from 0. Only the next one is accepted; an earlier
     one gets its original answer. A failed condition uses its number up, and a
@@ -102,6 +103,10 @@ class Batch(_message.Message):
     """For a client that joins several callers' batches under one token, to save the log
     work: each of those has this many entries. Readers are then told their bounds.
     """
+    divisible: _builtins.bool
+    """With entries_each: no other attempt at this batch may have landed, so the client could still send its callers'
+    batches apart. It is then refused if it would cross a quota of bytes stored. See Error.at_stored_quota.
+    """
     @_builtins.property
     def entries(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
         """Up to 1 MiB in all, and up to 8,192 of them. There may be none, to raise the fence."""
@@ -115,10 +120,11 @@ class Batch(_message.Message):
         fence: _builtins.int = ...,
         generation: _builtins.int | None = ...,
         entries_each: _builtins.int = ...,
+        divisible: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "_generation", b"_generation", "expect_tail", b"expect_tail", "generation", b"generation"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "_generation", b"_generation", "entries", b"entries", "entries_each", b"entries_each", "expect_tail", b"expect_tail", "fence", b"fence", "generation", b"generation", "sequence", b"sequence"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "_generation", b"_generation", "divisible", b"divisible", "entries", b"entries", "entries_each", b"entries_each", "expect_tail", b"expect_tail", "fence", b"fence", "generation", b"generation", "sequence", b"sequence"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__expect_tail: _TypeAlias = _typing.Literal["expect_tail"]  # noqa: Y015
     _WhichOneofArgType__expect_tail: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail"]  # noqa: Y015
@@ -1607,6 +1613,7 @@ class Error(_message.Message):
     NONE_REACHED_LOG_FIELD_NUMBER: _builtins.int
     MAY_HAVE_CHANGED_FIELD_NUMBER: _builtins.int
     FORGOTTEN_FIELD_NUMBER: _builtins.int
+    AT_STORED_QUOTA_FIELD_NUMBER: _builtins.int
     code: Global___Error.Code.ValueType
     message: _builtins.str
     value: _builtins.int
@@ -1626,6 +1633,10 @@ class Error(_message.Message):
     """
     may_have_changed: _builtins.bool
     """With STALE: this very attempt may have made the change, so do not send it with a new revision."""
+    at_stored_quota: _builtins.bool
+    """With no_room_for_oldest: the limit is a quota of bytes stored. If that was the batch's only attempt, no batch
+    behind it has landed either. It may then be divided, and all be sent under a new name.
+    """
     @_builtins.property
     def forgotten(self) -> Global___Error.Forgotten:
         """With ALREADY_LANDED, unless the batches landed before cluster version 3."""
@@ -1641,10 +1652,11 @@ class Error(_message.Message):
         none_reached_log: _builtins.bool = ...,
         may_have_changed: _builtins.bool = ...,
         forgotten: Global___Error.Forgotten | None = ...,
+        at_stored_quota: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["forgotten", b"forgotten"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt_did_not_land", b"attempt_did_not_land", "code", b"code", "forgotten", b"forgotten", "may_have_changed", b"may_have_changed", "message", b"message", "no_room_for_oldest", b"no_room_for_oldest", "none_reached_log", b"none_reached_log", "value", b"value"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["at_stored_quota", b"at_stored_quota", "attempt_did_not_land", b"attempt_did_not_land", "code", b"code", "forgotten", b"forgotten", "may_have_changed", b"may_have_changed", "message", b"message", "no_room_for_oldest", b"no_room_for_oldest", "none_reached_log", b"none_reached_log", "value", b"value"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
