@@ -15,12 +15,16 @@ import (
 func newAdmitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "admit NAME...",
-		Short: "Let nodes into a restored cluster that has TLS",
+		Short: "Let nodes into a restored cluster",
 		Long: `A restore may have lost every record that a node was retired, while that machine's key is
 still valid. So a restored cluster takes only the certificates of its initial members, and
 of the nodes that you admit. That goes for new nodes too, however much later they join.
 
-A cluster that was never restored, or that has no certificates, needs no admission.`,
+With or without TLS, a node that brings its old disk after a log has resumed waits for this
+command, since the cluster might be a rehearsal. Start that node first: an earlier admission
+does not count.
+
+A cluster that was never restored needs no admission.`,
 		Example:           `  switchyard node admit d e --as-node certs/a`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}

@@ -87,18 +87,19 @@ func (r *incarnation) announceHistory(request *http.Request) {
 }
 
 // hearOfHistory queues the history in a request for [incarnation.recordOutsiders]. The sender keeps asking, so one that finds no room comes again.
-func (r *incarnation) hearOfHistory(request *http.Request) {
+// It returns the sender's name, if that has been restored from this cluster's backup.
+func (r *incarnation) hearOfHistory(request *http.Request) (sender string) {
 	self, fields := r.dataDir.get(), strings.Fields(request.Header.Get(historyHeader))
-	if len(fields) != 3 || controller.CheckName("node", fields[0]) != nil || lineage.Number(fields[2]) == 0 {
-		return
+	if len(fields) != 3 || controller.CheckName("node", fields[0]) != nil || lineage.Number(fields[2]) == 0 || fields[1] != self.Backup {
+		return ""
 	}
-	if self.Descent == nil || fields[1] != self.Backup || fields[2] == self.Descent.Parent() {
-		return
+	if self.Descent != nil && fields[2] != self.Descent.Parent() {
+		select {
+		case r.outsiders <- lineage.Disk(fields[0], fields[2], nil, nil):
+		default:
+		}
 	}
-	select {
-	case r.outsiders <- lineage.Disk(fields[0], fields[2], nil, nil):
-	default:
-	}
+	return fields[0]
 }
 
 // recordOutsiders tells the restore of the histories that this node has heard of.

@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 	"github.com/switchyard-log/switchyard/loop"
@@ -19,21 +24,101 @@ import (
 // If that disk joined, it would delete what the rehearsal has trimmed, and would be of the rehearsal's history from then on.
 //
 // A disk that was only away stopped when the others did, so neither it nor they have heard more of the other than that holds.
-// If one side has, then either it is an older copy or the parent kept running, and only the operator knows which.
+// If one side has, then either it is an older copy or the parent kept running, and it stays out.
+//
+// If neither has, no byte anywhere tells a rehearsal from the real restore. So the disk waits until the operator of that cluster admits it.
+// An admission from before its start does not count: a rehearsal that follows the runbook admits every name.
 
-var errNobodyAnswers = errors.New("no node of the cluster has answered")
+// admissionSlack is how long before a node's start an admission still counts, since a script's next command may overtake that start.
+const admissionSlack = 2 * time.Second
 
-// checkLateArrival keeps a restored directory out of a cluster whose logs have gone on, unless their counts agree.
+var (
+	errNobodyAnswers = errors.New("no node of the cluster has answered")
+	errNotAdmitted   = errors.New("the cluster has gone on, and has not admitted this node since it started")
+)
+
+// A lateness is an incarnation's part in late arrivals, its own or others'.
+type lateness struct {
+	began, askedForAdmission time.Time
+	// lateAskers have asked for this node's info since a log went on, and admissions are the 'node admit' commands that it has served.
+	lateAskers, admissions lastTimes
+}
+
+// A lastTimes remembers when something last happened to each of some nodes. It is safe for concurrent use.
+type lastTimes struct {
+	mu sync.Mutex
+	at map[string]time.Time
+}
+
+// maxLastTimes bounds the names in a [lastTimes]. One that is forgotten only has to ask, or be admitted, again.
+const maxLastTimes = 1024
+
+func (l *lastTimes) note(names ...string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, name := range names {
+		if l.at == nil || len(l.at) == maxLastTimes {
+			l.at = map[string]time.Time{}
+		}
+		l.at[name] = time.Now()
+	}
+}
+
+func (l *lastTimes) ages() map[string]time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ages := map[string]time.Duration{}
+	for name, at := range l.at {
+		ages[name] = time.Since(at)
+	}
+	return ages
+}
+
+// hasGoneOn reports whether a log has resumed in this node's cluster. The manifest learns of that a moment after the metadata store.
+func (r *incarnation) hasGoneOn(ctx context.Context) bool {
+	if wentOn := r.dataDir.wentOn(); wentOn || !r.isReady() {
+		return wentOn
+	}
+	resumed, err := loop.Run(ctx, r.loop, func(*loop.Task) (bool, error) {
+		return slices.ContainsFunc(r.engine.Store.Chains(), func(c *chain.Chain) bool { return c.Recovery == nil }), nil
+	})
+	return resumed || err != nil
+}
+
+// lateProblems names the nodes whose restored directories are waiting to be admitted.
+func (r *incarnation) lateProblems() (found []finding.Finding) {
+	asked := r.lateAskers.ages()
+	for _, name := range slices.Sorted(maps.Keys(asked)) {
+		if asked[name] < complainEvery && r.engine.Peers.Get(name).Down {
+			found = append(found, finding.NodeLate.Only(name)...)
+		}
+	}
+	return found
+}
+
+func (r *incarnation) askForAdmission(cluster string) {
+	if time.Since(r.askedForAdmission) < complainEvery {
+		return
+	}
+	r.askedForAdmission = time.Now()
+	r.config.Logger.Warn(fmt.Sprintf("history %s has resumed its logs without this node. If that is your restore, run 'switchyard node admit %s' there now. "+
+		"If it is a rehearsal, stop every node, move the rehearsal's directories away, and restore again", cluster, r.config.Name))
+}
+
+// checkLateArrival keeps a restored directory out of a cluster whose logs have gone on, unless their counts agree and it has been admitted.
 // Before any log has gone on, the witnesses and the rebuild deal with older copies. It returns errNobodyAnswers if it could compare nothing.
 func (r *incarnation) checkLateArrival(cluster string, addresses []string) error {
 	self := r.dataDir.get()
+	if self.Cluster != "" || self.Left.ID == "" {
+		return nil
+	}
 	own, err := vouch.Parse(*r.dataDir.lastCounter.Load())
-	if self.Cluster != "" || self.Left.ID == "" || err != nil {
-		return nil // A damaged record gives the disk a new identity anyway.
+	if err != nil {
+		own = vouch.Record{} // A damaged record gives the disk a new identity anyway.
 	}
 	var (
-		asking   errgroup.Group
-		answered atomic.Bool
+		asking                   errgroup.Group
+		answered, late, admitted atomic.Bool
 	)
 	for _, address := range addresses {
 		asking.Go(func() error {
@@ -41,9 +126,14 @@ func (r *incarnation) checkLateArrival(cluster string, addresses []string) error
 			if err != nil || other.Cluster != cluster {
 				return nil
 			}
+			age, named := other.Admissions[self.Node]
+			if founder := other.Tickets[self.Node] == self.Ticket; founder || named && age < time.Since(r.began)+admissionSlack {
+				admitted.Store(true)
+			}
 			if answered.Store(true); len(other.Own) == 0 {
 				return nil
 			}
+			late.Store(true)
 			var why string
 			switch {
 			case own.Lacks(self.Disk, 0, other.Heard[self.Node]):
@@ -57,10 +147,16 @@ func (r *incarnation) checkLateArrival(cluster string, addresses []string) error
 				"and start on an empty one. If it is a rehearsal, stop every node, move the rehearsal's directories away, and restore again", cluster, r.config.Dir, why)
 		})
 	}
-	if err := asking.Wait(); err != nil || answered.Load() {
+	switch err := asking.Wait(); {
+	case err != nil:
 		return err
+	case !answered.Load():
+		return errNobodyAnswers
+	case late.Load() && !admitted.Load():
+		r.askForAdmission(cluster)
+		return errNotAdmitted
 	}
-	return errNobodyAnswers
+	return nil
 }
 
 // awaitFirstComers is [incarnation.checkLateArrival] for a store that is an operator's own. Such a store outlasts its cluster, so it may hold
@@ -71,10 +167,11 @@ func (r *incarnation) awaitFirstComers(cluster string) error {
 		if err != nil || len(joined) == 0 {
 			return err
 		}
-		if err := r.checkLateArrival(cluster, joined); !errors.Is(err, errNobodyAnswers) {
+		switch err := r.checkLateArrival(cluster, joined); {
+		case errors.Is(err, errNotAdmitted):
+		case !errors.Is(err, errNobodyAnswers):
 			return err
-		}
-		if time.Since(complained) > complainEvery {
+		case time.Since(complained) > complainEvery:
 			complained = time.Now()
 			r.config.Logger.Warn(fmt.Sprintf("etcd holds history %s, which began without this data directory, and none of its nodes answers. "+
 				"If that is your restore, start one of them. If it is a rehearsal, or they are gone, stop every node, delete etcd's keys under %s, and restore again", cluster, storePrefix))

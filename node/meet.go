@@ -58,6 +58,8 @@ type nodeInfo struct {
 	Heard map[string][]vouch.Counter `json:"heard,omitempty"`
 	// Own has its disk's counters, if a restored directory is asking and a log has gone on. See [incarnation.checkLateArrival].
 	Own []vouch.Counter `json:"own,omitempty"`
+	// Admissions says how long ago this node was told to admit each of some others, if a restored directory is asking.
+	Admissions map[string]time.Duration `json:"admissions,omitempty"`
 	// Starting is set until the node has reached its cluster's metadata store.
 	Starting bool `json:"starting,omitempty"`
 
@@ -66,7 +68,11 @@ type nodeInfo struct {
 }
 
 func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request) {
-	r.hearOfHistory(request)
+	asker := r.hearOfHistory(request)
+	late := asker != "" && r.hasGoneOn(request.Context())
+	if late {
+		r.lateAskers.note(asker)
+	}
 	self := r.dataDir.get()
 	w.Header().Set("Content-Type", "application/json")
 	c := nodeInfo{
@@ -75,9 +81,12 @@ func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request
 	}
 	if recorded, err := vouch.Parse(*r.dataDir.lastCounter.Load()); err == nil {
 		c.Heard = recorded.Counters()
-		if request.Header.Get(historyHeader) != "" && r.dataDir.wentOn() {
+		if late {
 			c.Own = recorded.Own
 		}
+	}
+	if asker != "" {
+		c.Admissions = r.admissions.ages()
 	}
 	c.Waiting, c.Lacking = r.dataDir.waiting.Load(), r.dataDir.wholeAs.Load() != self.Disk
 	if moved := r.book.shared.Load(); moved != nil {
@@ -178,6 +187,9 @@ func (r *incarnation) findCluster() error {
 		if i := slices.IndexFunc(nodeInfos, r.suits); i >= 0 {
 			err := r.checkLateArrival(nodeInfos[i].Cluster, union(slices.Collect(maps.Values(nodeInfos[i].Nodes)), seeds[i:i+1]))
 			if errors.Is(err, errNobodyAnswers) { // That node has only just stopped.
+				continue
+			} else if errors.Is(err, errNotAdmitted) {
+				sleep.For(r.ctx, 10*meetPause) // If the node is stopping, the next round finds nobody, and ends.
 				continue
 			} else if err != nil {
 				return err

@@ -1,6 +1,6 @@
 # A restored live disk joins a rehearsal that was started again
 
-Found by a tester, a loss. **Partly fixed.**
+Found by a tester, a loss. **Fixed.**
 
 - **How it showed.** Four of a rehearsal's five machines were started as they were, beside one live disk that had been restored. The disk joined them, and made two of their disks pass for older copies.
   From then on it was of the rehearsal's history. A restore with `--from` the live history refused it, and told the operator to move it away.
@@ -8,7 +8,9 @@ Found by a tester, a loss. **Partly fixed.**
 - **Fix.** Before a restored disk joins a cluster whose logs have gone on, it compares its counts with each node's. If either side has heard more of the other than that holds, the node exits and leaves its directory as it is.
 - **Rejected.** To compare before the logs have gone on too. A current disk must be able to refute older ones then, or those would go on without it.
 - **Cost.** An older copy of a disk that is late for a real restore no longer joins by itself. The operator starts that node on an empty directory.
-- **Still open.** A disk whose counts show nothing does join: the rehearsal had no copy of it, and it has heard nothing since from the originals of the disks that answer. It has the same bytes as a late disk, and [keeps what only it may hold](late-disk-deletes-only-copy.md).
+- **Second fix.** A disk whose counts showed nothing still joined: the rehearsal had no copy of it, and the live cluster had not run since.
   No node can tell these two runs apart. In one, five nodes stop, four are restored for real, and the fifth follows a minute later. In the other, the four are copies, which the operator means as a rehearsal.
-  Only a question about every late disk would, and that was [rejected](late-disk-deletes-only-copy.md), not tried. The marked test is `TestTheRealRestoreTakesALiveDiskThatHasMetARehearsal`.
-- **Tests.** `TestARestoredDiskDoesNotJoinARehearsalThatIsRunning` and `TestARestoredDiskDoesNotJoinARehearsalOnAnOwnEtcd`, in `test/e2e`.
+  So every restored disk that comes after a log has resumed [waits for `node admit`](../../node/late.go), with or without TLS. An admission from before that node's start does not count, since a rehearsal that follows the runbook admits every name.
+- **Its cost.** One more command for a machine that is over five seconds late for a real restore. The cluster serves meanwhile, and `status` and the node's log name the command.
+- **Not asked.** A disk that comes before any log has resumed, as every node but the initial members does. It is one of that restore's inputs, so the rebuild takes all that it holds. A later restore continues that history with `--from`.
+- **Tests.** `TestARestoredDiskDoesNotJoinARehearsalThatIsRunning`, `TestARestoredDiskDoesNotJoinARehearsalOnAnOwnEtcd`, `TestTheRealRestoreTakesALiveDiskThatHasMetARehearsal` and `TestALateDiskJoinsOnceItIsAdmitted`, in `test/e2e`.

@@ -2,12 +2,12 @@ package e2e
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
@@ -136,9 +136,6 @@ func TestARestoreReachesAnOwnEtcdThatHasTheClustersAuthority(t *testing.T) {
 // The rehearsal had no copy of n5, and the live cluster has not run since the others were copied. So no count shows a difference.
 func TestTheRealRestoreTakesALiveDiskThatHasMetARehearsal(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "live-disk-joins-rehearsal") {
-		return
-	}
 	c := start(t, tolerantCluster(5))
 	c.createLog(t, "orders", on("n1", "n2", "n5"), "first")
 	c.awaitAllHealthy(t)
@@ -147,15 +144,48 @@ func TestTheRealRestoreTakesALiveDiskThatHasMetARehearsal(t *testing.T) {
 	liveDisks := c.copyDisks(t)
 
 	c.prepareRestore(t, c.Nodes())
-	c.startReady(t, others)
+	c.startReady(t, others[:3])
+	c.command(t).ok("node", "admit", "n4", "n5") // The rehearsal follows the runbook.
+	c.startReady(t, others[3:])
 	requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "rehearsed", 1)
 	require.NoError(t, n5[0].Start())
-	if n5[0].WaitReady(bounded(t)) == nil {
-		c.awaitManifests(t, `"restores"`)
-	}
+	awaitComplaint(t, n5[0], "has resumed its logs without this node")
 
 	c.Kill()
 	liveDisks(others...)
 	c.restore(t, c.Nodes(), "--from", live)
 	c.requireAgreement(t, "orders", []string{"first"})
+}
+
+func TestALateDiskJoinsOnceItIsAdmitted(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"embedded", "own etcd"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			config := tolerantCluster(5)
+			restore := func(c *cluster) { c.Kill(); c.prepareRestore(t, c.Nodes()) }
+			if kind == "own etcd" {
+				store := etcdtest.Start(t, etcd.Metadata)
+				config.Metadata, restore = store.Endpoints(), func(c *cluster) { c.restoreOnOwnEtcd(t, store) }
+			}
+			c := start(t, config)
+			c.createLog(t, "orders", on("n1", "n2", "n5"), "first")
+			c.awaitAllHealthy(t)
+			c.awaitManifests(t, `"orders"`)
+			run, n5 := c.command(t), c.Node("n5")
+
+			restore(c)
+			c.startReady(t, c.Nodes()[:4])
+			requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "second", 1)
+			require.NoError(t, n5.Start())
+			await(t, "the status asks about n5", func() bool {
+				status, _, _ := run.run([]string{"status"})
+				return strings.Contains(status, "'switchyard node admit n5'")
+			})
+			awaitComplaint(t, n5, "'switchyard node admit n5'")
+			run.ok("node", "admit", "n5")
+			require.NoError(t, n5.WaitReady(bounded(t)))
+			c.requireAgreement(t, "orders", []string{"first", "second"})
+		})
+	}
 }

@@ -33,6 +33,7 @@ func (c *cluster) restore(t *testing.T, nodes []*localcluster.Process, args ...s
 // startReady starts some nodes, and waits for those alone.
 func (c *cluster) startReady(t *testing.T, nodes []*localcluster.Process) {
 	t.Helper()
+	defer c.AdmitLateNodes()()
 	for _, p := range nodes {
 		require.NoError(t, p.Start())
 	}

@@ -157,6 +157,7 @@ var (
 
 // attend follows the advice of a restore that runs. It reports false if that is to restore again.
 func (o *operator) attend(said func() []string) (serves bool) {
+	defer o.AdmitLateNodes()()
 	advised, unasked := map[string]time.Time{}, time.Now()
 	due := func(advice string) bool {
 		since, before := advised[advice]

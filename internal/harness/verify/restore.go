@@ -158,6 +158,7 @@ func (n *nemesis) finishRestore() bool {
 		n.workload.restores.Add(1)
 		n.workload.betweenLives.Unlock()
 	}()
+	defer n.cluster.AdmitLateNodes()()
 	return n.workload.mustFinish(checker.ServiceResumes, "the restored logs did not go on", func(ctx context.Context) error {
 		if err := n.cluster.WaitReady(ctx); err != nil {
 			return err
