@@ -57,7 +57,10 @@ func (l Log) MayDescendFrom(id uint64) bool {
 
 // KeepSourceCounts must come before an import with a generation or an epoch that [dedup.Outgrows] the counts last returned.
 func (l Log) KeepSourceCounts(t *loop.Task, now chain.SourceCounts) (chain.SourceCounts, error) {
-	if c := l.Chain(); l.engine.Store.ClusterVersion() < version.V3 || c.Left() != nil || !dedup.Outgrows(now.Report(), c.SourceCounts.Report()) {
+	if l.engine.Store.ClusterVersion() < version.V3 { // A node of 0.2.0 ignores the counts, and must still arrive at the same epoch.
+		now = chain.SourceCounts{Generation: dedup.WithoutResets(now.Generation)}
+	}
+	if c := l.Chain(); c.Left() != nil || !dedup.Outgrows(now.Report(), c.SourceCounts.Report()) {
 		return c.SourceCounts, nil
 	}
 	err := l.log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.RaiseSourceCounts(now), c.Refusal() })

@@ -10,7 +10,6 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
@@ -70,9 +69,12 @@ func TestAPromotedLogIsNotCopiedToAClusterThatMayHaveOlderNodes(t *testing.T) {
 
 func TestALogThatIsRestoredAcrossAGapBeginsAGenerationAtItsOwnLoss(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "restored-log-keeps-leader") {
-		return
-	}
+	t.Run("its promotion is lost too", func(t *testing.T) { restoreAcrossAGap(t, "n5") })
+	t.Run("its promotion is kept", func(t *testing.T) { restoreAcrossAGap(t, "n1") })
+}
+
+func restoreAcrossAGap(t *testing.T, promotedOn string) {
+	t.Parallel()
 	c := start(t, localcluster.Config{Nodes: 5, NodeArgs: []string{"--initial-cluster-version", "2"}})
 	run, backup := c.command(t), "file://"+t.TempDir()
 	loseEnd := func(log, node string) {
@@ -86,8 +88,19 @@ func TestALogThatIsRestoredAcrossAGapBeginsAGenerationAtItsOwnLoss(t *testing.T)
 	run.ok("log", "backup", "source", "--to", backup)
 	loseEnd("source", "n4")
 	run.fails("log", "backup", "source", "--to", backup) // It still records the source's generation.
-	run.ok("log", "restore", "restored", "--from", backup, "--replicas", "1", "--nodes", "n5", "--pin", "--yes")
+	run.ok("log", "restore", "restored", "--from", backup, "--replicas", "1", "--nodes", promotedOn, "--pin", "--yes")
+	if promotedOn != "n5" {
+		run.ok("swap", "restored", "--replicas", "1", "--nodes", "n5", "--pin", "--yes")
+	}
 	before := generation()
 	loseEnd("restored", "n5")
 	require.Greater(t, generation(), before, "the loss has shut no leader out")
+
+	// A fork from before a gap has such a generation too, and its backup can be restored.
+	backup = "file://" + t.TempDir()
+	run.ok("log", "copy", "source", "fork", "--before", "0")
+	run.with("forked\n").ok("append", "fork")
+	run.ok("log", "backup", "fork", "--to", backup)
+	run.ok("log", "restore", "again", "--from", backup)
+	require.Equal(t, []string{"forked"}, readAll(t, c.client.Log("again")))
 }

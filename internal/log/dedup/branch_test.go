@@ -44,4 +44,8 @@ func TestALongLineOfPromotionsHasRisingGenerationsThatJSONCarriesExactly(t *test
 func TestOnlyAPromotionBranchesAGeneration(t *testing.T) {
 	require.True(t, Branched(promoted(t, 0, 12345).Generation, 0))
 	require.False(t, Branched(2_000_000_000_000, 100), "a backup may end before the gap that gave its log this generation")
+	require.False(t, Branched(2_000_000_010_000, 100), "so may a fork")
+	for branch := uint64(1); branch < 1000; branch++ {
+		require.True(t, Branched(promoted(t, 0, branch*1000).Generation, 0), branch)
+	}
 }

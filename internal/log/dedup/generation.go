@@ -15,6 +15,16 @@ func (t *Table) EndLost() {
 	t.Generation = max(t.Generation, uint64(t.Tail)/resetRange*resetRange+t.Generation%resetRange)
 }
 
+// WithoutResets returns the part of a generation that comes from lost ends and branches.
+func WithoutResets(generation uint64) uint64 { return generation - generation%resetRange }
+
+// PassSource is for a promoted copy whose generation [Table.EndLost] may not have raised, since its source had been across such a gap already.
+// It takes a small step, so that the next lost end raises the generation even at a node of 0.2.0.
+func (s *State) PassSource() { s.Generation += resetRange }
+
+// followsGap reports whether a generation comes from lost ends alone. A log goes on after one at a multiple of a trillion, and no branch lands near that.
+func followsGap(generation uint64) bool { return generation%1_000_000_000_000 < 100*resetRange }
+
 // branches is how many generations a copy chooses from. It is a prime, so that no two gaps of a log lead to the same choice.
 // With many more, a line of a few hundred promotions would pass 2^53, beyond which JavaScript rounds the numbers in JSON.
 const branches = 4_194_301
@@ -28,15 +38,18 @@ func (s *State) BranchOff(branch uint64) {
 	if branch != 0 {
 		wanted := (branch%branches + uint64(s.Tail)/resetRange) % branches
 		s.Generation += (wanted + branches - s.Generation/resetRange%branches) % branches * resetRange
+		for followsGap(s.Generation) {
+			s.PassBranches()
+		}
 	}
 }
 
 // PassBranches moves beyond every generation that a lost promotion can have picked.
 func (s *State) PassBranches() { s.Generation += branches * resetRange }
 
-// Branched reports whether a promoted log's generation is beyond the reach of [Table.EndLost], as a promotion's branch makes it.
+// Branched reports whether a promoted log's generation has a branch that takes it beyond the reach of [Table.EndLost].
 func Branched(generation uint64, tail batch.Position) bool {
-	return generation%resetRange >= promotionResets && generation/resetRange > uint64(tail)/resetRange
+	return generation%resetRange >= promotionResets && generation/resetRange > uint64(tail)/resetRange && !followsGap(generation)
 }
 
 // inGeneration reports whether a record belongs to the log's generation.
