@@ -552,7 +552,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A swap of a log with `--retain-bytes` can outlast the command's timeout](bugs/swap-waits-for-checkpoint.md) | Found by a model reviewing the code, a stall | Fixed |
 | [Clients wait 1.5 s for a node that freezes just after another was lost](bugs/second-fault-finds-no-spare.md) | Found by a benchmark, a slowdown | **Open** |
 | [Moving to a new authority cuts off every running command for good](bugs/new-authority-strands-clients.md) | Found by a model testing the operator's tools, a stall | Fixed |
-| [A restore of a half-upgraded cluster splits it](bugs/mixed-builds-split-restore.md) | Found by a model testing the operator's tools, a stall | **Open** |
+| [A restore of a half-upgraded cluster splits it](bugs/mixed-builds-split-restore.md) | Found by a model testing the operator's tools, a stall | Fixed |
 | [A sequencer whose link has loss and jitter holds appends up for over 10 s](bugs/lossy-link-keeps-log.md) | Found by a model testing the core, a stall | Fixed |
 | [The balancer moves no copy while appends exceed 32 MiB a second](bugs/busy-cluster-stays-uneven.md) | Found by a benchmark, uneven disks | **Open** |
 | [`status` says that a log cannot keep up when only one node is slow](bugs/slow-gateway-blames-log.md) | Found by the recorder, a wrong status | Fixed |
@@ -688,8 +688,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A swap that waits behind others ends with an unknown outcome](bugs/waiting-swap-ends-unknown.md) | Found by a test that failed on busy cores, a broken promise | Fixed |
 | [A simulated node answers before its first count is on its disk](bugs/simulated-node-answers-before-count.md) | Found by the simulator, a false alarm | Fixed |
 | [Readers of history hold up the appends after a swap](bugs/history-yields-too-slowly.md) | Found by the simulator, a slowdown | Fixed |
-| [At cluster version 2, a restored log keeps its generation through an accepted loss](bugs/restored-log-keeps-leader.md) | Found by a model testing the copies, a wrong answer | **Open** |
+| [At cluster version 2, a restored log keeps its generation through an accepted loss](bugs/restored-log-keeps-leader.md) | Found by a model testing the copies, a wrong answer | Fixed |
 | [A copier refuses an encrypted backup in which 0.2.0 has replaced a part](bugs/smaller-encrypted-part-refused.md) | Found by a model testing the fixes to backups, a refusal | Fixed |
 | [A lost archive directory blocks a new archive on another volume](bugs/lost-archive-blocks-new-one.md) | Found by a model testing the fixes to backups, a stall | Fixed |
 | [`purge-archives` waits in silence while the next archive is unreadable](bugs/purge-waits-in-silence.md) | Found by a model testing the fixes to archives, a stall | Fixed |
-| [At cluster version 2, a restored log keeps its generation through an accepted loss](bugs/restored-log-keeps-leader.md) | Found by a model testing the copies, a wrong answer | Fixed |

@@ -12,12 +12,14 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
@@ -32,6 +34,8 @@ import (
 const (
 	nodeInfoTimeout  = time.Second
 	maxNodeInfoBytes = 1 << 20
+	// askingHost is the host in one node's request to another, which need not know the name that led to it.
+	askingHost = "localhost"
 	// A node that cannot find its cluster asks again every meetPause, and says so every complainEvery.
 	meetPause     = 20 * time.Millisecond
 	complainEvery = 5 * time.Second
@@ -43,6 +47,8 @@ type nodeInfo struct {
 	Ticket  uint64 `json:"ticket"`
 	Process uint64 `json:"process"`
 	Address string `json:"address"`
+	// Supports is the newest cluster version that it knows, or zero at 0.2.0.
+	Supports version.Version `json:"supports,omitempty"`
 	// Retired names the nodes whose certificates it refuses.
 	Retired []string `json:"retired,omitempty"`
 	// The rest is empty until the node has a cluster.
@@ -68,6 +74,11 @@ type nodeInfo struct {
 }
 
 func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request) {
+	supports, _ := strconv.ParseUint(request.Header.Get(supportsHeader), 10, 32)
+	if err := r.dataDir.checkBuild("this node", version.Version(supports)); err != nil && request.Host == askingHost {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
 	asker := r.hearOfHistory(request)
 	late := asker != "" && r.hasGoneOn(request.Context())
 	if late {
@@ -77,7 +88,7 @@ func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request
 	w.Header().Set("Content-Type", "application/json")
 	c := nodeInfo{
 		Node: self.Node, Ticket: self.Ticket, Process: r.dataDir.process, Address: r.config.Advertise, Retired: self.Retired,
-		charter: self.charter, Size: self.Members.Size, Memberships: self.Members.Memberships, Starting: !r.isReady(),
+		charter: self.charter, Size: self.Members.Size, Memberships: self.Members.Memberships, Starting: !r.isReady(), Supports: version.Newest,
 	}
 	if recorded, err := vouch.Parse(*r.dataDir.lastCounter.Load()); err == nil {
 		c.Heard = recorded.Counters()
@@ -104,7 +115,8 @@ func (r *incarnation) fetchNodeInfoWithin(ctx context.Context, address string, t
 	if err != nil {
 		return c, err
 	}
-	request.Host = "localhost" // The node need not know the name that led to it.
+	request.Host = askingHost
+	request.Header.Set(supportsHeader, strconv.Itoa(int(version.Newest)))
 	r.announceHistory(request)
 	// TLS, if there is any, comes with the connection.
 	var certified atomic.Value
@@ -251,6 +263,8 @@ func (r *incarnation) gatherNodeInfos(addresses []string) ([]nodeInfo, []error) 
 	for i, address := range addresses {
 		asking.Go(func() {
 			if nodeInfo, err := r.fetchNodeInfo(ctx, address); err != nil {
+				errs[i] = err
+			} else if err := r.dataDir.checkBuild(nodeInfo.Node, nodeInfo.Supports); err != nil {
 				errs[i] = err
 			} else if initialMembers := r.config.InitialMembers; len(initialMembers) > 0 && initialMembers[nodeInfo.Node] != address {
 				errs[i] = fmt.Errorf("%s is node %s, which the initial members do not have there", address, nodeInfo.Node)

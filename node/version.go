@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
@@ -70,4 +71,18 @@ func (r *incarnation) rememberClusterVersion() error {
 		return err
 	}
 	return r.dataDir.keepClusterVersion(v)
+}
+
+// A cluster that this build restores starts at the newest cluster version. If a node of 0.2.0 founded or joined it too, the two builds would
+// refuse each other, and each would call the other's nodes down. So they do not get that far, and both say which node needs upgrading.
+
+// supportsHeader has the newest cluster version of the node that asks for another's info. 0.2.0 sends none.
+const supportsHeader = "Switchyard-Supports"
+
+// checkBuild fails if the directory has been restored, and another node supports too old a cluster version to take part.
+func (f *dataDir) checkBuild(other string, supports version.Version) error {
+	if self := f.get(); self.Backup != "" && max(supports, version.V2) < self.required() {
+		return fmt.Errorf("%s was restored by a newer release than %s runs: start every node with that release, and the restore goes on", self.Node, other)
+	}
+	return nil
 }

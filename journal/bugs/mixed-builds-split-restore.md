@@ -1,9 +1,11 @@
 # A restore of a half-upgraded cluster splits it
 
-Found by a model testing the operator's tools, a stall. **Open.**
+Found by a model testing the operator's tools, a stall. **Fixed.**
 
-- **How it shows.** Each machine is restored with the build that it has, some with 0.2.0. `status` then calls running nodes down, and advises `node vouch` or `accept-loss`.
-  Starting all with the new build mends it with nothing lost, but no message says so.
-- **Cause.** By reading, [a restore](../../node/restore.go) requires the newest cluster version that its build knows, so the new nodes refuse the old.
-- **Not tried.** No fix has been tried yet. Try having the initial members compare versions before they found the cluster, and naming the nodes that need the new build.
-- **Test.** `TestAHalfUpgradedClusterIsRestoredWithTheBuildsThatItHas`, in `test/e2e`, which is marked. It needs 0.2.0's build, so only `make upgrade-check` runs it.
+- **How it showed.** Each machine was restored with the build that it had, some with 0.2.0. `status` then called running nodes down, and advised `node vouch` or `accept-loss`.
+  Starting all with the new build mended it with nothing lost, but no message said so.
+- **Cause.** [A restore](../../node/restore.go) requires the newest cluster version that its build knows. The nodes founded the cluster together, and the new ones then refused the old.
+- **Fix.** A restored node [compares builds](../../node/version.go) before it founds or joins a cluster with another, and tells an older one nothing. The logs of both say which release to start, and the restore then goes on.
+- **Rejected.** To restore at the older version. A node of 0.2.0 might then rebuild the logs, with the losses that this release has fixed.
+- **Cost.** Such a restore serves nothing until its initial members are upgraded. The node info has an optional field, and its request a header.
+- **Test.** `TestTheRestoreOfAHalfUpgradedClusterWaitsForTheNewBuild`, in `test/e2e`. It needs 0.2.0's build, so only `make upgrade-check` runs it.

@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -232,15 +230,8 @@ func TestThisBuildDoesNotJoinTheFirstRelease(t *testing.T) {
 	c.requireAgreement(t, "orders", []string{"first", "second"})
 }
 
-func TestAHalfUpgradedClusterIsRestoredWithTheBuildsThatItHas(t *testing.T) {
-	const variable = "EARLIER_BUILD" // A marked test runs again without its flags.
-	if os.Getenv(variable) == "" {
-		t.Setenv(variable, earlierBuild(t))
-	}
-	if knownbug.Open(t, "mixed-builds-split-restore") {
-		return
-	}
-	c := start(t, localcluster.Config{Binary: os.Getenv(variable), Nodes: 3})
+func TestTheRestoreOfAHalfUpgradedClusterWaitsForTheNewBuild(t *testing.T) {
+	c := start(t, localcluster.Config{Binary: earlierBuild(t), Nodes: 3})
 	log := c.createLog(t, "orders", nil, "a")
 	run, n1, backup := c.command(t), c.Node("n1"), filepath.Join(t.TempDir(), "backup")
 	n1.Stop()
@@ -254,6 +245,14 @@ func TestAHalfUpgradedClusterIsRestoredWithTheBuildsThatItHas(t *testing.T) {
 		run.of(p.Command[0]).ok("metadata", "restore", backup, "--name", p.Name, "--dir", p.Dir)
 		require.NoError(t, p.Start())
 	}
+	for _, p := range c.Nodes() {
+		awaitComplaint(t, p, "n1 was restored by a newer release")
+	}
+	for _, p := range c.Nodes()[1:] {
+		p.Kill()
+		p.Command[0] = localtest.Binary(t)
+	}
+	c.restart(t, c.Nodes()[1:]...)
 	status, complaint, code := run.run([]string{"status", "--wait", "--timeout", "20s"})
 	require.Zero(t, code, "%s%s", status, complaint)
 	requireAppend(t, log, "b", 1)
