@@ -556,8 +556,6 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A sequencer whose link has loss and jitter holds appends up for over 10 s](bugs/lossy-link-keeps-log.md) | Found by a model testing the core, a stall | Fixed |
 | [The balancer moves no copy while appends exceed 32 MiB a second](bugs/busy-cluster-stays-uneven.md) | Found by a benchmark, uneven disks | **Open** |
 | [`status` says that a log cannot keep up when only one node is slow](bugs/slow-gateway-blames-log.md) | Found by the recorder, a wrong status | Fixed |
-| [A burst of small appends passes a quota by up to 256 KiB](bugs/burst-passes-quota.md) | Found by a model testing quotas, a broken promise | **Open** |
-| [`status` says that a log cannot keep up when only one node is slow](bugs/slow-gateway-blames-log.md) | Found by the recorder, a wrong status | **Open** |
 | [A burst of small appends passes a quota by up to 256 KiB](bugs/burst-passes-quota.md) | Found by a model testing quotas, a broken promise | Partly fixed |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |
 | [With a thousand logs, the loss of one node stops most of them for good](bugs/handover-storm.md) | Found in a review, an outage | Fixed |
