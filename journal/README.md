@@ -375,7 +375,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Idle strangers lock out new clients and `/livez`](bugs/idle-strangers.md) | SEC8, a hang | Fixed |
 | [One reader's slow bodies get other principals' HTTP appends refused](bugs/slow-http-bodies.md) | SEC9, a broken promise | Fixed |
 | [The deduplication tables of many logs pass `--memory`, and again after a restart](bugs/deduplication-memory.md) | SEC10, a crash | Fixed |
-| [Nothing bounds the logs that the admin of a prefix makes](bugs/unbounded-logs.md) | SEC14, a crash | **Partly fixed** |
+| [Nothing bounds the logs that the admin of a prefix makes](bugs/unbounded-logs.md) | SEC14, a crash | Fixed |
 | [A `db-read` token's watches take an empty replica to 2 GB](bugs/watches-fill-replica.md) | SEC12, a crash | Fixed |
 | [A web page can use a database that has no certificates](bugs/web-page-uses-database.md) | SEC13, access | Fixed |
 | [A node that is cut off from the metadata store accepts a revoked access token](bugs/revoked-token-at-cut-off-node.md) | A4.1, access | **Partly fixed** |

@@ -14,11 +14,8 @@ import (
 
 // CreateLog makes a log with the request's layout, and waits until it takes appends.
 func (e *Engine) CreateLog(t *loop.Task, name string, request chain.SwapRequest) error {
-	if e.Store.NearlyFull() && e.Logs.Get(name) == nil {
-		return e.Store.OverShareError()
-	}
 	if e.Logs.Get(name) == nil {
-		if err := e.roomForLog(name); err != nil {
+		if err := e.roomForLog(t, name, request.By); err != nil {
 			return err
 		}
 		e.creating++
@@ -46,6 +43,9 @@ func (e *Engine) DeleteLog(t *loop.Task, name string, request uint64) error {
 // Swap returns the segment that a swap request leads to, once the log takes appends again.
 func (e *Engine) Swap(t *loop.Task, name string, request chain.SwapRequest) (*chain.Segment, error) {
 	log, err := e.Logs.Latest(t, name)
+	if err == nil && !log.Chain.KnowsRequest(request.ID) {
+		err = e.Sequencers.Quotas.CheckShare(principalOf(request.By), name)
+	}
 	if err != nil {
 		return nil, err
 	}

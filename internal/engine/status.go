@@ -208,6 +208,9 @@ func (e *Engine) describeLogs(t *loop.Task, s *ClusterStatus, heard []*nodeRepor
 		premise += fmt.Sprintln(p.Incarnation, p.Up, p.Lost, p.Since.UnixNano(), p.DiskState, p.Crowded != "")
 		roomy = roomy && p.DiskState != health.DiskFull && p.Crowded == ""
 	}
+	if e.Sequencers.Quotas.Tight() {
+		premise, roomy = premise+"tight", false
+	}
 	for _, log := range named {
 		e.diagnosed.Add(log)
 	}
@@ -240,6 +243,8 @@ func (e *Engine) diagnoseLog(s *ClusterStatus, c *chain.Chain, fault string, com
 		s.add(finding.GatewaysUnserved.With(c.Name, strings.Join(unserved, ", "), open.Sequencer))
 	} else if fault != "" {
 		s.add(finding.LogStopped.With(c.Name, fault))
+	} else if e.Sequencers.Quotas.Meter(log).Yielding() {
+		s.add(finding.DisksNearlyFull.With(c.Name))
 	} else {
 		l.Stopped = false
 	}

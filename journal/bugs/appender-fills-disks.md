@@ -1,12 +1,17 @@
 # One principal's appends fill the disks, and every log's appends are refused
 
-A4.3, access. **Partly fixed.**
+A4.3, access. **Partly fixed.** The `etcd` protocol can still be filled.
 
 - **How it showed.** It was a known limit, though [SECURITY.md](../../SECURITY.md) calls it a vulnerability if a client keeps a node from serving other principals.
   Whoever might append to one log could go on until the disks were down to their reserve. All logs then refused appends until something was trimmed. Reads went on, and nothing was lost.
 - **Cause.** The logs share the disks, and nothing limited a log's or a principal's bytes. `--retain-bytes` bounds a log only if it is set, together with `--cursor-bytes`, and the log's admin can lift both.
 - **Fix.** [Quotas](../quotas.md), which go by the same patterns as grants, and which a log's admin cannot lift. An operator has to set them.
-  To refuse the largest log by default would need space that is kept back from it. A cluster with one large log would then stop early, or a second principal could take that space too.
-- **Tests.** `TestALogThatFillsTheDisksStopsNoOther`, which sets a quota, and `TestAFullTenantWritesNothingUntilItTrims`, in `test/sim`.
-- **What is left.** No quota is set by default, and without one the bug is as it was. `TestALogThatFillsTheDisksStopsNoOtherByDefault`, in `test/sim`, is marked.
-  No fix for that has been tried yet. Try refusing the logs that store more than an equal share while some space is still free above the reserve, at the cost given above.
+- **The fix for the default.** Each disk has [a margin](../../internal/log/metering/disks.go), and whoever stores a share of all the bytes must leave that share of it.
+  A principal answers for every log that its grants let it append to, so it gains nothing from many logs, and no log needs a stored owner. Near the margin, the quotas' meters count every log.
+  Counting only what each had written into the margin was weighed. It needs no census, but each restart or other node would give half of the rest again.
+- **Tests.** `TestALogThatFillsTheDisksStopsNoOtherByDefault`, `TestATenantGainsNoSpaceBySpreadingItsEntriesOrByARestart`, `TestATenantCannotTakeTheMarginWithSwapsOrNewLogs` and `TestTheOnlyTenantMayFillTheDisks`, in `test/sim`.
+  On three real nodes with disks of 1,400 MiB, a tenant's four logs stopped 119 MiB above the reserve, and another tenant's append landed. With 0.2.0 it was refused.
+- **Cost.** A large log that has a neighbour stops a sixteenth of a disk earlier. Near the margin, the nodes exchange readings ten times a second, with one more field. A sequencer of 0.2.0 leaves no margin.
+- **What is left.** There was no time to try either of these.
+  - The logs on the `etcd` protocol share one database, which is full before the disks reach their margins. `TestALogThatFillsTheEtcdProtocolStopsNoOther`, in `test/e2e`, is marked. Try having each member report its room, and giving that a margin too.
+  - By reading, a reset of a fence is never refused, and takes 4 KiB. A log's admin could use up the margin that way.

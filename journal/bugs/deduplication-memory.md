@@ -11,7 +11,7 @@ SEC10, a crash. **Fixed.**
   cluster's together get half of one node's memory.
 - **Tests.** `TestTheDeduplicationTablesOfManyLogsKeepANodeWithinItsMemory` and `TestDeduplicationTablesThatGatherOnANodeKeepItWithinItsMemory`,
   in `test/e2e`, with the heap policy that ships.
-- **Cost.** Below about 700 MiB of `--memory`, a table is full before it has 64 MiB. While a dozen logs have filled a node's share, the others there
+- **Cost.** Below about 700 MiB of `--memory`, a table is full before it has 64 MiB. While a dozen logs have filled a node's share, that tenant's others there
   are held to 128 KiB each. Beyond four nodes, more nodes add no room for tables: more `--memory` does. Two more fields in a node's report.
 - **Attack.** The first fix bounded only what each node held. An admin of a prefix filled tables on one node and swapped each twice, so that it left no standby behind. The 13th took a third node past `--memory 256MiB`. That node now stays at 162 MiB.
-- **A related bug.** The memory is bounded, but [one tenant can take nearly all of it](unbounded-logs.md). That is open.
+- **A related bug.** [One tenant could take nearly all of that memory](unbounded-logs.md).

@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"context"
+	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -9,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 func TestALogOnEtcdGoesOnWithoutAMemberWhoseDiskIsFull(t *testing.T) {
@@ -55,5 +60,25 @@ func TestAMigrationToEtcdWaitsForRoom(t *testing.T) {
 
 		resize("2g")
 		await(t, "the migration ends", func() bool { return must(log.Moving(bounded(t)))(t).Done })
+	})
+}
+
+func TestALogThatFillsTheEtcdProtocolStopsNoOther(t *testing.T) {
+	if knownbug.Open(t, "appender-fills-disks") {
+		return
+	}
+	withSmallDisks(t, 3, []string{"n1", "n2", "n3"}, func(c *cluster) {
+		greedy, modest := c.createLog(t, "greedy", onEtcd), c.createLog(t, "modest", onEtcd)
+		c.awaitEtcdWhole(t)
+		try := func(log *client.Log, entry string) error {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			_, err := log.Append(ctx, []byte(entry))
+			return err
+		}
+		for i := 0; !strings.Contains(fmt.Sprint(try(greedy, bulky(i))), "takes no appends"); i++ {
+			time.Sleep(25 * time.Millisecond)
+		}
+		require.NoError(t, try(modest, "small"))
 	})
 }

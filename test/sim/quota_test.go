@@ -8,7 +8,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/metering"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
@@ -22,9 +21,6 @@ func TestALogThatFillsTheDisksStopsNoOther(t *testing.T) {
 
 func TestALogThatFillsTheDisksStopsNoOtherByDefault(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "appender-fills-disks") {
-		return
-	}
 	fillBesideAnotherLog(t, func(*scenario) {})
 }
 

@@ -205,6 +205,9 @@ var (
 	DisksFull = kind("LOG_NO_SPACE", Fault, Log,
 		"log %[1]q takes no appends, because the disks of %[2]v are full",
 		"trim a log, free some space or add nodes")
+	DisksNearlyFull = kind("LOG_NO_SPACE", Fault, Log,
+		"log %[1]q takes no appends, because the disks are full but for what is kept for those who store less",
+		"trim a log, free some space or add nodes")
 	ProtocolFull = kind("LOG_NO_SPACE", Fault, Log,
 		"log %[1]q takes no appends, because the %[2]s protocol is full (%[3]s)",
 		"trim a log, free some space or swap to another protocol", storeDown)

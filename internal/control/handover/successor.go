@@ -87,7 +87,7 @@ func (d *Driver) prepareSegment(t *loop.Task, log *virtuallog.Log, protocol logl
 	lazy, ok := protocol.(interface {
 		PrepareForLater(*loop.Task, loglet.Placement) error
 	})
-	if logs, _ := d.logs.Store.Counts(); ok && logs > d.FewLogs && next.Origin.Kind == "" && !log.Busy() {
+	if ok && d.logs.Store.Counts().Logs > d.FewLogs && next.Origin.Kind == "" && !log.Busy() {
 		return lazy.PrepareForLater(t, next.Placement)
 	}
 	return protocol.Prepare(t, next.Placement)

@@ -64,7 +64,7 @@ func (d *Draft) decideCopied(r *batch.Record) (_ Answer, fresh bool) {
 		r.SetBranch(d.Branch)
 	}
 	if d.Admit != nil && r.Verdict != batch.Promotion {
-		if refusal := d.Admit(len(r.Entries), false); refusal != 0 {
+		if refusal := d.Admit(*r); refusal != 0 {
 			return Answer{Code: api.Error_REFUSED, Value: refusal}, false
 		}
 	}

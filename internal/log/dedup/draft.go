@@ -31,9 +31,9 @@ type Draft struct {
 	Branch uint64
 	// OnFull, if set, is called for each append that is refused because the table is short of room.
 	OnFull func()
-	// Admit, if set, has the last word on each record that would be written, given the size of its entries.
+	// Admit, if set, has the last word on each record that would be written.
 	// It returns zero, or the value for an answer that is [Answer.OverQuota].
-	Admit func(bytes int, divisible bool) (refusal uint64)
+	Admit func(batch.Record) (refusal uint64)
 }
 
 // nobody stands for a writer that has no pending decisions, and never changes.
@@ -98,7 +98,7 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 		return Answer{Code: api.Error_REFUSED}, false
 	}
 	if d.Admit != nil && !r.EndsGeneration {
-		if refusal := d.Admit(len(r.Entries), r.Divisible); refusal != 0 {
+		if refusal := d.Admit(*r); refusal != 0 {
 			return Answer{Code: api.Error_REFUSED, Value: refusal}, false
 		}
 	}

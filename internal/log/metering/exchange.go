@@ -33,6 +33,8 @@ type reading struct {
 	Log             string
 	LogID, Admitted uint64
 	Segment         segmentSize
+	// Yielded counts the appends since the last admitted one that were refused to leave the disks to other logs.
+	Yielded uint64 `cbor:",omitempty"`
 }
 
 // A peer is how far this node has followed another's ledger.
@@ -44,6 +46,7 @@ type peer struct {
 }
 
 func (l *Ledger) serveReadings(_ string, since *bookmark, reply func(*readings, error)) {
+	l.ReviewDisks()
 	news := &readings{Until: bookmark{l.incarnation, l.version}}
 	for e := l.changed.Back(); e != nil; e = e.Prev() {
 		m := e.Value.(*Meter)
@@ -56,7 +59,7 @@ func (l *Ledger) serveReadings(_ string, since *bookmark, reply func(*readings, 
 }
 
 func (l *Ledger) poll(t *loop.Task) {
-	for ; len(l.accounts) > 0; t.Sleep(t.UntilBeat(pollEvery)) {
+	for ; l.counts(); t.Sleep(t.UntilBeat(pollEvery)) {
 		for _, n := range l.logs.Store.Nodes() {
 			if p := l.peer(n.Name); n.Name != l.endpoint.Name && !p.asking.Running() {
 				p.asking = l.endpoint.Go(func(t *loop.Task) { l.ask(t, n.Name, pollTimeout) })
@@ -68,7 +71,7 @@ func (l *Ledger) poll(t *loop.Task) {
 // Refresh brings the accounts up to date with the nodes that answer promptly.
 func (l *Ledger) Refresh(t *loop.Task) {
 	_ = loop.Each(t, slices.Clone(l.logs.Store.Nodes()), func(t *loop.Task, _ int, n metastore.Node) error {
-		if n.Name != l.endpoint.Name && len(l.accounts) > 0 {
+		if n.Name != l.endpoint.Name && l.counts() {
 			l.ask(t, n.Name, refreshTimeout)
 		}
 		return nil
@@ -114,13 +117,20 @@ func (l *Ledger) ask(t *loop.Task, node string, timeout time.Duration) {
 // take counts another node's reading, and charges the rates a share of what is new in it.
 func (m *Meter) take(node string, r reading, share float64, now time.Time) {
 	if m.heard == nil {
-		m.heard = map[string]uint64{}
+		m.heard = map[string]reading{}
 	}
-	if r.Admitted < m.heard[node] { // The node has begun to count again.
-		m.heard[node] = 0
+	last := m.heard[node]
+	if r.Admitted < last.Admitted { // The node has begun to count again.
+		last = reading{}
 	}
-	bytes := share * float64(r.Admitted-m.heard[node])
-	m.heard[node] = r.Admitted
+	if r.Yielded > 0 && r.Yielded != last.Yielded {
+		m.yielded = now
+	} else if r.Admitted > last.Admitted {
+		m.yielded = time.Time{}
+	}
+	bytes := share * float64(r.Admitted-last.Admitted)
+	m.heard[node] = r
+	m.ledger.disks.admitted.add(bytes, now, reportLag)
 	for _, a := range m.accounts {
 		a.recent.add(bytes, now, shownOver)
 		// Just after a rate is set, a meter that is older than the rate may tell of bytes that were admitted without it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
 const (
@@ -34,8 +35,14 @@ type Meter struct {
 	own     reading
 	version uint64
 	listed  *list.Element
-	// heard is each other node's last count of bytes admitted.
-	heard map[string]uint64
+	// heard is each other node's last reading.
+	heard map[string]reading
+
+	// archived is the part of stored that is in an archive, by the chain archivedIn.
+	archived   uint64
+	archivedIn *chain.Chain
+	// yielded is when an append was last refused to leave the disks to other logs, unless one has been admitted since.
+	yielded time.Time
 }
 
 type segmentSize struct{ Number, ID, Bytes uint64 }
@@ -45,25 +52,31 @@ type segmentSize struct{ Number, ID, Bytes uint64 }
 // An append is let in while there is any room, however large it is, and so none is refused for good. Against a rate, what
 // the log has appended lately counts twice. A busy log thus stops first, and leaves room for the quiet ones under the same quota.
 // Appends that have been joined must all fit the room, if they are still divisible.
-func (m *Meter) Admit(now time.Time, bytes int, divisible bool) Refusal {
+func (m *Meter) Admit(now time.Time, r *batch.Record) Refusal {
 	recent := m.recent.add(0, now, burst)
 	for _, a := range m.accounts {
-		if a.StoredBytes > 0 && (a.Stored >= a.StoredBytes || divisible && a.Stored+uint64(bytes) > a.StoredBytes) {
+		if a.StoredBytes > 0 && (a.Stored >= a.StoredBytes || r.Divisible && !r.FromCopier() && a.Stored+uint64(len(r.Entries)) > a.StoredBytes) {
 			return a.refuse(overStored)
 		}
+	}
+	if m.yields(r) {
+		m.own.Yielded, m.yielded = m.own.Yielded+1, now
+		m.publish()
+		return overShare
 	}
 	for _, a := range m.accounts {
 		if debt := a.pay(now); a.BytesPerSecond > 0 && debt+min(recent, debt) >= 2*burst.Seconds()*float64(a.BytesPerSecond) {
 			return a.refuse(overRate)
 		}
 	}
-	charge := uint64(max(bytes, leastCharge))
+	charge := uint64(max(len(r.Entries), leastCharge))
 	for _, a := range m.accounts {
 		a.debt += float64(charge)
 		a.recent.add(float64(charge), now, shownOver)
 	}
 	m.recent.add(float64(charge), now, burst)
-	m.own.Admitted += charge
+	m.ledger.disks.admitted.add(float64(charge), now, reportLag)
+	m.own.Admitted, m.own.Yielded, m.yielded = m.own.Admitted+charge, 0, time.Time{}
 	m.setStored(m.stored + charge) // This stands in until the batch is sent and measured.
 	return 0
 }
@@ -76,14 +89,20 @@ func (a *account) pay(now time.Time) float64 {
 
 // Measure takes the size of a segment from this node's sequencer.
 func (m *Meter) Measure(s *chain.Segment, bytes uint64) {
+	m.own.Segment = segmentSize{s.Number, s.ID, bytes}
+	m.publish()
+	m.learn(m.own.Segment)
+}
+
+// publish has the other nodes hear of this one's reading when they next ask.
+func (m *Meter) publish() {
 	l := m.ledger
 	l.version++
-	m.own.Log, m.own.LogID, m.own.Segment, m.version = m.log.Name(), m.log.Chain.ID, segmentSize{s.Number, s.ID, bytes}, l.version
+	m.own.Log, m.own.LogID, m.version = m.log.Name(), m.log.Chain.ID, l.version
 	if m.listed == nil {
 		m.listed = l.changed.PushBack(m)
 	}
 	l.changed.MoveToBack(m.listed)
-	m.learn(m.own.Segment)
 }
 
 func (m *Meter) unlist() {

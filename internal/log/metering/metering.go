@@ -3,6 +3,7 @@
 // The logs under one quota may have sequencers on every node, and no append may wait for another node or for the metadata store.
 // So every node keeps its own account of each quota. It charges that at once for what its own sequencers admit (meter.go), and
 // a moment later for what the other nodes' have (exchange.go). No node leads, so a failover has no account to move.
+// With or without quotas, those who store most are refused before the disks are full (disks.go).
 package metering
 
 import (
@@ -12,8 +13,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -22,12 +25,16 @@ import (
 type Ledger struct {
 	// OnMeter is called when a log that had no quota gets one.
 	OnMeter func(*virtuallog.Log)
+	// Disk is this node's.
+	Disk *disk.Store
 
 	endpoint    *rpc.Endpoint
 	incarnation uint64
 	logs        *virtuallog.Logs
 	accounts    map[string]*account // by pattern
 	meters      map[*virtuallog.Log]*Meter
+	health      *health.Table
+	disks       disks
 
 	// changed has the meters that this node's sequencers have moved, in the order of their versions. The last has this version.
 	changed list.List
@@ -61,9 +68,9 @@ type account struct {
 const shownOver = 3 * time.Second
 
 // New returns a node's ledger.
-func New(e *rpc.Endpoint, incarnation uint64, logs *virtuallog.Logs) *Ledger {
+func New(e *rpc.Endpoint, incarnation uint64, logs *virtuallog.Logs, peers *health.Table) *Ledger {
 	l := &Ledger{
-		endpoint: e, incarnation: incarnation, logs: logs,
+		endpoint: e, incarnation: incarnation, logs: logs, health: peers,
 		accounts: map[string]*account{}, meters: map[*virtuallog.Log]*Meter{}, peers: map[string]*peer{},
 	}
 	logs.OnChange(l.logChanged)
@@ -72,7 +79,7 @@ func New(e *rpc.Endpoint, incarnation uint64, logs *virtuallog.Logs) *Ledger {
 	return l
 }
 
-// Meter returns nil for a log that has no quota.
+// Meter returns nil for a log that has no quota, while the disks have ample room.
 func (l *Ledger) Meter(log *virtuallog.Log) *Meter { return l.meters[log] }
 
 // Patterns lists those of all the quotas, in order.
@@ -106,13 +113,24 @@ func (l *Ledger) quotaChanged(pattern string, q metastore.Quota) {
 	if prefix, open := strings.CutSuffix(pattern, "*"); !open {
 		l.bind(l.logs.Get(pattern))
 	} else {
-		for _, c := range l.logs.Store.Chains() {
-			if strings.HasPrefix(c.Name, prefix) {
-				l.bind(l.logs.Get(c.Name))
-			}
+		l.bindPrefix(prefix)
+	}
+	l.startPolling()
+}
+
+func (l *Ledger) bindPrefix(prefix string) {
+	for _, c := range l.logs.Store.Chains() {
+		if strings.HasPrefix(c.Name, prefix) {
+			l.bind(l.logs.Get(c.Name))
 		}
 	}
-	if exists && !l.polling.Running() {
+}
+
+// counts reports whether any log may have a meter.
+func (l *Ledger) counts() bool { return len(l.accounts) > 0 || l.disks.account != nil }
+
+func (l *Ledger) startPolling() {
+	if l.counts() && !l.polling.Running() {
 		l.polling = l.endpoint.Go(l.poll)
 	}
 }
@@ -120,7 +138,7 @@ func (l *Ledger) quotaChanged(pattern string, q metastore.Quota) {
 func (l *Ledger) logChanged(log *virtuallog.Log) {
 	if m := l.meters[log]; m != nil && !log.Deleted {
 		m.recount()
-	} else if len(l.accounts) > 0 {
+	} else if l.counts() {
 		l.bind(log)
 	}
 }
@@ -158,6 +176,9 @@ func (l *Ledger) covering(log *virtuallog.Log) (accounts []*account) {
 		if a := l.accounts[name[:n]+"*"]; a != nil {
 			accounts = append(accounts, a)
 		}
+	}
+	if l.disks.account != nil {
+		accounts = append(accounts, l.disks.account)
 	}
 	return accounts
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 )
 
 // A Refusal says which limit of which quota an append has met, and is zero if it has met none.
@@ -17,6 +18,9 @@ const (
 	overStored
 	ofPrefix
 	perLetter
+
+	// overShare is for the disks' margins. A gateway of 0.2.0 explains it as a quota "*" of bytes stored.
+	overShare = overRate | overStored | ofPrefix
 )
 
 func (a *account) refuse(limit Refusal) Refusal {
@@ -30,6 +34,9 @@ func (a *account) refuse(limit Refusal) Refusal {
 
 // Err explains the refusal of an append to a log.
 func (r Refusal) Err(log string) *api.Error {
+	if r == overShare {
+		return api.Errorf(api.Error_REFUSED, "%v", finding.DisksNearlyFull.With(log)).With(1)
+	}
 	pattern := log[:min(r/perLetter, Refusal(len(log)))]
 	if r&ofPrefix != 0 {
 		pattern += "*"

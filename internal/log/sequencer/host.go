@@ -29,6 +29,7 @@ type Host struct {
 	sequenced   map[string]*virtuallog.Log
 	onChange    func(*virtuallog.Log)
 	tables      tableCount
+	equalShare  func(log string) float64
 	wakeLine    wakeLine
 	listeners   *Listeners
 	mailboxes   map[string]*mailbox // by node
@@ -77,8 +78,8 @@ func NewHost(e *rpc.Endpoint, incarnation uint64, logs *virtuallog.Logs, peers *
 	h := &Host{Endpoint: e, incarnation: incarnation, logs: logs, peers: peers, limits: limits, roles: map[*virtuallog.Log]*role{}}
 	h.listeners, h.mailboxes, h.InlineBytes, h.OnWake = listeners, map[string]*mailbox{}, InlineBytes, func(*virtuallog.Log) {}
 	h.sequenced = map[string]*virtuallog.Log{}
-	h.Quotas = metering.New(e, incarnation, logs)
-	h.Quotas.OnMeter = h.startMetering
+	h.Quotas = metering.New(e, incarnation, logs, peers)
+	h.Quotas.OnMeter, h.equalShare = h.startMetering, logs.Store.EqualShare
 	logs.OnChange(h.arrange)
 	logs.OnIdle(h.sleepIfIdle)
 	noticesMethod.Serve(e, h.serveNotices)

@@ -14,16 +14,17 @@ import (
 
 // The sequencer enforces a log's quotas, because only it can tell a new append from the retry of one that has landed. Package metering does the counting.
 
-// meter is nil if the log has no quota.
+// meter is nil if the log has no quota, while the disks have ample room.
 func (s *Sequencer) meter() *metering.Meter { return s.host.Quotas.Meter(s.log) }
 
 // admitter returns the [dedup.Draft.Admit] for one batch.
-func (s *Sequencer) admitter(now time.Time) func(bytes int, divisible bool) uint64 {
+func (s *Sequencer) admitter(now time.Time) func(batch.Record) uint64 {
+	s.host.Quotas.ReviewDisks()
 	m := s.meter()
 	if m == nil {
 		return nil
 	}
-	return func(bytes int, divisible bool) uint64 { return uint64(m.Admit(now, bytes, divisible)) }
+	return func(r batch.Record) uint64 { return uint64(m.Admit(now, &r)) }
 }
 
 // measure tells the meter how large the segment is with the batches in flight. The checkpoint

@@ -76,11 +76,12 @@ func (h *Host) setDedupState(r *role, l *dedupState) {
 // A table is part of its log, so nothing can free it, and a restart needs it again. As in package
 // quota, one may grow while it holds less than is still free, so that the next also finds room.
 // Swaps and failovers can bring all the cluster's tables to one node, so those may take only twice what a node's may.
+// One tenant's dozen logs would leave the others next to nothing, so the tenants have equal shares of a further eighth.
 //
 // Idle names get half of the ceiling, or they would keep every new one out for good. Fingerprints never
 // leave, so those of all logs get half of the memory, and each log may have an equal share of that.
 // Every client that has gone leaves an unnamed writer, so those never get more than a part of an equal share.
-func (h *Host) ceiling(l *dedupState, now time.Time) (int, dedup.Room) {
+func (h *Host) ceiling(log string, l *dedupState, now time.Time) (int, dedup.Room) {
 	if h.TableBytes == 0 {
 		return 0, dedup.Room{}
 	}
@@ -94,6 +95,9 @@ func (h *Host) ceiling(l *dedupState, now time.Time) (int, dedup.Room) {
 	free := min(h.TableBytes-here.bytes, 2*h.TableBytes-everywhere.bytes) + own.bytes
 	forFingerprints := min(h.TableBytes/2-here.fingerprints, h.TableBytes-everywhere.fingerprints) + own.fingerprints
 	ceiling, share := max(leastCeiling, free/2), min(h.TableBytes/max(here.logs, 1), 2*h.TableBytes/max(everywhere.logs, 1))
+	if margin := h.TableBytes / 8; ceiling < margin && h.equalShare != nil {
+		ceiling = max(ceiling, int(float64(margin)*h.equalShare(log)))
+	}
 	return ceiling, dedup.Room{
 		Named: ceiling / 2, Unnamed: max(1, min(ceiling, share)/4),
 		Fingerprints: max(leastCeiling, forFingerprints, share/2),

@@ -31,7 +31,7 @@ func TestKeysThatAreLongIdleKeepNoFreshOneOutOfANodesMemory(t *testing.T) {
 		for _, l := range logs {
 			now = now.Add(time.Second)
 			var room dedup.Room
-			l.draft.Ceiling, room = h.ceiling(l, now)
+			l.draft.Ceiling, room = h.ceiling("log", l, now)
 			records := []batch.Record{room.Tell(dedup.Tick(dedup.DefaultLimits.Window, 0, dedup.DefaultLimits))}
 			for i := range 100 {
 				r := key(round, i)
@@ -49,5 +49,15 @@ func TestKeysThatAreLongIdleKeepNoFreshOneOutOfANodesMemory(t *testing.T) {
 	for _, l := range logs {
 		answer, _ := l.draft.Decide(new(key(0, 0)))
 		require.Equal(t, api.Error_EXPIRED, answer.Code)
+	}
+}
+
+func TestOneTenantsTablesLeaveMemoryForAnothers(t *testing.T) {
+	shares := map[string]float64{"greedy": 0.01, "modest": 0.25}
+	h := &Host{peers: new(health.Table), TableBytes: 64 << 20, equalShare: func(log string) float64 { return shares[log] }}
+	h.tables.sequenced = tableSize{logs: 25, bytes: h.TableBytes}
+	for log, want := range map[string]int{"greedy": leastCeiling, "modest": 2 << 20} {
+		ceiling, _ := h.ceiling(log, new(dedupState), time.Now())
+		require.Equal(t, want, ceiling, log)
 	}
 }

@@ -252,6 +252,9 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 		}
 		s.show(name, next)
 	}
+	if s.versions[name] == 0 {
+		s.names = append(s.names, name)
+	}
 	s.versions[name] = pairs[i].Revision
 	s.announceChain(name)
 	return nil

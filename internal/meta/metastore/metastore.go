@@ -92,6 +92,7 @@ type Store struct {
 	chains     map[string]*chain.Chain
 	sorted     []*chain.Chain      // the same, in order of name
 	versions   map[string]Revision // of chains, and of tombstones
+	names      []string            // the keys of versions; only appended to
 	tombstones map[string]tombstone
 	staged     map[string][]Pair // segments that no head names yet
 	// doubtStaged is set when a head has not fitted with what was staged for it. The next [Store.Sync] reads everything.
@@ -116,6 +117,8 @@ type Store struct {
 	onGarbage     []func(Bin)
 
 	segments int // of all the chains
+
+	tenantCache
 
 	cursorMirror, tokenMirror *prefixMirror
 	heardSums                 map[string]uint64      // of the last revocations from each node
@@ -147,7 +150,7 @@ type Store struct {
 // New starts to mirror kv.
 func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	s := &Store{
-		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments,
+		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments, tenantCache: tenantCache{nameTallies: map[string]nameTally{}},
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{}, quotas: map[string]quotaRecord{},
 		Cursors: new(Cursors), AccessTokens: new(AccessTokens), tombstones: map[string]tombstone{}, staged: map[string][]Pair{},
 		unrecorded: map[string]unrecorded{}, floorQueues: map[uint64]*floorQueue{}, attempts: map[*loop.Task]*Attempt{}, heardSums: map[string]uint64{},
@@ -160,6 +163,7 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	syncMethod.Serve(e, s.serveSync)
 	revokedMethod.Serve(e, s.serveRevoked)
 	s.tokenMirror = &prefixMirror{store: s, prefix: accessPrefix, apply: s.AccessTokens.apply}
+	s.OnAccessTokens(func() { s.tokenChanges++ })
 	s.cursorMirror = &prefixMirror{store: s, prefix: cursorPrefix, apply: s.Cursors.apply}
 	e.Go(s.mirror)
 	e.Go(s.cursorMirror.run)

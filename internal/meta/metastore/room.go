@@ -1,9 +1,12 @@
 package metastore
 
 import (
+	"strings"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A log's admin can add a segment with each swap, or choose segments of 4 KiB, and each is a key that
@@ -39,5 +42,29 @@ func segmentsOf(c *chain.Chain) int {
 	return c.Segments.Len()
 }
 
-// Counts returns how many logs there are, and how many names have ever had one. The tombstone of each stays for good.
-func (s *Store) Counts() (logs, names int) { return len(s.chains), len(s.versions) }
+// Counts are how many logs there are, how many segments they have, and how many names have ever had a log. The tombstone of each stays for good.
+type Counts struct{ Logs, Segments, Names int }
+
+// Counts returns those of the whole cluster.
+func (s *Store) Counts() Counts { return Counts{len(s.chains), s.segments, len(s.names)} }
+
+// A nameTally says how many of the store's first names a pattern covers.
+type nameTally struct{ first, covered int }
+
+// CountsIn returns those of a reach.
+func (s *Store) CountsIn(t *loop.Task, r Reach) (c Counts) {
+	key, names := strings.Join(r, " "), s.names
+	tally := s.nameTallies[key]
+	for i, name := range names[tally.first:] {
+		if t.Breathe(i); r.Covers(name) {
+			tally.covered++
+		}
+	}
+	s.nameTallies[key], c.Names = nameTally{len(names), tally.covered}, tally.covered
+	for _, log := range s.sorted {
+		if r.Covers(log.Name) {
+			c.Logs, c.Segments = c.Logs+1, c.Segments+log.Segments.Len()
+		}
+	}
+	return c
+}

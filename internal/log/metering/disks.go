@@ -1,0 +1,197 @@
+package metering
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Full disks stop every log, so the last of each disk's space, its margin, is kept for those who store little. Whoever stores
+// a share of all the bytes must leave that share of the margin free. One tenant with nearly all stops as the margin
+// begins, a hundred equal ones use all but a hundredth of it, and one that is alone in the cluster leaves nothing.
+//
+// Nothing is counted until a disk is near its margin. All logs then get meters, as if a quota covered them.
+const (
+	marginShare = 16
+	reviewEvery = 20 * time.Millisecond
+	reportLag   = time.Second
+	censusEvery = time.Second
+	// segmentCharge is about what a new segment takes before it has entries.
+	segmentCharge = 32 << 10
+	// yieldShownFor outlasts the pauses between a client's retries.
+	yieldShownFor = 10 * time.Second
+)
+
+// A level is how many margins a node's disk has free above its reserve.
+type level struct {
+	node    string
+	margins float64
+}
+
+// disks is what a ledger knows of the nodes' space.
+type disks struct {
+	// account covers every log while a disk is near its margin, and is nil otherwise. It has no limits.
+	account  *account
+	levels   []level // the highest first
+	reviewed time.Time
+	// admitted is what all sequencers have let in so lately that the nodes' reports may not show it.
+	admitted fading
+	census   *census
+	counting *loop.Task
+}
+
+// ReviewDisks starts or stops the counting. Whatever needs the count calls it, so an idle node has no timer for that.
+func (l *Ledger) ReviewDisks() {
+	d, now := &l.disks, l.endpoint.Now()
+	if now.Sub(d.reviewed).Abs() < reviewEvery {
+		return
+	}
+	d.reviewed, d.levels = now, d.levels[:0]
+	reserve, unreported := l.Disk.Reserve(), d.admitted.add(0, now, reportLag)
+	for _, p := range l.health.All() {
+		if p.Up && p.DiskState != health.DiskFailed {
+			free := p.Free
+			if p.Name == l.endpoint.Name {
+				free = l.Disk.Health().Free
+			}
+			room := free - min(free, reserve)
+			usable := p.Used + room
+			margin := max(usable/marginShare, min(usable/8, 2*reserve), 1) // Appends that are in flight would cross a small disk's sixteenth.
+			d.levels = append(d.levels, level{p.Name, max(float64(room)-unreported, 0) / float64(margin)})
+		}
+	}
+	slices.SortStableFunc(d.levels, func(a, b level) int { return cmp.Compare(b.margins, a.margins) })
+	near := 3.0
+	if d.account != nil {
+		near = 3.5
+	}
+	if tight := len(d.levels) > 0 && d.level(len(d.levels)) < near; tight != (d.account != nil) {
+		if d.account, d.census = nil, nil; tight {
+			d.account = new(account)
+		}
+		l.bindPrefix("")
+		l.startPolling()
+		if tight && !d.counting.Running() {
+			d.counting = l.endpoint.Go(l.keepCensus)
+		}
+	}
+}
+
+// Tight reports whether some disk is near its margin.
+func (l *Ledger) Tight() bool { return l.disks.account != nil }
+
+// level is the lowest among so many of the roomiest disks.
+func (d *disks) level(count int) float64 { return d.levels[min(count, len(d.levels))-1].margins }
+
+// A census is what all copies of each log took of the disks, a moment ago.
+type census struct {
+	metastore.Tenants
+	names []string // in order
+	// before[i] is the bytes of the logs before names[i], and the last is those of all.
+	before []uint64
+	// majority is the most disks that any log needs for an append.
+	majority int
+	shares   map[batch.PrincipalID]float64
+}
+
+func (l *Ledger) keepCensus(t *loop.Task) {
+	for pause := pollEvery; l.disks.account != nil; pause = min(2*pause, censusEvery) { // The first lack the other nodes' open segments.
+		c := &census{Tenants: l.logs.Store.Tenants(t), before: []uint64{0}, majority: 1, shares: map[batch.PrincipalID]float64{}}
+		var total uint64
+		for log := range l.logs.All(t) {
+			if m := l.meters[log]; m != nil {
+				total += m.onDisks() * uint64(max(log.Chain.Layout.Replicas, 1))
+				c.names, c.before, c.majority = append(c.names, log.Name()), append(c.before, total), max(c.majority, m.majority())
+			}
+		}
+		if l.disks.account != nil {
+			l.disks.census = c
+		}
+		t.Sleep(pause)
+		l.ReviewDisks()
+	}
+}
+
+// onDisks is the size of one copy of the log, without what has been archived.
+func (m *Meter) onDisks() uint64 {
+	if c := m.log.Chain; c != m.archivedIn {
+		m.archivedIn, m.archived = c, 0
+		for s := range c.Segments.All() {
+			if s.End != nil && s.Placement.Protocol == api.ArchiveProtocol {
+				m.archived += s.Footprint(*s.End)
+			}
+		}
+	}
+	return m.stored - min(m.stored, m.archived)
+}
+
+func (m *Meter) majority() int { return m.log.Chain.Layout.Replicas/2 + 1 }
+
+// share is the part of the margin that some logs must leave to the others.
+func (c *census) share(r metastore.Reach) float64 {
+	logs, bytes := 0, uint64(0)
+	for from, to := range r.Spans(c.names) {
+		logs, bytes = logs+to-from, bytes+c.before[to]-c.before[from]
+	}
+	if logs == len(c.names) && !c.Admins.Beyond(r) {
+		return 0
+	}
+	return float64(bytes) / float64(max(c.before[len(c.names)], 1))
+}
+
+// shareOf goes by all the logs that a tenant may append to, so that it gains nothing by spreading its entries. For any other principal, each log stands alone.
+func (c *census) shareOf(m *Meter, r *batch.Record) float64 {
+	name, principal := m.log.Name(), r.Writer.Principal()
+	if r.FromCopier() { // The writer is one of the source's, and the copier is an admin.
+		if reach := c.Admins.All.Covering(name); reach != nil {
+			return c.share(reach)
+		}
+	} else if reach := c.Appenders.Of[principal]; reach.Covers(name) {
+		if _, known := c.shares[principal]; !known {
+			c.shares[principal] = c.share(reach)
+		}
+		return c.shares[principal]
+	}
+	return c.share(metastore.Reach{name})
+}
+
+// yields reports whether a record must be refused, to leave the disks' margins to other logs.
+func (m *Meter) yields(r *batch.Record) bool {
+	d := &m.ledger.disks
+	if d.census == nil {
+		return false
+	}
+	// Logs move off full disks, so only the roomiest need keep their margins.
+	kept := d.level(max(d.census.majority, m.majority()))
+	if kept >= 1 {
+		return false
+	}
+	share, nodes := d.census.shareOf(m, r), m.log.Chain.Open().Placement.Nodes()
+	return share > d.level(m.majority()) ||
+		slices.ContainsFunc(d.levels, func(l level) bool { return l.margins >= kept && share > l.margins && slices.Contains(nodes, l.node) })
+}
+
+// Yielding reports whether any node has lately refused the log's appends, to leave the disks' margins to other logs. A nil meter has not.
+func (m *Meter) Yielding() bool {
+	return m != nil && m.ledger.disks.account != nil && m.ledger.endpoint.Since(m.yielded) < yieldShownFor
+}
+
+// CheckShare refuses a tenant's request for a new segment of a log, once it has used half of what it must leave of the disks' margins.
+func (l *Ledger) CheckShare(admin batch.PrincipalID, log string) error {
+	l.ReviewDisks()
+	c := l.disks.census
+	if c == nil || !c.Admins.Of[admin].Covers(log) {
+		return nil
+	}
+	if c.share(c.Admins.Of[admin]) > 2*l.disks.level(c.majority) {
+		return api.Errorf(api.Error_REFUSED, "log %q gets no new segment, because the disks are full but for what is kept for those who store less: trim or delete a log", log)
+	}
+	l.disks.admitted.add(segmentCharge, l.endpoint.Now(), reportLag)
+	return nil
+}
