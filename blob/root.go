@@ -26,13 +26,29 @@ var inUse sync.Map
 // NoteInUse is for a caller that knows from its own records that the directory has objects, though this process has not seen any.
 func (f Directory) NoteInUse() { inUse.LoadOrStore(f, unfinished) }
 
-// Begin makes the directory if it is new, as a Put would, and notes that it is in use.
+// Begin makes the directory as an operator would, even if it has been in use. The caller must know that its volume is there.
 func (f Directory) Begin(ctx context.Context) error {
-	_, err := detach(ctx, f, func(context.Context, *stall.Watch) (any, error) { return nil, f.prepareRoot() }, nil)
+	_, err := detach(ctx, f, func(context.Context, *stall.Watch) (any, error) { return nil, f.makeRoot() }, nil)
 	if err == nil {
 		f.NoteInUse()
 	}
 	return err
+}
+
+// Mounts counts the mount points on the way to the directory, which need not exist. It finds none except on Linux.
+func (f Directory) Mounts(ctx context.Context) (int, error) {
+	return detach(ctx, f, func(context.Context, *stall.Watch) (count int, _ error) {
+		dir, err := filepath.Abs(string(f))
+		for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+			if target, err := filepath.EvalSymlinks(dir); err == nil {
+				dir = target
+			}
+			if isMountPoint(dir) {
+				count++
+			}
+		}
+		return count, err
+	}, nil)
 }
 
 // CheckNeighbours fails if the directory is new, and may be on the volume of one of the others, which are in use, while that is away.
@@ -96,7 +112,7 @@ func (f Directory) CheckMounted() error {
 // prepareRoot makes the folder for unfinished Puts, and the directory itself if that is new.
 func (f Directory) prepareRoot() error {
 	if _, used := inUse.Load(f); !used {
-		return cmp.Or(makeDir(string(f)), f.makeFolder(unfinished))
+		return f.makeRoot()
 	} else if !f.lacks(unfinished) { // To make it all the same would begin a directory whose volume has just gone.
 		return nil
 	} else if err := f.CheckMounted(); err != nil {
@@ -104,6 +120,8 @@ func (f Directory) prepareRoot() error {
 	}
 	return f.makeFolder(unfinished)
 }
+
+func (f Directory) makeRoot() error { return cmp.Or(makeDir(string(f)), f.makeFolder(unfinished)) }
 
 // makeFolder makes a folder and those above it, but never the directory itself, whose volume may go at any moment.
 func (f Directory) makeFolder(name string) error {

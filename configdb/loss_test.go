@@ -2,9 +2,11 @@ package configdb_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,7 +19,7 @@ import (
 )
 
 // With no store for snapshots, the replicas have to take back the writes that the log
-// loses.
+// loses, once the operator says so.
 func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := testContext(t), switchyardtest.Start(t, switchyardtest.Nodes(4))
@@ -51,6 +53,12 @@ func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
 			return err == nil
 		}, testTimeout, 10*time.Millisecond)
 
+		config.Replica.Name = fmt.Sprint("fresh", round)
+		var operator sync.WaitGroup
+		operator.Go(func() {
+			assert.Eventually(t, func() bool { return replica.Vouch(ctx, log, fmt.Sprint("fresh", round)) == nil }, testTimeout, 10*time.Millisecond)
+		})
+		t.Cleanup(operator.Wait)
 		fresh := connect(t, serve(t, log, config))
 		resp := <-watch
 		require.ErrorIs(t, resp.Err(), rpctypes.ErrCompacted)

@@ -652,7 +652,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A backup and its duplicate at one mount point share a cursor](bugs/duplicated-backups-share-a-cursor.md) | Found by a model testing the copies, a backup that cannot go on | Fixed |
 | [`log backup` confirms positions whose part has been cut short](bugs/backup-vouches-for-cut-part.md) | Found by a model testing the copies, a wrong answer | Fixed |
 | [A segment is archived beneath a mount point that is not quite empty](bugs/stray-file-passes-for-volume.md) | Found by a model testing the copies, a loss | Fixed |
-| [Replicas write snapshots beneath a bare mount point, and trim behind them](bugs/replica-begins-store-again.md) | Found by a model testing the copies, a loss | Partly fixed |
+| [Replicas write snapshots beneath a bare mount point, and trim behind them](bugs/replica-begins-store-again.md) | Found by a model testing the copies, a loss | Fixed |
 | [A voter that has lost its last write takes the word of an emptied one](bugs/emptied-partner-counts.md) | Found by the simulator, a loss | Fixed |
 | [A replica that has lost its last write ends a segment beside an emptied one](bugs/emptied-replica-counts.md) | Found by a model reviewing the code, a loss | Fixed |
 | [Repair does not use a replaced copy that is the only intact one](bugs/repair-ignores-replaced-copy.md) | Found by a model reviewing the records of earlier bugs, an outage | Fixed |

@@ -51,13 +51,15 @@ type appliedPosition struct {
 	// more often than a snapshot falls due would never take one, and never trim.
 	SinceSnapshot int64  `json:",omitempty"`
 	Recent        recent `json:",omitempty"`
-	// Peers has the position of each other named replica's last report. See [holders].
+	// Peers has the position of each other replica's last report. See [holders].
 	Peers map[string]uint64 `json:",omitempty"`
+	// Stored is the last snapshot that the log has told of.
+	Stored storedSnapshot `json:",omitzero"`
 	versions
 }
 
 func (b *appliedPosition) encode() []byte {
-	encoded, _ := json.Marshal(appliedPosition{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot, b.Recent.last(durableBytes), b.Peers, b.versions})
+	encoded, _ := json.Marshal(appliedPosition{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot, b.Recent.last(durableBytes), b.Peers, b.Stored, b.versions})
 	return encoded
 }
 
@@ -85,6 +87,7 @@ func (r *Replica[R]) reopen(ctx context.Context) (bool, error) {
 	defer r.mu.Unlock()
 	r.appliedPosition, r.digest, r.corrupt, r.turn.bytes = mark, r.machine.Digest(), nil, mark.SinceSnapshot
 	r.resetVersions(mark.versions)
+	r.noteStored(mark.Stored)
 	r.publish()
 	return true, nil
 }

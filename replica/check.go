@@ -133,6 +133,7 @@ func (r *Replica[R]) openCheck() {
 	r.Checks = r.Checks.with(c)
 	if r.Position > r.startTail {
 		r.checked, r.unchecked = time.Now(), false
+		r.known.Store(true)
 		r.tell(kindReport, own)
 	}
 }

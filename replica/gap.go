@@ -54,6 +54,8 @@ type saved struct {
 	Position uint64
 	// Size is the snapshot's, files included, once it is written.
 	Size int64 `json:",omitempty"`
+	// MarkedBy comes with the size. See [storedSnapshot].
+	MarkedBy uint64 `json:",omitempty"`
 	// versions are the writer's at that position, and come with the size.
 	versions
 	// Intended says that nobody has begun it, though there are replicas to confirm it.
@@ -64,6 +66,7 @@ type saved struct {
 	Listing  *listing  `json:",omitempty"`
 	Question *question `json:",omitempty"`
 	Consent  *consent  `json:",omitempty"`
+	Left     string    `json:",omitempty"`
 	Halt     *halt     `json:",omitempty"`
 }
 
@@ -77,9 +80,13 @@ func (r *Replica[R]) hearSaved(s saved) {
 	if s.Vouched == r.config.Name && r.heardLive() {
 		r.vouched.Store(true)
 	}
+	if s.Left != "" {
+		r.left[s.Left] = r.Position
+		delete(r.Peers, s.Left)
+	}
 	r.SnapshotSize = cmp.Or(max(s.Size, 0), r.SnapshotSize)
-	if s.Size > 0 && s.Position == r.turn.began && (r.forkedAt == nil || s.Position > *r.forkedAt) {
-		r.noteStored(s.Position)
+	if s.Size > 0 && s.Position == r.turn.began {
+		r.noteStored(storedSnapshot{r.config.Cursor, s.Position, s.MarkedBy})
 		if s.Commands < r.Commands && r.heardLive() { // An older replica may not read snapshots back.
 			r.reviewDue.Store(true)
 		}
@@ -145,7 +152,7 @@ type crossing[R any] struct {
 	namesake uint64
 	// written is the furthest snapshot that the log tells of. elsewhere is the furthest that is known, if it is beyond those in the store.
 	written, elsewhere uint64
-	// storeLacks says that the store lacks the snapshot at its own cursor. That is the older of two, so the newer may be anywhere.
+	// storeLacks says that the store lacks a snapshot that it was given, or any sign of use. Then its newest may be anywhere.
 	storeLacks bool
 	// quiet counts the rounds since there was last anything to wait for.
 	quiet    int
@@ -176,6 +183,7 @@ func (r *Replica[R]) crossGap() error {
 	}
 	defer func() { r.crossedAt = c.ahead.next }()
 	c.since = c.ahead.next
+	r.known.Store(false) // If it is stopped with lost commands, the operator must still say that they go.
 	r.config.Logger.Warn("the log has lost entries that this replica needs", "from", c.gap.From, "to", c.gap.To)
 
 	ctx, cancel := context.WithCancel(r.ctx)
@@ -215,6 +223,10 @@ func (r *Replica[R]) crossGap() error {
 			c.quiet = 0
 			r.config.Logger.Info("waiting for a snapshot that holds lost entries; if replicas do not share a store, copy it here",
 				"snapshot", fmt.Sprintf(snapshotName, c.promised))
+		case waits && c.quiet%recoveryRounds == 1 && r.config.Snapshots == nil:
+			r.config.Logger.Error("a replica may hold lost entries, and this one has no store; keep them by starting another replica with a store, or give them up",
+				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(),
+				"to_give_up", fmt.Sprintf("switchyard db vouch %s %s", r.config.Log.Name(), r.config.Name))
 		case waits && c.quiet%recoveryRounds == 1:
 			r.config.Logger.Error("a replica may hold lost entries that no other can confirm; start those that are unheard, or choose the one to go on from, usually the furthest",
 				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(), "snapshot_elsewhere", c.elsewhere,
@@ -355,10 +367,11 @@ func (c *crossing[R]) confirmed() bool {
 
 // mustWait reports whether a correction could take commands from this replica, another, or a snapshot. To give them
 // up would lose acknowledged commands, and to take one replica's word might give all a wrong state.
-// With no store they could not be kept, for no other replica could ever start.
+// A replica with no store cannot save them, but can pass them on to one that is started with a store.
 func (c *crossing[R]) mustWait() bool {
 	i := slices.IndexFunc(c.lost, func(s span) bool { return !c.Plan.omits(s.To - 1) })
-	return c.config.Snapshots != nil && !c.chosen && (c.holds() || i >= 0 && (c.storeLacks || c.elsewhere > c.lost[i].From || c.others.anyBeyond(c.lost[i].From)))
+	unsaved := i >= 0 && c.config.Snapshots == nil && c.Position > c.lost[i].From && !c.Checks.dispute().outvoted()
+	return !c.chosen && (c.holds() || unsaved || i >= 0 && (c.storeLacks || c.elsewhere > c.lost[i].From || c.others.anyBeyond(c.lost[i].From)))
 }
 
 // asks reports whether the replica wants the others' commands. One that has none to save gives a snapshot time to come first.
@@ -409,7 +422,7 @@ func (c *crossing[R]) exchange(holding, waits, decide bool) error {
 		case kindSaved:
 			if other, ok := parseMessage[saved](body); ok && other.Position != holdBack.Position {
 				c.promised, c.chosen = max(c.promised, other.Position), c.chosen || other.Vouched == own.Name
-				c.noteWritten(other)
+				c.noteSaved(other)
 				if other.Part != nil {
 					c.hearPart(other.Part)
 				}

@@ -57,6 +57,20 @@ func (db *fragile) vouchFor(name string) {
 	db.await("it can be vouched for", func() bool { return replica.Vouch(db.ctx, db.config.Log, name) == nil })
 }
 
+// startVouchedFor starts a replica, which the operator chooses if it waits at a gap.
+func (db *fragile) startVouchedFor() member {
+	db.Helper()
+	var operator sync.WaitGroup
+	defer operator.Wait()
+	starting, stop := context.WithCancel(db.ctx)
+	defer stop()
+	operator.Go(func() {
+		for replica.Vouch(starting, db.config.Log, "chosen") != nil && starting.Err() == nil {
+		}
+	})
+	return db.startAs("chosen", new(tally))
+}
+
 // addLarge proposes a command that is too large to be kept through a restart.
 func (m member) addLarge() {
 	_, err := m.Propose(m.db.ctx, make([]byte, 64<<10))
@@ -412,9 +426,6 @@ func TestALossTakesNothingUnaskedFromAReplicaWithoutANameOrAStore(t *testing.T) 
 	t.Parallel()
 	for lack, store := range map[string]blob.Store{"no name": blob.Directory(t.TempDir()), "no store": nil} {
 		t.Run(lack, func(t *testing.T) {
-			if knownbug.Open(t, "lone-holder-taken-back") {
-				return
-			}
 			db := newFragile(t, replica.Config{Snapshots: store})
 			holder := db.startAs(map[string]string{"no store": "holder"}[lack], new(tally))
 			other := db.startAs("other", new(tally))
@@ -422,7 +433,13 @@ func TestALossTakesNothingUnaskedFromAReplicaWithoutANameOrAStore(t *testing.T) 
 			other.Close()
 			db.expose()
 			holder.add(2)
-			holder.Close() // To the other, that is like a pause.
+			// To the other, this is like a pause: the word that the holder has left misses the store, and is lost from the log.
+			if dir, ok := store.(blob.Directory); ok {
+				require.NoError(t, os.Rename(string(dir), string(dir)+".away"))
+				holder.Close()
+				require.NoError(t, os.Rename(string(dir)+".away", string(dir)))
+			}
+			holder.Close()
 			db.lose()
 			db.nodes.Restart("n1", "n2", "n3")
 
@@ -432,4 +449,87 @@ func TestALossTakesNothingUnaskedFromAReplicaWithoutANameOrAStore(t *testing.T) 
 			started()
 		})
 	}
+}
+
+func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
+	t.Parallel()
+	for name, shared := range map[string]bool{"it shares the store": true, "it has no store": false} {
+		t.Run(name, func(t *testing.T) {
+			if !shared {
+				if knownbug.Open(t, "lone-holder-taken-back") {
+					return
+				}
+			}
+			db, d := newFragileWithStore(t), &disk{tally: new(tally)}
+			old, store := db.startAs("old", new(tally)), db.config.Snapshots
+			old.add(1)
+			old.Close()
+			db.expose()
+			if !shared {
+				db.config.Snapshots = nil
+			}
+			newcomer := db.startDisk("new", d)
+			newcomer.add(2)
+			newcomer.Close()
+			db.lose()
+			db.nodes.Restart("n1", "n2", "n3")
+
+			db.config.Snapshots = store
+			first := db.startLater("old", &disk{tally: new(tally)})
+			db.awaitWaiting("old")
+			second := db.startLater("new", d)
+			db.requireAlike(3, first(), second())
+		})
+	}
+}
+
+func TestAReplicaWithAStoreKeepsWhatOneWithoutHolds(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{RecoveryDelay: time.Second})
+	holder := db.startAs("holder", new(tally))
+	db.expose()
+	holder.add(3)
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3")
+	db.awaitWaiting("holder")
+
+	db.config.Snapshots = blob.Directory(t.TempDir())
+	require.Equal(t, 3, db.start(new(tally)).count())
+}
+
+func TestNobodyWaitsForAReplicaWithoutANameThatHasLeft(t *testing.T) {
+	t.Parallel()
+	db := newFragileWithStore(t)
+	before, inside := db.start(new(tally)), db.start(new(tally))
+	before.add(1)
+	before.snapshot()
+	before.Close()
+	db.expose()
+	inside.add(2)
+	inside.Close()
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3")
+	require.Equal(t, 1, db.startLater("next", &disk{tally: new(tally)})().count())
+}
+
+// A restore has lost the cursor, and all that the log said of the only snapshot is in the gap.
+func TestAReplicaOnABareMountPointGivesUpNothingOfAFirstSnapshot(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "store")
+	db := newFragile(t, replica.Config{Snapshots: blob.Directory(dir), RecoveryDelay: time.Second, SingleReplica: true})
+	a := db.start(new(tally))
+	a.add(3)
+	db.expose()
+	a.add(2)
+	a.snapshot()
+	a.Close()
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3")
+	require.NoError(t, db.config.Log.DeleteCursor(db.ctx, "snapshots"))
+
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	started := db.startLater("single", &disk{tally: new(tally)})
+	db.awaitWaiting("single")
+	require.NoError(t, os.Rename(dir+".away", dir))
+	require.Equal(t, 5, started().count())
 }

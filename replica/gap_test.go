@@ -116,7 +116,7 @@ func TestWithNoSnapshotsReplicasGoOnFromWhatTheLogStillHas(t *testing.T) {
 	live.add(2)
 	db.lose()
 
-	fresh := db.start(new(tally))
+	fresh := db.startVouchedFor()
 	db.awaitServing(live)
 	fresh.add(1)
 	db.requireAlike(4, live, fresh, db.startDisk("d", d))
@@ -144,7 +144,7 @@ func TestReplicasApplyWhatIsLeftBetweenTheHolesOfASegment(t *testing.T) {
 		})
 	}
 
-	a, b := db.start(new(tally)), db.start(new(tally))
+	a, b := db.startVouchedFor(), db.start(new(tally))
 	require.Greater(t, a.count(), 2, "only the commands before the first hole are left")
 	require.Less(t, a.count(), 40)
 	db.requireAlike(a.count(), a, b)
@@ -293,8 +293,7 @@ func TestALossOfOneCommandCostsADatabaseOnlyThatCommand(t *testing.T) {
 	first.Close()
 	db.lose()
 
-	for _, which := range []string{"the replica that comes to the gap first", "a later one"} {
-		m := db.start(new(tally))
+	for which, m := range map[string]member{"the replica that comes to the gap first": db.startVouchedFor(), "a later one": db.start(new(tally))} {
 		db.awaitServing(m)
 		if count := m.count(); count != intact {
 			t.Errorf("%s has %d of the %d commands that the log still holds", which, count, intact)

@@ -19,7 +19,7 @@ import (
 //
 // Suppose that the replica which holds most is paused, cut off or slow to restart while the others are at a gap. No delay
 // is long enough for it. So one that has said that it is further on is waited for until it says otherwise, and so is one
-// that has a [Config.Name] and has reported lately. Only [Vouch] ends that wait. An outvoted replica counts as holding nothing.
+// that has reported or enrolled lately. Only [Vouch] ends that wait. A replica that is outvoted, or has left, counts as holding nothing.
 type holders map[string]uint64
 
 // anywhere is the position of a replica that has not said where it is.
@@ -55,20 +55,27 @@ func (c *crossing[R]) callRoll() error {
 		switch {
 		case k == kindSaved:
 			other, _ := parseMessage[saved](body)
-			c.noteWritten(other)
+			c.noteSaved(other)
 		case (k == kindStuck || k == kindReport) && !c.config.SingleReplica:
-			// A replica without a name may have reported long before the loss, and will not come back under that one.
-			if other, ok := parseMessage[stuck](body); ok && other.Name != c.config.Name && (other.Named || other.Since > 0) {
+			if other, ok := parseMessage[stuck](body); ok && other.Name != c.config.Name {
 				c.note(k, other)
 			}
 		}
 	})
 }
 
-func (c *crossing[R]) noteWritten(s saved) {
+func (c *crossing[R]) noteSaved(s saved) {
+	if s.Left != "" {
+		c.noteLeft(s.Left)
+	}
 	if s.Size > 0 {
 		c.written = max(c.written, s.Position)
 	}
+}
+
+func (c *crossing[R]) noteLeft(name string) {
+	c.left[name] = c.ahead.next
+	delete(c.others, name)
 }
 
 var errNoStore = errors.New("the database has snapshots, and this replica has no store: give it theirs, or start a replica that has one")
@@ -86,13 +93,15 @@ func (c *crossing[R]) lookElsewhere(held holdings) error {
 	if c.elsewhere = slices.Max(append(slices.Collect(maps.Values(cursors)), c.written)); c.elsewhere <= held.newest() {
 		c.elsewhere = 0
 	}
-	c.storeLacks = max(cursors[c.config.Cursor], c.stored.Load()) > held.newest()
-	return nil
+	untouched, err := c.storeIsUntouched(c.ctx, held)
+	c.storeLacks = untouched || max(cursors[c.config.Cursor], c.volume.newest.Load().Position) > held.newest()
+	return err
 }
 
 // note takes in another replica's word.
 func (c *crossing[R]) note(k kind, other stuck) {
 	switch {
+	case c.left[other.Name] > 0:
 	case other.Outvoted:
 		c.others[other.Name] = 0
 	case k == kindStuck || other.Position > c.gap.From:
@@ -115,14 +124,17 @@ func (c *crossing[R]) noteNamesake(other stuck) {
 	c.namesake = other.Incarnation
 }
 
-// notePeer remembers a named replica for as long as the check on which it has reported is open. The lock is held for writing.
+// notePeer remembers a replica for as long as the check on which it has reported is open. The lock is held for writing.
 func (r *Replica[R]) notePeer(other report) {
-	if other.Named && other.Name != r.config.Name {
+	if r.left[other.Name] > 0 { // Its last report has landed late.
+		return
+	} else if other.Name != r.config.Name {
 		r.Peers[other.Name] = other.Position
 	} else if other.Named && other.Incarnation != r.proposals.proposer && other.Position > r.startTail { // That is no earlier life of this one.
 		r.Peers[other.Name+namesakeMark] = other.Position
 	}
 	r.Checks.forgetClosed(r.Peers)
+	r.Checks.forgetClosed(r.left)
 }
 
 // rollName is the object in the store that names the replicas as of the last snapshot. A replica that
@@ -132,7 +144,7 @@ const rollName = "replicas"
 // roll names this replica and its peers. The caller holds the lock, or follows the log.
 func (r *Replica[R]) roll() []string {
 	names := slices.Sorted(maps.Keys(r.Peers))
-	if r.named && !r.config.SingleReplica {
+	if !r.config.SingleReplica {
 		names = append(names, r.config.Name)
 	}
 	return names
@@ -146,34 +158,59 @@ func (r *Replica[R]) writeRoll(ctx context.Context, names []string) error {
 	return r.config.Snapshots.Put(ctx, rollName, bytes.NewReader(list))
 }
 
-// readRoll expects the replicas that the store names, unless this one has seen enough checks since its snapshot
+// damagedRoll stands for the names that cannot be read.
+const damagedRoll = "(the store's list is damaged)"
+
+// readRoll expects the replicas that the store names, unless this one has seen enough checks since
 // to have forgotten any that reported on none.
 func (c *crossing[R]) readRoll() error {
-	if c.config.Snapshots == nil || c.config.SingleReplica || len(c.Checks) >= openChecks {
+	if c.config.Snapshots == nil || c.config.SingleReplica {
 		return nil
 	}
-	var list []byte
-	body, err := c.config.Snapshots.Get(c.ctx, rollName)
-	if err == nil {
-		defer body.Close()
-		list, err = io.ReadAll(body)
+	enrolled, err := c.enrolments(c.ctx)
+	if err != nil {
+		return err
 	}
+	started := map[string]uint64{}
+	for _, e := range enrolled {
+		if started[e.Name] = max(started[e.Name], e.Position); e.Left {
+			c.noteLeft(e.Name)
+		}
+	}
+	c.Checks.forgetClosed(started)
+	c.expectAll(slices.Collect(maps.Keys(started)))
+	if len(c.Checks) >= openChecks {
+		return nil
+	}
+	list, err := c.readObject(c.ctx, rollName)
 	if errors.Is(err, blob.ErrNotFound) {
 		return nil
 	} else if err != nil {
-		return fmt.Errorf("read the store's object %q: %w", rollName, err)
+		return err
 	}
 	names, ok := parseMessage[[]string](list)
 	if !ok {
-		names = []string{"(the store's list is damaged)"}
+		names = []string{damagedRoll}
 	}
 	c.expectAll(names)
 	return nil
 }
 
+func (r *Replica[R]) readObject(ctx context.Context, name string) (data []byte, _ error) {
+	body, err := r.config.Snapshots.Get(ctx, name)
+	if err == nil {
+		defer body.Close()
+		data, err = io.ReadAll(body)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the store's object %q: %w", name, err)
+	}
+	return data, nil
+}
+
 func (c *crossing[R]) expectAll(names []string) {
 	for _, name := range names {
-		if name != c.config.Name {
+		if name != c.config.Name && c.left[name] == 0 {
 			c.others.expect(name)
 		}
 	}

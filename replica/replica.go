@@ -35,7 +35,7 @@ type Config struct {
 	Log *client.Log
 	// Name is what other replicas call this one. It should differ from theirs, and
 	// stay the same across restarts. The default is random, which will not do for a
-	// [Durable] machine. After a loss, the others wait for a replica that has a name: see [Vouch].
+	// [Durable] machine. After a loss, the others wait until they hear that name again: see [Vouch].
 	Name string
 	// SingleReplica says that the database has no other replica, so that this one
 	// writes snapshots and trims with nobody to confirm its state.
@@ -107,9 +107,12 @@ type Replica[R any] struct {
 	lastRead  atomic.Pointer[readPoint]
 	// saved is the position of the newest snapshot that the replica knows its store to
 	// have, or that it is writing.
-	saved atomic.Uint64
-	// stored is the position of the newest snapshot that the log says its store was given.
-	stored atomic.Uint64
+	saved  atomic.Uint64
+	volume volume
+	// enrolled says that the store has the replica's [enrolment].
+	enrolled atomic.Bool
+	// known says that others may expect the replica, and that it has not told them at a gap where it is.
+	known atomic.Bool
 	// snapshotting holds a value while the replica tries to take a snapshot.
 	snapshotting chan struct{}
 	// attempt is set while the replica waits to come to its own claim. Whoever takes it out decides its fate.
@@ -146,6 +149,8 @@ type Replica[R any] struct {
 	checked   time.Time
 	diverged  map[string]uint64
 	turn      turn
+	// left has the position at which each replica without a name has said that it stops.
+	left map[string]uint64
 	// behind has when each replica that is catching up last said so.
 	behind   map[string]time.Time
 	restores int
@@ -196,7 +201,8 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
 		behind: map[string]time.Time{}, damaged: map[string]bool{}, named: named,
 	}
-	r.Peers = map[string]uint64{}
+	r.Peers, r.left = map[string]uint64{}, map[string]uint64{}
+	r.volume.newest.Store(new(storedSnapshot))
 	r.resetVersions(versions{})
 	r.proposals.init()
 	r.judge()
@@ -206,9 +212,11 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 		r.Close()
 		return nil, err
 	}
+	r.known.Store(true)
 	r.running.Go(r.callChecks)
 	if config.Snapshots != nil {
-		r.beginStore(ctx)
+		r.enrol(ctx)
+		r.running.Go(r.stayEnrolled)
 		r.running.Go(r.takeTurns)
 		r.running.Go(r.watchSnapshots)
 	}
@@ -241,6 +249,9 @@ func (r *Replica[R]) catchUp(ctx context.Context, bounds *api.TailResponse) erro
 func (r *Replica[R]) Close() error {
 	r.stop(ErrStopped)
 	r.running.Wait()
+	if r.known.Swap(false) && !r.named {
+		r.leave()
+	}
 	return errors.Join(r.writer.Close(), r.messages.Close())
 }
 

@@ -169,6 +169,10 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 	} else if slices.Contains(slices.Concat(held.foreign, held.unreadable), c.Point.Position) {
 		return fmt.Errorf("the store has a snapshot at position %d that may be another cluster's", c.Point.Position)
 	}
+	if err := r.markStore(ctx, c.Point.Position); err != nil {
+		return fmt.Errorf("write a snapshot: %w", err)
+	}
+	r.expectObjects()
 	began := time.Now()
 	r.sweep(ctx)
 	if err := r.writeRoll(ctx, c.roll); err != nil {
@@ -211,7 +215,7 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 			size += p.Size
 		}
 	}
-	r.tell(kindSaved, saved{Position: c.Point.Position, Size: size, versions: c.versions})
+	r.tell(kindSaved, saved{Position: c.Point.Position, Size: size, MarkedBy: c.Cluster, versions: c.versions})
 	r.config.Logger.Info("wrote a snapshot", "position", c.Point.Position, "bytes", size, "took", time.Since(began))
 	return nil
 }

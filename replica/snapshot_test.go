@@ -65,7 +65,7 @@ func TestNewReplicaStartsFromASnapshot(t *testing.T) {
 		db.awaitTrim(positions[1])
 		objects, err := store.List(db.ctx, "")
 		require.NoError(t, err)
-		require.Len(t, objects, 2)
+		require.Len(t, slices.DeleteFunc(objects, func(o blob.Object) bool { return o.Name == fmt.Sprint("reached-", positions[2]) }), 2)
 
 		replayed := 0
 		second := db.start(&tally{onApply: func() { replayed++ }})

@@ -77,6 +77,7 @@ func (r *Replica[R]) release(ctx context.Context, justRead uint64) error {
 			return err
 		})
 	}
+	r.dropEnrolments(ctx, oldest)
 	staying := slices.Index(held.own, oldest) + 1
 	for _, position := range held.own[staying:] {
 		if len(held.foreign) == 0 || !slices.Contains(held.headless, position) { // A headless one may be the other cluster's.
@@ -116,20 +117,6 @@ func (r *Replica[R]) guard(ctx context.Context, held holdings) (lags bool, _ err
 	}
 	oldest := slices.Min(append([]uint64{wanted}, positions...))
 	return oldest < wanted, r.setCursor(ctx, oldest)
-}
-
-// noteStored notes that a snapshot has been written to this replica's store.
-func (r *Replica[R]) noteStored(position uint64) {
-	r.stored.Store(position)
-	r.expectObjects()
-}
-
-// expectObjects is for a store that has had snapshots. If it is an empty directory, its volume may not be mounted.
-// Snapshots there would be hidden once it is, and the log would have been trimmed behind them.
-func (r *Replica[R]) expectObjects() {
-	if dir, ok := r.config.Snapshots.(blob.Directory); ok {
-		dir.NoteInUse()
-	}
 }
 
 // review reads the snapshots back, has a damaged one replaced, and moves the cursor on if their writer did not get that far.

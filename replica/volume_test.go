@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/blob"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -48,9 +48,6 @@ func TestNoSnapshotIsWrittenBeneathABareMountPoint(t *testing.T) {
 
 func TestAFirstStartBeforeTheMountDoesNotMakeTheMountPointAStore(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "replica-begins-store-again") {
-		return
-	}
 	dir, bare := t.TempDir(), filepath.Join(t.TempDir(), "bare")
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(dir), SingleReplica: true})
 	db.start(new(tally)).Close()
@@ -67,4 +64,31 @@ func TestAFirstStartBeforeTheMountDoesNotMakeTheMountPointAStore(t *testing.T) {
 	m.add(1)
 	_, err := m.Snapshot(db.ctx)
 	require.Error(t, err, "the snapshot was written beneath the mount point")
+}
+
+// The operator has copied the first snapshots to a volume, and mounted that over them.
+func TestNoSnapshotIsWrittenBesideThoseThatWereLeftBeneathAMountPoint(t *testing.T) {
+	t.Parallel()
+	beneath, volume, d := t.TempDir(), t.TempDir(), &disk{tally: new(tally)}
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(beneath), SingleReplica: true})
+	m := db.startDisk("a", d)
+	m.add(1)
+	m.snapshot()
+	m.Close()
+	require.NoError(t, os.CopyFS(volume, os.DirFS(beneath)))
+	db.config.Snapshots = blob.Directory(volume)
+	m = db.startDisk("a", d)
+	m.snapshot()
+	last := m.snapshot() // Its claim follows the word that the one before is written.
+
+	db.config.Snapshots = blob.Directory(beneath)
+	for range 2 { // The second start replays no word of a snapshot.
+		m.add(1)
+		m.Close()
+		m = db.startDisk("a", d)
+		_, err := m.Snapshot(db.ctx)
+		require.ErrorContains(t, err, "touch "+beneath+"/reached-")
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(beneath, fmt.Sprint("reached-", last)), nil, 0o600))
+	m.snapshot()
 }

@@ -1,6 +1,6 @@
 # Writes that only one replica holds are taken back after a loss
 
-Found in a review, a loss. **Partly fixed.** It stays for a program whose replicas have no name or no store, and for [one case of an unmounted store](unmounted-store-gives-up.md).
+Found in a review, a loss. **Partly fixed.** It stays for a new replica that cannot write to the others' store, if the log loses all that it has said.
 
 - **How it showed.** After `log accept-loss`, a correction took acknowledged commands from a replica that still had them, and nobody was asked. That replica was (a) alone beyond the gap, where `db vouch` could not
   choose it, (b) alone inside it, (c) too far ahead of two that agreed, (d) in a tie from before the loss, or (e) paused, cut off or restarting for longer than `--recovery-delay`.
@@ -9,8 +9,11 @@ Found in a review, a loss. **Partly fixed.** It stays for a program whose replic
   even to one that has none of the lost ones. It can be vouched for, and then writes one snapshot unconfirmed. Each replica remembers the named ones that reported on its last 64 checks, tells the others, saves the names beside each snapshot, and waits until those are heard.
 - **Attack.** A tester of the clients found that a replica which lacked the others' snapshots gave up what those held, once the others were stopped: one with a new `--dir`, or the one inside a `db import` that was then refused.
   Now a replica waits if the log or its cursors tell of a further snapshot, one with no store decides nothing in a database that has any, and `db import` refuses a log with a gap.
-- **What it does not cover.** If no replica has a store for snapshots, no other replica could ever start from the state, so the commands go as before. A replica that nobody knows of has only `--recovery-delay` to speak:
-  one without a `Config.Name`, which `switchyard db` always sets, or one that no other has seen a report of. No attempt was made to wait for those: a nameless replica is a new one at each start, so nearly every loss would need `db vouch`.
-- **Tests.** All of `replica/gap_holders_test.go`. `TestChaos` now fails if a loss takes a command from a replica with state on disk. `TestALossTakesNothingUnaskedFromAReplicaWithoutANameOrAStore` is marked as expected to fail.
-- **Cost.** After a loss, a database that lacks a replica waits for that one or for `db vouch`, and so does a lone replica that is not set to be the single one. Reports and the messages at a gap have new optional fields,
-  a durable machine's applied position has its peers' names, and the store has a new object, `replicas`.
+- **Attack.** A review found that nobody waited for a replica without a `Config.Name`, for any in a database with no store, or for a new one whose reports were all lost.
+  Now replicas wait whether or not they have names or stores, and each enrols in its store as it starts. One without a name says when it closes, since it can never return.
+- **What is left.** A new replica that has no store, another store, or one that is down, enrols nowhere that the others look. If the log loses its every word, it has only `--recovery-delay` to speak.
+  The others can then see the same log and store as if it had never run. So a fix would make every loss wait for `db vouch`, and no attempt was made.
+- **Tests.** All of `replica/gap_holders_test.go`. `TestChaos` fails if a loss takes a command from a replica with state on disk, and `verify` if a replica gives one up unasked. `TestAReplicaWaitsForANewOneWhoseEveryWordIsLost` has a case that is marked as expected to fail.
+- **Cost.** After a loss, a database that lacks a replica waits for that one or for `db vouch`, and so does a lone replica that is not set to be the single one. So does a database with no store, or one whose nameless replica has died lately.
+  Reports and the messages at a gap have new optional fields, a durable machine's applied position has its peers' names, and the store has the objects `replicas` and `started-*`.
+  A store that hangs delays a start by 5 s, and a log that is down delays a nameless replica's `Close` by 1 s.

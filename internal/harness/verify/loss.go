@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -94,7 +95,7 @@ func (l *lossCase) fill(ctx context.Context, rng *rand.Rand, safe, victim string
 	}
 	err := l.client.CreateLog(ctx, fragileLog, on(safe), client.Confirmed)
 	if err == nil {
-		l.running, err = startDatabase(ctx, l.log)
+		l.running, err = startDatabase(ctx, l.log, "running")
 	}
 	if err == nil {
 		err = l.propose(ctx, 1000+rng.IntN(4000))
@@ -172,9 +173,34 @@ func (l *lossCase) lost(position uint64) bool {
 	return slices.ContainsFunc(l.gaps, func(g gap) bool { return g.from <= position && position < g.to })
 }
 
+// startLate starts a replica after the loss. It must wait for the operator's word, since the running one holds the lost commands.
+func (l *lossCase) startLate(ctx context.Context) (*database, error) {
+	var (
+		operator         sync.WaitGroup
+		started, vouched atomic.Bool
+	)
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	operator.Go(func() {
+		for ; !started.Load(); time.Sleep(100 * time.Millisecond) {
+			if replica.Vouch(asking, l.log, "late") == nil {
+				vouched.Store(true)
+			}
+		}
+	})
+	late, err := startDatabase(ctx, l.log, "late")
+	if started.Store(true); vouched.Load() {
+		stop()
+	}
+	if operator.Wait(); err == nil && !vouched.Load() {
+		return nil, errors.Join(errors.New("it has given up, unasked, commands that another replica held"), late.Close())
+	}
+	return late, err
+}
+
 // checkDatabases requires both replicas to take a command, and to have exactly the acknowledged commands that the log has kept.
 func (l *lossCase) checkDatabases(ctx context.Context) error {
-	late, err := startDatabase(ctx, l.log)
+	late, err := l.startLate(ctx)
 	if err != nil {
 		return fmt.Errorf("starting a replica: %w", err)
 	}
@@ -256,9 +282,9 @@ type database struct {
 	machine *positions
 }
 
-func startDatabase(ctx context.Context, log *client.Log) (*database, error) {
+func startDatabase(ctx context.Context, log *client.Log, name string) (*database, error) {
 	machine := new(positions)
-	r, err := replica.Start(ctx, machine, replica.Config{Log: log, RecoveryDelay: 200 * time.Millisecond, Logger: slog.New(slog.DiscardHandler)})
+	r, err := replica.Start(ctx, machine, replica.Config{Log: log, Name: name, RecoveryDelay: 200 * time.Millisecond, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package blob
+
+func isMountPoint(string) bool { return false }
