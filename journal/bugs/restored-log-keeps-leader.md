@@ -7,6 +7,7 @@ Found by a model testing the copies, a wrong answer. **Fixed.**
 - **Fix.** If a promoted log's lost end leaves its generation as it was, or takes its promotion too, the sequencer [adds a step](../../internal/log/dedup/generation.go).
   The part of the source's generation that comes from gaps is now [kept in the metadata](lost-promotion-lowers-generation.md) at version 2 as well. A node of 0.2.0 does neither, so upgrade the nodes first.
 - **Also.** The copier took such a generation for [a branch](old-cluster-keeps-branched-generation.md), and refused to restore a fork from before a gap, which 0.2.0 allowed. Branches now avoid the generations that gaps give, so it can tell them apart.
+- **Attack.** A model that read the fix saw that the kept part hid the count of earlier promotions, which lowered the epoch. A promotion that is made again now keeps that count.
 - **Rejected.** To give the log a branch, as cluster version 3 does. A node of 0.2.0 would then raise the generation at no later loss either.
-- **Tests.** `TestALogThatIsRestoredAcrossAGapBeginsAGenerationAtItsOwnLoss` in `test/e2e`, and `TestOnlyAPromotionBranchesAGeneration` in `internal/log/dedup`.
+- **Tests.** `TestALogThatIsRestoredAcrossAGapBeginsAGenerationAtItsOwnLoss` in `test/e2e`, and the last two of `branch_test.go` in `internal/log/dedup`.
 - **Cost.** One write to the metadata when such a source is copied.

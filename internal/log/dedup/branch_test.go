@@ -49,3 +49,16 @@ func TestOnlyAPromotionBranchesAGeneration(t *testing.T) {
 		require.True(t, Branched(promoted(t, 0, branch*1000).Generation, 0), branch)
 	}
 }
+
+// Below cluster version 3 only a part of the source's generation is kept, and a node of 0.2.0 ignores even that.
+func TestARecalledPromotionCountsThoseBeforeItThoughTheKeptGenerationDoesNot(t *testing.T) {
+	recalled := func(kept uint64) *Table {
+		table := NewTable(DefaultLimits)
+		table.Generation = 3 * promotionResets
+		table.RecallPromotion(0, batch.Report{Generation: kept})
+		return table
+	}
+	const afterGap = 2_000_000_000_000
+	require.Equal(t, recalled(0).Age, recalled(afterGap).Age)
+	require.Equal(t, afterGap+recalled(0).Generation, recalled(afterGap).Generation)
+}

@@ -125,6 +125,9 @@ func (t *Table) applyCopied(r *batch.Record) {
 // RecallPromotion promotes a standby that has no record of its promotion, since that is lost or a loss has taken its place.
 // The copiers' reports may be lost too, so it takes one that was kept elsewhere.
 func (t *Table) RecallPromotion(at batch.Position, kept batch.Report) {
+	if kept.Generation == WithoutResets(kept.Generation) { // The epoch depends on the resets that are known.
+		kept.Generation += max(t.Generation, t.Copy.Source.Generation) % resetRange
+	}
 	t.applyCopied(new(kept.Record()))
 	t.applyCopied(&batch.Record{Verdict: batch.Promotion})
 	t.Copy.At = at
