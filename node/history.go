@@ -83,6 +83,9 @@ func errNotAlike(node string) error {
 func (r *incarnation) announceHistory(request *http.Request) {
 	if self := r.dataDir.get(); self.Cluster == "" && self.Left.ID != "" {
 		request.Header.Set(historyHeader, strings.Join([]string{self.Node, self.Backup, self.Left.ID}, " "))
+		if r.awaitsAdmission.Load() {
+			request.Header.Set(waitingHeader, "true")
+		}
 	}
 }
 

@@ -32,6 +32,9 @@ import (
 // admissionSlack is how long before a node's start an admission still counts, since a script's next command may overtake that start.
 const admissionSlack = 2 * time.Second
 
+// waitingHeader is in the requests of a node that lacks nothing but its admission.
+const waitingHeader = "Switchyard-Awaits-Admission"
+
 var (
 	errNobodyAnswers = errors.New("no node of the cluster has answered")
 	errNotAdmitted   = errors.New("the cluster has gone on, and has not admitted this node since it started")
@@ -40,6 +43,7 @@ var (
 // A lateness is an incarnation's part in late arrivals, its own or others'.
 type lateness struct {
 	began, askedForAdmission time.Time
+	awaitsAdmission          atomic.Bool
 	// lateAskers have asked for this node's info since a log went on, and admissions are the 'node admit' commands that it has served.
 	lateAskers, admissions lastTimes
 }
@@ -89,7 +93,7 @@ func (r *incarnation) hasGoneOn(ctx context.Context) bool {
 func (r *incarnation) lateProblems() (found []finding.Finding) {
 	asked := r.lateAskers.ages()
 	for _, name := range slices.Sorted(maps.Keys(asked)) {
-		if asked[name] < complainEvery && r.engine.Peers.Get(name).Down {
+		if n, _ := r.engine.Store.Node(name); n.State != metastore.Retired && asked[name] < complainEvery && r.engine.Peers.Get(name).Down {
 			found = append(found, finding.NodeLate.Only(name)...)
 		}
 	}
@@ -101,6 +105,7 @@ func (r *incarnation) askForAdmission(cluster string) {
 		return
 	}
 	r.askedForAdmission = time.Now()
+	r.awaitsAdmission.Store(true)
 	r.config.Logger.Warn(fmt.Sprintf("history %s has resumed its logs without this node. If that is your restore, run 'switchyard node admit %s' there now. "+
 		"If it is a rehearsal, stop every node, move the rehearsal's directories away, and restore again", cluster, r.config.Name))
 }

@@ -74,14 +74,16 @@ type nodeInfo struct {
 }
 
 func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request) {
+	asker := r.hearOfHistory(request)
+	// Any other node gets its answer. It may be making sure that this cluster has stopped.
+	sameRestore := asker != "" || request.Host == askingHost && r.dataDir.has(backupFile)
 	supports, _ := strconv.ParseUint(request.Header.Get(supportsHeader), 10, 32)
-	if err := r.dataDir.checkBuild("this node", version.Version(supports)); err != nil && request.Host == askingHost {
+	if err := r.dataDir.checkBuild("this node", version.Version(supports)); err != nil && sameRestore {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}
-	asker := r.hearOfHistory(request)
 	late := asker != "" && r.hasGoneOn(request.Context())
-	if late {
+	if late && request.Header.Get(waitingHeader) != "" {
 		r.lateAskers.note(asker)
 	}
 	self := r.dataDir.get()

@@ -1,6 +1,6 @@
 # A lost or trimmed position hides a fork
 
-Found by a tester, a wrong answer. **Fixed.**
+Found by a tester, a wrong answer. **Partly fixed.**
 
 - **How it showed.** A reader had positions 3 to 7 of another history. The log had other entries from 3 to 6, and had lost 6 to 9. The reader got `LOST`, went on at 9, and never learned of the other entries.
 - **Cause.** The node compared only the entry just before the reader's position, and did so after it had checked the trim point.
@@ -10,5 +10,7 @@ Found by a tester, a wrong answer. **Fixed.**
   A copy does the same for its promotion, if it was made at cluster version 3.
 - **Rejected.** `FORKED` for every unknown ID. A database's replica that had read a segment which no disk remembers would stop, and might hold the only copy of those writes.
 - **Cost.** Two segments of a restored log with the same number have the same ID once in 2^31 times. An unmarked ID passes for a marked one about once in 65,000 times.
-- **What no fix covers.** The IDs around a fork that 0.2.0 made have no marks, so a lost segment's ID and a missed one's are both just random. Nor is a fork's position known after a restore with neither a disk nor a backup. Such a reader gets `LOST` or `TRIMMED`.
+- **Still open.** The IDs around a fork that 0.2.0 made have no marks. Nor is a fork's position known after a restore with neither a disk nor a backup. Such a reader gets `LOST` or `TRIMMED`.
+  No node can tell these two runs apart. In both, 0.2.0 restores a log at position 3, writes on, and drops the segments before 12. A reader then resumes at 7 with the ID X. In one run the restored log drew X, and in the other the missed history did. Nothing that is stored has X.
+  Only a refusal of both is left, which is the rejected fix: no slow reader of such a log would get `TRIMMED`, on which a replica loads a snapshot. The marked test is `TestAReaderIsToldOfAnUnmarkedForkThoughItsPositionIsTrimmed`.
 - **Tests.** `fork_test.go` in `internal/control/repair`, and `TestAReaderOfTheSourceIsToldOfAPromotionThoughItsPositionIsTrimmed` in `test/sim`.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
@@ -188,4 +189,63 @@ func TestALateDiskJoinsOnceItIsAdmitted(t *testing.T) {
 			c.requireAgreement(t, "orders", []string{"first", "second"})
 		})
 	}
+}
+
+// With an own etcd, the store answers only while most nodes are up.
+func TestALateDiskIsAdmittedThoughTheMajorityNeedsIt(t *testing.T) {
+	t.Parallel()
+	store := etcdtest.Start(t, etcd.Metadata)
+	c := start(t, localcluster.Config{Nodes: 3, Metadata: store.Endpoints()})
+	c.createLog(t, "orders", nil, "first")
+	c.awaitManifests(t, `"orders"`)
+	first, n3 := c.Nodes()[:2], c.Node("n3")
+	c.restoreOnOwnEtcd(t, store)
+	c.startReady(t, first)
+	c.vouchAsTold(t, "orders", first...)
+	first[1].Kill()
+
+	require.NoError(t, n3.Start())
+	awaitComplaint(t, n3, "'switchyard node admit n3'")
+	c.command(t).eventually("node", "admit", "n3")
+	require.NoError(t, n3.WaitReady(bounded(t)))
+}
+
+// No log can resume without two of five machines.
+func TestADiskThatComesBeforeAnyLogHasResumedNeedsNoAdmission(t *testing.T) {
+	t.Parallel()
+	c := start(t, tolerantCluster(5))
+	c.createLog(t, "orders", nil, "first")
+	c.awaitAllHealthy(t)
+	c.awaitManifests(t, `"orders"`)
+	c.Kill()
+	c.prepareRestore(t, c.Nodes())
+	c.startReady(t, c.Nodes()[:3])
+	require.NoError(t, c.Node("n4").Start())
+	require.NoError(t, c.Node("n4").WaitReady(bounded(t)))
+}
+
+// The rehearsal has copies of three disks, and waits for a fourth.
+func TestTheRealRestoreTakesALiveDiskThatHasMetAWaitingRehearsal(t *testing.T) {
+	t.Parallel()
+	if knownbug.Sometimes(t, "live-disk-joins-rehearsal") {
+		return
+	}
+	c := start(t, tolerantCluster(5))
+	c.createLog(t, "orders", on("n1", "n2", "n4"), "first")
+	c.awaitAllHealthy(t)
+	live, n4, copied := c.history(t).ClusterId, c.Node("n4"), c.Nodes()[:3]
+	c.awaitManifests(t, `"orders"`)
+	liveDisks := c.copyDisks(t)
+	c.restore(t, copied)
+
+	c.command(t).ok("metadata", "restore", "--name", n4.Name, "--dir", n4.Dir)
+	require.NoError(t, n4.Start())
+	if n4.WaitReady(bounded(t)) == nil {
+		requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "rehearsed", 1)
+	}
+
+	c.Kill()
+	liveDisks(copied...)
+	c.restore(t, c.Nodes(), "--from", live)
+	c.requireAgreement(t, "orders", []string{"first"})
 }

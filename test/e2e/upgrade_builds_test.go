@@ -230,6 +230,29 @@ func TestThisBuildDoesNotJoinTheFirstRelease(t *testing.T) {
 	c.requireAgreement(t, "orders", []string{"first", "second"})
 }
 
+func TestARehearsalOfTheEarlierBuildSeesALiveClusterThatWasOnceRestored(t *testing.T) {
+	earlier := earlierBuild(t)
+	c := start(t, localcluster.Config{Binary: earlier, Nodes: 3})
+	c.createLog(t, "orders", nil, "a")
+	run, n3, backup := c.command(t).of(earlier), c.Node("n3"), filepath.Join(t.TempDir(), "backup")
+	c.Kill()
+	for _, p := range c.Nodes() {
+		run.ok("metadata", "restore", "--name", p.Name, "--dir", p.Dir)
+	}
+	c.restart(t, c.Nodes()...)
+	run.eventually("log", "confirm", "orders")
+	run.eventually("metadata", "backup", backup)
+	c.Kill()
+	c.install(localtest.Binary(t))
+	c.restart(t, c.Nodes()...)
+	run.of(localtest.Binary(t)).eventually("upgrade", "confirm", "--yes")
+
+	n3.Kill()
+	require.NoError(t, n3.Wipe())
+	run.ok("metadata", "restore", backup, "--name", n3.Name, "--dir", n3.Dir)
+	requireEnds(t, n3, earlier, "the backup's cluster is still running")
+}
+
 func TestTheRestoreOfAHalfUpgradedClusterWaitsForTheNewBuild(t *testing.T) {
 	c := start(t, localcluster.Config{Binary: earlierBuild(t), Nodes: 3})
 	log := c.createLog(t, "orders", nil, "a")

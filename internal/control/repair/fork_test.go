@@ -9,6 +9,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -153,5 +154,28 @@ func TestAReaderThatSkipsAGapAfterARestoreIsNotBeyondAFork(t *testing.T) {
 		r.trim(9)
 		r.await("the segments are dropped", func() bool { return r.sealed()[0].Start == 9 })
 		require.Equal(t, api.Error_TRIMMED, api.AsError(r.resume(6, shared)).GetCode())
+	})
+}
+
+func TestAReaderIsToldOfAnUnmarkedForkThoughItsPositionIsTrimmed(t *testing.T) {
+	if knownbug.Open(t, "gap-hides-fork") {
+		return
+	}
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.keepManifests()
+		r.create(chain.Layout{})
+		r.append(3)
+		missed := r.NewID()
+		r.restore(metastore.NoBackup())
+		require.NoError(t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) {
+			change := &chain.Change{Head: c.Head}
+			change.Head.Branches = nil // 0.2.0 records none.
+			return change, nil
+		}))
+		r.grow(4, 3)
+		require.NoError(t, r.home().ConfirmLog(r.Task, theLog))
+		r.trim(12)
+		r.await("the segments are dropped", func() bool { return r.sealed()[0].Start == 12 })
+		require.Equal(t, api.Error_FORKED, api.AsError(r.resume(7, missed)).GetCode())
 	})
 }
