@@ -23,7 +23,7 @@ A machine of another history sometimes comes only after the logs have gone on. S
 The first 40 seeds found four bugs: [a clone that passes for the live cluster](bugs/clone-passes-for-live.md), [its deleted segments](bugs/restore-deletes-other-past.md),
 [copies that nothing lists](bugs/unclaimed-copies-unlisted.md), and [`etcd` members out of reach](bugs/restore-misses-etcd-members.md). None was in the comparison of histories that have different IDs.
 
-Four of those seeds also stopped where two of a restore's three initial members proved to be older copies. Each then loses its part of the new store. A second restore succeeds, and `docs/restore.md` says so, but `status` does not.
+Four of those seeds also stopped where two of a restore's three initial members proved to be older copies. Each then loses its part of the new store. A second restore succeeds, as `status` says. [The bug is open](bugs/older-founders-stop-restore.md).
 
 ## Planted bugs
 
