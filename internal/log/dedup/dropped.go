@@ -33,6 +33,13 @@ func partOf(sequence uint64, digest batch.Digest) uint64 {
 	return xxhash.Sum64(both[:])
 }
 
+// markStart notes where the pipeline of a new answer began. A run that first repeats some batches began at an earlier answer.
+func (w *writer) markStart(sequence uint64) {
+	if a, kept := w.find(sequence); kept && w.named {
+		*w.latest(int(w.sequence - sequence)) = newRemembered(a.value, a.digest(), a.verdict(), true)
+	}
+}
+
 // retain drops all but the writer's latest n answers.
 func (w *writer) retain(n int) {
 	for back := w.len(); w.named && back > n; back-- {

@@ -56,6 +56,14 @@ func TestAReplayLearnsWhetherItsForgottenBatchesAreTheOnesThatLanded(t *testing.
 	require.Equal(t, "same: true", r.run(t, 11, "klmno"))
 }
 
+func TestARunThatBeganInsideAnEarlierOneIsComparedToo(t *testing.T) {
+	r := newRigOfTwoAnswers()
+	r.run(t, 0, "abcde")
+	r.run(t, 3, "defghi")
+	require.Equal(t, "same: true", r.run(t, 3, "defghi"))
+	require.Equal(t, "same: false", r.run(t, 3, "Defghi"))
+}
+
 func TestBatchesFromBeforeVersion3AreNeitherConfirmedNorCalledOthers(t *testing.T) {
 	r := newRigOfTwoAnswers()
 	r.draft.NarrowDigests = true

@@ -77,7 +77,7 @@ type State struct {
 
 // advance moves the state past a record, and returns the record's answer.
 func (s *State) advance(r *batch.Record) remembered {
-	answer := newRemembered(uint64(s.Tail), r.Digest, r.Verdict, r.Sequence == r.PipelineStart)
+	answer := newRemembered(uint64(s.Tail), r.Digest, r.Verdict, false)
 	s.Age += uint64(max(r.Count, 1))
 	switch r.Verdict {
 	case batch.Landed:
@@ -167,6 +167,7 @@ func (t *Table) remember(r *batch.Record) {
 	}
 	w.lastUsed, w.settled = t.clock, max(w.settled, min(r.Settled, r.Sequence))
 	w.push(r.Sequence, t.advance(r))
+	w.markStart(r.PipelineStart)
 	t.trim(w)
 	t.link(w)
 	t.charge(w, w.bytes()-charged)
