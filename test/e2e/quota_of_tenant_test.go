@@ -179,17 +179,30 @@ func TestOnlyOneAppendOfABurstCrossesAQuota(t *testing.T) {
 	require.LessOrEqual(t, len(readAll(t, log)), limit/entry+1)
 }
 
-// A client that sends a joined batch again, after an attempt that had no answer, cannot call it divisible.
 func TestOnlyOneAppendOfAResentBatchCrossesAQuota(t *testing.T) {
+	t.Parallel()
+	fillWithResentBatches(t, 2<<20)
+}
+
+func TestOnlyOneAppendOfAResentBatchCrossesATinyQuota(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "burst-passes-quota") {
 		return
 	}
-	const limit, entry = 64 << 10, 1000
+	fillWithResentBatches(t, 64<<10)
+}
+
+// A client that sends a joined batch again, after an attempt that had no answer, cannot call it divisible.
+func fillWithResentBatches(t *testing.T, limit int) {
+	const entry = 1000
 	c := start(t, small)
-	c.command(t).ok("quota", "set", "orders", "--stored-bytes", "64KiB")
-	log := c.createLog(t, "orders", nil)
+	c.command(t).ok("quota", "set", "orders", "--stored-bytes", fmt.Sprint(limit, "B"))
+	log, logs := c.createLog(t, "orders", nil), api.NewLogClient(dialBare(t, c.Node("n1")))
 	joined := &api.Batch{Entries: slices.Repeat([][]byte{make([]byte, entry)}, 250), EntriesEach: 1}
-	_, _ = api.NewLogClient(dialBare(t, c.Node("n1"))).Append(bounded(t), &api.AppendRequest{Log: "orders", Batch: joined})
+	var err error
+	for ctx := bounded(t); err == nil; {
+		_, err = logs.Append(ctx, &api.AppendRequest{Log: "orders", Batch: joined})
+	}
+	require.ErrorContains(t, err, "bytes stored")
 	require.LessOrEqual(t, len(readAll(t, log)), limit/entry+1)
 }

@@ -51,11 +51,10 @@ type segmentSize struct{ Number, ID, Bytes uint64 }
 //
 // An append is let in while there is any room, however large it is, and so none is refused for good. Against a rate, what
 // the log has appended lately counts twice. A busy log thus stops first, and leaves room for the quiet ones under the same quota.
-// Appends that have been joined must all fit the room, if they are still divisible.
 func (m *Meter) Admit(now time.Time, r *batch.Record) Refusal {
 	recent := m.recent.add(0, now, burst)
 	for _, a := range m.accounts {
-		if a.StoredBytes > 0 && (a.Stored >= a.StoredBytes || r.Divisible && !r.FromCopier() && a.Stored+uint64(len(r.Entries)) > a.StoredBytes) {
+		if a.StoredBytes > 0 && (a.Stored >= a.StoredBytes || mustFit(r, a.StoredBytes) && a.Stored+uint64(len(r.Entries)) > a.StoredBytes) {
 			return a.refuse(overStored)
 		}
 	}
@@ -79,6 +78,12 @@ func (m *Meter) Admit(now time.Time, r *batch.Record) Refusal {
 	m.own.Admitted, m.own.Yielded, m.yielded = m.own.Admitted+charge, 0, time.Time{}
 	m.setStored(m.stored + charge) // This stands in until the batch is sent and measured.
 	return 0
+}
+
+// mustFit reports whether a record may not cross a quota of bytes stored, since it has joined several appends.
+// One that cannot be divided still may, if it is so large that it might never fit.
+func mustFit(r *batch.Record, quota uint64) bool {
+	return !r.FromCopier() && 0 < r.Each && r.Each < r.Count && (r.Divisible || uint64(len(r.Entries)) <= quota/8)
 }
 
 // pay takes what the rate has paid for off the debt, and returns the rest.
