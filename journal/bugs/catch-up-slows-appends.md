@@ -48,4 +48,7 @@ Found in a review of a test, a slowdown. **Fixed.** It came with the fix of [rea
   | The lower ceiling | 79 | 147 | 191 |
   | **Both** | 76 | 118 | 160 |
 
+  That slowed followers on noisy nodes. The slowest of four had gained 40 to 1,218 entries in 6 s, over eight seeds, and now gained −238 to 1,009. A trace showed that a node forgot its noise within seconds, and then took it for a full link.
+  It now remembers the noise four times as long, and they gain 1,008 to 1,264. So once a machine has become quiet, the appends may wait behind claims for that much longer.
+
 - **Tests.** `TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeaveFromTheirStart` and `TestFollowersAtOneNodeAllCatchUpThoughRoundTripsVary`, in `test/sim`, and `TestClaimsFillALinkWithoutMakingALongQueue`, in `headroom`.

@@ -29,8 +29,8 @@ const (
 	// The base is a queue that goes on standing while the claims get next to nothing, and so is not of their making.
 	// Each claimant has a socket whose buffer must drain first, so that takes drainTime for each, up to longestDrain.
 	drainTime, longestDrain = 12 * interval, 6 * time.Second
-	// The base moves towards a shorter queue over about so many intervals.
-	baseMemory = 256
+	// The base moves towards a shorter queue over about so many intervals. Noise comes and goes, and the claims starve while it is learned again.
+	baseMemory = 1024
 	// No busy machine explains it if the appends themselves stand in a queue of starvingQueue.
 	starvingQueue = 400 * time.Millisecond
 	// A reader that was kept waiting may make up for so much of that time.
