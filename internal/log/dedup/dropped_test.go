@@ -64,6 +64,18 @@ func TestARunThatBeganInsideAnEarlierOneIsComparedToo(t *testing.T) {
 	require.Equal(t, "same: false", r.run(t, 3, "Defghi"))
 }
 
+func TestAnIndependentWritersReplayGetsTheSumOfAllItsBatches(t *testing.T) {
+	r := newRigOfTwoAnswers()
+	send := func(sequence uint64) Answer {
+		return r.send(batch.Record{Named: true, Sequence: sequence, Settled: sequence, PipelineStart: sequence})
+	}
+	for sequence := range uint64(4) {
+		send(sequence)
+	}
+	first, last := send(0).Forgotten, send(1).Forgotten
+	require.Equal(t, tally{2, first.Part + last.Part}, tally{last.Count, last.Sum})
+}
+
 func TestBatchesFromBeforeVersion3AreNeitherConfirmedNorCalledOthers(t *testing.T) {
 	r := newRigOfTwoAnswers()
 	r.draft.NarrowDigests = true
