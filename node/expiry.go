@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -15,6 +16,16 @@ const (
 	tokenNotice       = 7 * 24 * time.Hour
 	expiryEvery       = 2 * time.Second
 )
+
+// awaitTime returns once the node can tell which access tokens have expired. That takes a ping, or two seconds if nobody answers.
+func (r *incarnation) awaitTime() error {
+	for r.keyring != nil && r.keyring.Doubt() == auth.TimeUnknown {
+		if !sleep.For(r.ctx, meetPause) {
+			return context.Cause(r.ctx)
+		}
+	}
+	return nil
+}
 
 // watchExpiries reports the certificates and access tokens that are about to expire.
 // It looks away from the loop, since that reads files and goes through every token.

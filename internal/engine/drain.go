@@ -77,7 +77,11 @@ func (e *Engine) DrainNode(t *loop.Task, name string, d time.Duration, request u
 		if why := e.costOfStopping(t, name, drains); why != "" {
 			return api.Errorf(api.Error_INVALID, "%s is not drained, because %s", name, why)
 		}
-		drains[name] = metastore.Drain{Until: e.Peers.Now().Add(d).UTC(), Request: request}
+		now, agreed := e.Peers.Agreed()
+		if !agreed {
+			return api.Errorf(api.Error_REFUSED, "%s is not drained, because no majority of the nodes' clocks agrees on when that would end: set them", name)
+		}
+		drains[name] = metastore.Drain{Until: now.Add(d).UTC(), Request: request}
 		return nil
 	})
 }

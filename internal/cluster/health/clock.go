@@ -88,3 +88,42 @@ func (t *Table) ClockProblems() []finding.Finding {
 	}
 	return problems
 }
+
+// A Timekeeper bounds the present for what cannot wait until the clocks agree.
+type Timekeeper struct {
+	table *Table
+	began time.Time
+	// agreed is the last time that a majority agreed on, and at is this node's clock then.
+	agreed, at time.Time
+}
+
+// Timekeeper returns a new one.
+func (t *Table) Timekeeper() *Timekeeper { return &Timekeeper{table: t, began: t.endpoint.Now()} }
+
+// Now returns the earliest that it may be, and how much later. While no majority agrees, the last agreed
+// time runs on, unless it has left the clocks that answer behind, as after a suspend. Failing that, any of those may be right.
+// It is not ok in a node's first moments, before others have had time to answer.
+func (k *Timekeeper) Now() (_ time.Time, doubt time.Duration, ok bool) {
+	own := k.table.endpoint.Now()
+	if now, ok := k.table.Agreed(); ok {
+		k.agreed, k.at = now, own
+		return now, 0, true
+	}
+	earliest, latest, others := own, own, 0
+	for _, p := range k.table.peers {
+		if clock := time.Unix(0, p.Clock); p.Name != k.table.endpoint.Name && p.Up && own.Sub(p.Asked) < pingTimeout {
+			if others++; clock.Before(earliest) {
+				earliest = clock
+			} else if clock.After(latest) {
+				latest = clock
+			}
+		}
+	}
+	switch kept := k.agreed.Add(own.Sub(k.at)); {
+	case !k.at.IsZero() && (others == 0 || earliest.Sub(kept) <= maxSkew && kept.Sub(latest) <= maxSkew):
+		return kept, 0, true
+	case latest.Sub(earliest) > maxSkew:
+		return earliest, latest.Sub(earliest), true
+	}
+	return own, 0, others > 0 || own.Sub(k.began) > pingTimeout
+}

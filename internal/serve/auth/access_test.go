@@ -81,7 +81,7 @@ func TestAKeyringOnAMachineWithAWrongDateGoesByTheClustersTime(t *testing.T) {
 			return keyring.Text(1, secret)
 		}
 		valid, expired := issue(time.Hour), issue(-time.Hour)
-		keyring.SetTime(now)
+		keyring.SetTime(now, 0)
 		_, err := keyring.Authenticate(valid)
 		assert.NoError(t, err)
 		_, err = keyring.Authenticate(expired)

@@ -77,7 +77,7 @@ func (k *Keyring) Refresh(ctx context.Context, cluster *client.Client, log strin
 		if err != nil {
 			return err
 		}
-		k.SetTime(news.Now.AsTime())
+		k.SetTime(news.Now.AsTime(), 0)
 		if anew {
 			k.Replace(news.Cluster, news.Revision, news.AccessTokens)
 		} else {

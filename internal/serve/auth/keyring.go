@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
+	"math"
 	"strconv"
 	"strings"
 	"sync"
@@ -44,6 +45,9 @@ var (
 		"ask another, or run 'switchyard status --as-node CERTS'")
 )
 
+// ErrTimeInDoubt refuses what depends on which of the nodes' clocks is right.
+var ErrTimeInDoubt = api.Errorf(api.Error_REFUSED, "the nodes' clocks do not agree on when an access token expires: try again, or set the clocks, or start the nodes that are down")
+
 // A Keyring is what one process knows of a cluster's access tokens. The zero
 // value knows nothing yet. It is safe for concurrent use.
 type Keyring struct {
@@ -55,6 +59,8 @@ type Keyring struct {
 	later    chan struct{}
 	// clockError is how far this machine's clock is ahead of the cluster's, if that is far.
 	clockError atomic.Int64
+	// doubt is how much later than [Keyring.Now] it may be, while the nodes' clocks differ and no majority says which is right.
+	doubt atomic.Int64
 	// kept is how many keys there were when the lapsed ones were last dropped.
 	kept      int
 	suspended bool
@@ -201,16 +207,31 @@ func (k *Keyring) end(found *key, reason error) {
 // Now is the time by which tokens expire.
 func (k *Keyring) Now() time.Time { return time.Now().Add(-time.Duration(k.clockError.Load())) }
 
+// TimeUnknown is the doubt of a node that has yet to hear the others' clocks.
+const TimeUnknown time.Duration = math.MaxInt64
+
+// Doubt is how much later than [Keyring.Now] it may be.
+func (k *Keyring) Doubt() time.Duration { return time.Duration(k.doubt.Load()) }
+
+// InDoubt reports whether the keyring cannot tell if a date has passed.
+func (k *Keyring) InDoubt(date time.Time) bool {
+	doubt := k.Doubt()
+	return doubt > 0 && date.After(k.Now()) && date.Sub(k.Now()) <= doubt
+}
+
 // SetTime tells the keyring the cluster's time. A machine whose date is wrong would otherwise turn
 // away every client for good, or let in those whose tokens have expired. A few seconds are ignored.
-func (k *Keyring) SetTime(now time.Time) {
+// A token that expires within the doubt after that time is refused, but not called expired.
+func (k *Keyring) SetTime(now time.Time, doubt time.Duration) {
 	const tolerance = 10 * time.Second
-	if k.Now().Sub(now).Abs() <= tolerance {
+	now = now.Round(0) // Tokens have dates, so this goes by the wall clock.
+	if k.Now().Sub(now).Abs() <= tolerance && doubt == k.Doubt() {
 		return
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.clockError.Store(int64(time.Since(now)))
+	k.doubt.Store(int64(doubt))
 	k.expire(now)
 }
 
@@ -296,6 +317,8 @@ func (k *Keyring) find(digest, cluster string, revision int64) (key, error) {
 		return key{}, found.ended
 	case !found.validAt(k.Now()):
 		return key{}, expired(found.expires)
+	case k.InDoubt(found.expires):
+		return key{}, ErrTimeInDoubt
 	case k.suspended:
 		return key{}, errSuspended
 	}

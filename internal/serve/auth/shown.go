@@ -44,6 +44,9 @@ func (k *Keyring) expire(now time.Time) {
 	for len(k.shown) > 0 && !now.Before(k.shown[0].expires) {
 		k.cutOff(k.shown[0], expired(k.shown[0].expires))
 	}
+	for now = now.Add(k.Doubt()); len(k.shown) > 0 && !now.Before(k.shown[0].expires); {
+		k.cutOff(k.shown[0], ErrTimeInDoubt)
+	}
 	if len(k.shown) == 0 {
 		return
 	}

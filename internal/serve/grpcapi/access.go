@@ -24,10 +24,11 @@ var errUnnamed = api.Errorf(api.Error_INVALID, "a restore may have lost every re
 const maxTokenBytes = 128 << 20
 
 // clockEvery is how often the keyring is told the time that the nodes agree on.
-const clockEvery = 10 * time.Second
+const clockEvery, clockRetry = 2 * time.Second, 10 * time.Millisecond
 
 // fillKeyring keeps the keyring in step with the mirror of the metadata store. No token passes through the loop.
 func (s *Server) fillKeyring() {
+	s.Keyring.SetTime(time.Unix(0, 0), auth.TimeUnknown) // This node's clock proves nothing until others have answered.
 	// An empty mirror may be waiting for a restore, whose tokens name the old cluster.
 	// Until the keyring is first updated, it calls no token wrong.
 	s.Engine.Store.AccessTokens.Observe(func(news metastore.AccessTokenNews) {
@@ -42,14 +43,26 @@ func (s *Server) fillKeyring() {
 	s.Loop.Post(func() {
 		s.Engine.Store.OnCutOff = s.Keyring.Suspend
 		s.Loop.Go(s.Engine.Store.FollowRevocations)
-		tell := func() {
-			now := s.Engine.Peers.Now()
-			s.Loop.Offload(func(context.Context) { s.Keyring.SetTime(now) }, func() {})
-		}
-		s.Engine.Peers.OnChange(tell)
-		s.Loop.Every(clockEvery, tell)
-		tell()
+		s.Loop.Go(s.keepTime)
 	})
+}
+
+// keepTime tells the keyring the nodes' time.
+func (s *Server) keepTime(t *loop.Task) {
+	for !s.Engine.Store.Loaded() && s.Keyring.Cluster() == "" { // Until then it knows no token, and perhaps no other node.
+		t.Sleep(clockRetry)
+	}
+	for keeper := s.Engine.Peers.Timekeeper(); ; {
+		if now, doubt, ok := keeper.Now(); ok {
+			asked := t.Now()
+			s.Engine.Store.Aside(t, func() { s.Keyring.SetTime(now, doubt) })
+			if t.Since(asked) < clockEvery { // After a pause, the time was stale.
+				t.Sleep(t.UntilBeat(clockEvery))
+			}
+		} else {
+			t.Sleep(clockRetry)
+		}
+	}
 }
 
 // CreateAccessToken implements [api.AccessServer].
@@ -62,6 +75,9 @@ func (s *Server) CreateAccessToken(ctx context.Context, req *api.CreateAccessTok
 	}
 	if s.Engine.Store.AccessTokens.Bytes() >= maxTokenBytes {
 		return nil, api.Errorf(api.Error_INVALID, "there are too many access tokens: revoke some, and wait a minute for them to be deleted")
+	}
+	if doubt := s.Keyring.Doubt(); doubt == auth.TimeUnknown || req.Ttl != nil && doubt > max(req.Ttl.AsDuration()/100, 0) {
+		return nil, auth.ErrTimeInDoubt
 	}
 	secret, digest := auth.NewSecret()
 	token := metastore.AccessToken{
@@ -115,7 +131,7 @@ func (s *Server) RevokeAccessToken(ctx context.Context, req *api.RevokeAccessTok
 		}
 		response, err := write(ctx, s, func(t *loop.Task) (*api.RevokeAccessTokenResponse, error) {
 			if token := found[0]; token.Revoked.IsZero() {
-				token.Revoked = s.Engine.Peers.Now().UTC()
+				token.Revoked = s.Keyring.Now().UTC()
 				_, err := store.PutAccessToken(t, token)
 				return nil, err
 			}
@@ -175,6 +191,12 @@ func (s *Server) MirrorAccessTokens(ctx context.Context, req *api.MirrorAccessTo
 	s.Keyring.Await(waiting, req.After)
 	if s.Engine.Store.AccessTokens.Behind() {
 		return nil, api.Errorf(api.Error_UNKNOWN, "this node knows of a revocation that the metadata store has not told it of; ask another")
+	}
+	inDoubt := func(token *metastore.AccessToken) bool {
+		return s.Keyring.InDoubt(token.Expires) && token.Revoked.IsZero() && len(auth.Grants(token.Grants).On(req.Log)) > 0
+	}
+	if doubt := s.Keyring.Doubt(); doubt == auth.TimeUnknown || doubt > 0 && len(s.Engine.Store.AccessTokens.Where(inDoubt)) > 0 { // A replica is told only one time.
+		return nil, auth.ErrTimeInDoubt
 	}
 	page := s.Engine.Store.AccessTokens.Page(metastore.Revision(req.After))
 	response := &api.MirrorAccessTokensResponse{
