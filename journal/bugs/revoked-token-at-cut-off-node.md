@@ -24,3 +24,7 @@ A4.1, access. **Partly fixed.** Half of the nodes or more that are cut off toget
   A node on a new disk that does reach the store counts, though the store forgets a revocation after a minute. That matters only while it reaches no other node that knows of it.
 - **What is left.** Such a group sees just what it would if the store and the other nodes were down, and appends are promised to go on then. So no fix keeps both. `access revoke` fails and names the group,
   unless all of it has been retired. `TestHalfOfTheNodesThatAreCutOffTogetherStopAcceptingARevokedToken`, in `internal/meta/metastore`, is marked as expected to fail.
+- **The two runs.** Of four nodes, `a`, `b` and `c` are the store's members, and a log's open segment has `b`, `c` and `d`, with `c` as its sequencer. A client appends there with a token.
+  In one run `a` and `b` lose power. In the other they are cut off at the same instant, and the token is revoked at `a`. From then on `c`, `d` and the client receive the same bytes in both.
+  The appends are promised to go on in the first, so they go on in the second. Leases or a tie-break only choose which of the two promises to break.
+  So it is for four of seven nodes, if the other three are a majority of the store, and for any cluster that is cut off from its own etcd but for one node.
