@@ -11,7 +11,10 @@ A4.3, access. **Partly fixed.** The `etcd` protocol can still be filled.
   Counting only what each had written into the margin was weighed. It needs no census, but each restart or other node would give half of the rest again.
 - **Tests.** `TestALogThatFillsTheDisksStopsNoOtherByDefault`, `TestATenantGainsNoSpaceBySpreadingItsEntriesOrByARestart`, `TestATenantCannotTakeTheMarginWithSwapsOrNewLogs` and `TestTheOnlyTenantMayFillTheDisks`, in `test/sim`.
   On three real nodes with disks of 1,400 MiB, a tenant's four logs stopped 119 MiB above the reserve, and another tenant's append landed. With 0.2.0 it was refused.
-- **Cost.** A large log that has a neighbour stops a sixteenth of a disk earlier. Near the margin, the nodes exchange readings ten times a second, with one more field. A sequencer of 0.2.0 leaves no margin.
-- **What is left.** There was no time to try either of these.
+- **Cost.** A large log that has a neighbour stops a sixteenth of a disk earlier. Near the margin, the nodes exchange readings ten times a second, with two more fields. A sequencer of 0.2.0 leaves no margin.
+- **Attack.** A model testing the fix found three faults. A flood stopped a log that stored more, and went on itself, so growth now counts too: `TestAFloodDoesNotStopALogThatStoresMore`.
+  One log of five replicas had others refused beside two empty disks, so at most two disks keep margins for other logs: `TestALogIsNotRefusedWhileEnoughDisksHaveAmpleRoom`. And `status` forgot a refusal after 10 s.
+- **What is left.** There was no time to try any of these.
+  - By reading, a flood can still stop a log of five replicas, or a larger log once all nodes have restarted together and forgotten who grew.
   - The logs on the `etcd` protocol share one database, which is full before the disks reach their margins. `TestALogThatFillsTheEtcdProtocolStopsNoOther`, in `test/e2e`, is marked. Try having each member report its room, and giving that a margin too.
   - By reading, a reset of a fence is never refused, and takes 4 KiB. A log's admin could use up the margin that way.

@@ -63,7 +63,7 @@ func TestATenantGainsNoSpaceBySpreadingItsEntriesOrByARestart(t *testing.T) {
 		s.expect(s.appendsAs("other", s.client, 10), "another log takes no append")
 
 		named := func(m *machine) bool {
-			return slices.ContainsFunc(s.clusterStatus(m).Findings, func(f finding.Entry) bool { return f.Code == "LOG_NO_SPACE" && f.Subject == "acme-8" })
+			return slices.ContainsFunc(s.clusterStatus(m).Findings, func(f finding.Entry) bool { return f.Code == "LOG_NO_SPACE" && slices.Contains(f.Subjects, "acme-8") })
 		}
 		s.expect(!s.appendsAs("acme", logs[8], 10), "the tenant was let in again")
 		s.expect(named(s.n1) && named(s.n2) && named(s.n3), "some node's status does not name the log")
@@ -107,5 +107,46 @@ func TestATenantCannotTakeTheMarginWithSwapsOrNewLogs(t *testing.T) {
 		s.expect(s.appendsAs("other", neighbour, 10), "the other log takes no append, with %d bytes left", s.roomOf(s.n1))
 		s.heal()
 		neighbour.finish(s.task, s.staying(), nil)
+	})
+}
+
+func TestAFloodDoesNotStopALogThatStoresMore(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{busy: true, large: true}, func(s *scenario) {
+		flood := s.newClient("flood")
+		s.succeed(flood.create(s.task, s.n1, chain.SwapRequest{ID: s.task.NewID(), Nodes: []string{"n2"}}))
+		for range 150 {
+			s.appendsAs("main", s.client, 32<<10)
+		}
+		s.leaveFree(memfs.SmallOptions().Reserve + 3<<20)
+		s.fillAs("flood", flood)
+		for _, m := range []*machine{s.n2, s.n3, s.n1} {
+			m.kill()
+			m.start()
+			s.soon(10*time.Second, "the node is back", m.ready)
+			s.wait(2 * time.Second)
+			s.fillAs("flood", flood)
+		}
+		s.expect(s.appendsAs("main", s.client, 10), "the larger log takes no append")
+
+		s.wait(time.Minute)
+		found := s.clusterStatus(s.n1).Findings
+		s.expect(slices.ContainsFunc(found, func(f finding.Entry) bool { return f.Code == "LOG_NO_SPACE" && f.Subject == "flood" }), "status says %v", found)
+		s.heal()
+		flood.finish(s.task, s.staying(), nil)
+	})
+}
+
+func TestALogIsNotRefusedWhileEnoughDisksHaveAmpleRoom(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5, busy: true, large: true}, func(s *scenario) {
+		s.grant("acme", "append:log")
+		s.succeed(s.newClient("wide").create(s.task, s.n1, chain.SwapRequest{ID: s.task.NewID(), Layout: chain.Layout{Replicas: 5}}))
+		s.takeSpace(memfs.SmallOptions().Reserve + 2<<20)
+		s.machines[3].fs.SetCapacity(terabyte)
+		s.machines[4].fs.SetCapacity(terabyte)
+		for i := range 100 {
+			s.expect(s.appendsAs("acme", s.client, 32<<10) || s.appendsAs("acme", s.client, 32<<10), "append %d was refused", i)
+		}
 	})
 }

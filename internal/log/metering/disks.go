@@ -15,6 +15,7 @@ import (
 // Full disks stop every log, so the last of each disk's space, its margin, is kept for those who store little. Whoever stores
 // a share of all the bytes must leave that share of the margin free. One tenant with nearly all stops as the margin
 // begins, a hundred equal ones use all but a hundredth of it, and one that is alone in the cluster leaves nothing.
+// A flood would so stop a larger log before itself. So its share of the growth since the disks became tight counts, if that is more.
 //
 // Nothing is counted until a disk is near its margin. All logs then get meters, as if a quota covered them.
 const (
@@ -24,14 +25,13 @@ const (
 	censusEvery = time.Second
 	// segmentCharge is about what a new segment takes before it has entries.
 	segmentCharge = 32 << 10
-	// yieldShownFor outlasts the pauses between a client's retries.
-	yieldShownFor = 10 * time.Second
 )
 
 // A level is how many margins a node's disk has free above its reserve.
 type level struct {
 	node    string
 	margins float64
+	margin  uint64 // in bytes
 }
 
 // disks is what a ledger knows of the nodes' space.
@@ -63,7 +63,7 @@ func (l *Ledger) ReviewDisks() {
 			room := free - min(free, reserve)
 			usable := p.Used + room
 			margin := max(usable/marginShare, min(usable/8, 2*reserve), 1) // Appends that are in flight would cross a small disk's sixteenth.
-			d.levels = append(d.levels, level{p.Name, max(float64(room)-unreported, 0) / float64(margin)})
+			d.levels = append(d.levels, level{p.Name, max(float64(room)-unreported, 0) / float64(margin), margin})
 		}
 	}
 	slices.SortStableFunc(d.levels, func(a, b level) int { return cmp.Compare(b.margins, a.margins) })
@@ -74,6 +74,11 @@ func (l *Ledger) ReviewDisks() {
 	if tight := len(d.levels) > 0 && d.level(len(d.levels)) < near; tight != (d.account != nil) {
 		if d.account, d.census = nil, nil; tight {
 			d.account = new(account)
+		}
+		for _, c := range l.logs.Store.Chains() { // Those under a quota keep their meters.
+			if m := l.meters[l.logs.Get(c.Name)]; m != nil {
+				m.own.Base = 0
+			}
 		}
 		l.bindPrefix("")
 		l.startPolling()
@@ -89,32 +94,48 @@ func (l *Ledger) Tight() bool { return l.disks.account != nil }
 // level is the lowest among so many of the roomiest disks.
 func (d *disks) level(count int) float64 { return d.levels[min(count, len(d.levels))-1].margins }
 
+// A holding is the bytes that all copies of some logs take, and how many of those have come since the disks became tight.
+type holding struct{ stored, grown uint64 }
+
 // A census is what all copies of each log took of the disks, a moment ago.
 type census struct {
 	metastore.Tenants
 	names []string // in order
 	// before[i] is the bytes of the logs before names[i], and the last is those of all.
-	before []uint64
-	// majority is the most disks that any log needs for an append.
+	before []holding
+	// leastGrowth stands for the growth of all if that is less, so that a trickle is no flood.
+	leastGrowth uint64
+	// majority is how many disks keep their margins for the sake of other logs.
 	majority int
 	shares   map[batch.PrincipalID]float64
 }
 
 func (l *Ledger) keepCensus(t *loop.Task) {
 	for pause := pollEvery; l.disks.account != nil; pause = min(2*pause, censusEvery) { // The first lack the other nodes' open segments.
-		c := &census{Tenants: l.logs.Store.Tenants(t), before: []uint64{0}, majority: 1, shares: map[batch.PrincipalID]float64{}}
-		var total uint64
+		c := &census{Tenants: l.logs.Store.Tenants(t), before: []holding{{}}, majority: 1, shares: map[batch.PrincipalID]float64{}}
+		var total holding
 		for log := range l.logs.All(t) {
 			if m := l.meters[log]; m != nil {
-				total += m.onDisks() * uint64(max(log.Chain.Layout.Replicas, 1))
-				c.names, c.before, c.majority = append(c.names, log.Name()), append(c.before, total), max(c.majority, m.majority())
+				stored, copies := m.onDisks(), uint64(max(log.Chain.Layout.Replicas, 1))
+				total = holding{total.stored + copies*stored, total.grown + copies*(stored-min(stored, cmp.Or(m.own.Base, stored)))}
+				c.names, c.before, c.majority = append(c.names, log.Name()), append(c.before, total), max(c.majority, min(m.majority(), 2))
 			}
 		}
 		if l.disks.account != nil {
+			for _, disk := range l.disks.levels[:min(c.majority, len(l.disks.levels))] {
+				c.leastGrowth += disk.margin
+			}
 			l.disks.census = c
 		}
 		t.Sleep(pause)
 		l.ReviewDisks()
+	}
+}
+
+// lowerBase takes a size that the log has had since the disks became tight. The nodes pass it on, so it outlasts their restarts.
+func (m *Meter) lowerBase(bytes uint64) {
+	if bytes > 0 && m.ledger.Tight() {
+		m.own.Base = min(cmp.Or(m.own.Base, bytes), bytes)
 	}
 }
 
@@ -135,51 +156,73 @@ func (m *Meter) majority() int { return m.log.Chain.Layout.Replicas/2 + 1 }
 
 // share is the part of the margin that some logs must leave to the others.
 func (c *census) share(r metastore.Reach) float64 {
-	logs, bytes := 0, uint64(0)
+	logs, held := 0, holding{}
 	for from, to := range r.Spans(c.names) {
-		logs, bytes = logs+to-from, bytes+c.before[to]-c.before[from]
+		logs += to - from
+		held.stored += c.before[to].stored - c.before[from].stored
+		held.grown += c.before[to].grown - c.before[from].grown
 	}
 	if logs == len(c.names) && !c.Admins.Beyond(r) {
 		return 0
 	}
-	return float64(bytes) / float64(max(c.before[len(c.names)], 1))
+	all := c.before[len(c.names)]
+	return max(float64(held.stored)/float64(max(all.stored, 1)), float64(held.grown)/float64(max(all.grown, c.leastGrowth, 1)))
 }
 
-// shareOf goes by all the logs that a tenant may append to, so that it gains nothing by spreading its entries. For any other principal, each log stands alone.
-func (c *census) shareOf(m *Meter, r *batch.Record) float64 {
+// A duty is the part of the margins that a writer must leave.
+type duty struct {
+	Share  float64
+	Tenant bool
+}
+
+// dutyOf goes by all the logs that a tenant may append to, so that it gains nothing by spreading its entries. For any other principal, each log stands alone.
+func (c *census) dutyOf(m *Meter, r *batch.Record) duty {
 	name, principal := m.log.Name(), r.Writer.Principal()
 	if r.FromCopier() { // The writer is one of the source's, and the copier is an admin.
 		if reach := c.Admins.All.Covering(name); reach != nil {
-			return c.share(reach)
+			return duty{c.share(reach), true}
 		}
 	} else if reach := c.Appenders.Of[principal]; reach.Covers(name) {
 		if _, known := c.shares[principal]; !known {
 			c.shares[principal] = c.share(reach)
 		}
-		return c.shares[principal]
+		return duty{c.shares[principal], true}
 	}
-	return c.share(metastore.Reach{name})
+	return duty{Share: c.share(metastore.Reach{name})}
 }
 
 // yields reports whether a record must be refused, to leave the disks' margins to other logs.
 func (m *Meter) yields(r *batch.Record) bool {
-	d := &m.ledger.disks
-	if d.census == nil {
+	c := m.ledger.disks.census
+	if c == nil || !m.bound(duty{1, true}) {
 		return false
 	}
-	// Logs move off full disks, so only the roomiest need keep their margins.
-	kept := d.level(max(d.census.majority, m.majority()))
-	if kept >= 1 {
+	owed := c.dutyOf(m, r)
+	if !m.bound(owed) {
 		return false
 	}
-	share, nodes := d.census.shareOf(m, r), m.log.Chain.Open().Placement.Nodes()
-	return share > d.level(m.majority()) ||
-		slices.ContainsFunc(d.levels, func(l level) bool { return l.margins >= kept && share > l.margins && slices.Contains(nodes, l.node) })
+	m.own.Yielded, m.yielded = owed, owed
+	m.publish()
+	return true
 }
 
-// Yielding reports whether any node has lately refused the log's appends, to leave the disks' margins to other logs. A nil meter has not.
+// bound reports whether a duty stops the log's appends. Logs move off full disks, so only the roomiest need keep their margins.
+// But a tenant's log of one replica must not fill the second of those, which the logs of three need.
+func (m *Meter) bound(owed duty) bool {
+	d := &m.ledger.disks
+	if owed.Share > d.level(m.majority()) {
+		return true
+	}
+	kept := d.level(d.census.majority)
+	return owed.Tenant && slices.ContainsFunc(d.levels, func(l level) bool {
+		return l.margins >= kept && owed.Share > l.margins && slices.Contains(m.log.Chain.Open().Placement.Nodes(), l.node)
+	})
+}
+
+// Yielding reports whether the log's last append was refused to leave the disks' margins to other logs, and would be again. That of a nil meter was not.
 func (m *Meter) Yielding() bool {
-	return m != nil && m.ledger.disks.account != nil && m.ledger.endpoint.Since(m.yielded) < yieldShownFor
+	const slack = 1.25 // A log stops just at its limit, and each node reckons the levels a little differently.
+	return m != nil && m.ledger.disks.census != nil && m.bound(duty{slack * m.yielded.Share, m.yielded.Tenant})
 }
 
 // CheckShare refuses a tenant's request for a new segment of a log, once it has used half of what it must leave of the disks' margins.

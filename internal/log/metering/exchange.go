@@ -33,8 +33,10 @@ type reading struct {
 	Log             string
 	LogID, Admitted uint64
 	Segment         segmentSize
-	// Yielded counts the appends since the last admitted one that were refused to leave the disks to other logs.
-	Yielded uint64 `cbor:",omitempty"`
+	// Yielded is set if the last append was refused to leave the disks to other logs.
+	Yielded duty `cbor:",omitzero"`
+	// Base is what one copy took of the disks when they became tight, if that is known.
+	Base uint64 `cbor:",omitempty"`
 }
 
 // A peer is how far this node has followed another's ledger.
@@ -123,11 +125,10 @@ func (m *Meter) take(node string, r reading, share float64, now time.Time) {
 	if r.Admitted < last.Admitted { // The node has begun to count again.
 		last = reading{}
 	}
-	if r.Yielded > 0 && r.Yielded != last.Yielded {
-		m.yielded = now
-	} else if r.Admitted > last.Admitted {
-		m.yielded = time.Time{}
+	if r.Yielded != last.Yielded || r.Admitted > last.Admitted && r.Segment.Number >= m.log.Chain.Open().Number {
+		m.yielded = r.Yielded
 	}
+	m.lowerBase(r.Base)
 	bytes := share * float64(r.Admitted-last.Admitted)
 	m.heard[node] = r
 	m.ledger.disks.admitted.add(bytes, now, reportLag)

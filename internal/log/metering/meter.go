@@ -41,8 +41,8 @@ type Meter struct {
 	// archived is the part of stored that is in an archive, by the chain archivedIn.
 	archived   uint64
 	archivedIn *chain.Chain
-	// yielded is when an append was last refused to leave the disks to other logs, unless one has been admitted since.
-	yielded time.Time
+	// yielded is the last [reading.Yielded] of any node.
+	yielded duty
 }
 
 type segmentSize struct{ Number, ID, Bytes uint64 }
@@ -59,8 +59,6 @@ func (m *Meter) Admit(now time.Time, r *batch.Record) Refusal {
 		}
 	}
 	if m.yields(r) {
-		m.own.Yielded, m.yielded = m.own.Yielded+1, now
-		m.publish()
 		return overShare
 	}
 	for _, a := range m.accounts {
@@ -75,7 +73,7 @@ func (m *Meter) Admit(now time.Time, r *batch.Record) Refusal {
 	}
 	m.recent.add(float64(charge), now, burst)
 	m.ledger.disks.admitted.add(float64(charge), now, reportLag)
-	m.own.Admitted, m.own.Yielded, m.yielded = m.own.Admitted+charge, 0, time.Time{}
+	m.own.Admitted, m.own.Yielded, m.yielded = m.own.Admitted+charge, duty{}, duty{}
 	m.setStored(m.stored + charge) // This stands in until the batch is sent and measured.
 	return 0
 }
@@ -96,7 +94,9 @@ func (a *account) pay(now time.Time) float64 {
 func (m *Meter) Measure(s *chain.Segment, bytes uint64) {
 	m.own.Segment = segmentSize{s.Number, s.ID, bytes}
 	m.publish()
-	m.learn(m.own.Segment)
+	if m.learn(m.own.Segment); m.own.Base == 0 && m.ledger.Tight() {
+		m.lowerBase(max(m.onDisks(), 1))
+	}
 }
 
 // publish has the other nodes hear of this one's reading when they next ask.

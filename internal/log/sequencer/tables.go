@@ -77,6 +77,7 @@ func (h *Host) setDedupState(r *role, l *dedupState) {
 // quota, one may grow while it holds less than is still free, so that the next also finds room.
 // Swaps and failovers can bring all the cluster's tables to one node, so those may take only twice what a node's may.
 // One tenant's dozen logs would leave the others next to nothing, so the tenants have equal shares of a further eighth.
+// A table keeps what it got while its tenant had fewer logs, so all of them stop short of twice that.
 //
 // Idle names get half of the ceiling, or they would keep every new one out for good. Fingerprints never
 // leave, so those of all logs get half of the memory, and each log may have an equal share of that.
@@ -96,7 +97,7 @@ func (h *Host) ceiling(log string, l *dedupState, now time.Time) (int, dedup.Roo
 	forFingerprints := min(h.TableBytes/2-here.fingerprints, h.TableBytes-everywhere.fingerprints) + own.fingerprints
 	ceiling, share := max(leastCeiling, free/2), min(h.TableBytes/max(here.logs, 1), 2*h.TableBytes/max(everywhere.logs, 1))
 	if margin := h.TableBytes / 8; ceiling < margin && h.equalShare != nil {
-		ceiling = max(ceiling, int(float64(margin)*h.equalShare(log)))
+		ceiling = max(ceiling, min(int(float64(margin)*h.equalShare(log)), margin+free/2))
 	}
 	return ceiling, dedup.Room{
 		Named: ceiling / 2, Unnamed: max(1, min(ceiling, share)/4),
