@@ -479,6 +479,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [When only `fsync` is slow, the metadata store stops for over a minute](bugs/only-fsync-slow.md) | Found by a tester, a hang | Fixed |
 | [A reused token was acknowledged for other entries, if those end in their own CRC-32C](bugs/reused-token-acknowledged.md) | Found by a tester, a loss | Fixed |
 | [A restore carried out a retirement that had been canceled](bugs/restore-revives-retirement.md) | Found by a tester, a broken promise | Fixed |
+| [With access control, a client stays at a node that is cut off or retired](bugs/client-stays-at-suspended-node.md) | Found by a model testing retirements, a stall | Fixed |
 | [A client goes back and forth between a cut-off node and a dead one](bugs/client-never-leaves-cut-node.md) | Found by a tester, a hang | Fixed |
 | [A restore refused the cluster's own backup on a node that had joined later](bugs/own-backup-refused.md) | Found by a tester, a wrong refusal | Fixed |
 | [`metadata backup --store-lost` said that nothing would be lost, though older segments were gone](bugs/store-lost-says-nothing-lost.md) | Found by a tester, a wrong answer | Fixed |

@@ -141,6 +141,7 @@ func TestTheLastNodeAndItsDatabaseTakeNoAccessTokenUntilTheOthersAreBack(t *test
 		_, err = stream.Recv()
 	}
 	require.ErrorContains(t, err, refusal, "an open stream")
+	requireError(t, api.Error_UNKNOWN, err) // A client would stay at a node that said REFUSED.
 	await(t, "both refuse it", func() bool {
 		node, database := answers()
 		return strings.Contains(fmt.Sprint(node), refusal) && strings.Contains(fmt.Sprint(database), refusal)

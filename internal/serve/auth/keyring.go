@@ -41,7 +41,8 @@ var (
 	errOtherCluster = api.Errorf(api.Error_UNAUTHENTICATED, "the access token is for another cluster")
 	errWrong        = api.Errorf(api.Error_UNAUTHENTICATED, "the access token is not known here; one that has expired or been revoked is deleted a minute later")
 	errBehind       = api.Errorf(api.Error_REFUSED, "this node has not yet heard of the access token from the metadata store; try again")
-	errSuspended    = api.Errorf(api.Error_REFUSED, "this process is out of touch with the metadata store and with most nodes, and so would not hear of a revocation: "+
+	// A client stays at a node that says REFUSED, and leaves one that says UNKNOWN.
+	errSuspended = api.Errorf(api.Error_UNKNOWN, "this process is out of touch with the metadata store and with most nodes, and so would not hear of a revocation: "+
 		"ask another, or run 'switchyard status --as-node CERTS'")
 )
 
