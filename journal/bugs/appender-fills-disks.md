@@ -11,7 +11,7 @@ A4.3, access. **Partly fixed.** The `etcd` protocol can still be filled.
   Counting only what each had written into the margin was weighed. It needs no census, but each restart or other node would give half of the rest again.
 - **Tests.** `TestALogThatFillsTheDisksStopsNoOtherByDefault`, `TestATenantGainsNoSpaceBySpreadingItsEntriesOrByARestart`, `TestATenantCannotTakeTheMarginWithSwapsOrNewLogs` and `TestTheOnlyTenantMayFillTheDisks`, in `test/sim`.
   On three real nodes with disks of 1,400 MiB, a tenant's four logs stopped 119 MiB above the reserve, and another tenant's append landed. With 0.2.0 it was refused.
-- **Cost.** A large log that has a neighbour stops a sixteenth of a disk earlier. Near the margin, the nodes exchange readings ten times a second, with two more fields. A sequencer of 0.2.0 leaves no margin.
+- **Cost.** A large log that has a neighbour stops a sixteenth of a disk earlier, and a small one that grows alone up to an eighth. Near the margin, the nodes exchange readings ten times a second, with two more fields. A sequencer of 0.2.0 leaves no margin.
 - **Attack.** A model testing the fix found three faults. A flood stopped a log that stored more, and went on itself, so growth now counts too: `TestAFloodDoesNotStopALogThatStoresMore`.
   One log of five replicas had others refused beside two empty disks, so at most two disks keep margins for other logs: `TestALogIsNotRefusedWhileEnoughDisksHaveAmpleRoom`. And `status` forgot a refusal after 10 s.
 - **What is left.** There was no time to try any of these.

@@ -15,7 +15,7 @@ import (
 // Full disks stop every log, so the last of each disk's space, its margin, is kept for those who store little. Whoever stores
 // a share of all the bytes must leave that share of the margin free. One tenant with nearly all stops as the margin
 // begins, a hundred equal ones use all but a hundredth of it, and one that is alone in the cluster leaves nothing.
-// A flood would so stop a larger log before itself. So its share of the growth since the disks became tight counts, if that is more.
+// A flood would so stop a larger log before itself. So its share of the growth since the disks became tight counts twice, as far as that is more.
 //
 // Nothing is counted until a disk is near its margin. All logs then get meters, as if a quota covered them.
 const (
@@ -166,7 +166,8 @@ func (c *census) share(r metastore.Reach) float64 {
 		return 0
 	}
 	all := c.before[len(c.names)]
-	return max(float64(held.stored)/float64(max(all.stored, 1)), float64(held.grown)/float64(max(all.grown, c.leastGrowth, 1)))
+	stored, grown := float64(held.stored)/float64(max(all.stored, 1)), float64(held.grown)/float64(max(all.grown, c.leastGrowth, 1))
+	return stored + 2*max(grown-stored, 0) // A flood overshoots, so it must be stopped well before the others would be.
 }
 
 // A duty is the part of the margins that a writer must leave.
@@ -194,7 +195,7 @@ func (c *census) dutyOf(m *Meter, r *batch.Record) duty {
 // yields reports whether a record must be refused, to leave the disks' margins to other logs.
 func (m *Meter) yields(r *batch.Record) bool {
 	c := m.ledger.disks.census
-	if c == nil || !m.bound(duty{1, true}) {
+	if c == nil || !m.bound(duty{2, true}) {
 		return false
 	}
 	owed := c.dutyOf(m, r)
