@@ -16,5 +16,6 @@ A4.3, access. **Partly fixed.** The `etcd` protocol can still be filled.
   One log of five replicas had others refused beside two empty disks, so at most two disks keep margins for other logs: `TestALogIsNotRefusedWhileEnoughDisksHaveAmpleRoom`. And `status` forgot a refusal after 10 s.
 - **What is left.** There was no time to try any of these.
   - By reading, a flood can still stop a log of five replicas, or a larger log once all nodes have restarted together and forgotten who grew.
+    So it can if that log has itself made most of the recent growth. A tester showed that with 45% of it, which passes now that growth counts twice.
   - The logs on the `etcd` protocol share one database, which is full before the disks reach their margins. `TestALogThatFillsTheEtcdProtocolStopsNoOther`, in `test/e2e`, is marked. Try having each member report its room, and giving that a margin too.
   - By reading, a reset of a fence is never refused, and takes 4 KiB. A log's admin could use up the margin that way.
