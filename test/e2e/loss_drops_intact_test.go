@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
@@ -73,7 +74,8 @@ func damageFirstBlockAndRestore(t *testing.T, description bool) {
 	c.awaitAllHealthy(t)
 	dir, cmd := t.TempDir(), c.command(t)
 	log := c.createLog(t, "orders", on(), "before")
-	must(log.Swap(bounded(t), on()))(t)
+	must(log.Swap(bounded(t), &api.Layout{SegmentBytes: 1 << 20}))(t) // A roll would leave no intact entry in the segment.
+
 	rotten := strings.Repeat("x", 300<<10) // It ends the block.
 	for i, text := range []string{rotten, "intact", "intact too"} {
 		requireAppend(t, log, text, 1+i)
