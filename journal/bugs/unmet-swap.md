@@ -14,3 +14,4 @@ CORE5, a hang. **Partly fixed.**
 - **Cost.** A swap may succeed on other nodes than it named, and its answer says which. One that has long been failing is made up to 30 s after the fault has ended.
 - **What is left.** A swap whose begin never commits still stops the log for 1.5 s at each attempt, until it is called off. `TestASwapWhoseBeginNeverCommitsCeasesToStopTheLog`, in `test/sim`, is marked.
   No fix has been tried yet. After one failure, try committing a trial batch on the swap's nodes before the open segment is sealed.
+  Those very nodes may then fail to delete it, and no sweep removes a copy that no chain names. So the trial must first be recorded as garbage, and a restore must know to ignore it.
