@@ -7,13 +7,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
 // With three of five disks gone, n1 and n2 have too few of their witnesses left, and each begins a new incarnation two
 // seconds after the restore. It takes both to decide the log's tail. n1 gets the operator's word before, and n2 after.
 func TestAnOperatorsWordForADiskOutlastsTheLossOfItsWitnesses(t *testing.T) {
 	t.Parallel()
-	c := start(t, tolerantCluster(5))
+	config := tolerantCluster(5)
+	config.NodeArgs = append(config.NodeArgs, localtest.NoFalseFailovers...) // A false failover would move the log to the nodes that are to be lost.
+	c := start(t, config)
 	c.awaitAllHealthy(t)
 	c.createLog(t, "orders", on("n1", "n2", "n5"), "first")
 	c.awaitManifests(t, `"orders"`, `"n5"`)
