@@ -657,6 +657,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Replicas write snapshots beneath a bare mount point, and trim behind them](bugs/replica-begins-store-again.md) | Found by a model testing the copies, a loss | Fixed |
 | [A voter that has lost its last write takes the word of an emptied one](bugs/emptied-partner-counts.md) | Found by the simulator, a loss | Fixed |
 | [A replica that has lost its last write ends a segment beside an emptied one](bugs/emptied-replica-counts.md) | Found by a model reviewing the code, a loss | Fixed |
+| [A voter's promotion does not outlast a crash, and `node vouch` then does not help](bugs/promotion-forgotten-in-crash.md) | Found by a model testing the operator's tools, a stall | Fixed |
 | [Repair does not use a replaced copy that is the only intact one](bugs/repair-ignores-replaced-copy.md) | Found by a model reviewing the records of earlier bugs, an outage | Fixed |
 | [A clone deletes the live cluster's archived segments if nobody objects](bugs/clone-takes-silence-for-consent.md) | Found by a model reviewing the records of earlier bugs, a loss | Fixed |
 | [`db fork` lowers the revision if the source has lost its end since the copy](bugs/fork-after-loss-lowers-revision.md) | Found by a model testing the clients, a wrong answer | Fixed |

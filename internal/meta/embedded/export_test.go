@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 )
 
 // CutOff drops all Raft messages to and from the member, until mend is called.
@@ -71,6 +74,17 @@ func (m *Member) LoseRecord(revision, sub int64) {
 func (m *Member) Reload() error {
 	m.server.KV().Commit()
 	return m.server.KV().Restore(m.server.Backend())
+}
+
+// CommitOnDisk returns the commit index that the member would find in the first file of its log after a crash.
+func (m *Member) CommitOnDisk() (commit uint64, _ error) {
+	logs, _ := filepath.Glob(filepath.Join(m.config.Dir, "member", "wal", "*.wal"))
+	_, err := readLog(logs[0], func(record *walpb.Record) {
+		if record.GetType() == wal.StateType {
+			commit = wal.MustUnmarshalState(record.Data).GetCommit()
+		}
+	})
+	return commit, err
 }
 
 // WedgeDatabase does what a failed commit of the database does: its lock is never released, and a

@@ -76,6 +76,7 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 	log := raftField[storage.Storage](server, "storage")
 	m.log = &timedLog{Storage: *log, slowdown: m.config.Slowdown}
 	*log = m.log
+	m.log.change, _ = (*raftField[*raft.MemoryStorage](server, "raftStorage")).LastIndex()
 	if err := checkRevisions(server, m); err != nil {
 		server.Cleanup()
 		return nil, nil, err

@@ -22,6 +22,9 @@ type timedLog struct {
 	storage.Storage
 	slowdown *etcd.Slowdown
 
+	// change is the index of the last entry that may change the members, and commit the last commit index. Only Save uses them.
+	change, commit uint64
+
 	mu         sync.Mutex
 	term, vote uint64 // the last that were saved
 	// began is that of the last sync, which is under way while ended is zero. took is for the last that has ended.
@@ -35,8 +38,20 @@ type timedLog struct {
 func (l *timedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
 	term, vote := state.GetTerm(), state.GetVote()
 	voting := term != 0 && (term != l.term || vote != l.vote)
-	if !voting && len(entries) == 0 { // A commit index alone is not synced.
-		return l.Storage.Save(state, entries)
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryNormal {
+			l.change = entry.GetIndex()
+		}
+	}
+	changing := l.commit < min(l.change, state.GetCommit())
+	l.commit = max(l.commit, state.GetCommit())
+	if !voting && len(entries) == 0 {
+		// etcd does not sync a commit index alone. But members that forgot a change's would go by the voters from before it, who may be gone.
+		err := l.Storage.Save(state, entries)
+		if err == nil && changing {
+			err = l.Sync()
+		}
+		return err
 	}
 	l.mu.Lock()
 	l.began, l.ended, l.voting = time.Now(), time.Time{}, voting

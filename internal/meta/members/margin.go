@@ -87,6 +87,9 @@ func (h *Host) confirmVoting(t *loop.Task, _ string, _ *rpc.Nothing) (*uint64, e
 		return nil, cmp.Or(damage, err)
 	}
 	_, err := loop.Block(t, changeTimeout, member.Synced)
+	if err == nil { // It has now applied the last change of members, and may still be syncing that.
+		_, err = loop.Block(t, changeTimeout, member.Synced)
+	}
 	if isolated := h.checkCalls(0); err == nil && len(isolated) > 0 {
 		err = errors.New(isolated[0].String())
 	}
