@@ -79,6 +79,11 @@ func openDataDir(dir, node, initialMembers string) (_ *dataDir, err error) {
 		return nil, err
 	}
 	f.lastCounter.Store(&counter)
+	if m := f.get(); len(counter) == 0 && (m.Cluster != "" || m.Backup != "") {
+		if err := f.update(func(m *memory) { m.LostCounter, m.WentBack = true, nil }); err != nil {
+			return nil, err
+		}
+	}
 	if f.volumeMissing() {
 		f.waiting.Store(true)
 		return f, nil
@@ -150,7 +155,7 @@ func (f *dataDir) update(edit func(*memory)) error {
 // Unless it has gone back, a part of it has been emptied.
 func (f *dataDir) renew(goneBack bool) error {
 	err := f.update(func(m *memory) {
-		if goneBack {
+		if goneBack, m.LostCounter = goneBack && !m.LostCounter, false; goneBack {
 			m.WentBack = append([]uint64{m.Disk}, m.WentBack[:min(len(m.WentBack), 7)]...)
 		} else {
 			m.WentBack = nil

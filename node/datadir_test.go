@@ -137,6 +137,28 @@ func TestANewIdentityEndsBothMemberships(t *testing.T) {
 	require.Zero(t, f.get().Etcd.Members.Own)
 }
 
+func TestADirectoryThatLostItsCounterHasNotGoneBack(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		dir := t.TempDir()
+		for run := range 3 { // Each run saves a counter, and only the last is refuted.
+			f, err := openDataDir(dir, "a", "")
+			require.NoError(t, err)
+			require.NoError(t, f.update(func(m *memory) { m.Cluster, m.Members.Own = "c", 1 }))
+			_, save := f.counter()
+			require.NoError(t, save(vouch.NewState("a", f.get().Disk, 1, vouch.Record{}).Record().Encode()))
+			if run == 2 {
+				require.NoError(t, f.renew(true))
+				require.Equal(t, !lost, len(f.get().WentBack) > 0)
+				require.Equal(t, !lost, f.get().Members.Renewed)
+			}
+			if f.close(); lost && run == 0 {
+				require.NoError(t, os.Remove(f.path(counterFile+".0")))
+				require.NoError(t, os.Remove(f.path(counterFile+".1")))
+			}
+		}
+	}
+}
+
 // A partner's empty log is believed only if its disk has gone back.
 func TestADirectoryWhoseVolumeIsEmptyHasNotGoneBack(t *testing.T) {
 	for name, goneBack := range map[string]bool{"an earlier label": true, "no label": false, "a garbled label": false} {

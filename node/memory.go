@@ -27,6 +27,8 @@ type memory struct {
 	Disk uint64 `json:"disk"`
 	// WentBack has the last few identities under which it turned out to be one, since any part of it was last emptied.
 	WentBack []uint64 `json:"went_back,omitempty"`
+	// LostCounter is set if its counter was gone or illegible under this identity. That is refuted as a rollback is, but nothing shows what else was lost.
+	LostCounter bool `json:"lost_counter,omitempty"`
 	// Ticket is what the data directory brings to the founding of a cluster, and InitialMembers
 	// the settings that it looked for one with.
 	Ticket         uint64 `json:"ticket"`
