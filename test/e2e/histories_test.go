@@ -102,7 +102,7 @@ func TestARehearsalsMachineLeavesTheLiveDisksAsTheyAre(t *testing.T) {
 			require.Contains(t, c.command(t).fails("metadata", "restore", "--name", "n3", "--dir", n3.Dir, "--from", live), "move that directory away")
 			require.NoError(t, n3.Wipe())
 			c.restore(t, c.Nodes(), "--from", live)
-			c.vouchAsTold(t, "orders", c.Nodes()...)
+			require.Equal(t, []string{"n1", "n2"}, c.vouchAsTold(t, "orders", c.Nodes()...))
 			c.requireAgreement(t, "orders", want)
 
 			rehearsed(n3) // Nor does it do harm if it is started as it is.
@@ -134,7 +134,7 @@ func TestRestoredDisksDoNotJoinARehearsalsMachineThatWasNotRestored(t *testing.T
 	c.Kill()
 	require.NoError(t, n3.Wipe())
 	c.restore(t, c.Nodes())
-	c.vouchAsTold(t, "orders", c.Nodes()...)
+	require.Equal(t, []string{"n1", "n2"}, c.vouchAsTold(t, "orders", c.Nodes()...))
 	c.requireAgreement(t, "orders", []string{"first"})
 	requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "second", 1)
 }
@@ -161,7 +161,7 @@ func TestARehearsalsMachineIsKeptOutOfARestoreIntoAnOwnEtcd(t *testing.T) {
 	c.Kill()
 	require.NoError(t, n3.Wipe())
 	restore()
-	c.vouchAsTold(t, "orders", c.Nodes()...)
+	require.Equal(t, []string{"n1", "n2"}, c.vouchAsTold(t, "orders", c.Nodes()...))
 	c.requireAgreement(t, "orders", []string{"first"})
 }
 

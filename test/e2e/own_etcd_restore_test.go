@@ -174,7 +174,7 @@ func TestANodeThatWasNotRestoredWaitsUntilAnOwnEtcdHasBeenFilled(t *testing.T) {
 
 	c.restart(t, c.Nodes()[:2]...)
 	require.NoError(t, n3.WaitReady(bounded(t)))
-	c.vouchAsTold(t, "orders", c.Nodes()...)
+	require.Equal(t, []string{"n1", "n2"}, c.vouchAsTold(t, "orders", c.Nodes()...))
 	log := dial(t, c.Endpoints()).Log("orders")
 	requireAppend(t, log, "order 1", 1)
 	require.Equal(t, []string{"order 0", "order 1"}, readAll(t, log))

@@ -49,7 +49,7 @@ func (m *machine) slowDisk(delay time.Duration) (mend func()) {
 // wipe gives a machine that is down an empty disk.
 func (m *machine) wipe() {
 	m.w.tracef(Outline, m.name, "gets an empty disk")
-	m.dataDir, m.lossy = m.w.newDataDir(), true
+	m.dataDir, m.lossy, m.blanked = m.w.newDataDir(), true, true
 }
 
 // backUp returns the directory as a power cut would leave it now.
@@ -60,6 +60,7 @@ func (m *machine) backUp() dataDir {
 // restore gives a machine that is down its disk as it once was.
 func (m *machine) restore(earlier dataDir) {
 	m.w.tracef(Outline, m.name, "gets an older disk")
+	m.blanked = m.blanked || earlier.disk != m.disk
 	m.dataDir, m.lossy = earlier, true
 	m.etcd.irrefutable = m.w.plan.Vouching && !m.w.central.members.couldRefute(m)
 	m.fs = earlier.fs.Clone()
@@ -70,7 +71,7 @@ func (m *machine) restore(earlier dataDir) {
 func (m *machine) corrupt(share float64) {
 	const block = 4096
 	m.w.tracef(Outline, m.name, "has bits flipped")
-	m.lossy = true
+	m.lossy, m.blanked = true, true
 	files, _ := m.fs.List()
 	for _, f := range files {
 		for at := int64(0); at < f.Size && strings.HasSuffix(f.Name, ".copy"); at += block {
@@ -117,6 +118,7 @@ func (m *machine) restorePart(earlier dataDir) {
 }
 
 func (m *machine) restoreSegments(earlier dataDir) {
+	m.blanked = true
 	m.restore(dataDir{earlier.fs, m.disk, m.wentBack, m.counter, m.etcd, m.manifest, m.charter})
 }
 
@@ -126,6 +128,7 @@ func (m *machine) restoreCounter(earlier dataDir) {
 
 // restoreCopy puts back all the files of one copy, or removes them if it had none then.
 func (m *machine) restoreCopy(earlier dataDir) {
+	m.blanked = true
 	fs := m.fs.Clone()
 	files, _ := fs.List()
 	if len(files) == 0 {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,7 +56,12 @@ func (w *world) callOperatorIfBlank(sealErr error) {
 	if sealErr == nil || !w.onCall {
 		return
 	}
-	if why := sealErr.Error(); strings.Contains(why, "has lost data") && !strings.Contains(why, "does not answer") && vouchAdvice.MatchString(why) {
+	why, lossy := sealErr.Error(), slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.lossy })
+	if len(lossy) == 1 && w.plan.Vouching && hasWitnesses(w.machines[:w.plan.Nodes]) {
+		return // They must vouch instead.
+	}
+	if slices.ContainsFunc(lossy, func(m *machine) bool { return m.blanked && strings.Contains(why, m.name+" has lost data") }) &&
+		!strings.Contains(why, "does not answer") && vouchAdvice.MatchString(why) {
 		w.onCall = false
 		w.outside.loop.Go(func(t *loop.Task) {
 			t.Sleep(time.Second)

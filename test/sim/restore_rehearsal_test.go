@@ -68,7 +68,7 @@ func TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost(t *testing.T) {
 				m.dataDir = s.newDataDir()
 				s.bringBack(s.machines)
 				s.soon(rebuildLimit, "the log is found", func() bool { return s.audit.truth.Chain(s.name) != nil })
-				s.onCall = m == s.n3
+				s.onCall, m.blanked = m == s.n3, true
 				s.awaitGoingOn()
 				s.expect(s.n1.disk == n1 && s.n2.disk == n2, "the live disks count as lost")
 			})

@@ -66,7 +66,7 @@ func TestTheLiveDisksGoOnOnceAClonesMachineHasBeenTakenAway(t *testing.T) {
 					s.expect(s.n1.node.Compared(nil) && s.n2.node.Compared(nil), "the new machine has refuted a live disk")
 					s.record.GaveUp(0)
 				} else {
-					s.onCall = true
+					s.onCall, s.n3.blanked = true, true
 					s.awaitGoingOn()
 				}
 			})

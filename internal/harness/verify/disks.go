@@ -40,6 +40,7 @@ func (n *nemesis) rollBack(rng *rand.Rand) (string, func()) {
 		if _, err := os.Stat(filepath.Join(p.Dir, "metadata")); err != nil && slices.Contains(parts, "metadata") {
 			parts = nil // It has no member.
 		}
+		n.copiesDamaged = slices.Equal(parts, []string{"segments"})
 		return p.Snapshot(parts...)
 	})
 }

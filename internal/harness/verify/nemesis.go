@@ -31,6 +31,8 @@ type nemesis struct {
 	diskLost bool
 	// wiped is set if that disk is now empty. No other has then gone back.
 	wiped bool
+	// copiesDamaged is set if its segments alone have gone back, so that they fall short of its counter.
+	copiesDamaged bool
 	// backup is the file of the last backup of the metadata, and lost is when this round lost the store, if it did.
 	backup string
 	lost   time.Duration
@@ -98,10 +100,10 @@ func (n *nemesis) endRound(rng *rand.Rand) bool {
 	n.reviveCrashed()
 	if n.wiped && len(n.cluster.Nodes()) < manyNodes { // One of three voters that restarts beside an emptied one waits for an operator.
 		defer n.keepVouchingAsTold(rng, "has lost")()
-	} else if n.diskLost && len(n.cluster.Nodes()) < manyNodes { // So does a replica beside a damaged one.
+	} else if n.copiesDamaged && len(n.cluster.Nodes()) < manyNodes { // So does a replica beside a damaged one.
 		defer n.keepVouchingAsTold(rand.New(rand.NewPCG(0, 0)), "has lost data")()
 	}
-	n.wiped = false
+	n.wiped, n.copiesDamaged = false, false
 	return n.admitNodes() && n.finishRestore() && n.dismissGuest(fork(rng)) && n.mend()
 }
 

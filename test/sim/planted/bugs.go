@@ -127,7 +127,7 @@ var bugs = []bug{
 		{firm, "c.acknowledged < req.Below;", "c.acknowledged < req.Below && c.sealed;"},
 	}},
 	{"one-vouched-replica-decides", "BUG_ONE_VOUCHED_DECIDES", []edit{
-		{seal, "if _, _, ok := reports.decide(); !ok && out == 0 {", "if r != nil && r.Assurance == Vouched { reports = tally{{Sure, r.Commit, r.Tail}, {Sure, r.Commit, r.Tail}, {Sure, r.Commit, r.Tail}, nil, nil}[:len(reports)] } else if _, _, ok := reports.decide(); !ok && out == 0 {"},
+		{seal, "if _, _, ok := reports.decide(); !ok && out == 0 {", "if r != nil && r.Assurance == Vouched { reports = tally{{Sure, r.Commit, r.Tail, false}, {Sure, r.Commit, r.Tail, false}, {Sure, r.Commit, r.Tail, false}, nil, nil}[:len(reports)] } else if _, _, ok := reports.decide(); !ok && out == 0 {"},
 	}},
 	{"witnessed-log-commits-fast", "", []edit{
 		{"internal/loglets/quorum/append.go", "p.FastCommit && ", ""},
