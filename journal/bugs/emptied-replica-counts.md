@@ -2,7 +2,7 @@
 
 Found by a model reviewing the code, a loss. **Fixed.**
 
-- **How it showed.** In the simulator, on three nodes, n1 and n2 commit an append that n3 misses. n2 loses that write, and n1 returns empty. All three answer the seal, and the segment ends before the entry. It was not tried on real processes, where the embedded metadata store [waits for an operator](emptied-partner-counts.md) in the same case.
+- **How it showed.** In the simulator, on three nodes, n1 and n2 commit an append that n3 misses. n2 loses that write, and n1 returns empty. All three answer the seal, and the segment ends before the entry. On real processes it showed only in the attack below, and the embedded metadata store [waits for an operator](emptied-partner-counts.md) in the same case.
 - **Cause.** Once all replicas have answered, the tally takes the word of a restarted one that nobody has refuted, even if the only other holder is damaged. Without witnesses nothing else knows of a disk's last moments.
 - **Fix.** A replica that is empty or damaged does no more for a restarted one than an absent replica would. The seal waits, and `status` names `node vouch`. The node that seals decides that, so it holds beside replicas of 0.2.0 too.
   A replica whose whole disk was found to be an older copy says so in its report, and still counts. To hide an entry beside it takes two rollbacks, which [the guarantees](../../docs/guarantees.md#empty-and-older-disks) exclude.
@@ -12,4 +12,4 @@ Found by a model reviewing the code, a loss. **Fixed.**
 - **Tests.** `TestAReplicaThatLosesItsLastWriteDoesNotEndASegmentBesideAnEmptiedOne` in `test/sim`, and `TestNoDiskThatLostItsLastWritesDecidesATailBesideDamagedOnes` in `quorum`.
   Nine older scenarios and five tests in `test/e2e` expected three nodes to resume by themselves after a power cut or a restore that cost a disk. They now have that operator, and four of them require the wait.
 - **Cost.** On three or four nodes, a power cut or a restore needs an operator if it also empties a disk, damages a copy of an open segment, or puts back only a part of a data directory.
-  So does the rollback of a whole disk that 0.2.0 detected. `node.json` may have the fields `went_back` and `lost_counter`, which 0.2.0 ignores.
+  So does the rollback of a whole disk if 0.2.0 detected it, or if it goes back to before an earlier rollback was detected. `node.json` may have the fields `went_back` and `lost_counter`, which 0.2.0 ignores.
