@@ -20,6 +20,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
 func TestAcceptingTheLossOfOneBatchKeepsTheIntactEntriesBehindIt(t *testing.T) {
@@ -70,7 +71,10 @@ func TestADamagedEntryInTheArchivesFirstBlockCostsOnlyItselfAfterARestore(t *tes
 }
 
 func damageFirstBlockAndRestore(t *testing.T, description bool) {
-	c := start(t, tolerantCluster(3))
+	config := tolerantCluster(3)
+	// A false failover would add a segment to which only the rotten description leads, and the restore would ask whether that is a clone's.
+	config.NodeArgs = append(config.NodeArgs, localtest.NoFalseFailovers...)
+	c := start(t, config)
 	c.awaitAllHealthy(t)
 	dir, cmd := t.TempDir(), c.command(t)
 	log := c.createLog(t, "orders", on(), "before")
