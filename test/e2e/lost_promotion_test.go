@@ -92,15 +92,16 @@ func restoreAcrossAGap(t *testing.T, promotedOn string) {
 	if promotedOn != "n5" {
 		run.ok("swap", "restored", "--replicas", "1", "--nodes", "n5", "--pin", "--yes")
 	}
+
+	// A fork from before a gap has such a generation too, and its backup can be restored. The source may now have its only replica on n5.
+	forked := "file://" + t.TempDir()
+	run.ok("log", "copy", "source", "fork", "--before", "0")
+	run.with("forked\n").ok("append", "fork")
+	run.ok("log", "backup", "fork", "--to", forked)
+	run.ok("log", "restore", "again", "--from", forked)
+	require.Equal(t, []string{"forked"}, readAll(t, c.client.Log("again")))
+
 	before := generation()
 	loseEnd("restored", "n5")
 	require.Greater(t, generation(), before, "the loss has shut no leader out")
-
-	// A fork from before a gap has such a generation too, and its backup can be restored.
-	backup = "file://" + t.TempDir()
-	run.ok("log", "copy", "source", "fork", "--before", "0")
-	run.with("forked\n").ok("append", "fork")
-	run.ok("log", "backup", "fork", "--to", backup)
-	run.ok("log", "restore", "again", "--from", backup)
-	require.Equal(t, []string{"forked"}, readAll(t, c.client.Log("again")))
 }
