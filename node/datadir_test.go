@@ -182,3 +182,19 @@ func TestADirectoryWhoseVolumeIsEmptyHasNotGoneBack(t *testing.T) {
 		require.Equal(t, goneBack, f.get().Members.Renewed, name)
 	}
 }
+
+func TestADamagedOwnersFileIsMendedOnlyIfTheLabelIsThisDisks(t *testing.T) {
+	f, err := openDataDir(t.TempDir(), "a", "")
+	require.NoError(t, err)
+	defer f.close()
+	require.NoError(t, f.update(func(m *memory) { m.Cluster = "c" }))
+	disk := f.get().Disk
+	for _, damaged := range []string{"", "\x00\x00\x00\x00", "a b\n"} {
+		require.NoError(t, f.labelSegments(ownerFile, []byte(damaged)))
+		require.NoError(t, f.takeSegments())
+		require.Equal(t, disk, f.get().Disk)
+	}
+	require.NoError(t, f.labelSegments(ownerFile, make([]byte, 4)))
+	require.NoError(t, f.labelSegments(labelFile, []byte("12345\n")))
+	require.ErrorContains(t, f.takeSegments(), "give that node its volume back")
+}

@@ -50,7 +50,10 @@ func (f *dataDir) checkSegments() (cluster string, _ error) {
 	} else if err != nil {
 		return "", err
 	}
+	label, _ := os.ReadFile(f.path(labelFile)) // Without it, the owner's file decides.
 	switch node, cluster, _ := strings.Cut(strings.TrimSpace(string(text)), " "); {
+	case m.Cluster != "" && bytes.Equal(label, m.label()) && (node != m.Node || cluster != "" && cluster != m.Cluster):
+		return m.Cluster, f.claimSegments(m.Cluster) // No other disk has this random identity, so the file is damaged.
 	case node != m.Node:
 		return "", fmt.Errorf("the segments in %s belong to node %s, not to %s: give that node its volume back, or empty it", dir, node, m.Node)
 	case cluster != m.Cluster && cluster != "" && m.Cluster != "":

@@ -50,6 +50,7 @@ func TestASlipSaysWhatWouldBeLostAndChangesNothing(t *testing.T) {
 	await(t, "the trim passes the cursor", func() bool { return must(log.Bounds(bounded(t)))(t).TrimPoint == 4 })
 
 	require.Contains(t, sy.fails("swap", "orders", "--replicas", "1", "--yes"), "cannot go down to one")
+	require.Contains(t, sy.fails("swap", "orders", "--to", "etcd", "--replicas", "5"), "5 replicas need as many nodes")
 	sy.ok("log", "create", "single", "--replicas", "1", "--yes")
 	sy.ok("swap", "single", "--replicas", "1")
 	require.Contains(t, sy.fails("migrate", "single", "--to", "striped"), "older segments with one copy")

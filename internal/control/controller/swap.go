@@ -159,6 +159,8 @@ func (c *Controller) completeRequest(request *chain.SwapRequest, base chain.Layo
 		return nil, api.Errorf(api.Error_INVALID, "a log has 3 or 5 replicas, or 1 if it need not survive; not %d", l.Replicas)
 	case l.Replicas == 1 && base.Replicas > 1:
 		return nil, api.Errorf(api.Error_INVALID, "a log that has %d replicas cannot go down to one: a restore relies on every later segment being on two machines", base.Replicas)
+	case l.Protocol == "etcd" && l.Replicas > max(base.Replicas, len(c.logs.Store.Nodes())): // It places no copies, but sealed segments follow the number.
+		return nil, api.Errorf(api.Error_INVALID, "%d replicas need as many nodes, and there are %d", l.Replicas, len(c.logs.Store.Nodes()))
 	case l.SegmentBytes < minSegmentBytes || l.SegmentBytes > maxSegmentBytes:
 		return nil, api.Errorf(api.Error_INVALID, "a segment holds between 4 KiB and 16 GiB, not %d bytes", l.SegmentBytes)
 	case len(request.Nodes) > maxRequestedNodes:

@@ -92,6 +92,18 @@ func (k *Repairer) serveReadable(t *loop.Task, _ string, request *readableReques
 	return &rpc.Nothing{}, k.checkReadable(t, c, s)
 }
 
+var readingBackMethod = rpc.Method[rpc.Nothing, bool]{Name: "repair.readingback"}
+
+// anyReadsBack reports whether some node is getting on with the reads that earlier copies wait for.
+func (k *Repairer) anyReadsBack(t *loop.Task) (found bool) {
+	_ = loop.Each(t, k.view.up, func(t *loop.Task, _ int, name string) error {
+		reading, err := readingBackMethod.Call(t, k.Endpoint, name, &rpc.Nothing{}, askTimeout)
+		found = found || err == nil && *reading
+		return nil
+	})
+	return found
+}
+
 // toRead returns the segment at an address, or nil unless it must be read.
 func (k *Repairer) toRead(at address) (*chain.Chain, *chain.Segment) {
 	if c := k.logs.Store.Chain(at.Log); c != nil && c.Segment(at.Segment) != nil && mustBeRead(c, c.Segment(at.Segment)) {

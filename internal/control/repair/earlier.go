@@ -96,6 +96,10 @@ func (k *Repairer) checkReplaced(t *loop.Task, id uint64, earlier loglet.Placeme
 
 // checkReadable returns errStillNeeded if some batch of a sealed segment cannot be read from a disk or an archive.
 func (k *Repairer) checkReadable(t *loop.Task, c *chain.Chain, s *chain.Segment) error {
+	if _, failedBefore := k.unreadable[s.ID]; !failedBefore {
+		k.readingBack++
+		defer func() { k.readingBack-- }()
+	}
 	stored := *s
 	stored.Placement = k.evicted(t, s.Placement)
 	// The batch that failed last time comes first, so that a retry which fails again is cheap.

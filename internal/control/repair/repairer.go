@@ -104,6 +104,8 @@ type Repairer struct {
 	givenUp  givenUpListing
 	// unreadable has a batch that could not be read, by the ID of each segment whose earlier copies stay for that reason.
 	unreadable map[uint64]loglet.Offset
+	// readingBack counts the other segments that are being read for their earlier copies' sake.
+	readingBack int
 	// lent has the earlier placements from which a segment is being repaired, by its ID. See mend.go.
 	lent      map[uint64][]loglet.Placement
 	soundness *virtuallog.Checklist // see [Repairer.Doubtful]
@@ -177,6 +179,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	verifyMethod.Serve(e, k.serveVerify)
 	evictMethod.Handle(e, k.serveEvict)
 	readableMethod.Serve(e, k.serveReadable)
+	readingBackMethod.Handle(e, func(_ string, _ *rpc.Nothing, reply func(*bool, error)) { reply(new(k.readingBack > 0), nil) })
 	crampedMethod.Handle(e, k.serveCramped)
 	probeMethod.Serve(e, k.serveProbe)
 	spaceMethod.Serve(e, k.serveSpace)

@@ -171,6 +171,28 @@ func TestANodeDoesNotRetireWithTheOnlyIntactCopyInItsBin(t *testing.T) {
 	})
 }
 
+func TestARetirementIsNotStuckWhileItsSegmentsAreReadBack(t *testing.T) {
+	scenario(t, repair.Options{Rate: 10 << 10}, nodes(4), func(r *rig) {
+		r.entryBytes = 100 << 10
+		r.create(chain.Layout{}, "n2", "n3", "n4")
+		r.grow(10, 2, "n2", "n3", "n4")
+		r.grow(1, 1, "n1", "n2", "n3")
+		r.awaitRepaired()
+		r.kill("n4")
+		require.NoError(t, r.home().Repairer.Retire(r.Task, "n4"))
+		for range 1000 {
+			r.Sleep(time.Second)
+			p, err := r.home().Retirement(r.Task, "n4")
+			require.NoError(t, err)
+			require.NotContains(t, fmt.Sprint(p.Stuck), "keeps an earlier copy")
+			if p.Done {
+				return
+			}
+		}
+		t.Fatal("n4 has not retired")
+	})
+}
+
 func TestARestartDoesNotRetireANodeWithTheOnlyIntactCopyInItsBin(t *testing.T) {
 	scenario(t, repair.Options{RepairAfter: 15 * time.Second}, nodes(4), func(r *rig) {
 		_, mend := r.archiveWithoutN4()

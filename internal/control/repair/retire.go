@@ -166,7 +166,7 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 	}
 	if p.Segments == 0 && n.State == metastore.Retiring {
 		unchecked, _ := k.uncheckedCopies(t, name) // The line only explains a wait.
-		if slices.ContainsFunc(unchecked, func(g metastore.Garbage) bool { return t.Since(g.Condemned()).Abs() > staleAfter }) {
+		if slices.ContainsFunc(unchecked, func(g metastore.Garbage) bool { return t.Since(g.Condemned()).Abs() > staleAfter }) && !k.anyReadsBack(t) {
 			p.Stuck = append(p.Stuck, name+" keeps an earlier copy until that segment has been read elsewhere, in case its own is the only one intact: "+
 				"wait for that, or mend what 'switchyard status' names, or accept its loss")
 		}
