@@ -120,7 +120,7 @@ func TestACopierGoesOnFromAWholePartThatIsSmallerThanAnotherCopiers(t *testing.T
 }
 
 func TestACopierWithNoKeyTellsAnotherCopiersSmallerPartFromACutOne(t *testing.T) {
-	key, err := age.GenerateX25519Identity()
+	key, err := age.GenerateHybridIdentity()
 	require.NoError(t, err)
 	dir, other := t.TempDir(), t.TempDir()
 	end := func() uint64 {
@@ -138,6 +138,7 @@ func TestACopierWithNoKeyTellsAnotherCopiersSmallerPartFromACutOne(t *testing.T)
 	}
 	own, smaller := put(dir, &Piece{LogId: 1}, &Piece{LogId: 1}), put(other, &Piece{LogId: 1})
 	require.Less(t, len(smaller), len(own))
+	put(dir, &Piece{LogId: 1}, &Piece{LogId: 1}) // A third copier records the same size, and its part is replaced.
 
 	file := filepath.Join(dir, m.folder(), p.name())
 	for size := range own {

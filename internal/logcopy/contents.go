@@ -1,7 +1,6 @@
 package logcopy
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -9,8 +8,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-
-	"filippo.io/age"
 
 	"github.com/switchyard-log/switchyard/blob"
 )
@@ -86,17 +83,8 @@ func (b *Backup) unsized(ctx context.Context, p part, objects []blob.Object) (bo
 	if err != nil {
 		return false, err
 	}
-	header, damaged := age.ExtractHeader(bytes.NewReader(object))
-	for _, o := range objects {
-		if sized, ok := parseSize(strings.TrimPrefix(o.Name, folder)); ok && sized.name() == p.name() {
-			if o.Size != int64(len(header)) {
-				return false, nil // The same keys give headers of one length.
-			} else if recorded, err := b.Store.GetRange(ctx, o.Name, 0, o.Size); err != nil || bytes.Equal(recorded, header) {
-				return false, err
-			}
-		}
-	}
-	return damaged == nil, nil
+	tag, damaged := headerTag(object)
+	return damaged == nil && !slices.ContainsFunc(objects, func(o blob.Object) bool { return strings.HasSuffix(o.Name, tag) }), nil
 }
 
 // contentsOf makes sense of a listing. A slow copier may have replaced the manifest with one that begins

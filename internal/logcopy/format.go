@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 
 	"filippo.io/age"
@@ -38,7 +39,7 @@ import (
 // So those numbers never fall, whichever copier's manifest comes last.
 //
 // An object that is stored before each part has the part's size in its name. So a listing shows a part that has been cut short.
-// It holds the part's age header, if any. That is random, so it shows without a key whether the size is that of the part which is there now.
+// If the part is encrypted, that name ends with a dot and a hash of its age header. The header is random, so it shows without a key whether the size is that of the part which is there now.
 
 const (
 	backupFormat   = 1
@@ -111,7 +112,14 @@ func (p part) sizeName() string {
 	return fmt.Sprintf(sizeName, p.from, p.to.Position, p.to.Segment, p.size)
 }
 
+// headerTag ends the name of the object with an encrypted part's size.
+func headerTag(object []byte) (string, error) {
+	header, err := age.ExtractHeader(bytes.NewReader(object))
+	return fmt.Sprintf(".%.8x", sha256.Sum256(header)), err
+}
+
 func parseSize(name string) (p part, ok bool) {
+	name, _, _ = strings.Cut(name, ".")
 	_, err := fmt.Sscanf(name, sizeName, &p.from, &p.to.Position, &p.to.Segment, &p.size)
 	return p, err == nil && p.sizeName() == name
 }
@@ -142,7 +150,7 @@ func putPart(ctx context.Context, store blob.Store, folder string, as part, piec
 	}
 	// A Put that has failed may still be reading, so the object itself is not in pooled memory.
 	object := compressor().EncodeAll(plain, make([]byte, 0, compressor().MaxEncodedSize(len(plain))))
-	var header []byte
+	var tag string
 	if len(recipients) > 0 {
 		sealed := bytes.NewBuffer(make([]byte, 0, len(object)+len(object)/1024+4096))
 		w, err := age.Encrypt(sealed, recipients...)
@@ -154,12 +162,12 @@ func putPart(ctx context.Context, store blob.Store, folder string, as part, piec
 			return err
 		}
 		object = sealed.Bytes()
-		if header, err = age.ExtractHeader(bytes.NewReader(object)); err != nil {
+		if tag, err = headerTag(object); err != nil {
 			return err
 		}
 	}
 	as.size = int64(len(object))
-	if err := store.Put(ctx, folder+as.sizeName(), bytes.NewReader(header)); err != nil {
+	if err := store.Put(ctx, folder+as.sizeName()+tag, bytes.NewReader(nil)); err != nil {
 		return err
 	}
 	return store.Put(ctx, folder+as.name(), bytes.NewReader(object))

@@ -29,6 +29,10 @@ func TestAnotherSegmentsObjectsAtOneLocationAreMendedFromTheOther(t *testing.T) 
 					r.grow(2, 10)
 					r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + dirs[0], Mirror: "file://" + dirs[1]})
 					r.awaitTidy()
+					r.await("the scrub has stored format 4's digests", func() bool {
+						digests, _ := filepath.Glob(filepath.Join(dirs[spoilt], "*", "*.digests"))
+						return format == 5 || len(digests) == 2
+					})
 					intact := objectsIn(t, dirs[spoilt])
 					sealed := r.sealed()
 					id := func(i int) string { return fmt.Sprintf("%016x", sealed[i].Placement.ID) }
