@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -36,7 +37,10 @@ func TestAReplicaThatStartsOnABareMountPointWritesNoSnapshotThere(t *testing.T) 
 			m = db.startDisk("a", d)
 			_, err := m.Snapshot(db.ctx)
 			require.ErrorContains(t, err, "as if not mounted")
-			require.NoError(t, os.Mkdir(filepath.Join(bare, ".unfinished"), 0o700))
+			require.NoError(t, os.Mkdir(filepath.Join(bare, ".unfinished"), 0o700)) // as 'mv DIR/* VOLUME' leaves it
+			_, err = m.Snapshot(db.ctx)
+			require.ErrorContains(t, err, "as if not mounted")
+			require.NoError(t, os.WriteFile(filepath.Join(bare, fmt.Sprint("reached-", db.tail())), nil, 0o600))
 			m.snapshot()
 		})
 	}

@@ -32,6 +32,8 @@ type storedSnapshot struct {
 type volume struct {
 	// newest is never nil.
 	newest atomic.Pointer[storedSnapshot]
+	// marked is the last mark that the replica has seen. One that starts from the newest snapshot hears nothing of that in the log.
+	marked atomic.Uint64
 	// used says that the store has had a snapshot.
 	used atomic.Bool
 
@@ -98,9 +100,9 @@ func (r *Replica[R]) markStore(ctx context.Context, position uint64) error {
 	if err := r.followMount(ctx); err != nil {
 		return err
 	}
-	var expected uint64
+	expected := r.volume.marked.Load()
 	if s := r.volume.newest.Load(); s.MarkedBy == r.lineage.Load().own {
-		expected = s.Position
+		expected = max(expected, s.Position)
 	}
 	marked, err := marks(ctx, dir)
 	reached := marked
@@ -109,16 +111,18 @@ func (r *Replica[R]) markStore(ctx context.Context, position uint64) error {
 	}
 	if err != nil {
 		return err
-	} else if len(reached) > 0 && slices.Max(reached) < expected {
-		return fmt.Errorf("%s was never given the snapshot at %d, as if not mounted; mount its volume, or if that is lost for good, run 'touch %[1]s/%[3]s%[2]d'", dir, expected, markPrefix)
+	} else if slices.Max(append(reached, 0)) < expected {
+		return fmt.Errorf("%s was never given the snapshot at %d, as if not mounted; mount its volume, or if that is lost for good, run 'mkdir -p %[1]s && touch %[1]s/%[3]s%[2]d' as the replica's user", dir, expected, markPrefix)
 	}
 	position = max(position, expected)
 	if len(marked) > 0 && slices.Max(marked) >= position {
+		r.volume.marked.Store(slices.Max(marked))
 		return nil
 	}
 	if err := dir.Put(ctx, fmt.Sprint(markPrefix, position), strings.NewReader("")); err != nil {
 		return err
 	}
+	r.volume.marked.Store(position)
 	for _, old := range marked {
 		_ = dir.Delete(ctx, fmt.Sprint(markPrefix, old)) // Only the furthest counts.
 	}

@@ -92,3 +92,19 @@ func TestNoSnapshotIsWrittenBesideThoseThatWereLeftBeneathAMountPoint(t *testing
 	require.NoError(t, os.WriteFile(filepath.Join(beneath, fmt.Sprint("reached-", last)), nil, 0o600))
 	m.snapshot()
 }
+
+func TestAReplicaThatHasStartedFromTheNewestSnapshotNoticesAnUnmount(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "store")
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(dir), SingleReplica: true})
+	m := db.start(new(tally))
+	require.NoError(t, os.CopyFS(dir+".beneath", os.DirFS(dir)))
+	m.add(1)
+	m.snapshot()
+	m.Close()
+	m = db.start(new(tally))
+	require.NoError(t, os.Rename(dir, dir+".away"))
+	require.NoError(t, os.Rename(dir+".beneath", dir))
+	_, err := m.Snapshot(db.ctx)
+	require.ErrorContains(t, err, "mount its volume")
+}

@@ -8,6 +8,7 @@ Found by a model testing the copies, a loss. **Fixed.**
 - **Attack.** Replicas that first started before the mount marked the mount point as their store. They wrote no snapshot on the volume until they restarted, and a later unmount went unnoticed.
   Now a directory has a file `reached-POSITION`, which each snapshot's writer moves on first. A replica writes nothing where that is behind the last snapshot in the log. Until the first snapshot, it follows a new mount on the store's path.
   An ID for the store would not do: an operator who copies the mount point's files to the volume leaves it in both.
+- **Attack.** A replica that had started from the newest snapshot expected no mark, so it now also remembers the one that it saw. And `mv DIR/* VOLUME` left `.unfinished`, which no longer stands for a mark.
 - **Tests.** All of `replica/volume_test.go`, and `TestADatabaseTakesSnapshotsOnAVolumeThatIsMountedAfterItsFirstStart`, in `test/e2e`.
-- **Cost.** Replicas that are moved to an empty directory, under the same cursor, serve but write no snapshot until `mkdir -p DIR/.unfinished`. An older copy of the directory needs a `touch`, unless the cluster has been restored too. They log which.
+- **Cost.** Replicas that are moved to an empty directory, under the same cursor, serve but write no snapshot until you run the command that they log. So it is with an older copy of the directory, unless the cluster has been restored too.
   The store is wherever the first snapshot goes. If a volume is mounted over that, copy the files to it.
