@@ -12,7 +12,7 @@ Found by a tester, a loss. **Partly fixed.**
   No node can tell these two runs apart. In one, five nodes stop, four are restored for real, and the fifth follows a minute later. In the other, the four are copies, which the operator means as a rehearsal.
   So every restored disk that comes after a log has resumed [waits for `node admit`](../../node/late.go), with or without TLS. An admission from before that node's start does not count, since a rehearsal that follows the runbook admits every name.
 - **Its cost.** One more command for a machine that is over five seconds late for a real restore. The cluster serves meanwhile, and `status` and the node's log name the command.
-- **Attack.** A model that read the fix saw that `node admit` first waited for the store, which with an own etcd may need the late node for its majority. That did not show on real processes, but the admission now comes first. And `status` no longer advises it for a disk that is refused anyway.
+- **Attack.** A model testing the fix saw `status` advise `node admit` for a retired node, which it no longer does. Noting the admission before the store is asked was tried and undone: a refused command then admitted the disk.
 - **Still open.** A live disk is not asked if the rehearsal has resumed no log, as when it lacks two machines. The rebuild then takes all that the disk holds, but the disk is the rehearsal's from then on.
   Every node but the initial members joins an ordinary restore in just that way. To ask about all of them would stop every such restore that has no TLS, and was not tried. The marked test is `TestTheRealRestoreTakesALiveDiskThatHasMetAWaitingRehearsal`.
 - **Tests.** `late_disk_test.go`, in `test/e2e`.

@@ -191,7 +191,6 @@ func TestALateDiskJoinsOnceItIsAdmitted(t *testing.T) {
 	}
 }
 
-// With an own etcd, the store answers only while most nodes are up.
 func TestALateDiskIsAdmittedThoughTheMajorityNeedsIt(t *testing.T) {
 	t.Parallel()
 	store := etcdtest.Start(t, etcd.Metadata)

@@ -11,22 +11,20 @@ import (
 
 // AdmitNodes implements [api.AccessServer].
 func (s *Server) AdmitNodes(ctx context.Context, req *api.AdmitNodesRequest) (*api.AdmitNodesResponse, error) {
-	for _, name := range req.Nodes {
-		if err := controller.CheckName("node", name); err != nil {
-			return nil, public(err)
-		}
-	}
-	s.Admitted(req.Nodes...) // This needs no store, which may be waiting for those very nodes.
 	return write(ctx, s, func(t *loop.Task) (*api.AdmitNodesResponse, error) {
 		store := s.Engine.Store
 		if err := store.Sync(t); err != nil {
 			return nil, err
 		}
 		for _, name := range req.Nodes {
+			if err := controller.CheckName("node", name); err != nil {
+				return nil, err
+			}
 			if n, _ := store.Node(name); n.State == metastore.Retired {
 				return nil, api.Errorf(api.Error_INVALID, "node %s has been retired, and a name is never used again", name)
 			}
 		}
+		s.Admitted(req.Nodes...)
 		if !s.AdmitsByName() { // A first name would shut out every other node.
 			return &api.AdmitNodesResponse{}, nil
 		}
