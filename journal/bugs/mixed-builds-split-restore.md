@@ -10,3 +10,4 @@ Found by a model testing the operator's tools, a stall. **Fixed.**
 - **Rejected.** To restore at the older version. A node of 0.2.0 might then rebuild the logs, with the losses that this release has fixed.
 - **Cost.** Such a restore serves nothing until its initial members are upgraded. The node info has an optional field, and its request a header.
 - **Tests.** `TestTheRestoreOfAHalfUpgradedClusterWaitsForTheNewBuild` and `TestARehearsalOfTheEarlierBuildSeesALiveClusterThatWasOnceRestored`, in `test/e2e`. They need 0.2.0's build, so only `make upgrade-check` runs them.
+- **Not fixed.** [Other cases](../../docs/known-issues.md#without-a-test-yet) remain, and have no marked test yet.

@@ -11,3 +11,4 @@ Found by a model testing the clients, a wrong answer. **Fixed.**
 - **Rejected.** Giving those numbers to the next batches. A program that counts its sends would replay them under other tokens, and a late attempt of the old pipeline could land behind them.
 - **Cost.** None. No table changes.
 - **Tests.** `TestANamePassesOnlyOverNumbersThatItCanHaveSettled` in `internal/log/dedup`, and the conformance case `expiry/numbers`.
+- **Not fixed.** [Other cases](../../docs/known-issues.md#without-a-test-yet) remain, and have no marked test yet.
