@@ -6,4 +6,5 @@ Found by a model testing the core, a stall. **Fixed.**
 - **Cause.** Read from the code and the timing, and not traced. The sequencer [asks its rivals](../../internal/cluster/health/capacity.go) over its own bad link, and takes a failed call to mean that none is faster. The next comparison comes 8 s later.
   Waits of 2 to 4 s also went on after the log had moved, probably because clients stay at that node.
 - **Fix.** A comparison that no rival has answered is repeated within a second.
-- **Test.** `TestALogLeavesABadLinkThatLosesTheFirstComparison`, in `test/sim`. It slows the link and drops those calls. Without the fix, appends wait 13.8 s. It does not show the later waits, which are within the 10 s that are promised, and which the fix does not shorten.
+- **Test.** `TestALogLeavesABadLinkThatLosesTheFirstComparison`, in `test/sim`. It slows the link and drops those calls. Without the fix, appends wait 13.8 s. It does not show the later waits.
+- **Not fixed.** [Those later waits](../../docs/known-issues.md#without-a-test-yet) reached 13.1 s in a run after the fix, and have no marked test yet.

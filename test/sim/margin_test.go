@@ -146,6 +146,7 @@ func TestALogIsNotRefusedWhileEnoughDisksHaveAmpleRoom(t *testing.T) {
 		s.machines[3].fs.SetCapacity(terabyte)
 		s.machines[4].fs.SetCapacity(terabyte)
 		for i := range 100 {
+			//lint:ignore SA4000 Each call makes another attempt.
 			s.expect(s.appendsAs("acme", s.client, 32<<10) || s.appendsAs("acme", s.client, 32<<10), "append %d was refused", i)
 		}
 	})
