@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"math"
 	"time"
 
@@ -43,15 +44,12 @@ func (w *writer) ensureEpoch() error {
 		identity.Name = api.RandomWriter + rand.Text()
 	} else if used, err = w.nextSequence(identity); err != nil {
 		return err
+	} else if err = w.useUpExpired(identity, used); err != nil {
+		return err
 	}
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	// A log that has forgotten a name takes the writer's word that it has the answers to all its earlier batches.
-	// That is so of batches that have expired here, but not of numbers that the program has skipped.
-	if used > 0 && used < w.queue.confirmed {
-		return api.Errorf(api.Error_OUT_OF_SEQUENCE, "this writer's next sequence number is %d", used).With(used)
-	}
 	// An earlier run may have sent the next token late. Only a log that still knows how far the name went can say that it has not landed.
 	if w.named && (used == 0 || used > w.queue.sequence) {
 		identity.Epoch = w.epoch
@@ -112,6 +110,28 @@ func (w *writer) nextSequence(identity *api.Writer) (uint64, error) {
 		return api.NewLogClient(to).Append(ctx, request)
 	})
 	return response.GetPosition(), err
+}
+
+// useUpExpired uses the tokens of a named writer's batches that have expired without landing, since the log takes only the next number.
+// To give them to later batches would upset a program that counts its own. Each is used by a batch that
+// fails its condition, which stops any late attempt of the old pipeline from landing behind the hole.
+func (w *writer) useUpExpired(identity *api.Writer, used uint64) error {
+	w.mu.Lock()
+	confirmed, next := w.queue.confirmed, w.queue.sequence
+	w.mu.Unlock()
+	if used == 0 || used < confirmed { // The gap is not of this writer's making.
+		return nil
+	}
+	for sequence := used; sequence < next; sequence++ {
+		request := &api.AppendRequest{Log: w.log.name, Writer: identity, Settled: sequence, Batch: &api.Batch{Sequence: sequence, Generation: new(uint64(noGeneration))}}
+		_, err := query(w.ctx, w.log.client, func(ctx context.Context, to *conn) (*api.AppendResponse, error) {
+			return api.NewLogClient(to).Append(ctx, request)
+		})
+		if err != nil && !errors.Is(err, ErrFenced) && !errors.Is(err, ErrTokenReused) {
+			return err
+		}
+	}
+	return nil
 }
 
 // stale reports whether the writer should take a new epoch before it sends more. The lock is held.

@@ -37,9 +37,13 @@ func aNamedWriterKeepsItsNumbersPastAnExpiry(s *session) {
 	s.forgetName("importer")
 	require.NoError(s.t, s.log.SetPolicy(s.ctx, &api.Policy{})) // The log must not forget the name again.
 	s.swap(&api.Layout{})
+	epoch := must(s.log.Bounds(s.ctx))(s.t).Epoch
+	_, err := s.log.NewWriter(client.Named("importer", 500), client.WithEpoch(epoch)).Append(s.ctx, client.Batch{})
+	require.ErrorIs(s.t, err, client.ErrOutOfSequence)
 
 	s.send("entries=b")
 	s.answered("error EXPIRED 0")
+	s.swap(&api.Layout{}) // The next sequencer does not know of that answer.
 	s.do("resume", "ok")
 	s.send("entries=c")
 	s.answered("ok 1")

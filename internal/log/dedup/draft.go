@@ -17,6 +17,7 @@ type Draft struct {
 	// records counts the pending records, and reserved those of each principal.
 	records  int
 	reserved map[batch.PrincipalID]int
+	expired  map[batch.WriterID]expiredRun
 
 	// Ceiling, if set, is the size beyond which the node has no memory for the table, whatever its limits allow.
 	// It only refuses, which writes nothing, so every node that replays the log still gets the same table.
@@ -76,12 +77,14 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	switch {
 	case r.HasEpoch && r.Epoch > d.state.Age:
 		return Answer{Code: api.Error_INVALID, Value: d.state.Age}, false
-	case stranger && r.HasEpoch && r.Epoch < d.table.horizon, r.Sequence < w.first:
+	case r.Sequence < w.first, stranger && r.Sequence < next:
 		return Answer{Code: api.Error_EXPIRED}, false
-	case stranger && (r.Sequence < next || !r.HasEpoch && d.table.forgotten.mayHave(r.Writer)):
+	case stranger && r.HasEpoch && r.Epoch < d.table.horizon, stranger && !r.HasEpoch && d.table.forgotten.mayHave(r.Writer):
+		d.noteExpired(r, next)
 		return Answer{Code: api.Error_EXPIRED}, false
-	case stranger && d.table.mayHaveForgotten(r) && r.Settled >= r.Sequence && r.Sequence <= math.MaxInt64:
-		// A writer that was idle for long goes on with its numbering, past any appends that have expired. It has
+	case stranger && next < r.Sequence && r.Sequence <= min(r.Settled, math.MaxInt64) &&
+		(d.table.mayHaveLostCount(r) || r.Sequence <= d.pastExpired(r.Writer, next)):
+		// A writer that was idle for long goes on with its numbering. It has
 		// the answers to all its earlier appends, so none of them can be overtaken.
 		// From a number in the lower half it can never count far enough to wrap around.
 		next = r.Sequence
@@ -129,9 +132,10 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	return decided.answer(), true
 }
 
-// mayHaveForgotten reports whether a writer that is not in the table may once have been. The fingerprints tell that of a named one.
-func (t *Table) mayHaveForgotten(r *batch.Record) bool {
-	return t.horizon > 0 && (!r.Named || t.forgotten.mayHave(r.Writer))
+// mayHaveLostCount reports whether a writer that is not in the table may have used sequence numbers of which nothing is left.
+// While its principal has fingerprints, a named writer's next number is known: it is in its fingerprint, or else it is zero.
+func (t *Table) mayHaveLostCount(r *batch.Record) bool {
+	return t.horizon > 0 && (!r.Named || t.forgotten.givenUp(r.Writer.Principal()))
 }
 
 // repeat answers a record whose token is used up.

@@ -47,11 +47,13 @@ func fingerprint(id batch.WriterID) uint64 {
 
 // mayHave is true of every name that has been added.
 func (f *fingerprints) mayHave(id batch.WriterID) bool {
-	set, known := f.of[id.Principal()]
-	if set == nil {
-		return known || f.lost
-	}
-	return f.next(id) > 0
+	return f.givenUp(id.Principal()) || f.next(id) > 0
+}
+
+// givenUp reports whether a principal's forgotten names leave no fingerprints.
+func (f *fingerprints) givenUp(principal batch.PrincipalID) bool {
+	set, known := f.of[principal]
+	return set == nil && (known || f.lost)
 }
 
 // next is the sequence number that a name had reached when it was last added, or zero if that is not known.
@@ -63,7 +65,7 @@ func (f *fingerprints) next(id batch.WriterID) uint64 {
 }
 
 func (f *fingerprints) add(id batch.WriterID, next uint64, mostBytes int) {
-	if set, known := f.of[id.Principal()]; set == nil && (known || f.lost) {
+	if f.givenUp(id.Principal()) {
 		return
 	}
 	if set := f.put(id.Principal(), fingerprint(id), next); len(set.inOrder) > maxFingerprints {

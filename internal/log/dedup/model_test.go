@@ -63,7 +63,7 @@ func (m *model) decide(r batch.Record) (answer Answer, fresh bool) {
 				first, next = d.Sequence+1, d.Sequence+1
 			}
 		}
-		if (!r.Named || next > 0) && r.Settled >= r.Sequence && m.any(func(d decision) bool { return d.forgotten }) {
+		if !r.Named && r.Settled >= r.Sequence && m.any(func(d decision) bool { return d.forgotten }) {
 			next = r.Sequence
 		}
 	}

@@ -1,5 +1,6 @@
 """Who a log knows a writer as, and which log that is."""
 
+import contextlib
 import secrets
 import time
 
@@ -8,7 +9,7 @@ from switchyard._call import call
 from switchyard._failures import from_message
 from switchyard._queue import Queue
 from switchyard._router import Router
-from switchyard._terms import Terms
+from switchyard._terms import NO_GENERATION, Terms
 from switchyard.v1 import log_pb2
 
 LAST_SEQUENCE = (1 << 64) - 1
@@ -96,12 +97,7 @@ class Identity:
         )
         if self.named:
             queue.replay_end = await self._next_sequence(writer)
-            # A log that has forgotten a name takes the writer's word that it has the answers to all its earlier
-            # batches. That is so of batches that have expired here, but not of numbers that the program has skipped.
-            if 0 < queue.replay_end < queue.confirmed:
-                raise errors.OutOfSequence(
-                    f"this writer's next sequence number is {queue.replay_end}", queue.replay_end
-                )
+            await self._use_up_expired(writer, queue.replay_end)
             # An earlier run may have sent the next token late. Only a log that still knows how far the name went can
             # say that it has not landed.
             if self._epoch is None and not 0 < queue.replay_end <= queue.sequence:
@@ -120,3 +116,19 @@ class Identity:
         batch = log_pb2.Batch(sequence=LAST_SEQUENCE)
         request = log_pb2.AppendRequest(log=self.log, writer=writer, batch=batch, next_as_position=True)
         return (await call(self._router, lambda node: node.log.Append, request)).position
+
+    async def _use_up_expired(self, writer: log_pb2.Writer, used: int) -> None:
+        """Uses the tokens of batches that have expired without landing, since the log takes only the next number.
+
+        To give them to later batches would upset a program that counts its own. Each is used by a batch that fails its
+        condition, which stops any late attempt of the old pipeline from landing behind the hole.
+        """
+        if used == 0 or used < self._queue.confirmed:  # The gap is not of this writer's making.
+            return
+        for sequence in range(used, self._queue.sequence):
+            if not self._queue:  # The writer has been closed.
+                return
+            batch = log_pb2.Batch(sequence=sequence, generation=NO_GENERATION)
+            request = log_pb2.AppendRequest(log=self.log, writer=writer, batch=batch, settled=sequence)
+            with contextlib.suppress(errors.Fenced, errors.TokenReused):
+                await call(self._router, lambda node: node.log.Append, request)

@@ -10,6 +10,7 @@ use crate::{
     api::{self, error::Code},
     call::unique_id,
     connection::SILENCE,
+    terms::NO_GENERATION,
 };
 
 /// An accepted loss makes a log forget its writers. It takes an outage of at least this long.
@@ -95,13 +96,7 @@ impl Shared {
             writer.epoch = options.epoch.or(writer.epoch.filter(|_| !may_replay));
             (writer.name, writer.replays) = (name.clone(), true);
             replay_end = self.next_sequence(&writer).await?;
-            // A log that has forgotten a name takes the writer's word that it has the answers to all its earlier
-            // batches. That is so of batches that have expired here, but not of numbers that the program has skipped.
-            if (1..self.lock().queue.confirmed).contains(&replay_end) {
-                let message = format!("this writer's next sequence number is {replay_end}");
-                let code = Code::OutOfSequence.into();
-                return Err(api::Error { code, message, value: replay_end, ..Default::default() }.into());
-            }
+            self.use_up_expired(&writer, replay_end, sequence).await?;
             // An earlier run may have sent the next token late. Only a log that still knows how far the name went can
             // say that it has not landed.
             if !(1..=sequence).contains(&replay_end) {
@@ -126,6 +121,32 @@ impl Shared {
             Identity { writer: Some(writer.clone()), log_id: bounds.log_id, renew_after, ..Default::default() };
         state.identity.used(began);
         Ok(writer)
+    }
+
+    /// Uses the tokens of batches that have expired without landing, since the log takes only the next number.
+    ///
+    /// To give them to later batches would upset a program that counts its own. Each is used by a batch that fails its
+    /// condition, which stops any late attempt of the old pipeline from landing behind the hole.
+    async fn use_up_expired(&self, writer: &api::Writer, used: u64, next: u64) -> Result<()> {
+        if used == 0 || used < self.lock().queue.confirmed {
+            return Ok(()); // The gap is not of this writer's making.
+        }
+        for sequence in used..next {
+            let request = || api::AppendRequest {
+                log: self.target.name.clone(),
+                writer: Some(writer.clone()),
+                batch: Some(api::Batch { sequence, generation: Some(NO_GENERATION), ..Default::default() }),
+                settled: sequence,
+                ..Default::default()
+            };
+            let call =
+                self.target.router.retrying(2 * SILENCE, |node| async move { node.log().append(request()).await });
+            match call.await {
+                Err(error) if !matches!(error.code(), Code::Fenced | Code::TokenReused) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Asks the log how many tokens a named writer has used.
