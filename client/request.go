@@ -90,7 +90,8 @@ func (r *appendRequest) encode(glue []byte, putEntries func(glue []byte, b *batc
 	glue = appendNumber(glue, requestSettled, r.settled)
 	if r.independent {
 		glue = appendNumber(glue, requestIndependent, 1)
-	} else if r.pipelineStart != 0 {
+	}
+	if r.pipelineStart != 0 {
 		glue = appendNumber(glue, requestPipelineStart, r.pipelineStart)
 	}
 	return glue

@@ -9,8 +9,8 @@ Found by a model testing the fixes to the clients, a loss. **Fixed.**
   Each `ALREADY_LANDED` has its batch's part of the sum, and the last has the sum. A client only adds, so none needs the log's hash function. If the sums differ, the flush returns `TOKEN_REUSED`.
   The command line goes by that too, and reads the log only if no sum fits.
 - **Attack.** A model testing the fix found that a run which had begun inside an earlier one could not be compared. Its first new batch now marks where it began.
-  An independent writer got the sum of only its last forgotten batch, and now gets that of all.
+  An independent writer got the sum of only its last forgotten batch, and now gets that of all. One that began above 0 still failed, so its batches now say where it began.
 - **Rejected.** Mixing a client's running digest into each batch's own would call a true replay a reuse whenever it began at another number.
-- **Tests.** `TestAFlushDoesNotConfirmAnEarlyBatchThatHasChangedSinceTheFirstRun`, `dropped_test.go` in `internal/log/dedup`, and the conformance case `flush/replay`.
+- **Tests.** `TestAFlushDoesNotConfirmAnEarlyBatchThatHasChangedSinceTheFirstRun`, `dropped_test.go` in `internal/log/dedup`, and the conformance cases `flush/replay` and `flush/later-run`.
 - **Cost.** A true replay of forgotten batches gets the error too if it flushes among them, begins in the middle of an earlier run, or repeats a run from before version 3. Its writer goes on, and a resumed one flushes again.
   A named writer that has dropped answers takes 32 bytes more. New batches still land behind a changed one, since no single batch can be blamed.

@@ -81,6 +81,23 @@ func aFlushLooksPastBatchesThatHadLanded(s *session) {
 	replay("1", "corrected", "error ALREADY_LANDED") // The log has no sum that begins there.
 }
 
+func anIndependentWritersLaterRunIsComparedToo(s *session) {
+	must(s.log.NewWriter(client.Named("importer", 0)).Append(s.ctx, client.Batch{}))(s.t)
+	const forgotten = 10
+	earlier := s.log.NewWriter(client.Named("importer", 1), client.Independent())
+	for range api.MaxUnanswered + forgotten {
+		require.NoError(s.t, earlier.Send(s.ctx, client.Batch{Entries: toBytes([]string{"row"})}, nil))
+	}
+	require.NoError(s.t, earlier.Flush(s.ctx))
+	for entry, outcome := range map[string]string{"row": "ok", "other": "error TOKEN_REUSED"} {
+		s.do("writer name=importer sequence=1 independent=1", "ok")
+		for range forgotten {
+			s.send("entries=" + entry)
+		}
+		s.do("flush", outcome)
+	}
+}
+
 func aFlushTellsOfAnIndependentBatch(s *session) {
 	s.do("writer independent=1", "ok")
 	s.send("entries=wrong expect_tail=7", "entries=a")

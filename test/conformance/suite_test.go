@@ -47,6 +47,7 @@ var cases = []testCase{
 	{name: "flush/shared", run: everyCallerOfAFailedWriterIsTold},
 	{name: "flush/abandoned", run: aFlushTellsOfAnAppendThatWasGivenUpOn},
 	{name: "flush/replay", run: aFlushLooksPastBatchesThatHadLanded},
+	{name: "flush/later-run", run: anIndependentWritersLaterRunIsComparedToo},
 	{name: "flush/independent", run: aFlushTellsOfAnIndependentBatch},
 	{name: "expiry/replay", run: aForgottenNameIsNotToldThatNothingLanded},
 	{name: "expiry/numbers", run: aNamedWriterKeepsItsNumbersPastAnExpiry},

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
@@ -227,4 +229,33 @@ func TestARequestOverGRPCsOwnLimitGetsATypedError(t *testing.T) {
 	_ = stream.Send(&api.AppendStreamRequest{Log: "orders", Batches: []*api.Batch{request.Batch}}) // Only Recv says why a stream has ended.
 	_, err = stream.Recv()
 	requireError(t, api.Error_TOO_LARGE, err)
+}
+
+// labelled only claims to compress, which is all that a node should look at.
+type labelled string
+
+func (l labelled) Type() string { return string(l) }
+
+func (labelled) Do(w io.Writer, message []byte) error {
+	_, err := w.Write(message)
+	return err
+}
+
+func TestACompressedOrMissingRequestGetsATypedError(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	c.createLog(t, "orders", nil)
+	for _, encoding := range []labelled{"gzip", "deflate"} {
+		//lint:ignore SA1019 To register a compressor would change the other tests' calls.
+		conn, err := grpc.NewClient(c.Node("n1").Endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithCompressor(encoding))
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = api.NewLogClient(conn).Append(bounded(t), &api.AppendRequest{Log: "orders", Batch: &api.Batch{}})
+		requireError(t, api.Error_INVALID, err)
+		require.ErrorContains(t, err, "turn compression off")
+	}
+	stream, err := dialBare(t, c.Node("n1")).NewStream(bounded(t), &grpc.StreamDesc{ClientStreams: true}, api.Log_Append_FullMethodName)
+	require.NoError(t, err)
+	require.NoError(t, stream.CloseSend())
+	requireError(t, api.Error_INVALID, stream.RecvMsg(new(api.AppendResponse)))
 }

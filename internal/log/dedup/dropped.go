@@ -70,7 +70,7 @@ func (w *writer) describeDropped(r *batch.Record) *Forgotten {
 	var t tally
 	switch end := w.sequence - uint64(w.len()); {
 	case r.Sequence+1 != end:
-	case r.PipelineStart == end-w.dropped.pipeline.count && r.PipelineStart < r.Sequence: // Each independent batch is a pipeline of its own.
+	case r.PipelineStart&^batch.Independent == end-w.dropped.pipeline.count && r.PipelineStart != r.Sequence: // A batch that names no run is a pipeline of its own.
 		t = w.dropped.pipeline
 	default:
 		t = w.dropped.all

@@ -167,7 +167,7 @@ func (t *Table) remember(r *batch.Record) {
 	}
 	w.lastUsed, w.settled = t.clock, max(w.settled, min(r.Settled, r.Sequence))
 	w.push(r.Sequence, t.advance(r))
-	w.markStart(r.PipelineStart)
+	w.markStart(r.PipelineStart &^ batch.Independent)
 	t.trim(w)
 	t.link(w)
 	t.charge(w, w.bytes()-charged)

@@ -73,7 +73,12 @@ func (r checkedUnary) RegisterService(service *grpc.ServiceDesc, implementation 
 	wrapped.Methods = slices.Clone(service.Methods)
 	for i, method := range service.Methods {
 		wrapped.Methods[i].Handler = func(server any, ctx context.Context, receive func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
-			return method.Handler(server, ctx, func(message any) error { return receiveChecked(ctx, receive, message) }, intercept)
+			return method.Handler(server, ctx, func(message any) error {
+				if err := receiveChecked(ctx, receive, message); !errors.Is(err, io.EOF) {
+					return err
+				}
+				return api.Errorf(api.Error_INVALID, "the call has no request")
+			}, intercept)
 		}
 	}
 	r.ServiceRegistrar.RegisterService(&wrapped, implementation)

@@ -108,7 +108,8 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 		grpc.WriteBufferSize(32 << 10),
 		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
 		grpc.ChainStreamInterceptor(checkStream),
-		uncompressed.Only(),
+		// Every compressed request is refused as it is read. But gRPC knows only gzip, and would end this call first, with no Error.
+		uncompressed.Refuse("deflate"),
 		grpc.MaxConcurrentStreams(4096),
 		grpc.MaxHeaderListSize(16 << 10),
 		grpc.ConnectionTimeout(10 * time.Second),
@@ -119,7 +120,7 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 	api.RegisterLogServer(checkedUnary{g}, s)
 	api.RegisterAdminServer(checkedUnary{g}, s)
 	api.RegisterAccessServer(checkedUnary{g}, s)
-	grpc_health_v1.RegisterHealthServer(g, s.healthServer())
+	grpc_health_v1.RegisterHealthServer(checkedUnary{g}, s.healthServer())
 	reflection.Register(g)
 	return g
 }

@@ -73,7 +73,9 @@ func (w *writer) stamp(r *batch.Record, t terms) {
 	}
 	r.Writer, r.Epoch, r.HasEpoch, r.Named = w.id, w.epoch, w.hasEpoch, w.named
 	r.Settled, r.PipelineStart, r.MayNotRaise = t.settled, t.pipelineStart, !t.mayRaiseFence
-	if t.independent {
+	if t.independent && w.named && t.pipelineStart > 0 && r.Sequence < batch.Independent {
+		r.PipelineStart |= batch.Independent
+	} else if t.independent {
 		r.PipelineStart = r.Sequence
 	}
 }

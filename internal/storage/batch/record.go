@@ -84,6 +84,10 @@ type Record struct {
 	Entries   Entries
 }
 
+// Independent may be added to the PipelineStart of a record that is in no pipeline. That puts it above every sequence
+// number, so nothing stops the record, and the rest of it says where the writer's run began.
+const Independent = 1 << 63
+
 const (
 	fixedHead = 16 + 4 + 1 + 1
 	// The count, size and each take far fewer bytes than this allows them, which leaves room for the rest of a wide digest.

@@ -13,15 +13,18 @@ var ErrCompressed = errors.New("this server takes no compressed requests: turn c
 
 // Only has a gRPC server refuse compressed requests. One of 4 KiB could become 4 MiB that no socket has
 // counted. Switchyard asks for no compressor, but gzip is registered with gRPC by a package that etcd imports.
-func Only() grpc.ServerOption {
+func Only() grpc.ServerOption { return Refuse("gzip") }
+
+// Refuse has a server begin the calls that name an encoding, and decompress none of their requests. A server can have one such option.
+func Refuse(encoding string) grpc.ServerOption {
 	//lint:ignore SA1019 Nothing else applies to only one server.
-	return grpc.RPCDecompressor(noGzip{})
+	return grpc.RPCDecompressor(refused(encoding))
 }
 
-type noGzip struct{}
+type refused string
 
-func (noGzip) Type() string { return "gzip" }
+func (r refused) Type() string { return string(r) }
 
-func (noGzip) Do(io.Reader) ([]byte, error) {
+func (refused) Do(io.Reader) ([]byte, error) {
 	return nil, ErrCompressed
 }
