@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 // withLossMarks is [virtually] with nodes that tell of losses.
@@ -119,6 +120,19 @@ func TestAnAppendJustAfterTheQuickestLossDoesNotExpire(t *testing.T) {
 		f.nodes[1].frozen.shut()
 		_, err = operator.Log("log").AcceptLoss(t.Context(), 0, 0)
 		must(t, err)
+		appendOne(t, log)
+	})
+}
+
+// The machines are dead before the append begins, so a question would have kept it unsent.
+func TestAnAppendThatBeginsInTheOutageBeforeALossDoesNotExpire(t *testing.T) {
+	if knownbug.Open(t, "silent-spare-hides-loss") {
+		return
+	}
+	withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {
+		f.nodes[0].frozen.shut()
+		f.nodes[1].frozen.shut()
+		time.AfterFunc(leastLossOutage, f.forgetWriters)
 		appendOne(t, log)
 	})
 }

@@ -1,6 +1,6 @@
 # An idle writer whose spare had lost power got `EXPIRED` after an accepted loss
 
-Found in a review, a broken promise. **Fixed.** No release had the bug.
+Found in a review, a broken promise. **Partly fixed.**
 
 - **How it showed.** The machines of both of a client's connections lose power, and an operator accepts the loss of a log's end. The client's next `Append` goes to a dead node, is sent again elsewhere,
   and fails with `EXPIRED`. Nothing lands twice, but a plain `Append` is promised not to expire so soon, and in `110b5a70` it landed.
@@ -12,6 +12,8 @@ Found in a review, a broken promise. **Fixed.** No release had the bug.
   An append that begins *during* the outage, within 4 s of its writer's last answer, may expire like a busy writer's.
 - **Two runs.** Such an append is sent to a node that never answers. In one run the machines had already lost power. In the other they commit it, a reader gets it, and they lose power before any other node hears of it.
   The client and the surviving nodes see the same in both. To send it again as new would show that reader the entry twice, so `EXPIRED` is the true answer. A question before every append would only make the time for this shorter.
+- **What is left.** A model checking those runs found that they cover only an append that was sent before the machines died. One that begins later could be kept back by a question, at a round trip for every append.
+  That was not tried, nor was a wait at the node for a loss that a program accepts through the bare API. `TestAnAppendThatBeginsInTheOutageBeforeALossDoesNotExpire`, in `client`, is marked.
 - **Options.** To keep the spare fresh with a request every 1.5 s would cost an idle fleet of 60,000 clients 40,000 messages a second. To ask after 2 s, as before, gave 3.4% of the headline's appends a second round trip.
   If that load's gaps are exponential, about 0.3% of them are over 4 s. That is an estimate, and was not measured.
 - **Test.** `TestAnAppendAfterALossDoesNotExpireThoughTheSpareIsSilentlyDead` and `TestAnAppendJustAfterTheQuickestLossDoesNotExpire`, in `client`.

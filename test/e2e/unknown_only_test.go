@@ -19,6 +19,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 // A deafenedConn loses what the node sends, once it is told to.
@@ -81,6 +82,17 @@ func answersAfterALongCut(t *testing.T, tableBytes uint64, flushed error) <-chan
 func TestAWriterThatIsCutOffForLongerThanTheWindowGetsItsAnswers(t *testing.T) {
 	t.Parallel()
 	answers := answersAfterALongCut(t, api.MaxDedupBytes, nil)
+	require.NoError(t, <-answers)
+	require.NoError(t, <-answers)
+}
+
+// Nothing has been trimmed, so the log still has both tokens.
+func TestAWriterThatTheTableHadNoRoomForGetsItsAnswersFromTheLog(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "cut-off-writer-expires") {
+		return
+	}
+	answers := answersAfterALongCut(t, 64<<10, nil)
 	require.NoError(t, <-answers)
 	require.NoError(t, <-answers)
 }
