@@ -149,8 +149,7 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 		}
 		authorizer.Certified = certified
 	}
-	// Digests have no say here, or a stranger's reports could keep a database from starting.
-	if err := replica.CheckOwner(ctx, config.Replica.Log); err != nil {
+	if err := configdb.CheckLog(ctx, config.Replica.Log); err != nil {
 		return err
 	}
 	heap.Keep(ctx, dbHeap)

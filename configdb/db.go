@@ -154,7 +154,7 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 
 // CheckLog fails if a log seems to be another program's than a config database's. See [replica.CheckOwner].
 func CheckLog(ctx context.Context, log *client.Log) error {
-	return replica.CheckOwner(ctx, log, digestVersion)
+	return replica.CheckOwner(ctx, log, new(machine), digestVersion) // Logs hold that type's name, so it must not change.
 }
 
 // Close stops the replica. That ends the calls and streams of its servers, which

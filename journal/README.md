@@ -621,7 +621,8 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A forked database that loses its `db fork` falls to a thousandth of its revision](bugs/lost-fork-lowers-revision.md) | Found by models testing the clients and the copies, a wrong answer | Fixed |
 | [During an upgrade, an accepted loss destroys returning copies and admits a deposed leader](bugs/loss-during-upgrade.md) | Found by a model testing upgrades, a loss and a wrong answer | Fixed |
 | [Beside a replica of `110b5a70`, a skip or a loss turns transactions unasked](bugs/older-replica-obeys-unasked.md) | Found by a model testing upgrades, a loss | Fixed |
-| [`db import` and `db fork` write into another program's log](bugs/database-enters-foreign-log.md) | Found by a model reviewing the code, damage | **Partly fixed** |
+| [`db import` and `db fork` write into another program's log](bugs/database-enters-foreign-log.md) | Found by a model reviewing the code, damage | Fixed |
+| [Two vouches for different replicas both succeed](bugs/two-vouches-succeed.md) | Found by a model testing the database, a wrong answer | Fixed |
 | [A database whose log has reached its quota cannot trim it](bugs/database-at-log-quota.md) | Found by models reviewing the code and testing the database, a stall | **Open** |
 | [Whoever may append to a database's log can stop its replicas](bugs/appender-stops-replicas.md) | Found by a model reviewing the code, a crash | **Open** |
 | [`db fork` leaves behind snapshots that the new database needs](bugs/fork-leaves-snapshots-behind.md) | Found by a model reviewing the code, a loss | Fixed |

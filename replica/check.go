@@ -43,6 +43,8 @@ type report struct {
 	Commands uint64 `json:",omitempty"`
 	// AsksFirst is always set. See older.go.
 	AsksFirst bool `json:",omitempty"`
+	// Machine is the state machine's Go type. See [CheckOwner].
+	Machine string `json:",omitempty"`
 }
 
 func (c *check) outvoted() bool { return c != nil && c.Against > c.For }
@@ -123,7 +125,7 @@ func (cs checks) turnout() (most int) {
 func (r *Replica[R]) checksum() uint64 { return fold(r.History, r.digest.Sum) }
 
 func (r *Replica[R]) ownReport() report {
-	return report{r.Position, r.checksum(), r.digest.Version, r.config.Name, r.proposals.proposer, r.Checks.dispute().outvoted(), r.named, r.config.CommandVersion, true}
+	return report{r.Position, r.checksum(), r.digest.Version, r.config.Name, r.proposals.proposer, r.Checks.dispute().outvoted(), r.named, r.config.CommandVersion, true, r.machineType}
 }
 
 // openCheck takes part in the check whose entry has just been passed.

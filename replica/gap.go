@@ -61,13 +61,15 @@ type saved struct {
 	// Intended says that nobody has begun it, though there are replicas to confirm it.
 	Intended bool `json:",omitempty"`
 	// The rest come alone. They have no kinds of their own, on which an older version would stop.
-	Part     *part     `json:",omitempty"`
-	Vouched  string    `json:",omitempty"`
-	Listing  *listing  `json:",omitempty"`
-	Question *question `json:",omitempty"`
-	Consent  *consent  `json:",omitempty"`
-	Left     string    `json:",omitempty"`
-	Halt     *halt     `json:",omitempty"`
+	Part    *part  `json:",omitempty"`
+	Vouched string `json:",omitempty"`
+	// VouchedAt comes with Vouched, and is how far its author had read the log.
+	VouchedAt uint64    `json:",omitempty"`
+	Listing   *listing  `json:",omitempty"`
+	Question  *question `json:",omitempty"`
+	Consent   *consent  `json:",omitempty"`
+	Left      string    `json:",omitempty"`
+	Halt      *halt     `json:",omitempty"`
 }
 
 type announcement struct {
@@ -77,7 +79,7 @@ type announcement struct {
 
 // hearSaved needs the lock held for writing.
 func (r *Replica[R]) hearSaved(s saved) {
-	if s.Vouched == r.config.Name && r.heardLive() {
+	if r.vouches.hear(r.Position-1, s) == r.config.Name && r.heardLive() {
 		r.vouched.Store(true)
 	}
 	if s.Left != "" {
@@ -158,7 +160,8 @@ type crossing[R any] struct {
 	quiet    int
 	unusable uint64
 	// chosen says that an operator has vouched for the replica's state.
-	chosen bool
+	chosen       bool
+	heardVouches vouches
 	// promised is the furthest snapshot that was announced in this round.
 	promised uint64
 	// saving is the replica's position from when it begins a snapshot, unless that fails.
@@ -177,7 +180,7 @@ func (r *Replica[R]) crossGap() error {
 		r.Position = min(omitted.To, next)
 		return nil
 	}
-	c := &crossing[R]{Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}, others: holders{}, older: olderReplicas{}, parts: map[uint64]*part{}}
+	c := &crossing[R]{Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}, others: holders{}, heardVouches: vouches{}, older: olderReplicas{}, parts: map[uint64]*part{}}
 	if err := c.callRoll(); err != nil {
 		return unlessTrimmed(err)
 	}
@@ -417,11 +420,11 @@ func (c *crossing[R]) exchange(holding, waits, decide bool) error {
 	}
 	c.promised = 0
 	c.older.endRound()
-	return c.ahead.extend(c.ctx, c.config.Log, func(_ uint64, k kind, body []byte) {
+	return c.ahead.extend(c.ctx, c.config.Log, func(position uint64, k kind, body []byte) {
 		switch k {
 		case kindSaved:
 			if other, ok := parseMessage[saved](body); ok && other.Position != holdBack.Position {
-				c.promised, c.chosen = max(c.promised, other.Position), c.chosen || other.Vouched == own.Name
+				c.promised, c.chosen = max(c.promised, other.Position), c.chosen || c.heardVouches.hear(position, other) == own.Name
 				c.noteSaved(other)
 				if other.Part != nil {
 					c.hearPart(other.Part)

@@ -242,11 +242,24 @@ func TestReplicasThatWereTiedBeforeALossCanBeVouchedFor(t *testing.T) {
 
 func TestAReplicaThatStartsFromASnapshotInsideTheGapWaitsForThoseThatWroteIt(t *testing.T) {
 	t.Parallel()
+	startInsideTheGap(t, func(member) {})
+}
+
+func TestARehearsalThatSharesTheStoreHidesNoLiveReplica(t *testing.T) {
+	t.Parallel()
+	startInsideTheGap(t, func(a member) {
+		a.snapshot() // The enrolments go.
+		require.NoError(t, a.db.config.Snapshots.Put(a.db.ctx, "replicas", bytes.NewBufferString(`["a"]`)))
+	})
+}
+
+func startInsideTheGap(t *testing.T, afterSnapshot func(member)) {
 	db, d := newFragileWithStore(t), &disk{tally: new(tally)}
 	a, late := db.startAs("a", new(tally)), db.startDisk("late", d)
 	db.expose()
 	db.await("they know of each other", func() bool { a.add(1); return a.Supporters() == 2 })
 	a.snapshot()
+	afterSnapshot(a)
 	a.Close()
 	late.add(2)
 	count := late.count()

@@ -141,6 +141,9 @@ func (r *Replica[R]) notePeer(other report) {
 // starts from it cannot learn the name of one whose later reports are all inside a gap.
 const rollName = "replicas"
 
+// rollOf names a cluster's own copy, which a rehearsal that shares the store does not replace.
+func rollOf(cluster uint64) string { return fmt.Sprintf("%s-%016x", rollName, cluster) }
+
 // roll names this replica and its peers. The caller holds the lock, or follows the log.
 func (r *Replica[R]) roll() []string {
 	names := slices.Sorted(maps.Keys(r.Peers))
@@ -155,6 +158,9 @@ func (r *Replica[R]) writeRoll(ctx context.Context, names []string) error {
 		return nil
 	}
 	list, _ := json.Marshal(names)
+	if err := r.config.Snapshots.Put(ctx, rollOf(r.lineage.Load().own), bytes.NewReader(list)); err != nil {
+		return err
+	}
 	return r.config.Snapshots.Put(ctx, rollName, bytes.NewReader(list))
 }
 
@@ -182,18 +188,32 @@ func (c *crossing[R]) readRoll() error {
 	if len(c.Checks) >= openChecks {
 		return nil
 	}
-	list, err := c.readObject(c.ctx, rollName)
+	l, more := c.lineage.Load(), []string{rollName}
+	found, err := c.expectRoll(rollOf(l.own))
+	if !found {
+		for _, ancestor := range l.ancestors {
+			more = append(more, rollOf(ancestor))
+		}
+	}
+	for i := 0; i < len(more) && err == nil; i++ {
+		_, err = c.expectRoll(more[i])
+	}
+	return err
+}
+
+func (c *crossing[R]) expectRoll(object string) (found bool, _ error) {
+	list, err := c.readObject(c.ctx, object)
 	if errors.Is(err, blob.ErrNotFound) {
-		return nil
+		return false, nil
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	names, ok := parseMessage[[]string](list)
 	if !ok {
 		names = []string{damagedRoll}
 	}
 	c.expectAll(names)
-	return nil
+	return true, nil
 }
 
 func (r *Replica[R]) readObject(ctx context.Context, name string) (data []byte, _ error) {

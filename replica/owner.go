@@ -4,44 +4,72 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 )
 
-// CheckOwner fails if a log seems to be another program's, so that a mistyped name puts nothing into it. That is so if it has no gap, and
-// entries but none from a replica, or if its last reports all have another [Digest.Version] than any that are given. It appends nothing.
-func CheckOwner(ctx context.Context, log *client.Log, digestVersions ...uint64) error {
+func typeOf(machine any) string { return fmt.Sprintf("%T", machine) }
+
+// ownerPatience is how long the search for a first report may take in a log that replicas use. They may not need its start, whose nodes may be down.
+const ownerPatience = 2 * time.Second
+
+// CheckOwner fails if a log is another program's, so that a mistyped name puts nothing into it. That is so if it has no gap, and either
+// entries but none from a replica, or reports but none from a machine of that Go type. Where a report
+// is from 0.2.0 and names no type, its [Digest.Version] decides. CheckOwner appends nothing.
+func CheckOwner(ctx context.Context, log *client.Log, machine any, digestVersion uint64) error {
 	for {
-		bounds, err := log.Bounds(ctx)
-		if err != nil {
-			return err
-		}
-		if len(digestVersions) == 0 {
-			if used, err := endsInUse(ctx, log, bounds); used || err != nil {
-				return err
-			}
-		}
-		var inUse, own, compared bool
-		err = lookAtEnd(bounds.TrimPoint, bounds.Tail).extend(ctx, log, func(_ uint64, k kind, body []byte) {
-			if inUse = inUse || k != kindForeign; k != kindReport {
-				return
-			}
-			if r, ok := parseMessage[report](body); ok {
-				own, compared = own || slices.Contains(digestVersions, r.Version), len(digestVersions) > 0
-			}
+		foreign, err := isForeign(ctx, log, func(r report) bool {
+			return r.Machine == typeOf(machine) || r.Machine == "" && r.Version == digestVersion
 		})
-		foreign := compared && !own
-		if err == nil && !inUse && bounds.LostTo <= bounds.TrimPoint {
-			foreign, err = onlyForeign(ctx, log, bounds.TrimPoint)
-		}
-		if err == nil && foreign {
+		switch {
+		case foreign:
 			return fmt.Errorf("log %q holds another program's entries, and not this database's: check its name", log.Name())
-		} else if !errors.Is(err, client.ErrTrimmed) {
+		case errors.Is(err, client.ErrLost):
+			return nil
+		case !errors.Is(err, client.ErrTrimmed):
 			return err
 		}
 	}
+}
+
+// isForeign reads up to the first report that is the database's own, so no stranger's can keep that from starting.
+func isForeign(ctx context.Context, log *client.Log, own func(report) bool) (bool, error) {
+	bounds, err := log.Bounds(ctx)
+	if err != nil || bounds.LostTo > bounds.TrimPoint {
+		return false, err
+	}
+	used, err := endsInUse(ctx, log, bounds)
+	if err != nil {
+		return false, err
+	}
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	patience := time.AfterFunc(ownerPatience, stop)
+	defer patience.Stop()
+	if !used {
+		patience.Stop()
+	}
+	var entries, reports bool
+	for e, err := range log.Read(reading, client.From(bounds.TrimPoint), client.Borrow()) {
+		if reading.Err() != nil {
+			return false, ctx.Err()
+		} else if err != nil {
+			return false, err
+		}
+		k, body := parseEntry(e.Data)
+		if entries, used = true, used || k != kindForeign; k != kindReport {
+			continue
+		}
+		if r, ok := parseMessage[report](body); ok && own(r) {
+			return false, nil
+		} else if ok {
+			reports = true
+			patience.Stop()
+		}
+	}
+	return reports || entries && !used, nil
 }
 
 // endsInUse looks for a replica's entry among the last ones. It goes backwards, and so reads nothing from before the newest
@@ -57,15 +85,4 @@ func endsInUse(ctx context.Context, log *client.Log, bounds *api.TailResponse) (
 		}
 	}
 	return false, nil
-}
-
-// onlyForeign reads up to the first entry of a replica.
-func onlyForeign(ctx context.Context, log *client.Log, from uint64) (foreign bool, _ error) {
-	for e, err := range log.Read(ctx, client.From(from), client.Borrow()) {
-		if k, _ := parseEntry(e.Data); err != nil || k != kindForeign {
-			return false, err
-		}
-		foreign = true
-	}
-	return foreign, nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 func TestALogsOwnerIsCheckedWithoutItsOlderSegments(t *testing.T) {
@@ -17,5 +18,19 @@ func TestALogsOwnerIsCheckedWithoutItsOlderSegments(t *testing.T) {
 	db.append(replica.CheckEntry(), []byte("a stray line"))
 	db.nodes.Kill(db.doomed...)
 	db.nodes.Restart("n1", "n2", "n3") // No node has the older entries in memory any longer.
-	require.NoError(t, replica.CheckOwner(db.ctx, db.config.Log))
+	require.NoError(t, replica.CheckOwner(db.ctx, db.config.Log, new(tally), 0))
+}
+
+func TestALogBelongsToTheTypeOfMachineThatHasReportedThere(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
+	a, b := db.start(new(tally)), db.start(new(tally))
+	db.await("they have reported", func() bool { return a.Supporters() == 2 })
+	a.Close()
+	b.Close()
+	require.ErrorContains(t, replica.CheckOwner(db.ctx, db.config.Log, new(disk), 0), "another program's")
+	for range 300 {
+		db.append([]byte("\xffSR\x03" + `{"Name":"stranger","Version":9}`))
+	}
+	require.NoError(t, replica.CheckOwner(db.ctx, db.config.Log, new(tally), 0))
 }

@@ -99,12 +99,13 @@ type Replica[R any] struct {
 	// trust is for answers. snapshotTrust outlasts a tie, since a snapshot can wait for the reports that break one.
 	trust, snapshotTrust trust
 	// startTail is the log's tail when the replica started.
-	startTail uint64
-	forkedAt  *uint64 // See [ForkDoubter].
-	named     bool    // See [report].
-	logID     uint64
-	lineage   atomic.Pointer[lineage]
-	lastRead  atomic.Pointer[readPoint]
+	startTail   uint64
+	forkedAt    *uint64 // See [ForkDoubter].
+	named       bool    // See [report].
+	machineType string  // See [report].
+	logID       uint64
+	lineage     atomic.Pointer[lineage]
+	lastRead    atomic.Pointer[readPoint]
 	// saved is the position of the newest snapshot that the replica knows its store to
 	// have, or that it is writing.
 	saved  atomic.Uint64
@@ -150,7 +151,8 @@ type Replica[R any] struct {
 	diverged  map[string]uint64
 	turn      turn
 	// left has the position at which each replica without a name has said that it stops.
-	left map[string]uint64
+	left    map[string]uint64
+	vouches vouches
 	// behind has when each replica that is catching up last said so.
 	behind   map[string]time.Time
 	restores int
@@ -199,7 +201,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	r := &Replica[R]{
 		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
 		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
-		behind: map[string]time.Time{}, damaged: map[string]bool{}, named: named,
+		behind: map[string]time.Time{}, damaged: map[string]bool{}, named: named, vouches: vouches{}, machineType: typeOf(machine),
 	}
 	r.Peers, r.left = map[string]uint64{}, map[string]uint64{}
 	r.volume.newest.Store(new(storedSnapshot))

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
@@ -33,9 +32,6 @@ func TestTheDatabaseWritesNothingIntoAnotherProgramsLog(t *testing.T) {
 // The address is a node's, so a replica that is not refused ends once it has caught up.
 func TestNoReplicaOfTheDatabaseStartsInAnotherStateMachinesLog(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "database-enters-foreign-log") {
-		return
-	}
 	c := start(t, localcluster.Config{Nodes: 3})
 	must(c.createLog(t, "counter", nil).Append(bounded(t), []byte("\xffSR\x03"+`{"Name":"a","Version":1}`)))(t)
 	require.Contains(t, c.command(t).fails("db", "--log", "counter", "--dir", t.TempDir(), "--listen", c.Endpoints()[0]), "another program's entries")
