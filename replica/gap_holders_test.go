@@ -546,3 +546,23 @@ func TestAReplicaOnABareMountPointGivesUpNothingOfAFirstSnapshot(t *testing.T) {
 	require.NoError(t, os.Rename(dir+".away", dir))
 	require.Equal(t, 5, started().count())
 }
+
+func TestARehearsalHidesNoLiveReplicaFromTheStoresList(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"", "rehearser"} {
+		t.Run("named "+name, func(t *testing.T) {
+			db := newFragileWithStore(t)
+			holder, other := db.startAs("holder", new(tally)), db.startAs("other", new(tally))
+			for range 2 { // Only the list then tells of the holder.
+				other.add(1)
+				other.snapshot()
+			}
+			other.Close()
+			holder.Close()
+			require.NoError(t, replica.WriteRehearsalsRoll(db.ctx, db.config.Snapshots, name))
+			names, err := other.ExpectedByRoll(db.ctx)
+			require.NoError(t, err)
+			require.Contains(t, names, "holder")
+		})
+	}
+}

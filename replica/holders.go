@@ -51,11 +51,12 @@ func (c *crossing[R]) callRoll() error {
 	if !c.config.SingleReplica {
 		c.expectAll(c.roll())
 	}
-	return c.ahead.extend(c.ctx, c.config.Log, func(_ uint64, k kind, body []byte) {
+	return c.ahead.extend(c.ctx, c.config.Log, func(position uint64, k kind, body []byte) {
 		switch {
 		case k == kindSaved:
 			other, _ := parseMessage[saved](body)
 			c.noteSaved(other)
+			c.heardVouches.hear(position, other)
 		case (k == kindStuck || k == kindReport) && !c.config.SingleReplica:
 			if other, ok := parseMessage[stuck](body); ok && other.Name != c.config.Name {
 				c.note(k, other)
@@ -142,6 +143,7 @@ func (r *Replica[R]) notePeer(other report) {
 const rollName = "replicas"
 
 // rollOf names a cluster's own copy, which a rehearsal that shares the store does not replace.
+// A replica without a name writes only that, since a live cluster of 0.2.0 has only the other.
 func rollOf(cluster uint64) string { return fmt.Sprintf("%s-%016x", rollName, cluster) }
 
 // roll names this replica and its peers. The caller holds the lock, or follows the log.
@@ -158,7 +160,7 @@ func (r *Replica[R]) writeRoll(ctx context.Context, names []string) error {
 		return nil
 	}
 	list, _ := json.Marshal(names)
-	if err := r.config.Snapshots.Put(ctx, rollOf(r.lineage.Load().own), bytes.NewReader(list)); err != nil {
+	if err := r.config.Snapshots.Put(ctx, rollOf(r.lineage.Load().own), bytes.NewReader(list)); err != nil || !r.named {
 		return err
 	}
 	return r.config.Snapshots.Put(ctx, rollName, bytes.NewReader(list))

@@ -11,7 +11,7 @@ Found in a review, a loss. **Partly fixed.** It stays for a new replica that can
   Now a replica waits if the log or its cursors tell of a further snapshot, one with no store decides nothing in a database that has any, and `db import` refuses a log with a gap.
 - **Attack.** A review found that nobody waited for a replica without a `Config.Name`, for any in a database with no store, or for a new one whose reports were all lost.
   Now replicas wait whether or not they have names or stores, and each enrols in its store as it starts. One without a name says when it closes, since it can never return.
-  A rehearsal that shared the store also replaced the live replicas' names there, so each cluster now has its own list too.
+  A rehearsal that shared the store also replaced the live replicas' names there, so each cluster now has its own list too: `TestARehearsalHidesNoLiveReplicaFromTheStoresList`.
 - **What is left.** A new replica that has no store, another store, or one that is down, enrols nowhere that the others look. If the log loses its every word, it has only `--recovery-delay` to speak.
   The others can then see the same log and store as if it had never run. So a fix would make every loss wait for `db vouch`, and no attempt was made.
 - **Tests.** All of `replica/gap_holders_test.go`. `TestChaos` fails if a loss takes a command from a replica with state on disk, and `verify` if a replica gives one up unasked. `TestAReplicaWaitsForANewOneWhoseEveryWordIsLost` has a case that is marked as expected to fail.
