@@ -105,6 +105,7 @@ func (r *Replica[R]) leave() {
 	defer cancel()
 	var writing sync.WaitGroup
 	defer writing.Wait()
+	writing.Go(func() { r.lowerFlag(ctx) })
 	if r.enrolled.Load() {
 		writing.Go(func() { _ = r.putEnrolment(ctx, true) })
 	}

@@ -47,6 +47,8 @@ type stuck struct {
 	Waits bool `json:",omitempty"`
 	// Unheard names the replicas that it knows of, and that have not said where they are.
 	Unheard []string `json:",omitempty"`
+	// Store is the cursor of its store, once those include the replicas that the store names.
+	Store string `json:",omitempty"`
 }
 
 // saved says that a replica has written a confirmed snapshot, or is writing it.
@@ -150,6 +152,9 @@ type crossing[R any] struct {
 	parts  map[uint64]*part
 	others holders
 	older  olderReplicas
+	// cursors are the log's, and stores has those for whose store a replica has spoken. See flag.go.
+	cursors []string
+	stores  map[string]bool
 	// namesake is the incarnation that has last spoken under this replica's name, from further on.
 	namesake uint64
 	// written is the furthest snapshot that the log tells of. elsewhere is the furthest that is known, if it is beyond those in the store.
@@ -180,7 +185,10 @@ func (r *Replica[R]) crossGap() error {
 		r.Position = min(omitted.To, next)
 		return nil
 	}
-	c := &crossing[R]{Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}, others: holders{}, heardVouches: vouches{}, older: olderReplicas{}, parts: map[uint64]*part{}}
+	c := &crossing[R]{
+		Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}, others: holders{},
+		stores: map[string]bool{}, heardVouches: vouches{}, older: olderReplicas{}, parts: map[uint64]*part{},
+	}
 	if err := c.callRoll(); err != nil {
 		return unlessTrimmed(err)
 	}
@@ -228,11 +236,11 @@ func (r *Replica[R]) crossGap() error {
 				"snapshot", fmt.Sprintf(snapshotName, c.promised))
 		case waits && c.quiet%recoveryRounds == 1 && r.config.Snapshots == nil:
 			r.config.Logger.Error("a replica may hold lost entries, and this one has no store; keep them by starting another replica with a store, or give them up",
-				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(),
+				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(), "cursors_of_unheard", c.unanswered(),
 				"to_give_up", fmt.Sprintf("switchyard db vouch %s %s", r.config.Log.Name(), r.config.Name))
 		case waits && c.quiet%recoveryRounds == 1:
 			r.config.Logger.Error("a replica may hold lost entries that no other can confirm; start those that are unheard, or choose the one to go on from, usually the furthest",
-				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(), "snapshot_elsewhere", c.elsewhere,
+				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(), "cursors_of_unheard", c.unanswered(), "snapshot_elsewhere", c.elsewhere,
 				"to_choose_one", fmt.Sprintf("switchyard db vouch %s NAME", r.config.Log.Name()))
 		case due && len(c.older) > 0 && c.quiet%recoveryRounds == 1:
 			r.config.Logger.Error("a replica of an older release may judge the commands behind the lost entries again without asking you; upgrade or stop it, and the others go on",
@@ -374,7 +382,7 @@ func (c *crossing[R]) confirmed() bool {
 func (c *crossing[R]) mustWait() bool {
 	i := slices.IndexFunc(c.lost, func(s span) bool { return !c.Plan.omits(s.To - 1) })
 	unsaved := i >= 0 && c.config.Snapshots == nil && c.Position > c.lost[i].From && !c.Checks.dispute().outvoted()
-	return !c.chosen && (c.holds() || unsaved || i >= 0 && (c.storeLacks || c.elsewhere > c.lost[i].From || c.others.anyBeyond(c.lost[i].From)))
+	return !c.chosen && (c.holds() || unsaved || i >= 0 && (c.storeLacks || c.elsewhere > c.lost[i].From || c.others.anyBeyond(c.lost[i].From) || len(c.unanswered()) > 0))
 }
 
 // asks reports whether the replica wants the others' commands. One that has none to save gives a snapshot time to come first.
@@ -406,10 +414,11 @@ func (c *crossing[R]) exchange(holding, waits, decide bool) error {
 	if holding { // The others wait even while the store fails.
 		newest = c.Position
 	}
-	messages := [][]byte{
-		encodeMessage(kindStuck, stuck{own, c.since, c.unusable, c.asks(), c.History, waits && !own.Outvoted, c.others.unheard()}),
-		encodeMessage(kindSaved, saved{Position: newest}),
+	word := stuck{report: own, Since: c.since, Unusable: c.unusable, Asks: c.asks(), History: c.History, Waits: waits && !own.Outvoted, Unheard: c.others.unheard()}
+	if c.lost != nil && c.config.Snapshots != nil {
+		word.Store = c.config.Cursor
 	}
+	messages := [][]byte{encodeMessage(kindStuck, word), encodeMessage(kindSaved, saved{Position: newest})}
 	if len(c.older) > 0 {
 		messages = append(messages, encodeMessage(kindSaved, holdBack))
 	} else if decide && newest <= c.lost[0].From {

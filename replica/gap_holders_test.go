@@ -6,8 +6,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -19,6 +22,7 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 func newFragileWithStore(t *testing.T) *fragile {
@@ -466,9 +470,11 @@ func TestALossTakesNothingUnaskedFromAReplicaWithoutANameOrAStore(t *testing.T) 
 
 func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 	t.Parallel()
-	for name, shared := range map[string]bool{"it shares the store": true, "it has no store": false} {
+	const cursorsLost = "it has no store, and a restore has lost its cursor"
+	for _, name := range []string{"it shares the store", "it has no store", "it has a store of its own", "it cannot write to the store", cursorsLost} {
 		t.Run(name, func(t *testing.T) {
-			if !shared {
+			t.Parallel()
+			if name == cursorsLost {
 				if knownbug.Open(t, "lone-holder-taken-back") {
 					return
 				}
@@ -478,8 +484,13 @@ func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 			old.add(1)
 			old.Close()
 			db.expose()
-			if !shared {
+			switch name {
+			case "it has no store", cursorsLost:
 				db.config.Snapshots = nil
+			case "it has a store of its own":
+				db.config.Snapshots, db.config.Cursor = blob.Directory(t.TempDir()), "snapshots.new"
+			case "it cannot write to the store":
+				db.config.Snapshots = readOnly{store}
 			}
 			newcomer := db.startDisk("new", d)
 			newcomer.add(2)
@@ -487,13 +498,49 @@ func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 			db.lose()
 			db.nodes.Restart("n1", "n2", "n3")
 
-			db.config.Snapshots = store
+			if name == cursorsLost {
+				require.NoError(t, db.config.Log.DeleteCursor(db.ctx, db.flags()[0]))
+			}
+
+			own := *db.database
+			db.config.Snapshots, db.config.Cursor = store, ""
+			if name != "it has a store of its own" {
+				own.config = db.config
+			}
 			first := db.startLater("old", &disk{tally: new(tally)})
 			db.awaitWaiting("old")
-			second := db.startLater("new", d)
+			second := own.startLater("new", d)
 			db.requireAlike(3, first(), second())
 		})
 	}
+}
+
+type readOnly struct{ blob.Store }
+
+func (readOnly) Put(context.Context, string, io.Reader) error { return syscall.EROFS }
+
+func (db *database) flags() []string {
+	cursors, err := db.config.Log.Cursors(db.ctx, "replica-")
+	require.NoError(db, err)
+	return slices.Collect(maps.Keys(cursors))
+}
+
+func TestTheCursorsOfReplicasWithoutAStoreStayFewAndHoldNoTrim(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
+	run := func(name string) {
+		m := db.startAs(name, new(tally))
+		m.add(1)
+		m.Close()
+	}
+	for i := range 20 {
+		run(fmt.Sprint("replica ", i))
+	}
+	require.Len(t, db.flags(), 17)
+	tail := db.tail()
+	_, err := db.config.Log.Trim(db.ctx, tail)
+	require.NoError(t, err)
+	db.awaitTrim(tail)
 }
 
 func TestAReplicaWithAStoreKeepsWhatOneWithoutHolds(t *testing.T) {

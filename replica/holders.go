@@ -83,11 +83,14 @@ var errNoStore = errors.New("the database has snapshots, and this replica has no
 
 // lookElsewhere goes by the log and its cursors to find the furthest snapshot that this replica's store may lack.
 func (c *crossing[R]) lookElsewhere(held holdings) error {
-	cursors, err := c.config.Log.Cursors(c.ctx, api.SnapshotsCursor)
+	cursors, err := c.config.Log.Cursors(c.ctx, "")
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(cursors, func(name string, _ uint64) bool { return !api.GuardsSnapshots(name) })
+	if !c.config.SingleReplica {
+		c.cursors = slices.Sorted(maps.Keys(cursors))
+	}
+	maps.DeleteFunc(cursors, func(name string, _ uint64) bool { return !api.GuardsSnapshots(name) || flagPattern.MatchString(name) })
 	if c.config.Snapshots == nil && (len(cursors) > 0 || c.written > 0) {
 		return errNoStore
 	}
@@ -111,6 +114,7 @@ func (c *crossing[R]) note(k kind, other stuck) {
 		c.others.expect(other.Name)
 	}
 	c.expectAll(other.Unheard)
+	c.stores[other.Store] = true
 }
 
 // namesakeMark makes a name under which no replica is ever heard.

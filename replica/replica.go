@@ -112,6 +112,9 @@ type Replica[R any] struct {
 	volume volume
 	// enrolled says that the store has the replica's [enrolment].
 	enrolled atomic.Bool
+	// flag is the cursor that stands in for that, and flagging holds a value while it is being set. See flag.go.
+	flag     atomic.Pointer[string]
+	flagging chan struct{}
 	// known says that others may expect the replica, and that it has not told them at a gap where it is.
 	known atomic.Bool
 	// snapshotting holds a value while the replica tries to take a snapshot.
@@ -200,7 +203,8 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	config.Log = config.Log.Only(bounds.LogId) // A later log of the same name is another database.
 	r := &Replica[R]{
 		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
-		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
+		snapshotting: make(chan struct{}, 1), flagging: make(chan struct{}, 1),
+		digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
 		behind: map[string]time.Time{}, damaged: map[string]bool{}, named: named, vouches: vouches{}, machineType: typeOf(machine),
 	}
 	r.Peers, r.left = map[string]uint64{}, map[string]uint64{}

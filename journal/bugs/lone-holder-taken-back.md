@@ -1,6 +1,6 @@
 # Writes that only one replica holds are taken back after a loss
 
-Found in a review, a loss. **Partly fixed.** It stays for a new replica that cannot write to the others' store, if the log loses all that it has said.
+Found in a review, a loss. **Partly fixed.** It stays for a new replica that cannot write to the others' store, if the log loses all that it has said and a restore loses its cursor too.
 
 - **How it showed.** After `log accept-loss`, a correction took acknowledged commands from a replica that still had them, and nobody was asked. That replica was (a) alone beyond the gap, where `db vouch` could not
   choose it, (b) alone inside it, (c) too far ahead of two that agreed, (d) in a tie from before the loss, or (e) paused, cut off or restarting for longer than `--recovery-delay`.
@@ -12,9 +12,16 @@ Found in a review, a loss. **Partly fixed.** It stays for a new replica that can
 - **Attack.** A review found that nobody waited for a replica without a `Config.Name`, for any in a database with no store, or for a new one whose reports were all lost.
   Now replicas wait whether or not they have names or stores, and each enrols in its store as it starts. One without a name says when it closes, since it can never return.
   A rehearsal that shared the store also replaced the live replicas' names there, so each cluster now has its own list too: `TestARehearsalHidesNoLiveReplicaFromTheStoresList`.
-- **What is left.** A new replica that has no store, another store, or one that is down, enrols nowhere that the others look. If the log loses its every word, it has only `--recovery-delay` to speak.
-  The others can then see the same log and store as if it had never run. So a fix would make every loss wait for `db vouch`, and no attempt was made.
-- **Tests.** All of `replica/gap_holders_test.go`. `TestChaos` fails if a loss takes a command from a replica with state on disk, and `verify` if a replica gives one up unasked. `TestAReplicaWaitsForANewOneWhoseEveryWordIsLost` has a case that is marked as expected to fail.
+- **Third fix.** A new replica that had no store, another store, or one that was down, enrolled nowhere that the others look. They now go by [the log's cursors](../../replica/flag.go) too, which outlive its entries.
+  They wait for a replica of each store that has a cursor. One that is enrolled in no such store proposes nothing until it has set a cursor of its own.
+- **What is left.** A restore that lacks two machines, or has only a backup, can lose that cursor. These two runs then look the same to every node and replica that is up:
+  1. Replica A stops. The metadata is backed up. The cluster loses all its disks, and is restored. A starts.
+  2. The same, but after the backup a new replica B, which cannot write to A's store, takes a write and is then cut off.
+
+  B could write only to the cluster, and all of that is gone. In the first run A [must go on by itself](../../docs/replica.md#after-an-accepted-loss), and in the second it must wait.
+  A fix must give up one of two documented things: going on unasked after such a restore, or taking writes at a replica without the shared store.
+- **Tests.** All of `replica/gap_holders_test.go`. `TestChaos` fails if a loss takes a command from a replica with state on disk, and `verify` if a replica gives one up unasked. `TestAReplicaWaitsForANewOneWhoseEveryWordIsLost` has the second run as a case that is marked as expected to fail.
 - **Cost.** After a loss, a database that lacks a replica waits for that one or for `db vouch`, and so does a lone replica that is not set to be the single one. So does a database with no store, or one whose nameless replica has died lately.
   Reports and the messages at a gap have new optional fields, a durable machine's applied position has its peers' names, and the store has the objects `replicas*` and `started-*`.
   A store that hangs delays a start by 5 s, and a log that is down delays a nameless replica's `Close` by 1 s.
+  A loss also waits for `db vouch` beside the cursor of a replica that has gone, until that is deleted. The first write of a replica that is not enrolled needs the metadata store.

@@ -23,3 +23,13 @@ func TestATokenThatMayOnlyAppendStopsNoReplica(t *testing.T) {
 	require.NoError(t, err)
 	db.Close()
 }
+
+func TestAReplicaWithoutAStoreNeedsNoAdminToBeFoundAfterALoss(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, small)
+	c.createLog(t, "config", nil)
+	log := c.as(t, c.issue(t, "app", "append:config", "read:config").option()).Log("config")
+	db := must(configdb.Start(bounded(t), configdb.Config{Replica: replica.Config{Log: log}, ClientURL: "http://127.0.0.1:1"}))(t)
+	defer db.Close()
+	await(t, "it has set a cursor", func() bool { return len(must(log.Cursors(bounded(t), "app.replica-"))(t)) == 1 })
+}
