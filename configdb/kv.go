@@ -90,9 +90,7 @@ func (s kvServer) Txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse,
 	}
 	serializable, keys := true, int64(0)
 	for _, op := range slices.Concat(req.Success, req.Failure) {
-		if op.GetRequestRange() == nil && s.db.txnLostItsPlace(req) {
-			return nil, rpctypes.ErrGRPCCompacted
-		} else if op.GetRequestRange() == nil {
+		if op.GetRequestRange() == nil {
 			return propose[*pb.TxnResponse](ctx, s.db, opTxn, req)
 		}
 		serializable, keys = serializable && op.GetRequestRange().Serializable, keys+s.db.store.Breadth(op.GetRequestRange())

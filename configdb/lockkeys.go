@@ -105,7 +105,7 @@ func (db *DB) submitStampedTake(ctx context.Context, command []byte, req *pb.Txn
 	if err != nil {
 		return result{}, err
 	}
-	return db.send(ctx, s.between(command[:1+16], command[1+16:]))
+	return db.sendTxn(ctx, req, s.between(command[:1+16], command[1+16:]))
 }
 
 func (m *machine) take(req *pb.TxnRequest, s stamp, since uint64, wasThere, answer bool) (response, error) {

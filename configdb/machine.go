@@ -329,6 +329,8 @@ func (db *DB) submit(ctx context.Context, command []byte, req proto.Message) (_ 
 	switch op(command[0]) {
 	case opTxn:
 		return db.submitTxn(ctx, command, req.(*pb.TxnRequest))
+	case opTake:
+		return db.sendTxn(ctx, req.(*pb.TxnRequest), command)
 	case opStampedTake:
 		return db.submitStampedTake(ctx, command, req.(*pb.TxnRequest))
 	case opCompact:

@@ -1,10 +1,12 @@
 package configdb
 
 import (
+	"context"
 	"math"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -51,6 +53,30 @@ func (db *DB) txnLostItsPlace(req *pb.TxnRequest) bool {
 
 func (db *DB) opLostItsPlace(op *pb.RequestOp) bool {
 	return db.lostItsPlace(op.GetRequestRange()) || db.txnLostItsPlace(op.GetRequestTxn())
+}
+
+// sendTxn proposes the command of a transaction that writes, unless that has lost its place.
+//
+// The replica may be yet to hear of a correction that lands before the command. A [stamp], which is made before this look, then makes the command void.
+// One without a stamp takes effect, but a list in its answer may lack the keys that have moved, so its caller gets none.
+func (db *DB) sendTxn(ctx context.Context, req *pb.TxnRequest, command []byte) (result, error) {
+	known := db.store.KnownCorrection()
+	if db.txnLostItsPlace(req) {
+		return result{err: rpctypes.ErrGRPCCompacted}, nil
+	}
+	r, err := db.send(ctx, command)
+	if err == nil && r.err == nil && listsUpToRevision(req) && db.store.KnownCorrection() != known {
+		r = result{err: rpctypes.ErrGRPCTimeout} // As in etcd, that leaves the outcome open.
+	}
+	return r, err
+}
+
+func listsUpToRevision(req *pb.TxnRequest) bool {
+	lists := func(op *pb.RequestOp) bool {
+		read := op.GetRequestRange()
+		return isBound(read.GetMaxCreateRevision()) || isBound(read.GetMaxModRevision()) || listsUpToRevision(op.GetRequestTxn())
+	}
+	return slices.ContainsFunc(req.GetSuccess(), lists) || slices.ContainsFunc(req.GetFailure(), lists)
 }
 
 func isBound(revision int64) bool { return revision > 0 && revision < math.MaxInt64 }

@@ -1,7 +1,10 @@
 package configdb_test
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -9,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // waysToAsk are requests for whether any key is ahead of the one with a revision.
@@ -59,4 +63,30 @@ func TestAskingByAnOldRevisionAboutKeysThatHaveNotMovedIsAnswered(t *testing.T) 
 		_, err := c.Do(ctx, op)
 		assert.NoError(t, err, way)
 	}
+}
+
+func TestAWriteThatLandsBehindACorrectionIsNotToldThatNobodyIsAhead(t *testing.T) {
+	t.Parallel()
+	ctx, cluster, appends := testContext(t), switchyardtest.Start(t), new(sync.RWMutex)
+	log := newLog(t, cluster.Client())
+	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+	slow := connect(t, serve(t, cluster.Client(holdingAppends(appends)).Log(log.Name()), configdb.Config{LogTimeout: testTimeout}))
+	skip := shiftLater(t, log, c, [3][]clientv3.Op{{clientv3.OpPut("first", "")}, {clientv3.OpPut("shift0", "")}}) // The replicas need no consent for this one.
+	must(c.Put(ctx, "door/holder", ""))(t)
+	old := must(slow.Put(ctx, "door/waiter", ""))(t).Header.Revision
+
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	appends.Lock()
+	defer appends.Unlock()
+	asking.Go(func() {
+		if resp, err := slow.Txn(ctx).Then(waysToAsk(old)["a list"], clientv3.OpPut("asked", "")).Commit(); err == nil {
+			assert.Len(t, resp.Responses[0].GetResponseRange().Kvs, 1, "the holder is ahead")
+		} else {
+			assert.Contains(t, []error{rpctypes.ErrTimeout, rpctypes.ErrCompacted}, err)
+		}
+	})
+	time.Sleep(200 * time.Millisecond) // If the request is not yet on its way, the test only shows less.
+	skip()
+	insist(t, func(ctx context.Context) (*clientv3.GetResponse, error) { return slow.Get(ctx, "door/waiter") })
 }

@@ -107,7 +107,7 @@ func (db *DB) stampFor(ctx context.Context, cs conditions) (s stamp, err error) 
 func (db *DB) submitTxn(ctx context.Context, command []byte, req *pb.TxnRequest) (result, error) {
 	var cs conditions
 	if cs.gather(req); cs.count() == 0 {
-		return db.send(ctx, command)
+		return db.sendTxn(ctx, req, command)
 	}
 	for first := uint64(0); ; {
 		s, err := db.stampFor(ctx, cs)
@@ -115,9 +115,9 @@ func (db *DB) submitTxn(ctx context.Context, command []byte, req *pb.TxnRequest)
 			return result{}, err
 		}
 		if first == 0 && s.suffices(cs) {
-			return db.send(ctx, s.between(command[:1], command[1:]))
+			return db.sendTxn(ctx, req, s.between(command[:1], command[1:]))
 		}
-		r, err := db.send(ctx, s.between(appendNumbers([]byte{byte(opAttempt)}, first), command[1:]))
+		r, err := db.sendTxn(ctx, req, s.between(appendNumbers([]byte{byte(opAttempt)}, first), command[1:]))
 		void, again := r.err.(voidAttempt)
 		if err != nil || !again {
 			return r, err

@@ -11,5 +11,7 @@ Found in a review and by a tester of the clients, a wrong answer. **Fixed.**
 - **Attack.** Five other ways to ask were still told that nobody is ahead. Now every range with a highest revision fails if a key may have moved beyond that, in a transaction or a stream too. So does a comparison that all keys of a range are later.
   A recipe that lists the keys and compares by itself gets their true revisions, its own among them.
 - **Attack.** A model testing the database found the first request refused for ordinary keys that had not moved. That now takes a range which is empty, or begins with a lock's key.
+- **Attack.** A transaction that lists such keys and also writes was checked only before it was proposed. If a correction landed just before it, its list lacked the holder.
+  It is now checked after its stamp is made, and its caller gets `ErrTimeout` in place of such a list. The write has then taken effect.
 - **Tests.** `TestAReadWriteLockWhoseKeyHasMovedIsNotToldThatNobodyIsAhead`, `TestARecipeWhoseKeyHasMovedIsNotToldThatNobodyIsAhead` and `TestAResignOfAKeyThatHasMovedDoesNotPassForDone`, in `configdb`, and `moved_test.go` there.
 - **Cost.** Any other program that asks about such keys with a revision from before a correction gets that error too.

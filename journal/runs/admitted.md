@@ -119,4 +119,3 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
   After a swap from five replicas to three, the old segments kept `node retire` waiting. A swap that lost two of five nodes stopped its log, probably as in [this bug](../bugs/successor-lost-in-swap.md).
 - **Seen once, in a draft of a test.** A lone embedded member was closed just after it had first started, and took no write for a minute after its restart.
 - **Two scenarios of lossy links** fail under `fast` if the simulator's founders also wait for their first count. That was not traced.
-- **Only read.** A transaction that writes checks for moved keys without a sync, so a replica that lags may let it through.

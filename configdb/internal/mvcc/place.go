@@ -55,6 +55,13 @@ func (s *Store) RoomForMoved(beyond func(position uint64) int64) (from int64, ne
 // LastCorrection returns the place just behind that, if there is one. Only the goroutine that writes may call it, also within a [Run].
 func (s *Store) LastCorrection() Place { return s.corrected }
 
+// KnownCorrection is [Store.LastCorrection] for any other goroutine.
+func (s *Store) KnownCorrection() Place {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.corrected
+}
+
 // leastLeap is below the time in microseconds on any clock that has been set, and so below the revision of any key that has moved.
 const leastLeap = 1_000_000_000_000
 
