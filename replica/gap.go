@@ -111,7 +111,7 @@ const recoveryRounds = 10
 func (r *Replica[R]) help(other stuck) {
 	own := r.ownReport()
 	r.tell(kindReport, stuck{report: own, Since: other.Since, Waits: other.Waits && !own.Outvoted && r.config.Snapshots != nil})
-	r.passOn(other)
+	r.passOn(other, 0)
 	if r.config.Snapshots == nil {
 		return
 	}
@@ -453,7 +453,7 @@ func (c *crossing[R]) exchange(holding, waits, decide bool) error {
 			if k == kindStuck {
 				c.older.hear(other.report)
 			}
-			c.passOn(other)
+			c.passOn(other, c.others.before(own))
 			c.note(k, other)
 		}
 	})

@@ -35,6 +35,16 @@ func (h holders) anyBeyond(position uint64) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(h)), func(p uint64) bool { return p > position })
 }
 
+// before counts those that are known to be further on than a replica, or as far and with an earlier name.
+func (h holders) before(own report) (n int) {
+	for name, position := range h {
+		if position != anywhere && (position > own.Position || position == own.Position && name < own.Name) {
+			n++
+		}
+	}
+	return n
+}
+
 func (h holders) unheard() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(h)), func(name string) bool { return h[name] != anywhere })
 }

@@ -70,9 +70,34 @@ type part struct {
 	Commands     recent
 }
 
+// askers has, by name, the replicas that have asked for commands.
+type askers map[string]asker
+
+// An asker has asked so many times from one position, and was last answered at that count.
+type asker struct {
+	incarnation, position uint64
+	asked, answered       int
+}
+
+// due counts an ask, and reports whether to answer it. An answer can be megabytes that every replica must read, and a stuck one
+// asks in every round. So each replica that is better placed gets a round to answer first, and none repeats itself at once.
+func (as askers) due(other report, betterPlaced int) bool {
+	a := as[other.Name]
+	if a.incarnation != other.Incarnation || a.position != other.Position {
+		a = asker{incarnation: other.Incarnation, position: other.Position}
+	}
+	a.asked++
+	due := a.asked > betterPlaced && (a.answered == 0 || a.asked >= a.answered+recoveryRounds/2)
+	if due {
+		a.answered = a.asked
+	}
+	as[other.Name] = a
+	return due
+}
+
 // passOn answers a replica that asks for commands, if this one has all that it lacks. The other asks again if a part is lost.
-func (r *Replica[R]) passOn(other stuck) {
-	if !other.Asks || other.Position >= r.Position || len(r.Plan) > 0 {
+func (r *Replica[R]) passOn(other stuck, betterPlaced int) {
+	if !other.Asks || other.Position >= r.Position || len(r.Plan) > 0 || !r.askers.due(other.report, betterPlaced) {
 		return
 	}
 	size, history := 0, r.History

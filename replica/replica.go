@@ -156,6 +156,7 @@ type Replica[R any] struct {
 	// left has the position at which each replica without a name has said that it stops.
 	left    map[string]uint64
 	vouches vouches
+	askers  askers
 	// behind has when each replica that is catching up last said so.
 	behind   map[string]time.Time
 	restores int
@@ -205,7 +206,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
 		snapshotting: make(chan struct{}, 1), flagging: make(chan struct{}, 1),
 		digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
-		behind: map[string]time.Time{}, damaged: map[string]bool{}, named: named, vouches: vouches{}, machineType: typeOf(machine),
+		behind: map[string]time.Time{}, damaged: map[string]bool{}, named: named, vouches: vouches{}, askers: askers{}, machineType: typeOf(machine),
 	}
 	r.Peers, r.left = map[string]uint64{}, map[string]uint64{}
 	r.volume.newest.Store(new(storedSnapshot))
