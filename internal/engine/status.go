@@ -243,8 +243,8 @@ func (e *Engine) diagnoseLog(s *ClusterStatus, c *chain.Chain, fault string, com
 		s.add(finding.GatewaysUnserved.With(c.Name, strings.Join(unserved, ", "), open.Sequencer))
 	} else if fault != "" {
 		s.add(finding.LogStopped.With(c.Name, fault))
-	} else if e.Sequencers.Quotas.Meter(log).Yielding() {
-		s.add(finding.DisksNearlyFull.With(c.Name))
+	} else if meter := e.Sequencers.Quotas.Meter(log); meter.Yielding() {
+		s.add(meter.LastYield().Finding(c.Name))
 	} else {
 		l.Stopped = false
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 func TestALogOnEtcdGoesOnWithoutAMemberWhoseDiskIsFull(t *testing.T) {
@@ -64,9 +63,6 @@ func TestAMigrationToEtcdWaitsForRoom(t *testing.T) {
 }
 
 func TestALogThatFillsTheEtcdProtocolStopsNoOther(t *testing.T) {
-	if knownbug.Open(t, "appender-fills-disks") {
-		return
-	}
 	withSmallDisks(t, 3, []string{"n1", "n2", "n3"}, func(c *cluster) {
 		greedy, modest := c.createLog(t, "greedy", onEtcd), c.createLog(t, "modest", onEtcd)
 		c.awaitEtcdWhole(t)

@@ -27,6 +27,8 @@ type Report struct {
 	AppendP99 time.Duration `cbor:",omitempty"`
 	// Crowded says why its member of a protocol that keeps its own copies should take no more entries.
 	Crowded string `cbor:",omitempty"`
+	// MemberRoom is how many bytes of entries it can take before that. The last MemberMargin of them are for logs that store little.
+	MemberRoom, MemberMargin uint64 `cbor:",omitempty"`
 	// Swamped is set while that member holds too many entries in memory.
 	Swamped bool `cbor:",omitempty"`
 	// Damaged has the IDs of those of its embedded etcd members whose databases fail their checksums.

@@ -71,7 +71,7 @@ func (l *Ledger) ReviewDisks() {
 	if d.account != nil {
 		near = 3.5
 	}
-	if tight := len(d.levels) > 0 && d.level(len(d.levels)) < near; tight != (d.account != nil) {
+	if tight := l.reviewMembers(now, near) || len(d.levels) > 0 && d.level(len(d.levels)) < near; tight != (d.account != nil) {
 		if d.account, d.census = nil, nil; tight {
 			d.account = new(account)
 		}
@@ -110,22 +110,35 @@ type census struct {
 	shares   map[batch.PrincipalID]float64
 }
 
+func newCensus(tenants metastore.Tenants) *census {
+	return &census{Tenants: tenants, before: []holding{{}}, majority: 1, shares: map[batch.PrincipalID]float64{}}
+}
+
+// add takes the logs in the order of their names.
+func (c *census) add(name string, h holding) {
+	total := c.before[len(c.names)]
+	c.names, c.before = append(c.names, name), append(c.before, holding{total.stored + h.stored, total.grown + h.grown})
+}
+
 func (l *Ledger) keepCensus(t *loop.Task) {
 	for pause := pollEvery; l.disks.account != nil; pause = min(2*pause, censusEvery) { // The first lack the other nodes' open segments.
-		c := &census{Tenants: l.logs.Store.Tenants(t), before: []holding{{}}, majority: 1, shares: map[batch.PrincipalID]float64{}}
-		var total holding
+		tenants := l.logs.Store.Tenants(t)
+		c, onEtcd := newCensus(tenants), newCensus(tenants)
 		for log := range l.logs.All(t) {
 			if m := l.meters[log]; m != nil {
 				stored, copies := m.onDisks(), uint64(max(log.Chain.Layout.Replicas, 1))
-				total = holding{total.stored + copies*stored, total.grown + copies*(stored-min(stored, cmp.Or(m.own.Base, stored)))}
-				c.names, c.before, c.majority = append(c.names, log.Name()), append(c.before, total), max(c.majority, min(m.majority(), 2))
+				grown := stored - min(stored, cmp.Or(m.own.Base, stored))
+				c.add(log.Name(), holding{copies * stored, copies * grown})
+				c.majority = max(c.majority, min(m.majority(), 2))
+				m.countOnEtcd(onEtcd, grown)
 			}
 		}
 		if l.disks.account != nil {
 			for _, disk := range l.disks.levels[:min(c.majority, len(l.disks.levels))] {
 				c.leastGrowth += disk.margin
 			}
-			l.disks.census = c
+			onEtcd.leastGrowth = l.members.level.margin
+			l.disks.census, l.members.census = c, onEtcd
 		}
 		t.Sleep(pause)
 		l.ReviewDisks()
@@ -142,10 +155,12 @@ func (m *Meter) lowerBase(bytes uint64) {
 // onDisks is the size of one copy of the log, without what has been archived.
 func (m *Meter) onDisks() uint64 {
 	if c := m.log.Chain; c != m.archivedIn {
-		m.archivedIn, m.archived = c, 0
+		m.archivedIn, m.archived, m.sealedOnEtcd = c, 0, 0
 		for s := range c.Segments.All() {
 			if s.End != nil && s.Placement.Protocol == api.ArchiveProtocol {
 				m.archived += s.Footprint(*s.End)
+			} else if s.End != nil && s.Placement.Protocol == metastore.EtcdProtocol {
+				m.sealedOnEtcd += s.Footprint(*s.End)
 			}
 		}
 	}
@@ -174,6 +189,8 @@ func (c *census) share(r metastore.Reach) float64 {
 type duty struct {
 	Share  float64
 	Tenant bool
+	// OnEtcd says that it is of that protocol's margin.
+	OnEtcd bool `cbor:",omitempty"`
 }
 
 // dutyOf goes by all the logs that a tenant may append to, so that it gains nothing by spreading its entries. For any other principal, each log stands alone.
@@ -181,13 +198,13 @@ func (c *census) dutyOf(m *Meter, r *batch.Record) duty {
 	name, principal := m.log.Name(), r.Writer.Principal()
 	if r.FromCopier() { // The writer is one of the source's, and the copier is an admin.
 		if reach := c.Admins.All.Covering(name); reach != nil {
-			return duty{c.share(reach), true}
+			return duty{Share: c.share(reach), Tenant: true}
 		}
 	} else if reach := c.Appenders.Of[principal]; reach.Covers(name) {
 		if _, known := c.shares[principal]; !known {
 			c.shares[principal] = c.share(reach)
 		}
-		return duty{c.shares[principal], true}
+		return duty{Share: c.shares[principal], Tenant: true}
 	}
 	return duty{Share: c.share(metastore.Reach{name})}
 }
@@ -195,10 +212,13 @@ func (c *census) dutyOf(m *Meter, r *batch.Record) duty {
 // yields reports whether a record must be refused, to leave the disks' margins to other logs.
 func (m *Meter) yields(r *batch.Record) bool {
 	c := m.ledger.disks.census
-	if c == nil || !m.bound(duty{2, true}) {
+	if c == nil || !m.bound(duty{Share: 2, Tenant: true}) && !m.boundOnEtcd(2) {
 		return false
 	}
 	owed := c.dutyOf(m, r)
+	if !m.bound(owed) && m.writesToEtcd() {
+		owed = duty{Share: m.ledger.members.census.dutyOf(m, r).Share, OnEtcd: true}
+	}
 	if !m.bound(owed) {
 		return false
 	}
@@ -211,7 +231,9 @@ func (m *Meter) yields(r *batch.Record) bool {
 // But a tenant's log of one replica must not fill the second of those, which the logs of three need.
 func (m *Meter) bound(owed duty) bool {
 	d := &m.ledger.disks
-	if owed.Share > d.level(m.majority()) {
+	if owed.OnEtcd {
+		return m.boundOnEtcd(owed.Share)
+	} else if owed.Share > d.level(m.majority()) {
 		return true
 	}
 	kept := d.level(d.census.majority)
@@ -223,7 +245,7 @@ func (m *Meter) bound(owed duty) bool {
 // Yielding reports whether the log's last append was refused to leave the disks' margins to other logs, and would be again. That of a nil meter was not.
 func (m *Meter) Yielding() bool {
 	const slack = 1.25 // A log stops just at its limit, and each node reckons the levels a little differently.
-	return m != nil && m.ledger.disks.census != nil && m.bound(duty{slack * m.yielded.Share, m.yielded.Tenant})
+	return m != nil && m.ledger.disks.census != nil && m.bound(duty{slack * m.yielded.Share, m.yielded.Tenant, m.yielded.OnEtcd})
 }
 
 // CheckShare refuses a tenant's request for a new segment of a log, once it has used half of what it must leave of the disks' margins.

@@ -131,7 +131,7 @@ func (m *Meter) take(node string, r reading, share float64, now time.Time) {
 	m.lowerBase(r.Base)
 	bytes := share * float64(r.Admitted-last.Admitted)
 	m.heard[node] = r
-	m.ledger.disks.admitted.add(bytes, now, reportLag)
+	m.noteAdmitted(bytes, now)
 	for _, a := range m.accounts {
 		a.recent.add(bytes, now, shownOver)
 		// Just after a rate is set, a meter that is older than the rate may tell of bytes that were admitted without it.

@@ -38,9 +38,9 @@ type Meter struct {
 	// heard is each other node's last reading.
 	heard map[string]reading
 
-	// archived is the part of stored that is in an archive, by the chain archivedIn.
-	archived   uint64
-	archivedIn *chain.Chain
+	// archived is the part of stored that is in an archive, by the chain archivedIn, and sealedOnEtcd that in sealed segments of the etcd protocol.
+	archived, sealedOnEtcd uint64
+	archivedIn             *chain.Chain
 	// yielded is the last [reading.Yielded] of any node.
 	yielded duty
 }
@@ -59,7 +59,7 @@ func (m *Meter) Admit(now time.Time, r *batch.Record) Refusal {
 		}
 	}
 	if m.yields(r) {
-		return overShare
+		return m.LastYield()
 	}
 	for _, a := range m.accounts {
 		if debt := a.pay(now); a.BytesPerSecond > 0 && debt+min(recent, debt) >= 2*burst.Seconds()*float64(a.BytesPerSecond) {
@@ -72,7 +72,7 @@ func (m *Meter) Admit(now time.Time, r *batch.Record) Refusal {
 		a.recent.add(float64(charge), now, shownOver)
 	}
 	m.recent.add(float64(charge), now, burst)
-	m.ledger.disks.admitted.add(float64(charge), now, reportLag)
+	m.noteAdmitted(float64(charge), now)
 	m.own.Admitted, m.own.Yielded, m.yielded = m.own.Admitted+charge, duty{}, duty{}
 	m.setStored(m.stored + charge) // This stands in until the batch is sent and measured.
 	return 0

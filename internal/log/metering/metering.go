@@ -35,6 +35,7 @@ type Ledger struct {
 	meters      map[*virtuallog.Log]*Meter
 	health      *health.Table
 	disks       disks
+	members     members
 
 	// changed has the meters that this node's sequencers have moved, in the order of their versions. The last has this version.
 	changed list.List

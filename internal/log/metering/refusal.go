@@ -5,6 +5,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 )
 
 // A Refusal says which limit of which quota an append has met, and is zero if it has met none.
@@ -21,6 +22,8 @@ const (
 
 	// overShare is for the disks' margins. A gateway of 0.2.0 explains it as a quota "*" of bytes stored.
 	overShare = overRate | overStored | ofPrefix
+	// overEtcdShare is for the etcd protocol's margin.
+	overEtcdShare = overShare + perLetter
 )
 
 func (a *account) refuse(limit Refusal) Refusal {
@@ -32,10 +35,26 @@ func (a *account) refuse(limit Refusal) Refusal {
 	return limit + perLetter*Refusal(len(letters))
 }
 
+// LastYield says for which margin the log was last refused. See [Meter.Yielding].
+func (m *Meter) LastYield() Refusal {
+	if m.yielded.OnEtcd {
+		return overEtcdShare
+	}
+	return overShare
+}
+
+// Finding describes a refusal that is for a margin.
+func (r Refusal) Finding(log string) finding.Finding {
+	if r == overEtcdShare {
+		return finding.ProtocolFull.With(log, metastore.EtcdProtocol, "but for what is kept for those who store less")
+	}
+	return finding.DisksNearlyFull.With(log)
+}
+
 // Err explains the refusal of an append to a log.
 func (r Refusal) Err(log string) *api.Error {
-	if r == overShare {
-		return api.Errorf(api.Error_REFUSED, "%v", finding.DisksNearlyFull.With(log)).With(1)
+	if r == overShare || r == overEtcdShare {
+		return api.Errorf(api.Error_REFUSED, "%v", r.Finding(log)).With(1)
 	}
 	pattern := log[:min(r/perLetter, Refusal(len(log)))]
 	if r&ofPrefix != 0 {

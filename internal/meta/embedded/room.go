@@ -42,6 +42,15 @@ func (f Footprint) Crowded(free uint64) string {
 	return ""
 }
 
+// Room is about how many bytes of entries the member can take before it is [Footprint.Crowded], and how many of the last should
+// be kept for those who store little. The room falls in steps, as the write-ahead log takes another file, so a small margin would be skipped.
+func (f Footprint) Room(free uint64) (room, margin uint64) {
+	byQuota, byDisk := f.Quota-f.margin(), free-min(free, Reserve+f.copyBytes())
+	room = min(byQuota-min(byQuota, f.Used), byDisk/17*8) // An entry takes its size in the file, and nine eighths of that in the copy.
+	usable := f.Used + room
+	return room, max(usable/16, min(usable/4, logBytes), 1)
+}
+
 // FitsIn reports whether a new member, which is sent the whole file, would have room on a disk with so many bytes free.
 func (f Footprint) FitsIn(free uint64) bool {
 	return free >= logBytes+f.File+Reserve+f.copyBytes()

@@ -21,6 +21,14 @@ func (h *Host) Crowded(free uint64) string {
 	return h.member.Footprint().Crowded(free)
 }
 
+// Room is [embedded.Footprint.Room] of the member that runs here, if any. The host may be nil.
+func (h *Host) Room(free uint64) (room, margin uint64) {
+	if h == nil || h.member == nil {
+		return 0, 0
+	}
+	return h.member.Footprint().Room(free)
+}
+
 // Swamped reports whether the member that runs here holds too many entries in memory for the node's limit, which is zero for none. The host may be nil.
 func (h *Host) Swamped(memory int) bool {
 	return h != nil && h.member != nil && memory > 0 && h.member.Excess() > memory/16
