@@ -2714,7 +2714,9 @@ type Policy struct {
 	// long. By default, ten minutes.
 	DedupWindow *durationpb.Duration `protobuf:"bytes,15,opt,name=dedup_window,json=dedupWindow,proto3" json:"dedup_window,omitempty"`
 	// The size of the table that does so. By default, and at most, 64 MiB.
-	DedupBytes    uint64 `protobuf:"varint,16,opt,name=dedup_bytes,json=dedupBytes,proto3" json:"dedup_bytes,omitempty"`
+	DedupBytes uint64 `protobuf:"varint,16,opt,name=dedup_bytes,json=dedupBytes,proto3" json:"dedup_bytes,omitempty"`
+	// Only callers with admin on the log may append. The config database sets this. It needs cluster version 3.
+	AdminsOnly    bool `protobuf:"varint,17,opt,name=admins_only,json=adminsOnly,proto3" json:"admins_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2810,6 +2812,13 @@ func (x *Policy) GetDedupBytes() uint64 {
 		return x.DedupBytes
 	}
 	return 0
+}
+
+func (x *Policy) GetAdminsOnly() bool {
+	if x != nil {
+		return x.AdminsOnly
+	}
+	return false
 }
 
 type SetPolicyRequest struct {
@@ -4383,7 +4392,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"impossible\x18\x05 \x01(\tR\n" +
 	"impossible\"\x16\n" +
-	"\x14GetRedundancyRequest\"\xa7\x03\n" +
+	"\x14GetRedundancyRequest\"\xc8\x03\n" +
 	"\x06Policy\x12!\n" +
 	"\fretain_bytes\x18\x01 \x01(\x04R\vretainBytes\x128\n" +
 	"\n" +
@@ -4397,7 +4406,9 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x0earchive_mirror\x18\a \x01(\tR\rarchiveMirror\x12<\n" +
 	"\fdedup_window\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\vdedupWindow\x12\x1f\n" +
 	"\vdedup_bytes\x18\x10 \x01(\x04R\n" +
-	"dedupBytes\"\xba\x01\n" +
+	"dedupBytes\x12\x1f\n" +
+	"\vadmins_only\x18\x11 \x01(\bR\n" +
+	"adminsOnly\"\xba\x01\n" +
 	"\x10SetPolicyRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06policy\x18\x02 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x12\x15\n" +

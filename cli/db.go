@@ -138,7 +138,8 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	// Catching up takes as long as it takes, but a wrong address should not.
 	reach, cancel := context.WithTimeoutCause(ctx, f.timeout, errNoProgress)
 	defer cancel()
-	if _, err := config.Replica.Log.Tail(reach); err != nil {
+	bounds, err := config.Replica.Log.Bounds(reach)
+	if err != nil {
 		return f.explain(reach, err)
 	}
 	failed := make(chan error, 4)
@@ -151,6 +152,11 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	}
 	if err := configdb.CheckLog(ctx, config.Replica.Log); err != nil {
 		return err
+	}
+	if identity != nil {
+		reserving, stop := context.WithCancel(ctx)
+		defer stop()
+		reserveLog(reserving, config.Replica.Log.Only(bounds.LogId), logger)
 	}
 	heap.Keep(ctx, dbHeap)
 	db, err := configdb.Start(ctx, config)

@@ -82,6 +82,9 @@ has held back meanwhile.`,
 	// large. Set it unless the archive's store guards against damage and deletion itself. See journal/archive.md.
 	mirror := cmd.Flags().String("archive-mirror", "", "a second `URL`, for another copy of what is archived from now on; empty for none")
 	given("archive-mirror", func(p *api.Policy) { p.ArchiveMirror = *mirror })
+	// It is off because a grant of append is meant to allow appends. The config database sets it on its own log. See journal/bugs/appender-stops-replicas.md.
+	adminsOnly := cmd.Flags().Bool("admins-only", false, "take appends only from callers with admin on the log; 'switchyard db' sets this")
+	given("admins-only", func(p *api.Policy) { p.AdminsOnly = *adminsOnly })
 
 	confirm := addConfirmation(cmd, "accept the trimming of entries that are already beyond the new limits, an archive that loses its mirror, or a directory that holds the only copy")
 	flags := addLogFlags(cmd)
@@ -132,6 +135,9 @@ func printPolicy(w io.Writer, p *api.Policy) {
 	row(w, "archive:", archive)
 	if window := p.DedupWindow.AsDuration(); window > 0 {
 		row(w, "dedup window:", formatDuration(window))
+	}
+	if p.AdminsOnly {
+		row(w, "appends:", "only by admins")
 	}
 	if p.DedupBytes > 0 {
 		row(w, "dedup table:", humanize.IBytes(p.DedupBytes))

@@ -624,7 +624,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`db import` and `db fork` write into another program's log](bugs/database-enters-foreign-log.md) | Found by a model reviewing the code, damage | Fixed |
 | [Two vouches for different replicas both succeed](bugs/two-vouches-succeed.md) | Found by a model testing the database, a wrong answer | Fixed |
 | [A database whose log has reached its quota cannot trim it](bugs/database-at-log-quota.md) | Found by models reviewing the code and testing the database, a stall | **Open** |
-| [Whoever may append to a database's log can stop its replicas](bugs/appender-stops-replicas.md) | Found by a model reviewing the code, a crash | **Open** |
+| [Whoever may append to a database's log can stop its replicas](bugs/appender-stops-replicas.md) | Found by a model reviewing the code, a crash | **Partly fixed** |
 | [`db fork` leaves behind snapshots that the new database needs](bugs/fork-leaves-snapshots-behind.md) | Found by a model reviewing the code, a loss | Fixed |
 | [A flush succeeds although batches have failed](bugs/flush-hides-failures.md) | Found by a model testing the clients, a loss | Fixed |
 | [A flush succeeds for new entries under a name that was used before](bugs/flush-confirms-other-entries.md) | Found by a model testing the fixes to the clients, a loss | Fixed |

@@ -3,6 +3,7 @@ package engine
 import (
 	"iter"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
@@ -47,6 +48,14 @@ func (l Log) Chain() *chain.Chain { return l.log.Chain }
 
 // Deleted reports whether this node has heard that the log was deleted.
 func (l Log) Deleted() bool { return l.log.Deleted }
+
+// CheckAppender fails if the log's policy shuts a caller out.
+func (l Log) CheckAppender(isAdmin bool) error {
+	if !isAdmin && l.log.Chain.Policy.AdminsOnly && !l.log.Deleted {
+		return api.Errorf(api.Error_FORBIDDEN, "log %q belongs to a database, so to append to it takes admin on the log", l.log.Name())
+	}
+	return nil
+}
 
 // Is fails if the reference is to another log of the same name.
 func (l Log) Is(ref Ref) error { return ref.Check(l.log) }

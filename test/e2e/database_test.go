@@ -76,8 +76,14 @@ func TestNoAppendEndsADatabase(t *testing.T) {
 		}
 	}
 
-	// Whoever may append can still stop it: with an entry of an unknown kind, or with an unknown operation.
+	// Only its log's admin can stop it: with an entry of an unknown kind, or with an unknown operation.
+	appender := c.as(t, c.issue(t, "app", "fence:conf*").option()).Log("config")
 	for _, poison := range []string{"\xffSR\x09" + strings.Repeat("\x00", 16), "\xffSR\x01" + strings.Repeat("\x00", 16) + "\x7f"} {
+		_, err := appender.Append(bounded(t), []byte(poison))
+		requireError(t, api.Error_FORBIDDEN, err)
+		_, err = appender.NewWriter().Append(bounded(t), client.Batch{Entries: [][]byte{[]byte(poison)}})
+		requireError(t, api.Error_FORBIDDEN, err)
+
 		position := must(log.Append(bounded(t), []byte(poison)))(t)
 		require.Equal(t, 1, db.wait())
 		advice := fmt.Sprintf("db skip config --from %d --to %d", position, position+1)

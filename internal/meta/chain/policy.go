@@ -20,6 +20,8 @@ type Policy struct {
 	// DedupWindow and DedupBytes replace the default limits of the deduplication table.
 	DedupWindow time.Duration `json:"dedup_window,omitempty"`
 	DedupBytes  uint64        `json:"dedup_bytes,omitempty"`
+	// AdminsOnly shuts out the appends of callers without admin on the log.
+	AdminsOnly bool `json:"admins_only,omitempty"`
 }
 
 // A Limit is an amount of history. A segment is beyond it if what follows it

@@ -121,15 +121,21 @@ func (s *Server) appendOne(ctx context.Context, log engine.Log, name string, rec
 		err     error
 		unsent  bool // the log had been deleted already
 	}
+	isAdmin := auth.From(ctx).May(auth.Admin, name)
 	for attempt := 0; ; attempt++ {
 		share.retain() // for the gateway, which keeps the record even if ctx ends
 		done := make(chan result, 1)
 		s.Loop.Post(func() {
 			unsent := log.Deleted()
-			log.Append([]batch.Record{record}, func(answers []dedup.Answer, err error) {
+			answer := func(answers []dedup.Answer, err error) {
 				share.drop()
 				done <- result{answers, err, unsent}
-			})
+			}
+			if err := log.CheckAppender(isAdmin); err != nil {
+				answer(nil, err)
+			} else {
+				log.Append([]batch.Record{record}, answer)
+			}
 		})
 		select {
 		case r := <-done:

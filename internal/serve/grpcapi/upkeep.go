@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -110,7 +111,7 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 		Retain:  chain.Limit{Bytes: p.GetRetainBytes(), Age: p.GetRetainAge().AsDuration()},
 		Cursors: chain.Limit{Bytes: p.GetCursorBytes(), Age: p.GetCursorAge().AsDuration()},
 
-		DedupWindow: p.GetDedupWindow().AsDuration(), DedupBytes: p.GetDedupBytes(),
+		DedupWindow: p.GetDedupWindow().AsDuration(), DedupBytes: p.GetDedupBytes(), AdminsOnly: p.GetAdminsOnly(),
 	}
 	if p.GetArchiveTo() != "" || p.GetArchiveMirror() != "" {
 		policy.Archive = chain.Destination{Protocol: api.ArchiveProtocol, Location: p.ArchiveTo, Mirror: p.ArchiveMirror}
@@ -122,6 +123,8 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 		}
 		if err := policy.Check(); err != nil {
 			return nil, err
+		} else if policy.AdminsOnly && s.Engine.Store.ClusterVersion() < version.V3 {
+			return nil, api.Errorf(api.Error_INVALID, "admins_only needs cluster version 3: run 'switchyard upgrade confirm'")
 		}
 		if !req.Confirmed {
 			if err := allWarnings(s.warnOfPolicy(t, req.Log, policy), s.warnOfArchivePolicy(t, req.Log, policy.Archive)); err != nil {
@@ -137,7 +140,7 @@ func describePolicy(p chain.Policy) *api.Policy {
 		RetainBytes: p.Retain.Bytes, RetainAge: durationpb.New(p.Retain.Age),
 		CursorBytes: p.Cursors.Bytes, CursorAge: durationpb.New(p.Cursors.Age),
 		ArchiveTo: p.Archive.Location, ArchiveMirror: p.Archive.Mirror, ArchiveAfter: durationpb.New(p.ArchiveAfter),
-		DedupWindow: durationpb.New(p.DedupWindow), DedupBytes: p.DedupBytes,
+		DedupWindow: durationpb.New(p.DedupWindow), DedupBytes: p.DedupBytes, AdminsOnly: p.AdminsOnly,
 	}
 }
 

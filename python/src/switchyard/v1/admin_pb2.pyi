@@ -1308,6 +1308,7 @@ class Policy(_message.Message):
     ARCHIVE_MIRROR_FIELD_NUMBER: _builtins.int
     DEDUP_WINDOW_FIELD_NUMBER: _builtins.int
     DEDUP_BYTES_FIELD_NUMBER: _builtins.int
+    ADMINS_ONLY_FIELD_NUMBER: _builtins.int
     retain_bytes: _builtins.int
     """Entries are trimmed once what follows them takes this many bytes on a disk, or once they are this old."""
     cursor_bytes: _builtins.int
@@ -1318,6 +1319,8 @@ class Policy(_message.Message):
     """A second URL, for another copy of what is archived. Each repairs the other."""
     dedup_bytes: _builtins.int
     """The size of the table that does so. By default, and at most, 64 MiB."""
+    admins_only: _builtins.bool
+    """Only callers with admin on the log may append. The config database sets this. It needs cluster version 3."""
     @_builtins.property
     def retain_age(self) -> _duration_pb2.Duration: ...
     @_builtins.property
@@ -1342,10 +1345,11 @@ class Policy(_message.Message):
         archive_mirror: _builtins.str = ...,
         dedup_window: _duration_pb2.Duration | None = ...,
         dedup_bytes: _builtins.int = ...,
+        admins_only: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["archive_after", b"archive_after", "cursor_age", b"cursor_age", "dedup_window", b"dedup_window", "retain_age", b"retain_age"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["archive_after", b"archive_after", "archive_mirror", b"archive_mirror", "archive_to", b"archive_to", "cursor_age", b"cursor_age", "cursor_bytes", b"cursor_bytes", "dedup_bytes", b"dedup_bytes", "dedup_window", b"dedup_window", "retain_age", b"retain_age", "retain_bytes", b"retain_bytes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["admins_only", b"admins_only", "archive_after", b"archive_after", "archive_mirror", b"archive_mirror", "archive_to", b"archive_to", "cursor_age", b"cursor_age", "cursor_bytes", b"cursor_bytes", "dedup_bytes", b"dedup_bytes", "dedup_window", b"dedup_window", "retain_age", b"retain_age", "retain_bytes", b"retain_bytes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
