@@ -161,7 +161,7 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 		batches [][]byte
 		size    int
 	)
-	holders := l.Holders(p)
+	holders, forClient := l.Holders(p), r.Class == loglet.Follow || r.Class == loglet.History
 	page, limit, majority := firstPage, timeout, holders.Majority
 	if holders.AllDown {
 		page, limit = 1, allDownTimeout
@@ -170,7 +170,7 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 	}
 	for {
 		end := min(r.To, r.From+loglet.Offset(page))
-		found, err := l.readBatches(t, p, r.From, end, len(batches) == 0 && majority, limit)
+		found, err := l.readBatches(t, p, r.From, end, len(batches) == 0 && majority && !forClient, limit)
 		if err == nil && len(found.Kvs) == 0 {
 			err = errGone(p)
 		}
@@ -270,7 +270,8 @@ func (l *Loglet) write(t *loop.Task, p loglet.Placement, condition *pb.Compare, 
 // the last one left. Only that there is no such batch takes a majority to say.
 //
 // But a member that is behind still has the batches of a segment whose Delete has returned.
-// So the first page of a Read is linearizable, unless no majority answers.
+// So the first page of a Read is linearizable, unless no majority answers. A client's is not either: it asks
+// only for committed batches, concludes nothing from their being there, and would wait for the members' syncs at every page.
 func (l *Loglet) readBatches(t *loop.Task, p loglet.Placement, from, to loglet.Offset, linearizable bool, limit time.Duration) (*pb.RangeResponse, error) {
 	k, work := keysOf(p), time.Duration(to-from)*time.Millisecond
 	return persist(t, l, p, limit, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
