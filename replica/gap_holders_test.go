@@ -61,18 +61,22 @@ func (db *fragile) vouchFor(name string) {
 	db.await("it can be vouched for", func() bool { return replica.Vouch(db.ctx, db.config.Log, name) == nil })
 }
 
-// startVouchedFor starts a replica, which the operator chooses if it waits at a gap.
+// startVouchedFor starts a replica that must wait at a gap, and has the operator choose it.
 func (db *fragile) startVouchedFor() member {
 	db.Helper()
-	var operator sync.WaitGroup
-	defer operator.Wait()
-	starting, stop := context.WithCancel(db.ctx)
-	defer stop()
-	operator.Go(func() {
-		for replica.Vouch(starting, db.config.Log, "chosen") != nil && starting.Err() == nil {
-		}
-	})
-	return db.startAs("chosen", new(tally))
+	config, machine := db.config, new(tally)
+	config.Name = "chosen"
+	m := member{db: db.database, tally: machine}
+	var err error
+	var starting sync.WaitGroup
+	starting.Go(func() { m.Replica, err = replica.Start(db.ctx, machine, config) })
+	db.Cleanup(starting.Wait)
+	db.awaitWaiting("chosen")
+	db.vouchFor("chosen")
+	starting.Wait()
+	require.NoError(db, err)
+	db.Cleanup(func() { m.Close() })
+	return m
 }
 
 // addLarge proposes a command that is too large to be kept through a restart.

@@ -144,7 +144,7 @@ func TestReplicasApplyWhatIsLeftBetweenTheHolesOfASegment(t *testing.T) {
 		})
 	}
 
-	a, b := db.startVouchedFor(), db.start(new(tally))
+	a, b := db.start(new(tally)), db.start(new(tally))
 	require.Greater(t, a.count(), 2, "only the commands before the first hole are left")
 	require.Less(t, a.count(), 40)
 	db.requireAlike(a.count(), a, b)
@@ -293,7 +293,7 @@ func TestALossOfOneCommandCostsADatabaseOnlyThatCommand(t *testing.T) {
 	first.Close()
 	db.lose()
 
-	for which, m := range map[string]member{"the replica that comes to the gap first": db.startVouchedFor(), "a later one": db.start(new(tally))} {
+	for which, m := range map[string]member{"the replica that comes to the gap first": db.start(new(tally)), "a later one": db.start(new(tally))} {
 		db.awaitServing(m)
 		if count := m.count(); count != intact {
 			t.Errorf("%s has %d of the %d commands that the log still holds", which, count, intact)

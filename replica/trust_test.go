@@ -94,6 +94,27 @@ func TestAnOutvotedReplicaSaysNothing(t *testing.T) {
 	}
 }
 
+func TestTwoOutvotedReplicasCannotSilenceARightOne(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{ReportInterval: time.Hour})
+	a, b, c := db.start(new(tally)), db.start(new(tally)), db.start(new(tally))
+	twins := []member{db.start(fullAt(5)), db.start(fullAt(5))}
+	check := func() {
+		a.add(10)
+		position, err := db.config.Log.Append(db.ctx, replica.CheckEntry())
+		require.NoError(t, err)
+		for _, m := range twins {
+			db.await("the twins have reported", func() bool { return m.Status().Position > position && m.Supporters() == 2 })
+			m.awaitOutvoted()
+		}
+	}
+	check()
+	b.Close()
+	c.Close()
+	check()
+	require.Equal(t, 20, a.count())
+}
+
 func TestAWrongReplicaThatNobodyHasNoticedWritesNoSnapshot(t *testing.T) {
 	t.Parallel()
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), ReportInterval: time.Hour})
