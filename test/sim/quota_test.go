@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/metering"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
@@ -16,16 +17,24 @@ import (
 
 func TestALogThatFillsTheDisksStopsNoOther(t *testing.T) {
 	t.Parallel()
-	fillBesideAnotherLog(t, func(s *scenario) { s.setQuota("log", 0, 512<<10) })
+	fillBesideAnotherLog(t, 3, func(s *scenario) { s.setQuota("log", 0, 512<<10) })
 }
 
 func TestALogThatFillsTheDisksStopsNoOtherByDefault(t *testing.T) {
 	t.Parallel()
-	fillBesideAnotherLog(t, func(*scenario) {})
+	fillBesideAnotherLog(t, 3, func(*scenario) {})
 }
 
-func fillBesideAnotherLog(t *testing.T, configure func(*scenario)) {
-	tell(t, setting{busy: true, large: true}, func(s *scenario) {
+func TestALogThatFillsTheDisksStopsNoOtherOfFiveReplicas(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "appender-fills-disks") {
+		return
+	}
+	fillBesideAnotherLog(t, 5, func(*scenario) {})
+}
+
+func fillBesideAnotherLog(t *testing.T, replicas int, configure func(*scenario)) {
+	tell(t, setting{nodes: replicas, replicas: 3, busy: true, large: true}, func(s *scenario) {
 		appended := func(c *client, bytes int) bool {
 			w := c.newWriter(true)
 			w.add(checker.Batch{Entries: 1}, bytes)
@@ -37,7 +46,7 @@ func fillBesideAnotherLog(t *testing.T, configure func(*scenario)) {
 			return false
 		}
 		neighbour := s.newClient("neighbour")
-		s.succeed(neighbour.create(s.task, s.n1, chain.SwapRequest{ID: 2, Layout: chain.Layout{Replicas: 3}}))
+		s.succeed(neighbour.create(s.task, s.n1, chain.SwapRequest{ID: 2, Layout: chain.Layout{Replicas: replicas}}))
 		configure(s)
 		s.leaveFree(memfs.SmallOptions().Reserve + 1<<20)
 		s.expect(appended(neighbour, 10), "the other log takes no append while there is room")
