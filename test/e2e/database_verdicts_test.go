@@ -142,6 +142,8 @@ func TestADatabasesVersionRisesOnlyWhenTheOperatorConfirms(t *testing.T) {
 		return strings.Contains(run.fails("db", "upgrade", "config", "--yes"), "older does not know")
 	})
 	older.Close()
+	// The stand-in is another state machine. A real older replica leaves such a report, by which the log is the database's.
+	must(log.Append(bounded(t), []byte("\xffSR\x03"+`{"Name":"older","Version":2,"Commands":3}`)))(t)
 
 	run.start("db", "--log", "config", "--dir", t.TempDir(), "--listen", fmt.Sprint("127.0.0.1:", localtest.Ports(t)))
 	require.Contains(t, run.eventually("db", "upgrade", "config"), "nothing has changed")
