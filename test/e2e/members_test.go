@@ -7,15 +7,19 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
-var hasty = localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "2s"}}
+const hastyRepair = 2 * time.Second
+
+var hasty = localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", hastyRepair.String()}}
 
 // awaitMembers waits until just those nodes are members of the metadata store, and all vote.
 func (c *cluster) awaitMembers(t *testing.T, want ...string) {
@@ -120,6 +124,37 @@ func TestADeadInitialMemberIsReplacedUnderLoadWithNoOperator(t *testing.T) {
 	c.awaitMembers(t, "n2", "n3", successor.Name)
 	load.advance()
 	load.finish()
+}
+
+// This is the other outcome of that race, on purpose.
+func TestADeadVoterOfFourIsNamedAndStaysUntilItIsRetired(t *testing.T) {
+	t.Parallel()
+	config := hasty
+	config.Nodes = 5
+	c := start(t, config)
+	c.awaitMembers(t, "n1", "n2", "n3", "n4", "n5")
+	c.createLog(t, "orders", nil)
+	load := startLoad(t, c.Endpoints(), "orders")
+	operator := at(t, c.Node("n1"))
+	c.Node("n5").Kill()
+	await(t, "the first dead member is removed", func() bool { return !listedAsMember(t, operator, "n5") })
+
+	c.Node("n4").Kill()
+	awaitProblem(t, operator, "node n4 has been down")
+	for killed := time.Now(); time.Since(killed) < 3*hastyRepair; load.advance() {
+		require.True(t, listedAsMember(t, operator, "n4"))
+	}
+	require.NoError(t, operator.RetireNode(bounded(t), "n4"))
+	await(t, "the retired member is removed", func() bool { return !listedAsMember(t, operator, "n4") })
+	load.advance()
+	load.finish()
+}
+
+func listedAsMember(t *testing.T, c *client.Client, name string) bool {
+	t.Helper()
+	status, err := c.Status(bounded(t))
+	require.NoError(t, err)
+	return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == name && n.MetadataMember })
 }
 
 func TestAMemberThatWasReplacedReturnsAsAnOrdinaryNode(t *testing.T) {
