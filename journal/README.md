@@ -698,3 +698,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`node retire --wait` calls a dead node's retirement stuck while all is well](bugs/retirement-called-stuck.md) | Found by a model testing the core, a wrong status | Fixed |
 | [A damaged `segments/owner` stops its node at every start](bugs/damaged-owner-stops-node.md) | Found by a model testing the core, a crash | Fixed |
 | [A swap to `etcd` raises a log to more replicas than there are nodes](bugs/etcd-swap-takes-five-replicas.md) | Found by a model testing the core, a missing refusal | Fixed |
+| [On busy machines, a reader of ranges gets 2 MiB/s and never catches up](bugs/polling-reader-starves.md) | The recorder, a stall | Fixed |

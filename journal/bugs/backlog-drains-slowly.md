@@ -51,5 +51,14 @@ Found by a benchmark, a slowdown. **Partly fixed.** The appends recover, in the 
   Those runs were before [claims yielded to the appends](catch-up-slows-appends.md). Since then some followers [have fallen further behind](../push.md#limits) in one seed of four.
 - **What is left.** The backlog now goes at the followers' expense. They were promised 1.5 times the log's rate even if that slowed the appends, and now get it only while the appends do not queue.
   With 32 writers, a pause worth 1,252 entries left the slowest 2,579 behind after 10 s, and 2,127 after 25 s. On a later build it was 3,181 behind after 10 s. `TestNoFollowerFallsFurtherBehindThanAPauseLeftIt`, in `test/sim`, is marked.
-  No fix for that has been tried yet, beyond the variants above. Try a floor of the log's usual rate for each follower, with what is spare going first to the one furthest behind.
+  They do then gain. In four seeds the slowest was at most 3,310 behind, 10 s after the pause. After 18 s it was 221 to 2,070 behind.
+- **A floor was tried, and failed.** The claims' limit was kept above a part of their sum, unless the appends starved. Each row has four seeds of the pause, and eight of twelve followers that begin behind on full links, where an append may take 200 ms.
+
+  | The floor for each follower | The slowest is behind by, 9 s after the pause | The backlog is, 21 s after it | The worst append on full links |
+  |---|--:|--:|--:|
+  | None | 16 to 3,245 | Gone | Under 200 ms |
+  | 0.6 of the log's rate | 8 to 1,824 | 2 to 391 | 279 to 384 ms |
+  | The log's rate | 16 to 1,839 | 2 to 376 | 331 to 430 ms |
+
+  So a floor brings back both earlier bugs, and a follower still falls further behind than the pause left it. A floor only for those that were once at the tail was not tried: a read by stripes begins anew at each segment, and a replica does not know whom a node fetches for.
   [Readers also fall behind under large loads](../readers-fall-behind.md), perhaps for another reason.

@@ -15,6 +15,8 @@ import (
 // Such a queue stands, as in CoDel (RFC 8289): no frame passes promptly. And it is longer than the node's own waits for a processor explain.
 
 const (
+	// CatchUpFactor is how many times its log's rate a reader needs that is behind.
+	CatchUpFactor = 1.5
 	// A queue stands if it has lasted for so many intervals. The claims' limit falls while one is claimTarget longer than the base.
 	standingIntervals            = 3
 	claimTarget                  = 2 * target
@@ -119,7 +121,10 @@ func (c *claims) onlyBusy(now time.Time) bool {
 	return c.late > target && now.Sub(c.cut).Abs() > longestDrain
 }
 
-// watch samples the queues, and how late this node's timers are, for as long as there are claims.
+// OnlyBusy reports whether this node holds readers back, and has found that it is short of processor time and not of room on its link.
+func (l *Limiter) OnlyBusy() bool { return l != nil && l.claims.onlyBusy(l.loop.Now()) }
+
+// watch samples the queues, and how late this node's timers are, for as long as there are claims, or history that was held back is still read.
 func (l *Limiter) watch() {
 	due := l.loop.Now().Add(sampleEvery)
 	l.claims.nextSample.Set(l.loop, sampleEvery, func() {
@@ -128,7 +133,7 @@ func (l *Limiter) watch() {
 		queued, appendsQueued := l.queues()
 		c.frames.note(queued)
 		c.appends.note(appendsQueued)
-		if l.adjust(now); len(c.due) > 0 {
+		if l.adjust(now); len(c.due) > 0 || l.sendsHistory() {
 			l.watch()
 		} else {
 			c.late = 0

@@ -11,6 +11,7 @@
 // and to other nodes. The last has a little more than the log's own rate besides, which is what all its stripe servers need together.
 // Followers have the larger shares. On a machine that is short of processor time frames queue whatever it sends, so the limit stays at its
 // least, and a follower that gets less than the log's rate falls behind for good. One that is far behind reads as history does, but has a [Claim].
+// Trims may wait for any reader. So at a node that is [Limiter.OnlyBusy] every reader has a claim, and the other nodes' share of history is as large as one.
 package headroom
 
 import (
@@ -150,7 +151,8 @@ func (l *Limiter) adjust(now time.Time) {
 	l.taken.endInterval(elapsed)
 	l.ended.endInterval(elapsed)
 	queued, appendsQueued := l.queues()
-	l.claims.adjust(now, elapsed, queued, appendsQueued, l.limit > 2*l.share(), l.share())
+	crowded := l.limit > 2*l.share() || l.claims.onlyBusy(now) && l.history <= 0
+	l.claims.adjust(now, elapsed, queued, appendsQueued, crowded, l.share())
 	if queued > target {
 		factor := decrease
 		if len(l.claims.due) == 0 { // Claims keep a longer queue on purpose, which says nothing of how far this limit is too high.
@@ -253,9 +255,12 @@ func (l *Limiter) take(share *bucket, class loglet.Class, bytes int) bool {
 	elapsed := min(now.Sub(l.filled).Abs(), time.Second)
 	l.filled = now
 	l.spare.fill(min(l.limit, math.MaxInt64), elapsed)
-	followShare := max(l.share(), l.FollowShare)
+	followShare, historyShare := max(l.share(), l.FollowShare), l.share()
+	if l.claims.onlyBusy(now) {
+		historyShare += CatchUpFactor * l.taken.rate
+	}
 	l.follow.fill(followShare+fetchesPerAppend*l.ended.rate, elapsed)
-	l.history.fill(l.share(), elapsed)
+	l.history.fill(historyShare, elapsed)
 	l.followingClients.share.fill(followShare, elapsed)
 	l.historyClients.share.fill(l.share(), elapsed)
 
@@ -264,6 +269,9 @@ func (l *Limiter) take(share *bucket, class loglet.Class, bytes int) bool {
 	case *share > 0:
 		*share -= bucket(bytes)
 	case l.spare <= 0:
+		if class == loglet.History {
+			l.watch()
+		}
 		return false
 	}
 	l.spare = max(l.spare-bucket(bytes), min(l.spare, -bucket(bytes))) // What is sent beyond the limit must not pile up debt.

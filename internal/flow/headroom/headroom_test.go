@@ -388,3 +388,29 @@ func TestFollowersAllGainOnANodeThatWaitsForProcessors(t *testing.T) {
 		require.Greater(t, slices.Min(sent)/lasting.Seconds(), 0.95*rate)
 	})
 }
+
+// The node that asks may have processor time to spare, and then makes no claim for a reader of a range.
+func TestAReplicaThatOnlyWaitsForProcessorsLetsHistoryGainOnTheLog(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		const logRate = 7 * mb
+		queued := 100 * time.Millisecond
+		l := New(task.Loop, func() (time.Duration, bool) { return queued, true })
+		rateOver := func(lasting time.Duration) (rate float64) {
+			for began := task.Now(); task.Since(began) < lasting; looptest.Pause(task, 30*time.Millisecond) {
+				for range 8 {
+					for l.Appended(mb/16, true, queued); l.Allow(loglet.History, minPortion); {
+						rate += minPortion / lasting.Seconds()
+					}
+					task.Sleep(5 * time.Millisecond)
+				}
+			}
+			return rate
+		}
+		rateOver(10 * time.Second)
+		require.Greater(t, rateOver(5*time.Second), 1.2*logRate)
+
+		queued = 300 * time.Millisecond
+		rateOver(time.Second)
+		require.Less(t, rateOver(5*time.Second), 1.1*DefaultMinShare, "its waits do not explain that queue")
+	})
+}

@@ -176,7 +176,7 @@ func (g *Gateway) pace(t *loop.Task, log *virtuallog.Log, r Range, claimant head
 	case g.Credit.Standing() && (!r.Follow || g.starves(log)):
 		// Recent entries are otherwise not limited on a node that only forwards appends. In an overload they would keep those from its link for seconds.
 		g.headroom.Wait(t, loglet.History, c.Bytes)
-	case r.Follow && (class == loglet.History || log.CatchingUp(c.Position, c.Spans[0].Time)):
+	case (r.Follow || g.headroom.OnlyBusy()) && (class == loglet.History || log.CatchingUp(c.Position, c.Spans[0].Time)):
 		g.headroom.WaitFor(t, headroom.Claim{Claimant: claimant, Rate: log.CatchUpRate() * float64(r.Share.Count()) / stripe.Slots}, c.Bytes)
 	default:
 		g.headroom.Wait(t, class, c.Bytes)

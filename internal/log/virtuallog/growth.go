@@ -3,6 +3,7 @@ package virtuallog
 import (
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
@@ -12,8 +13,6 @@ const (
 	growthPeriod = 500 * time.Millisecond
 	// A growth that has slowed is forgotten over about so many periods.
 	growthMemory = 4
-	// A follower that is behind needs so many times the log's rate.
-	catchUpFactor = 1.5
 	// A follower is catching up if it is more than catchUpTime and catchUpBytes behind.
 	catchUpTime, catchUpBytes = time.Second, 1 << 20
 )
@@ -49,6 +48,9 @@ func (l *Log) CatchingUp(p batch.Position, last batch.Time) bool {
 // It is never zero, which would be no claim.
 func (l *Log) claim() float64 { return max(l.CatchUpRate()*float64(l.behind)/stripe.Slots, 1) }
 
+// mayClaim reports whether the reader has a claim while it is behind. Where a link may be full, only followers do.
+func (s *scan) mayClaim() bool { return s.Follow || s.logs.Headroom.OnlyBusy() }
+
 // noteBehind counts a follower among those that are behind, or no longer does.
 func (s *scan) noteBehind(behind bool) {
 	slots := 0
@@ -64,5 +66,5 @@ func (l *Log) CatchUpRate() float64 {
 	if l.logs.Since(l.growth.at).Abs() >= growthPeriod {
 		l.Poll()
 	}
-	return catchUpFactor * l.growth.rate
+	return headroom.CatchUpFactor * l.growth.rate
 }

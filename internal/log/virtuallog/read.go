@@ -322,7 +322,7 @@ func (s *scan) plan(at batch.Position) (*span, error) {
 				bytes = s.portion(behind)
 			}
 			n := min(uint64(last-s.next.Offset), spanBatches, bytes/usual.bytes+1, uint64(max(s.To, at+1)-at-1)/usual.entries+1)
-			sp := &span{from: s.next, to: s.next.Offset + loglet.Offset(n), limit: int(2 * n * usual.bytes), entries: n * usual.entries, follows: s.Follow, catchesUp: s.Follow && behind}
+			sp := &span{from: s.next, to: s.next.Offset + loglet.Offset(n), limit: int(2 * n * usual.bytes), entries: n * usual.entries, follows: s.Follow, catchesUp: behind && s.mayClaim()}
 			if !s.critical {
 				sp.class = s.class(segment, at, s.Reading)
 			}
@@ -339,7 +339,7 @@ func (s *scan) plan(at batch.Position) (*span, error) {
 func (s *scan) portion(behind bool) uint64 {
 	if !behind {
 		return s.logs.Headroom.Portion(loglet.Follow, spanBytes)
-	} else if s.Follow {
+	} else if s.mayClaim() {
 		return uint64(s.logs.Headroom.PortionFor(headroom.Claim{Rate: max(s.CatchUpRate(), 1)}, spanBytes))
 	}
 	return s.logs.Headroom.Portion(loglet.History, spanBytes)
