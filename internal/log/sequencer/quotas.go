@@ -55,12 +55,12 @@ func (h *Host) startMetering(log *virtuallog.Log) {
 }
 
 // HasStoredQuota reports whether a quota limits the bytes that the log stores.
-func (s *Sequencer) HasStoredQuota() bool { return s.meter().StoredLimit() > 0 }
+func (s *Sequencer) HasStoredQuota() bool { return s.meter().SegmentLimit() > 0 }
 
-// fillsQuota reports whether the segment takes a quarter of a quota at a boundary. A trim frees only whole segments, so a quota must hold several.
+// fillsQuota reports whether the segment takes all that it may of a quota at a boundary.
 func (s *Sequencer) fillsQuota(e batch.Boundary) bool {
-	limit := s.meter().StoredLimit()
-	return limit > 0 && s.Segment.Footprint(e) >= max(limit/4, 64<<10, 4*(s.descriptionBytes+s.checkpointBytes))
+	limit := s.meter().SegmentLimit()
+	return limit > 0 && s.Segment.Footprint(e) >= max(limit, 64<<10, 4*(s.descriptionBytes+s.checkpointBytes))
 }
 
 // tableNeedsTick reports whether the cut that is being made must be written although it has only a tick.
