@@ -401,7 +401,9 @@ func (w *walk) findMirror(s *chain.Segment, found *traces, was loglet.Placement)
 		return
 	}
 	mirrored := func(location, mirror string) loglet.Placement {
-		return chain.Archived{Log: chain.ArchivedOf(p).Log, Mirror: mirror, Stamped: chain.ArchivedOf(p).Stamped}.At(p.ID, location)
+		archived := chain.ArchivedOf(p)
+		archived.Mirror = mirror
+		return archived.At(p.ID, location)
 	}
 	var locations []string // An operator may have spelled one in another way.
 	for _, other := range found.stored {

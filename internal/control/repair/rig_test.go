@@ -241,7 +241,12 @@ func (r *rig) start(name string) {
 			(&quorum.Replica{Incarnation: e.Incarnation, Disk: n.identity, Store: store}).Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
 			archives := archive.New(l, "cluster")
-			archives.MayStamp = func() bool { return !r.format4 }
+			archives.ClusterVersion = func() version.Version {
+				if r.format4 {
+					return version.V1
+				}
+				return version.Newest
+			}
 			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": mounts{archives, n}}
 		},
 	})

@@ -13,6 +13,8 @@
 //	owners/probe.ID                 for a moment, to show that all nodes see the same location
 //
 // Format 4 has no "v5." in its names, and gets ID[:2]/ID.digests from its first scrub (digests.go).
+// Format 6 names its parts ID[:2]/ID.f6.000000, so that a build which would misread their records never searches them.
+// Its index keeps the name of format 5, so that such a build finds the segment, and says that it does not know the format.
 //
 // The objects are a function of the batches and the placement, so two nodes that fill the same
 // placement write the same bytes, and it does not matter whose land. A placement with
@@ -30,6 +32,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 	_ "github.com/switchyard-log/switchyard/blob/s3" // for s3:// URLs
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -54,8 +57,8 @@ type Store struct {
 	// Chains, if it is set, returns the cluster's logs.
 	Chains func() []*chain.Chain
 
-	// MayStamp, if it is set, reports whether every node can read format 5. Until then new placements get format 4.
-	MayStamp func() bool
+	// ClusterVersion, if it is set, decides the format of new placements. Otherwise they get the newest.
+	ClusterVersion func() version.Version
 
 	loop    *loop.Loop
 	cluster string
@@ -83,18 +86,28 @@ func New(l *loop.Loop, cluster string) *Store {
 	return &Store{loop: l, cluster: cluster, blobs: map[string]blob.Store{}, indexes: map[indexKey]index{}}
 }
 
-// prefix begins the names of all of a placement's objects, in either format.
+// prefix begins the names of all of a placement's objects, in any format.
 func prefix(p loglet.Placement) string { return fmt.Sprintf("%02x/%016x.", p.ID>>56, p.ID) }
 
 // stem adds the format, which a restore must know even if the index is gone and the parts are damaged.
 func stem(p loglet.Placement) string {
-	if chain.ArchivedOf(p).Stamped {
+	switch a := chain.ArchivedOf(p); {
+	case a.Wide:
+		return prefix(p) + "f6."
+	case a.Stamped:
 		return prefix(p) + "v5."
 	}
 	return prefix(p)
 }
 
-func indexName(p loglet.Placement) string       { return stem(p) + "index" }
+// indexName comes after the names of the parts in a listing.
+func indexName(p loglet.Placement) string {
+	if chain.ArchivedOf(p).Stamped {
+		return prefix(p) + "v5.index"
+	}
+	return prefix(p) + "index"
+}
+
 func partName(p loglet.Placement, n int) string { return fmt.Sprintf("%s%06d", stem(p), n) }
 
 // partNumber is the inverse of partName. It takes a kept copy's name too.
@@ -110,7 +123,11 @@ func (s *Store) Place(r loglet.Request) (loglet.Placement, error) {
 
 // PlaceLog implements [chain.Archive].
 func (s *Store) PlaceLog(log uint64, to chain.Destination) (loglet.Placement, error) {
-	p := chain.Archived{Log: log, Mirror: to.Mirror, Stamped: s.MayStamp == nil || s.MayStamp()}.At(s.loop.NewID(), to.Location)
+	v := version.Newest
+	if s.ClusterVersion != nil {
+		v = s.ClusterVersion()
+	}
+	p := chain.Archived{Log: log, Mirror: to.Mirror, Stamped: v >= version.V2, Wide: v >= version.V3}.At(s.loop.NewID(), to.Location)
 	for _, site := range chain.Sites(p) {
 		if len(site.Location) > maxLocation {
 			return loglet.Placement{}, api.Errorf(api.Error_INVALID, "an archive's URL has at most %d bytes", maxLocation)

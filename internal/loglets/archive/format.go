@@ -20,11 +20,12 @@ import (
 //	index:  | CRC32C of the rest (4) | format (4) | placement's ID (8) | one entry of 48 bytes for each block |
 //
 // That is format 5, whose batches are stamped (stamp.go). Format 4 has neither the stamps nor the placement's ID.
+// Format 6 is laid out as format 5, but its batches may hold the records and checkpoints of cluster version 3.
 const (
 	blockBytes = 256 << 10
 	partBytes  = 8 << 20
 
-	unstampedFormat, stampedFormat = 4, 5
+	unstampedFormat, stampedFormat, wideFormat = 4, 5, 6
 )
 
 var (
@@ -51,10 +52,13 @@ type index []entry
 
 // indexHead is what lies between an index's checksum and its entries.
 func indexHead(p loglet.Placement) []byte {
-	if !chain.ArchivedOf(p).Stamped {
-		return le.AppendUint32(nil, unstampedFormat)
+	switch a := chain.ArchivedOf(p); {
+	case a.Wide:
+		return le.AppendUint64(le.AppendUint32(nil, wideFormat), p.ID)
+	case a.Stamped:
+		return le.AppendUint64(le.AppendUint32(nil, stampedFormat), p.ID)
 	}
-	return le.AppendUint64(le.AppendUint32(nil, stampedFormat), p.ID)
+	return le.AppendUint32(nil, unstampedFormat)
 }
 
 func (x index) encode(p loglet.Placement) []byte {
@@ -67,8 +71,8 @@ func decodeIndex(p loglet.Placement, b []byte) (index, error) {
 	if len(b) < 8 || le.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
 		return nil, fmt.Errorf("an archive's index fails its checksum: %w", chain.ErrDamagedObject)
 	}
-	if v := le.Uint32(b[4:]); v != unstampedFormat && v != stampedFormat {
-		return nil, fmt.Errorf("%w: it is %d, and this version knows %d and %d", errFormat, v, unstampedFormat, stampedFormat)
+	if v := le.Uint32(b[4:]); v < unstampedFormat || v > wideFormat {
+		return nil, fmt.Errorf("%w: it is %d, and this version knows %d to %d", errFormat, v, unstampedFormat, wideFormat)
 	}
 	entries, own := bytes.CutPrefix(b[4:], indexHead(p))
 	if !own {

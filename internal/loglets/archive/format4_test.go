@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -31,7 +32,7 @@ func TestFormat4IsReadAndWrittenAsItWasReleased(t *testing.T) {
 		require.EqualValues(t, 20, last.End().Position)
 
 		dir := t.TempDir()
-		store.MayStamp = func() bool { return false }
+		store.ClusterVersion = func() version.Version { return version.V1 }
 		p, err := store.Place(loglet.Request{Location: "file://" + dir})
 		require.NoError(t, err)
 		require.Equal(t, "0 ", p.Private)

@@ -40,20 +40,28 @@ func (s *Store) List(t *loop.Task, location string) ([]loglet.Placement, error) 
 			return nil, err
 		}
 		for _, object := range slices.Concat(found...) {
-			if p, ok := placementOf(location, object.Name); ok {
-				all = append(all, p)
+			p, ok := placementOf(location, object.Name)
+			if !ok || len(all) > 0 && all[len(all)-1].ID == p.ID {
+				continue
 			}
+			if originalName(object.Name) == indexName(p) { // No part is left whose name tells format 6 from format 5.
+				wide := chain.Archived{Stamped: true, Wide: true}.At(p.ID, location)
+				if _, err := fetchIndex(t, blobs, wide); err == nil {
+					p = wide
+				}
+			}
+			all = append(all, p)
 		}
 	}
-	return slices.CompactFunc(all, func(a, b loglet.Placement) bool { return a.ID == b.ID }), nil
+	return all, nil
 }
 
 // placementOf returns the placement of which an object is the index or a part.
 func placementOf(location, name string) (loglet.Placement, bool) {
 	var id uint64
 	if _, err := fmt.Sscanf(name[len("00/"):], "%16x", &id); err == nil {
-		for _, stamped := range []bool{true, false} {
-			p := chain.Archived{Stamped: stamped}.At(id, location)
+		for _, format := range []chain.Archived{{Stamped: true}, {Stamped: true, Wide: true}, {}} {
+			p := format.At(id, location)
 			if _, isPart := partNumber(p, name); isPart || originalName(name) == indexName(p) {
 				return p, true
 			}

@@ -23,10 +23,11 @@ import (
 	"github.com/switchyard-log/switchyard/loop/looptest"
 )
 
-// inEachFormat runs a test with a placement in format 4, and with one in format 5.
+// inEachFormat runs a test with a placement in each format.
 func inEachFormat(t *testing.T, test func(t *testing.T, a chain.Archived)) {
 	t.Run("format 4", func(t *testing.T) { test(t, chain.Archived{Log: 7}) })
 	t.Run("format 5", func(t *testing.T) { test(t, chain.Archived{Log: 7, Stamped: true}) })
+	t.Run("format 6", func(t *testing.T) { test(t, chain.Archived{Log: 7, Stamped: true, Wide: true}) })
 }
 
 // write archives batches in a directory, and returns the placement and the paths of its objects. The index is the last.

@@ -71,15 +71,19 @@ type Archived struct {
 	Mirror string
 	// Stamped is set if the objects have format 5, in which each batch is stamped with its placement. Otherwise they have format 4.
 	Stamped bool
+	// Wide is set as well if they have format 6, whose batches may hold what only cluster version 3 writes, such as wide digests.
+	Wide bool
 }
 
-// stampedPrefix begins the Private field of a placement in format 5.
-const stampedPrefix = "5:"
+// These begin the Private field of a placement in format 5 and in format 6.
+const stampedPrefix, widePrefix = "5:", "6:"
 
 // At returns the placement of a segment at a location.
 func (a Archived) At(id uint64, location string) loglet.Placement {
 	private := fmt.Sprintf("%x %s", a.Log, a.Mirror)
-	if a.Stamped {
+	if a.Wide {
+		private = widePrefix + private
+	} else if a.Stamped {
 		private = stampedPrefix + private
 	}
 	return loglet.Placement{Protocol: api.ArchiveProtocol, ID: id, Location: location, Private: private}
@@ -91,9 +95,10 @@ func ArchivedOf(p loglet.Placement) Archived {
 		return Archived{}
 	}
 	private, stamped := strings.CutPrefix(p.Private, stampedPrefix)
+	private, wide := strings.CutPrefix(private, widePrefix)
 	digits, mirror, _ := strings.Cut(private, " ")
 	log, _ := strconv.ParseUint(digits, 16, 64)
-	return Archived{Log: log, Mirror: mirror, Stamped: stamped}
+	return Archived{Log: log, Mirror: mirror, Stamped: stamped || wide, Wide: wide}
 }
 
 // DestinationOf says where a placement is.
@@ -107,7 +112,7 @@ func Sites(p loglet.Placement) []loglet.Placement {
 	if a.Mirror == "" {
 		return []loglet.Placement{p}
 	}
-	p.Private = Archived{Log: a.Log, Stamped: a.Stamped}.At(p.ID, p.Location).Private
+	p.Private = Archived{Log: a.Log, Stamped: a.Stamped, Wide: a.Wide}.At(p.ID, p.Location).Private
 	mirror := p
 	mirror.Location = a.Mirror
 	return []loglet.Placement{p, mirror}
