@@ -157,25 +157,64 @@ func TestAReaderThatSkipsAGapAfterARestoreIsNotBeyondAFork(t *testing.T) {
 	})
 }
 
+// editHead changes the log's head as a node of 0.2.0 would, which drops the fields that it does not know.
+func (r *rig) editHead(edit func(*chain.Head)) {
+	require.NoError(r.t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) {
+		change := &chain.Change{Head: c.Head}
+		edit(&change.Head)
+		return change, nil
+	}))
+}
+
+// forkUnmarked restores the log at position 3 as 0.2.0 does, and writes on to position 15.
+func (r *rig) forkUnmarked() {
+	r.keepManifests()
+	r.create(chain.Layout{})
+	r.append(3)
+	r.restore(metastore.NoBackup())
+	r.editHead(func(h *chain.Head) { h.Branches = nil })
+	r.grow(4, 3)
+	require.NoError(r.t, r.home().ConfirmLog(r.Task, theLog))
+}
+
+func (r *rig) dropBefore(p batch.Position) {
+	r.trim(p)
+	r.await("the segments are dropped", func() bool { return r.sealed()[0].Start == p })
+}
+
 func TestAReaderIsToldOfAnUnmarkedForkThoughItsPositionIsTrimmed(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		missed := r.NewID()
+		r.forkUnmarked()
+		var wrote []uint64
+		for _, end := range []batch.Position{12, 24, 36} {
+			for p := batch.Position(len(wrote)); p < end; p++ {
+				wrote = append(wrote, r.chain().Holding(p).ID)
+			}
+			r.dropBefore(end)
+			require.Equal(t, api.Error_FORKED, api.AsError(r.resume(7, missed)).GetCode())
+			r.grow(4, 3)
+		}
+		require.Less(t, r.chain().Past.End(), batch.Position(24), "marks take over, so the head stops growing")
+		for range 2 {
+			for p := batch.Position(1); p < 36; p++ {
+				require.Equal(t, api.Error_TRIMMED, api.AsError(r.resume(p, wrote[p-1])).GetCode(), "at %d", p)
+				require.Equal(t, api.Error_FORKED, api.AsError(r.resume(p, missed)).GetCode(), "at %d", p)
+			}
+			r.Sleep(5 * time.Second)
+			r.restore(metastore.NoBackup())
+		}
+	})
+}
+
+func TestAReaderIsToldOfAnUnmarkedForkThoughRelease020HasTrimmedItsPosition(t *testing.T) {
 	if knownbug.Open(t, "gap-hides-fork") {
 		return
 	}
 	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
-		r.keepManifests()
-		r.create(chain.Layout{})
-		r.append(3)
-		missed := r.NewID()
-		r.restore(metastore.NoBackup())
-		require.NoError(t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) {
-			change := &chain.Change{Head: c.Head}
-			change.Head.Branches = nil // 0.2.0 records none.
-			return change, nil
-		}))
-		r.grow(4, 3)
-		require.NoError(t, r.home().ConfirmLog(r.Task, theLog))
-		r.trim(12)
-		r.await("the segments are dropped", func() bool { return r.sealed()[0].Start == 12 })
-		require.Equal(t, api.Error_FORKED, api.AsError(r.resume(7, missed)).GetCode())
+		r.forkUnmarked()
+		r.dropBefore(12)
+		r.editHead(func(h *chain.Head) { h.Branches, h.Past = nil, nil })
+		require.Equal(t, api.Error_FORKED, api.AsError(r.resume(7, r.NewID())).GetCode())
 	})
 }

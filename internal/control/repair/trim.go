@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
@@ -129,11 +130,16 @@ func (k *Repairer) date(t *loop.Task, w *logState) error {
 // drop removes the segments that trimming has passed, but for the newest committed
 // checkpoint. Only a sequencer knows whether that is its own.
 func (k *Repairer) drop(w *logState, c *chain.Chain) *chain.Change {
+	var checkpoint uint64
 	if own := k.sequencers.Sequencer(w.Log); own != nil && own.CommitPoint().Checkpointed() {
-		return c.Drop(own.Segment.Number)
+		checkpoint = own.Segment.Number
+	} else {
+		checkpoint, _ = c.LastCheckpoint()
 	}
-	checkpoint, _ := c.LastCheckpoint()
-	return c.Drop(checkpoint)
+	if k.logs.Store.ClusterVersion() < version.V3 {
+		return c.Drop(checkpoint)
+	}
+	return c.BeginMarks(c.Drop(checkpoint))
 }
 
 // overdue says why the open segment should be sealed before it is full, if it

@@ -21,6 +21,8 @@ type Branch struct {
 	Restore uint64 `json:"restore"`
 	// From is set once the log has gone on. Every entry from there on has a segment that is marked with this restore or a later one.
 	From *batch.Position `json:"from,omitempty"`
+	// Late is set if the marks began only some time after the fork. See past.go.
+	Late bool `json:"late,omitempty"`
 }
 
 // promotion stands for the restore's ID in a copy's first branch, whose other side is the copy's source.
@@ -60,7 +62,7 @@ func (c *Chain) branchesWith(next *Segment) []Branch {
 	for i, b := range branches {
 		switch {
 		case b.From != nil:
-		case b.Restore == promotion && next.Source != nil:
+		case b.Restore == promotion && !b.Late && next.Source != nil:
 			branches[i].From = new(*next.Source.Left)
 		case c.marked(next.ID, b.Restore):
 			branches[i].From = new(next.Start)
@@ -85,7 +87,7 @@ func (c *Chain) branchesPastGaps() []Branch {
 	return branches
 }
 
-// Disowns reports whether the marks show that no segment with some ID wrote the log's entry before a position.
+// Disowns reports whether the marks, or the IDs of the dropped segments, show that no segment with some ID wrote the log's entry before a position.
 func (c *Chain) Disowns(id uint64, p batch.Position) bool {
 	for i, b := range slices.Backward(c.branchesPastGaps()) {
 		if b.From != nil && *b.From < p {
@@ -98,5 +100,5 @@ func (c *Chain) Disowns(id uint64, p batch.Position) bool {
 			})
 		}
 	}
-	return false
+	return c.Past.disowns(id, p)
 }
