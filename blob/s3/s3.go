@@ -70,14 +70,14 @@ func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
 	if err := blob.CheckName(name); err != nil {
 		return nil, err
 	}
-	return b.get(ctx, name, nil)
+	return b.get(ctx, name, 0, nil)
 }
 
 func (b *bucket) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	if err := blob.CheckRange(name, offset, length); err != nil {
 		return nil, err
 	}
-	body, err := b.get(ctx, name, aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)))
+	body, err := b.get(ctx, name, offset, rangeOf(offset, offset+length))
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +85,18 @@ func (b *bucket) GetRange(ctx context.Context, name string, offset, length int64
 	return blob.ReadRange(body, name, offset, length)
 }
 
-func (b *bucket) get(ctx context.Context, name string, byteRange *string) (io.ReadCloser, error) {
+func (b *bucket) get(ctx context.Context, name string, offset int64, byteRange *string) (io.ReadCloser, error) {
+	out, err := b.request(ctx, name, byteRange)
+	if err != nil {
+		return nil, err
+	}
+	return &download{
+		ReadCloser: out.Body, ctx: ctx, bucket: b, name: name, etag: aws.ToString(out.ETag),
+		at: offset, end: offset + aws.ToInt64(out.ContentLength),
+	}, nil
+}
+
+func (b *bucket) request(ctx context.Context, name string, byteRange *string) (*s3.GetObjectOutput, error) {
 	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name), Range: byteRange})
 	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
 		return nil, fmt.Errorf("s3://%s/%s%s: %w", b.name, b.prefix, name, blob.ErrNotFound)
@@ -97,7 +108,7 @@ func (b *bucket) get(ctx context.Context, name string, byteRange *string) (io.Re
 		out.Body.Close()
 		return nil, fmt.Errorf("s3://%s/%s%s is answered with a web page: check the endpoint, and any proxy before it", b.name, b.prefix, name)
 	}
-	return out.Body, nil
+	return out, nil
 }
 
 // isListed reports whether the bucket lists an object with the size that an answer claims for it.
