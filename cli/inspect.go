@@ -25,6 +25,7 @@ func newInspectCommand() *cobra.Command {
 		Long: `Verify every checksum in a stopped node's copies of segments, and list them. It
 changes nothing, needs no cluster, and fails if any copy is damaged. A copy that is
 torn ends in a write that was never acknowledged, which is normal after a crash.
+One that is repaired was damaged, and has all of its segment again.
 
 A dump shows what one disk holds, which is not the log: a copy may have gaps, and
 may end in entries that were never committed and whose positions went to others.`,
@@ -72,7 +73,7 @@ type inspectedCopy struct {
 	Batches uint64         `json:"batches"`
 	Bytes   int64          `json:"bytes"`
 	Written time.Time      `json:"written,omitzero"`
-	// State is intact, torn or damaged.
+	// State is intact, torn, repaired or damaged.
 	State  string `json:"state"`
 	Damage string `json:"damage,omitempty"`
 }
@@ -104,6 +105,8 @@ func inspectCopies(cmd *cobra.Command, dataDir *node.StoppedDataDir, only uint64
 		c.Copy, c.Bytes, c.State = fmt.Sprintf("%016x", report.ID), report.Size, "intact"
 		if report.Err != nil {
 			c.Damage = report.Err.Error()
+		} else if report.Repaired {
+			c.State = "repaired"
 		} else if report.Damaged {
 			c.Damage = "it has lost batches that it once synced"
 		}

@@ -16,6 +16,8 @@ type Report struct {
 	Contents
 	// Torn means that the file ends in part of a write that was never acknowledged.
 	Torn bool
+	// Repaired means that a copy which was damaged has all of its segment again.
+	Repaired bool
 	// Err is why the copy could not be checked.
 	Err error
 }
@@ -46,7 +48,7 @@ func CheckFS(fs FS, o CheckOptions) (iter.Seq[Report], error) {
 				continue
 			}
 			report := Report{ID: c.id, File: c.name(copySuffix), Size: c.size}
-			report.Contents, report.Torn, report.Err = checkCopy(fs, c.identity, o.Visit)
+			report.Err = report.check(fs, c.identity, o.Visit)
 			if !yield(report) {
 				return
 			}
@@ -54,24 +56,25 @@ func CheckFS(fs FS, o CheckOptions) (iter.Seq[Report], error) {
 	}, nil
 }
 
-func checkCopy(fs FS, i identity, visit func(loglet.Offset, []byte)) (contents Contents, torn bool, err error) {
+func (report *Report) check(fs FS, i identity, visit func(loglet.Offset, []byte)) error {
 	file, err := fs.Open(i.name(copySuffix))
 	if err != nil {
-		return Contents{}, false, err
+		return err
 	}
 	defer file.Close()
 	r, err := scan(fs, file, i, 0, Options{}.withDefaults().FrameBytes)
 	if err != nil {
-		return Contents{}, false, err
+		return err
 	}
 	for rest := (Range{0, math.MaxUint64}); ; {
 		points := r.index.locate(rest, maxRead)
 		if len(points) == 0 {
-			return r.index.contents(), len(r.pending) > 0, nil
+			report.Contents, report.Torn, report.Repaired = r.index.contents(), len(r.pending) > 0, r.index.repaired
+			return nil
 		}
 		batches, _, lost, err := readPoints(file, i, points) // The visitor may keep the batches, so their buffer is not released.
 		if err != nil {
-			return Contents{}, false, err
+			return err
 		}
 		for n, b := range batches {
 			if b != nil && visit != nil {

@@ -14,7 +14,11 @@ type index struct {
 	end     int64   // all below is synced, and the next group goes here
 	commit  loglet.Offset
 	damaged bool
+	// repaired is set if the copy has been found to hold all of its segment since it was last damaged.
+	repaired bool
 }
+
+func (x *index) noteDamage() { x.damaged, x.repaired = true, false }
 
 // A point says that some batches are in a run of whole frames, which may hold
 // others too. Small frames share a point, so an index grows with the bytes in
@@ -115,7 +119,7 @@ func (x *index) remove(r Range) int {
 // lose records that p's frames do not hold its batches after all. Those that
 // have been written again since p was looked up stay.
 func (x *index) lose(p point) {
-	x.damaged = true
+	x.noteDamage()
 	for offset := p.From; offset < p.To; {
 		i := x.search(offset)
 		if i == len(x.points) || x.points[i].From >= p.To {

@@ -79,7 +79,7 @@ func scan(fs FS, file File, i identity, synced, frameBytes int64) (*recovery, er
 	}
 	saved := r.index
 	if size < saved.end {
-		r.index.damaged = true
+		r.index.noteDamage()
 		r.index.points = slices.DeleteFunc(saved.points, func(p point) bool { return p.position >= size })
 	}
 	for position := saved.end; position < size; {
@@ -103,7 +103,7 @@ func scan(fs FS, file File, i identity, synced, frameBytes int64) (*recovery, er
 	if err := r.judgeEnd(); err != nil {
 		return nil, err
 	}
-	r.changed = r.index.end != saved.end || r.index.damaged != saved.damaged
+	r.changed = r.index.end != saved.end || r.index.damaged != saved.damaged || r.index.repaired != saved.repaired
 	return r, nil
 }
 
@@ -134,12 +134,13 @@ func (r *recovery) prove(synced int64) {
 	for len(r.pending) > 0 && r.pending[0].position < synced {
 		f := shift(&r.pending)
 		if f.position != r.index.end || !f.whole() {
-			r.index.damaged = true
+			r.index.noteDamage()
 		}
 		r.keep(f)
 	}
 	if r.index.end < synced {
-		r.index.damaged, r.index.end = true, synced
+		r.index.noteDamage()
+		r.index.end = synced
 	}
 }
 

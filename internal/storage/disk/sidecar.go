@@ -18,6 +18,8 @@ import (
 //	| varints: from, to, position, size, later, first   count times
 //	+--------------------------------------------------+
 //
+// The second byte of damaged is [index.repaired].
+//
 // A read of one entry of a copy that is not open pays for the whole sidecar. So each of a
 // point's numbers but later is given as the step from the one before, and places are in blocks.
 const (
@@ -33,6 +35,9 @@ func (i identity) encodeSidecar(x index) []byte {
 	le.PutUint64(filled[24:], uint64(x.commit))
 	if x.damaged {
 		filled[32] = 1
+	}
+	if x.repaired {
+		filled[33] = 1
 	}
 	le.PutUint32(filled[36:], uint32(len(x.points)))
 	var last point
@@ -62,10 +67,11 @@ func (i identity) decodeSidecar(buf []byte) index {
 		return index{}
 	}
 	x := index{
-		points:  make([]point, count),
-		end:     int64(le.Uint64(buf[16:])),
-		commit:  loglet.Offset(le.Uint64(buf[24:])),
-		damaged: buf[32] != 0,
+		points:   make([]point, count),
+		end:      int64(le.Uint64(buf[16:])),
+		commit:   loglet.Offset(le.Uint64(buf[24:])),
+		damaged:  buf[32] != 0,
+		repaired: buf[33] != 0,
 	}
 	var last point
 	for n := range x.points {

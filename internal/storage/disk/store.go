@@ -247,6 +247,18 @@ func (s *Store) Inspect(id uint64, done func(Contents, error)) {
 	})
 }
 
+// NoteRepair records that a damaged copy is repaired, if it has every batch of a segment with that length. It is called as a write is answered.
+// Only [Check] reports that. The copy stays [Contents.Damaged], since it may once have had more.
+func (s *Store) NoteRepair(id uint64, length loglet.Offset) {
+	c := s.copies[id]
+	if c == nil || c.deleted || c.file == nil || !c.index.damaged || c.index.repaired || length == 0 || !c.index.has(length-1) {
+		return
+	}
+	if first := c.index.contents().Stored[0]; first.From == 0 && first.To >= length {
+		c.edit(func(x *index) { x.repaired = true })
+	}
+}
+
 // Space reports how far a copy's file has been written, padding included. An unknown copy takes none.
 func (s *Store) Space(id uint64, done func(uint64, error)) {
 	c := s.copies[id]
