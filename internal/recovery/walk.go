@@ -390,6 +390,9 @@ func (w *walk) locate(s *chain.Segment, length loglet.Offset) assembly {
 	if a.tail(1) >= length || length == endless || s.Unplaced() || !w.awaited(s.Placement) || a.resembles(s.Placement) {
 		s.Placement, s.Whole = w.e.place(a, length, w.head.Layout.Replicas, w.NewID, s.Placement, original)
 	}
+	if s.Copies == 0 && found.description != nil {
+		s.NoteCopies(&found.description.Segment)
+	}
 	if a.stored != nil && s.Placement.ID == a.stored.ID {
 		w.findMirror(s, found, was)
 	}

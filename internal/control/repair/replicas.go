@@ -43,10 +43,7 @@ func mayThin(c *chain.Chain) bool {
 func replicasAfterMove(c *chain.Chain, s *chain.Segment) int {
 	replicas := c.Layout.Replicas
 	if replicas >= minCopies && !mayThin(c) {
-		anyGroup(s.Placement, func(group []loglet.Member) bool {
-			replicas = max(replicas, len(group))
-			return false
-		})
+		replicas = max(replicas, s.CopiesOwed())
 	}
 	return replicas
 }

@@ -168,6 +168,8 @@ type Segment struct {
 	// Whole is set once every copy is known to hold all of the segment. Until
 	// then each batch is on a majority, but any one copy may have holes.
 	Whole bool `json:"whole,omitempty"`
+	// Copies is how many the segment had before it moved to a protocol that chooses their number itself, if that was over three.
+	Copies int `json:"copies,omitempty"`
 	// Moving is a placement that is being filled, to take over. Nobody reads it.
 	Moving *loglet.Placement `json:"moving,omitempty"`
 	// Salvager is set while that is being filled for an accepted loss, which repair must leave alone.

@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -43,6 +44,28 @@ func (c *Chain) Revise(versions []*Segment) *Change {
 		return nil
 	}
 	return change
+}
+
+// usualCopies is how many copies a segment gets at least, unless an operator has confirmed fewer.
+const usualCopies = 3
+
+// CopiesOwed is how many copies a move must give the segment, for it to lose none.
+func (s *Segment) CopiesOwed() int { return max(s.Copies, widestGroup(s.Placement)) }
+
+// NoteCopies sets [Segment.Copies] in a segment that has a new placement, given how it was before.
+func (s *Segment) NoteCopies(before *Segment) {
+	owed := before.CopiesOwed()
+	if s.Copies = 0; owed > usualCopies && widestGroup(s.Placement) == 0 && s.Placement.Protocol != api.ArchiveProtocol {
+		s.Copies = owed
+	}
+}
+
+func widestGroup(p loglet.Placement) int {
+	widest := len(p.Members)
+	for _, child := range p.Children {
+		widest = max(widest, widestGroup(child))
+	}
+	return widest
 }
 
 // Leftover returns the part of one of the segment's earlier placements that it no
