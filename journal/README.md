@@ -557,7 +557,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [With one node down, a node with a wrong clock takes expired access tokens and refuses valid ones](bugs/tokens-judged-by-wrong-clock.md) | Found by a model testing the core, access | Fixed |
 | [A restore of a half-upgraded cluster splits it](bugs/mixed-builds-split-restore.md) | Found by a model testing the operator's tools, a stall | Fixed |
 | [A sequencer whose link has loss and jitter holds appends up for over 10 s](bugs/lossy-link-keeps-log.md) | Found by a model testing the core, a stall | Fixed |
-| [The balancer moves no copy while appends exceed 32 MiB a second](bugs/busy-cluster-stays-uneven.md) | Found by a benchmark, uneven disks | **Open** |
+| [The balancer moves no copy while appends exceed 32 MiB a second](bugs/busy-cluster-stays-uneven.md) | Found by a benchmark, uneven disks | Fixed |
 | [`status` says that a log cannot keep up when only one node is slow](bugs/slow-gateway-blames-log.md) | Found by the recorder, a wrong status | Fixed |
 | [A burst of small appends passes a quota by up to 256 KiB](bugs/burst-passes-quota.md) | Found by a model testing quotas, a broken promise | Partly fixed |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |

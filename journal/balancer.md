@@ -29,7 +29,7 @@ A log moves only across a gap of one and a half times its weight, so each step l
 The plan's test starts with 280 segments on seven nodes, of which one has all and one none. It ends with each within a fifth of 120, in no more than the 160 moves that the fullest must make.
 A repair trusts the new copy's sync, since it gives up nothing sound. A move for balance does, so it reads the new copy back first, which doubles what it costs of `--repair-rate`.
 
-**What it leaves.** No copy moves while the appends exceed 32 MiB a second, so a cluster that is never quieter than that stays uneven. Striped segments and single copies never move.
+**What it leaves.** While the appends exceed 32 MiB a second, [only a gross imbalance is evened out](bugs/busy-cluster-stays-uneven.md). Single copies never move.
 A round takes at most 16 segments from each node. Disks of different sizes get equal shares until one has half the other's room.
 
 ## Drains

@@ -1,8 +1,10 @@
 # The balancer moves no copy while appends exceed 32 MiB a second
 
-Found by a benchmark, uneven disks. **Open.**
+Found by a benchmark, uneven disks. **Fixed.**
 
-- **How it shows.** [At 2 TB](../runs/two-terabytes.md), one node held 1,616 GB and another 173.
-- **Cause.** [The balancer](../../internal/control/balance/copies.go) waits for a minute of light appends, which a busy cluster never has. It never moves a striped segment either.
-- **Not tried.** No fix has been tried yet. Try moving copies under any load once a disk is far above the mean, within `--repair-rate`, and moving a striped segment one group at a time.
-- **Test.** `TestSealedCopiesSpreadUnderHeavyAppends`, in `test/sim`, which is marked. Striped segments have none.
+- **How it showed.** [At 2 TB](../runs/two-terabytes.md), one node held 1,616 GB and another 173.
+- **Cause.** [The balancer](../../internal/control/balance/copies.go) waited for a minute of light appends, which a busy cluster never has. It never moved a striped segment either.
+- **Fix.** Under any load, copies move between nodes that differ by half of what the fullest holds, within `--repair-rate`.
+  A node gives all its places in a striped segment to a node that has none, in its own zone or in one that the segment does not use.
+- **Cost.** A busy and uneven cluster's appends now share the disks with those moves. The run at 2 TB was not repeated.
+- **Tests.** `TestSealedCopiesSpreadUnderHeavyAppends` and `TestTheCopiesOfStripedSegmentsSpreadAndComeToRest`, in `test/sim`.

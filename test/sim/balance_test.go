@@ -9,7 +9,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/control/balance"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -81,12 +80,14 @@ func TestOneBusyLogIsNeverHandedOverForBalance(t *testing.T) {
 }
 
 // pileUp leaves ten sealed segments on the first three nodes, and returns a count of a node's sealed copies.
-func (s *scenario) pileUp() (copies func(node string) int) {
+func (s *scenario) pileUp() (copies func(node string) int) { return s.pileUpOn("quorum") }
+
+func (s *scenario) pileUpOn(protocol string) (copies func(node string) int) {
 	for range 10 {
 		w := s.newWriter(true)
 		w.add(checker.Batch{Entries: 1}, 30<<10)
 		s.expect(w.flush(s.task, s.n2, forever), "the append got no answer")
-		s.swapTo("quorum", "n1", "n2", "n3")
+		s.swapTo(protocol, "n1", "n2", "n3")
 	}
 	return func(node string) (n int) {
 		for segment := range s.chain().Segments.All() {
@@ -142,9 +143,6 @@ func TestAMoveForBalanceIsCalledOffIfItsTargetDies(t *testing.T) {
 
 func TestSealedCopiesSpreadUnderHeavyAppends(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "busy-cluster-stays-uneven") {
-		return
-	}
 	tell(t, setting{nodes: 4, balance: quickBalance, busy: true, large: true}, func(s *scenario) {
 		s.plan.Scrutiny = 0 // The segment grows too long to be read again and again.
 		copies := s.pileUp()
@@ -156,5 +154,20 @@ func TestSealedCopiesSpreadUnderHeavyAppends(t *testing.T) {
 		})
 		defer load.Cancel()
 		s.soon(15*quickBalance.Window, "the empty node has a copy", func() bool { return copies("n4") > 0 })
+	})
+}
+
+func TestTheCopiesOfStripedSegmentsSpreadAndComeToRest(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 4, balance: quickBalance}, func(s *scenario) {
+		s.n4.cutPower()
+		s.wait(time.Second)
+		s.swapTo("striped", "n1", "n2", "n3")
+		copies := s.pileUpOn("striped")
+		s.expect(copies("n4") == 0, "the node that is down has a copy")
+		s.n4.start()
+		s.soon(30*time.Second, "the empty node has copies", func() bool { return copies("n4") >= 5 })
+		s.wait(5 * time.Second)
+		s.expectRest()
 	})
 }

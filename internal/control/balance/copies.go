@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// Copies move only once the bytes have been unfair, and the appends light, for so many windows.
+	// Copies move only once a move has been due for so many windows.
 	patientWindows = 6
-	// Appends are heavy while all logs together store this many bytes a second. Balance can wait until they are not.
+	// Appends are heavy while all logs together store this many bytes a second. Only a gross imbalance is then worth what a move costs them.
 	heavyRate = 32 << 20
 	// A plan with more items than this may take over a millisecond.
 	fewItems = 64
@@ -69,20 +69,22 @@ func (b *Balancer) planMoves(t *loop.Task) (shipments []shipment) {
 			return nil
 		}
 		if holders := s.Placement.Nodes(); cohort.Bytes > 0 && len(holders) > 0 && !s.Empty() {
-			// A striped segment's groups have a part each, and its nodes share them about evenly.
-			bytes := cohort.Bytes
-			if stripes := s.Placement.Children; len(stripes) > 0 {
-				bytes = bytes * uint64(len(stripes[0].Members)) / uint64(len(holders))
-			}
-			stocks = append(stocks, Stock{Holders: holders, Count: cohort.Count, Bytes: bytes, Fixed: !b.Repairer.MayShift(c, s), Pin: c.Layout.Pin.Nodes()})
+			stocks = append(stocks, Stock{
+				Holders: holders, Count: cohort.Count, Bytes: repair.Share(s.Placement, cohort.Bytes),
+				Fixed: !b.Repairer.MayShift(c, s), Pin: c.Layout.Pin.Nodes(), Striped: len(s.Placement.Children) > 0,
+			})
 			sources = append(sources, shipment{log: c.Name, cohort: cohort})
 		}
 	}
 	var moves []Move
 	nodes := b.nodes(t)
 	b.aside(t, len(stocks), func() { moves = PlanMoves(nodes, stocks, b.options.MinBytes) })
-	if len(moves) == 0 || !b.appendsAreLight(t, nodes) {
+	if len(moves) == 0 {
 		return nil
+	} else if rate, err := b.appendRate(t, nodes); err != nil {
+		return nil
+	} else if rate >= heavyRate {
+		b.aside(t, len(stocks), func() { moves = PlanUrgentMoves(nodes, stocks, b.options.MinBytes) })
 	}
 	for _, m := range moves {
 		shipments = append(shipments, shipment{m, sources[m.Stock].log, sources[m.Stock].cohort})
@@ -90,13 +92,12 @@ func (b *Balancer) planMoves(t *loop.Task) (shipments []shipment) {
 	return shipments
 }
 
-func (b *Balancer) appendsAreLight(t *loop.Task, nodes []Node) bool {
+func (b *Balancer) appendRate(t *loop.Task, nodes []Node) (rate uint64, _ error) {
 	loads, err := b.gather(t, nodes)
-	var rate uint64
 	for _, l := range loads {
 		rate += l.BytesPerSecond
 	}
-	return err == nil && rate < heavyRate
+	return rate, err
 }
 
 // moveCopies makes one round of moves, and reports whether it has moved any copy.

@@ -112,6 +112,8 @@ type Stock struct {
 	// Fixed is set if they must stay where they are. Pin, if it is not empty, lists the only nodes to which they may go.
 	Fixed bool
 	Pin   []string
+	// Striped is set if each batch is on only some of the holders.
+	Striped bool
 }
 
 // A Move takes the copies of some segments of the stock with an index from one node to another. At least one segment fits into Bytes.
@@ -124,12 +126,7 @@ type Move struct {
 // PlanMoves returns one round of moves, in which each segment moves at most once.
 // It moves nothing between two nodes that differ by less than minBytes.
 func PlanMoves(nodes []Node, stocks []Stock, minBytes uint64) (plan []Move) {
-	totals := map[string]uint64{}
-	for _, s := range stocks {
-		for _, name := range s.Holders {
-			totals[name] += s.Bytes
-		}
-	}
+	totals := totalsOf(stocks)
 	for stocks = slices.Clone(stocks); len(plan) < movesPerNode*len(nodes); {
 		nodes = lightestFirst(nodes, totals)
 		m, found := moveOne(nodes, stocks, totals, minBytes)
@@ -139,6 +136,25 @@ func PlanMoves(nodes []Node, stocks []Stock, minBytes uint64) (plan []Move) {
 		plan = append(plan, m)
 	}
 	return plan
+}
+
+// PlanUrgentMoves is [PlanMoves] between only those nodes that differ by half of what the fullest holds.
+func PlanUrgentMoves(nodes []Node, stocks []Stock, minBytes uint64) []Move {
+	totals := totalsOf(stocks)
+	for _, n := range nodes {
+		minBytes = max(minBytes, totals[n.Name]/2)
+	}
+	return PlanMoves(nodes, stocks, minBytes)
+}
+
+func totalsOf(stocks []Stock) map[string]uint64 {
+	totals := map[string]uint64{}
+	for _, s := range stocks {
+		for _, name := range s.Holders {
+			totals[name] += s.Bytes
+		}
+	}
+	return totals
 }
 
 // moveOne finds the best move among nodes that are lightest first. It brings the nodes and their totals up to date, and takes the segments out of their stock.
@@ -195,6 +211,9 @@ func (s Stock) mayMove(from, to string, zones map[string]string) bool {
 			}
 		}
 		return n
+	}
+	if s.Striped { // The neighbours of the two may be in different groups.
+		return zones[to] == zones[from] || neighbours(to) == 0
 	}
 	return neighbours(to) <= neighbours(from)
 }
