@@ -676,7 +676,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [The scrub of the archives skips what was due while its node was down](bugs/archive-scrub-forgets-place.md) | Found by a model testing the operator's tools, damage that is noticed late | Fixed |
 | [A lost copy for which no node has room keeps its segment out of the archive](bugs/replacement-blocks-archiving.md) | Found by a model testing the operator's tools, a hang | Fixed |
 | [A restore just after an accepted loss asks about a backup that it was not given](bugs/given-up-chain-is-detached.md) | Found by the simulator, a needless question | Fixed |
-| [Some space that archiving should free never comes back](bugs/archives-leave-space.md) | Found by a tester, a leak | **Open** |
+| [Some space that archiving should free never comes back](bugs/archives-leave-space.md) | Found by a tester, a leak | **Partly fixed** |
 | [A restore of a standby's cluster leaves a cursor at the source](bugs/restored-standby-leaves-cursor.md) | Found by a model testing the operator's tools, a leak | **Open** |
 | [A restore deletes the only intact copy of an archived segment](bugs/restore-deletes-last-intact-copy.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [One clock that is behind has archived segments deleted at once](bugs/notice-dated-by-wrong-clock.md) | Found by a model testing the core, a broken promise | Fixed |

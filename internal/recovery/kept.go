@@ -6,6 +6,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -20,13 +21,13 @@ func (b *Recorder) RecordKept(t *loop.Task) error {
 	return nil
 }
 
-// condemnKeptArchives ends a restore. An archived copy that was given up waits in the bin for its purge, and the bin was lost
-// with the store. No walk finds the copy if its log has been deleted, so a purge would leave its objects for ever.
-func (r *Rebuilder) condemnKeptArchives(t *loop.Task) error {
-	store := r.logs.Store
+// refillBin ends a restore. An archived copy that was given up waits in the bin for its purge, and the bin was lost
+// with the store. No walk finds the copy if its log has been deleted, so a purge would leave its objects for ever. So it is with the strays.
+func (r *Rebuilder) refillBin(t *loop.Task, e *evidence) error {
+	store, strays := r.logs.Store, r.strays(t, e)
 	kept, err := store.Kept(t)
 	archived := slices.DeleteFunc(kept, func(k metastore.Kept) bool { return k.Placement.Protocol != api.ArchiveProtocol })
-	if len(archived) == 0 {
+	if len(archived)+len(strays) == 0 {
 		return err
 	}
 	// The chains are read before the garbage, which is the order in which a placement passes through them.
@@ -54,5 +55,14 @@ func (r *Rebuilder) condemnKeptArchives(t *loop.Task) error {
 			err = store.CondemnAgain(t, k.Placement)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	for _, k := range archived {
+		known[k.Placement.ID] = true
+	}
+	return store.CondemnUnchecked(t, slices.DeleteFunc(strays, func(p loglet.Placement) (seen bool) {
+		seen, known[p.ID] = known[p.ID], true
+		return seen
+	}))
 }

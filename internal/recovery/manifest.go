@@ -14,6 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
 )
 
 const (
@@ -56,6 +57,8 @@ type Manifest struct {
 	Brought []uint64 `json:"brought,omitempty"`
 	// Kept says which copies were given up, and have not been purged.
 	Kept metastore.KeptList `json:"kept,omitzero"`
+	// Strays is the garbage in archives that its logs no longer use. See garbage.go.
+	Strays []loglet.Placement `json:"strays,omitempty"`
 	// Revoked is the encoding of [metastore.Revocations].
 	Revoked []byte `json:"revoked,omitempty"`
 }

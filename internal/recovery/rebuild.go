@@ -267,7 +267,7 @@ func (r *Rebuilder) round(t *loop.Task) error {
 		stage = metastore.Complete
 	} else if err := r.setAsideUnclaimed(t, e); err != nil {
 		return err
-	} else if err := r.condemnKeptArchives(t); err != nil {
+	} else if err := r.refillBin(t, e); err != nil {
 		return err
 	}
 	if err := store.AdvanceRestoration(t, stage); err != nil || stage != metastore.Partial || store.Holding() {

@@ -180,6 +180,7 @@ func (b *Recorder) keep(t *loop.Task) {
 			b.recordBrought(t)
 			b.recordNodes(t)
 			b.recordLogs(t)
+			b.recordStrays(t)
 			b.manifest.Kept = b.logs.Store.LastKept()
 		}
 		b.save(t)

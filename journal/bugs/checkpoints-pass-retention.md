@@ -11,5 +11,5 @@ Found by a tester, a full disk. **Partly fixed.** It remains for a quiet log.
   But it broke promise 6, since the log then needed an old segment in order to take appends. With eight nodes, a tester stopped the three that held that segment and restarted the rest, and the log did not serve.
   A reviewer also found that it went on relying on a checkpoint of which a part had been given up. It was removed.
 - **What was considered.** To omit checkpoints only while the segments stay on the same nodes would help few clusters of more than three. To count checkpoints brings back the bug that trimmed entries which were to be kept.
-  What is left is to drop a checkpoint and keep its segment's entries, which takes a new format.
+  What is left is to drop a checkpoint and keep its segment's entries, which takes a new format. That has not been tried: a sealed segment would have to be written again with other batches, and restores, archives and the next segment's description all rely on those never changing but at an accepted loss.
 - **Tests.** `TestALimitOnSizeBoundsALogThatIsHandedOverBeforeEachCheckpointIsWhole`, in `internal/control/repair`. `TestALimitOnSizeBoundsAQuietLogThatIsHandedOverOften` is marked as expected to fail.

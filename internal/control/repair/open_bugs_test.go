@@ -10,7 +10,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
-	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -33,19 +32,17 @@ func TestAHeaderThatFormat4LosesBeforeItsFirstScrubCostsNoIntactBatch(t *testing
 	})
 }
 
-func TestARestoreRemembersTheGarbageInAnArchiveThatItsLogHasLeft(t *testing.T) {
+func TestARestoreWithNoManifestRemembersTheGarbageInAnArchiveThatItsLogHasLeft(t *testing.T) {
 	if knownbug.Open(t, "archives-leave-space") {
 		return
 	}
 	scenario(t, repair.Options{ArchiveDeleteAfter: time.Hour}, nodes(5), func(r *rig) {
-		r.keepManifests()
-		dir := t.TempDir()
-		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
-		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()})
+		r.leaveArchive()
+		for _, name := range r.replaceStore(r.backUp()) {
+			r.nodes[name].manifest = nil
+			r.start(name)
+		}
 		r.Sleep(time.Minute)
-		r.restore(metastore.NoBackup())
-		garbage, err := r.home().Repairer.ArchivedGarbage(r.Task)
-		require.NoError(t, err)
-		require.True(t, len(garbage) > 0 || len(objectFiles(t, dir)) == 0, "nothing will delete the objects")
+		require.NotEmpty(t, r.archivedGarbage(), "nothing will delete the objects")
 	})
 }

@@ -114,6 +114,18 @@ func (s *Store) condemnChanged(c *chain.Chain, change *chain.Change) (pairs []Pa
 // CondemnAgain is for a placement that is dead already, and may have been written to since.
 func (s *Store) CondemnAgain(t *loop.Task, p loglet.Placement) error { return s.write(t, s.condemn(p)) }
 
+// CondemnUnchecked is for placements that an earlier store had marked dead. Each is deleted only once its segment can be read without it.
+func (s *Store) CondemnUnchecked(t *loop.Task, placements []loglet.Placement) error {
+	var pairs []Pair
+	for _, p := range placements {
+		pairs = append(pairs, s.condemnUnchecked(p))
+	}
+	return s.write(t, pairs...)
+}
+
+// LastSharedGarbage returns what this node last found in the bin [Shared], and whether it has looked.
+func (s *Store) LastSharedGarbage() ([]Garbage, bool) { return s.lastShared, s.lastShared != nil }
+
 // Garbage lists what is in a bin. The mirror then has the changes that put it there.
 func (s *Store) Garbage(t *loop.Task, bin Bin) ([]Garbage, error) {
 	pairs, _, err := s.kv.Range(t, string(bin), 0)
@@ -132,6 +144,9 @@ func (s *Store) Garbage(t *loop.Task, bin Bin) ([]Garbage, error) {
 			return nil, err
 		}
 		t.Breathe(i)
+	}
+	if bin == Shared {
+		s.lastShared = slices.Clone(garbage)
 	}
 	return garbage, nil
 }

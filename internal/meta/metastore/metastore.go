@@ -124,6 +124,8 @@ type Store struct {
 	heardSums                 map[string]uint64      // of the last revocations from each node
 	floorQueues               map[uint64]*floorQueue // by log
 
+	lastShared []Garbage // nil until that bin has been listed
+
 	clusterVersion   version.Version
 	clusterVersionAt Revision // of its key
 	onClusterVersion []func()
