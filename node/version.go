@@ -3,9 +3,12 @@ package node
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -33,7 +36,10 @@ func (f *dataDir) required() version.Version {
 
 // requireVersion shuts out for good the builds that do not support a cluster version.
 func (r *incarnation) requireVersion(t *loop.Task, v version.Version) error {
-	err := t.Block(time.Minute, func(context.Context) error { return r.dataDir.update(func(m *memory) { m.require(v) }) })
+	err := t.Block(time.Minute, func(context.Context) error {
+		defer r.dataDir.markSegments()
+		return r.dataDir.update(func(m *memory) { m.require(v) })
+	})
 	if err == nil {
 		r.book.transport.Require(uint32(v))
 	}
@@ -42,10 +48,21 @@ func (r *incarnation) requireVersion(t *loop.Task, v version.Version) error {
 
 // keepClusterVersion records that the cluster has reached a version.
 func (f *dataDir) keepClusterVersion(v version.Version) error {
+	defer f.markSegments()
 	return f.update(func(m *memory) {
 		m.require(v)
 		m.ClusterVersion = max(m.ClusterVersion, v)
 	})
+}
+
+// markSegments makes the segments keep 0.2.0 out by themselves, since a restore may be given them without the rest of the data directory.
+// A disk that takes no file must not stop the node, so a failure waits for the next start.
+func (f *dataDir) markSegments() {
+	mark := filepath.Join(segmentsDir, disk.WideMark)
+	_, unlabelled := os.Stat(f.path(ownerFile)) // The volume may not be mounted.
+	if _, missing := os.Stat(f.path(mark)); missing != nil && unlabelled == nil && f.required() >= version.V3 {
+		_ = f.labelSegments(mark, nil)
+	}
 }
 
 // followClusterVersion starts from what the data directory remembers, since the metadata store may be down, and keeps that up to date.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 )
 
 // confirmUpgrade raises the cluster version, which must not have risen by itself.
@@ -58,6 +59,19 @@ func TestTheClusterVersionRisesOnlyWhenConfirmedWithEveryNodeUp(t *testing.T) {
 		require.EqualValues(t, version.Newest, must(at(t, p).Status(bounded(t)))(t).ClusterVersion, p.Name)
 	}
 	run.ok("upgrade", "confirm")
+}
+
+func TestTheSegmentsAloneShutRelease020OutOnceTheUpgradeIsConfirmed(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "2"}})
+	c.awaitAllHealthy(t)
+	for _, p := range c.Nodes() {
+		require.NoFileExists(t, filepath.Join(p.Dir, "segments", disk.WideMark))
+	}
+	c.confirmUpgradeFrom(t, version.V2)
+	for _, p := range c.Nodes() {
+		require.FileExists(t, filepath.Join(p.Dir, "segments", disk.WideMark))
+	}
 }
 
 func TestANewClusterShutsOlderBuildsOut(t *testing.T) {

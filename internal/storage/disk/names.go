@@ -20,6 +20,10 @@ const (
 	spareSuffix   = ".spare"
 )
 
+// WideMark names an empty file, which says that the batches beside it may hold what only cluster version 3 writes.
+// A build that would misread those takes the name for that of a copy in an unknown format, and refuses the directory.
+const WideMark = "0000000000000000-0000000000000000-9.format"
+
 // An identity names a copy's files and is part of each of its frames. The nonce
 // is random and never leaves the node, so neither what a recycled file held
 // before nor anything that a client put in a batch can pass for a frame.
@@ -64,7 +68,7 @@ func listDirectory(fs FS) (listing, error) {
 	var found listing
 	for _, e := range entries {
 		i, written, suffix := parseName(e.Name)
-		if written == 0 {
+		if written == 0 || e.Name == WideMark {
 			continue
 		}
 		if written != format {
