@@ -20,9 +20,9 @@ func newAdmitCommand() *cobra.Command {
 still valid. So a restored cluster takes only the certificates of its initial members, and
 of the nodes that you admit. That goes for new nodes too, however much later they join.
 
-With or without TLS, a node that brings its old disk after a log has resumed waits for this
-command, since the cluster might be a rehearsal. Start that node first: an earlier admission
-does not count.
+With or without TLS, a node that brings its old disk late waits for this command, since the
+cluster might be a rehearsal. A node is late if it was restored after the cluster began, or
+starts over five seconds after that. Start that node first: an earlier admission does not count.
 
 A cluster that was never restored needs no admission.`,
 		Example:           `  switchyard node admit d e --as-node certs/a`,

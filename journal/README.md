@@ -543,7 +543,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [An archive that a log no longer uses stops its restore](bugs/unused-archive-stops-restore.md) | Found by a tester, a loss | Fixed |
 | [A log that a restore never knew comes back after its name was deleted](bugs/missed-log-returns.md) | Found by the simulator, a wrong answer | Fixed |
 | [A later round of a restore enables a log that an earlier round found deleted](bugs/round-forgets-deletion.md) | Found by the simulator, a wrong answer | Fixed |
-| [A restored live disk joins a rehearsal that was started again](bugs/live-disk-joins-rehearsal.md) | Found by a tester, a loss | **Partly fixed** |
+| [A restored live disk joins a rehearsal that was started again](bugs/live-disk-joins-rehearsal.md) | Found by a tester, a loss | Fixed |
 | [A live disk that joins a rehearsal deletes the only copy of some entries](bugs/late-disk-deletes-only-copy.md) | Found in a review, a loss | Fixed |
 | [After a wrong `--from`, a live disk that comes late deletes what it wrote last](bugs/late-ancestor-deletes-its-end.md) | Found in a review, a loss | Fixed |
 | [A live disk that joins a rehearsal deletes what it wrote last](bugs/late-disk-deletes-its-end-in-rehearsal.md) | Found in a review, a loss | Fixed |

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,11 @@ import (
 //
 // If neither has, no byte anywhere tells a rehearsal from the real restore. So the disk waits until the operator of that cluster admits it.
 // An admission from before its start does not count: a rehearsal that follows the runbook admits every name.
+//
+// Only the disks with which the operator has begun a restore need no admission: those that were restored before its founding, and started with its founders.
+
+// startedTogether is how long after the founding a node may start, and still count as started with the founders.
+const startedTogether = 5 * time.Second
 
 // admissionSlack is how long before a node's start an admission still counts, since a script's next command may overtake that start.
 const admissionSlack = 2 * time.Second
@@ -37,14 +43,14 @@ const waitingHeader = "Switchyard-Awaits-Admission"
 
 var (
 	errNobodyAnswers = errors.New("no node of the cluster has answered")
-	errNotAdmitted   = errors.New("the cluster has gone on, and has not admitted this node since it started")
+	errNotAdmitted   = errors.New("the cluster has begun, and has not admitted this node since it started")
 )
 
 // A lateness is an incarnation's part in late arrivals, its own or others'.
 type lateness struct {
 	began, askedForAdmission time.Time
 	awaitsAdmission          atomic.Bool
-	// lateAskers have asked for this node's info since a log went on, and admissions are the 'node admit' commands that it has served.
+	// lateAskers have told this node that they wait to be admitted, and admissions are the 'node admit' commands that it has served.
 	lateAskers, admissions lastTimes
 }
 
@@ -100,18 +106,28 @@ func (r *incarnation) lateProblems() (found []finding.Finding) {
 	return found
 }
 
-func (r *incarnation) askForAdmission(cluster string) {
+func (r *incarnation) askForAdmission(cluster string, resumed bool) {
 	if time.Since(r.askedForAdmission) < complainEvery {
 		return
 	}
 	r.askedForAdmission = time.Now()
 	r.awaitsAdmission.Store(true)
-	r.config.Logger.Warn(fmt.Sprintf("history %s has resumed its logs without this node. If that is your restore, run 'switchyard node admit %s' there now. "+
-		"If it is a rehearsal, stop every node, move the rehearsal's directories away, and restore again", cluster, r.config.Name))
+	done := "begun"
+	if resumed {
+		done = "resumed its logs"
+	}
+	r.config.Logger.Warn(fmt.Sprintf("history %s has %s without this node. If that is your restore, run 'switchyard node admit %s' there now. "+
+		"If it is a rehearsal, stop every node, move the rehearsal's directories away, and restore again", cluster, done, r.config.Name))
 }
 
-// checkLateArrival keeps a restored directory out of a cluster whose logs have gone on, unless their counts agree and it has been admitted.
-// Before any log has gone on, the witnesses and the rebuild deal with older copies. It returns errNobodyAnswers if it could compare nothing.
+// beganWith reports whether this directory was restored before another node joined its cluster, and this node was started by then or just after.
+func (r *incarnation) beganWith(other nodeInfo) bool {
+	staged, err := os.Stat(r.dataDir.path(backupFile))
+	return err == nil && other.Joined > 0 && other.Joined < min(time.Since(staged.ModTime()), time.Since(r.began)+startedTogether)
+}
+
+// checkLateArrival keeps a restored directory out of a cluster that has begun without it, until it has been admitted. If a log has gone on,
+// their counts must agree too. Before that, the witnesses and the rebuild deal with older copies. It returns errNobodyAnswers if it could compare nothing.
 func (r *incarnation) checkLateArrival(cluster string, addresses []string) error {
 	self := r.dataDir.get()
 	if self.Cluster != "" || self.Left.ID == "" {
@@ -122,8 +138,8 @@ func (r *incarnation) checkLateArrival(cluster string, addresses []string) error
 		own = vouch.Record{} // A damaged record gives the disk a new identity anyway.
 	}
 	var (
-		asking                   errgroup.Group
-		answered, late, admitted atomic.Bool
+		asking                            errgroup.Group
+		answered, late, resumed, admitted atomic.Bool
 	)
 	for _, address := range addresses {
 		asking.Go(func() error {
@@ -135,10 +151,13 @@ func (r *incarnation) checkLateArrival(cluster string, addresses []string) error
 			if founder := other.Tickets[self.Node] == self.Ticket; founder || named && age < time.Since(r.began)+admissionSlack {
 				admitted.Store(true)
 			}
+			if !r.beganWith(other) {
+				late.Store(true)
+			}
 			if answered.Store(true); len(other.Own) == 0 {
 				return nil
 			}
-			late.Store(true)
+			resumed.Store(true)
 			var why string
 			switch {
 			case own.Lacks(self.Disk, 0, other.Heard[self.Node]):
@@ -157,8 +176,8 @@ func (r *incarnation) checkLateArrival(cluster string, addresses []string) error
 		return err
 	case !answered.Load():
 		return errNobodyAnswers
-	case late.Load() && !admitted.Load():
-		r.askForAdmission(cluster)
+	case (late.Load() || resumed.Load()) && !admitted.Load():
+		r.askForAdmission(cluster, resumed.Load())
 		return errNotAdmitted
 	}
 	return nil

@@ -66,6 +66,8 @@ type nodeInfo struct {
 	Own []vouch.Counter `json:"own,omitempty"`
 	// Admissions says how long ago this node was told to admit each of some others, if a restored directory is asking.
 	Admissions map[string]time.Duration `json:"admissions,omitempty"`
+	// Joined says how long ago its directory joined the cluster, unless an earlier process did that.
+	Joined time.Duration `json:"joined,omitempty"`
 	// Starting is set until the node has reached its cluster's metadata store.
 	Starting bool `json:"starting,omitempty"`
 
@@ -83,7 +85,7 @@ func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request
 		return
 	}
 	late := asker != "" && r.hasGoneOn(request.Context())
-	if late && request.Header.Get(waitingHeader) != "" {
+	if asker != "" && request.Header.Get(waitingHeader) != "" {
 		r.lateAskers.note(asker)
 	}
 	self := r.dataDir.get()
@@ -100,6 +102,9 @@ func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request
 	}
 	if asker != "" {
 		c.Admissions = r.admissions.ages()
+	}
+	if joined := r.dataDir.joined.Load(); joined != nil {
+		c.Joined = time.Since(*joined)
 	}
 	c.Waiting, c.Lacking = r.dataDir.waiting.Load(), r.dataDir.wholeAs.Load() != self.Disk
 	if moved := r.book.shared.Load(); moved != nil {

@@ -1,6 +1,6 @@
 # A restored live disk joins a rehearsal that was started again
 
-Found by a tester, a loss. **Partly fixed.**
+Found by a tester, a loss. **Fixed.**
 
 - **How it showed.** Four of a rehearsal's five machines were started as they were, beside one live disk that had been restored. The disk joined them, and made two of their disks pass for older copies.
   From then on it was of the rehearsal's history. A restore with `--from` the live history refused it, and told the operator to move it away.
@@ -13,6 +13,9 @@ Found by a tester, a loss. **Partly fixed.**
   So every restored disk that comes after a log has resumed [waits for `node admit`](../../node/late.go), with or without TLS. An admission from before that node's start does not count, since a rehearsal that follows the runbook admits every name.
 - **Its cost.** One more command for a machine that is over five seconds late for a real restore. The cluster serves meanwhile, and `status` and the node's log name the command.
 - **Attack.** A model testing the fix saw `status` advise `node admit` for a retired node, which it no longer does. Noting the admission before the store is asked was tried and undone: a refused command then admitted the disk.
-- **Still open.** A live disk is not asked if the rehearsal has resumed no log, as when it lacks two machines. The rebuild then takes all that the disk holds, but the disk is the rehearsal's from then on.
-  Every node but the initial members joins an ordinary restore in just that way. To ask about all of them would stop every such restore that has no TLS, and was not tried. The marked test is `TestTheRealRestoreTakesALiveDiskThatHasMetAWaitingRehearsal`.
+- **Third fix.** A live disk was not asked if the rehearsal had resumed no log, as when it lacked two machines. Now every disk is asked but those with which the operator began the restore:
+  the ones that were restored before its founding, and started at most five seconds after. Each node measures only ages, so their clocks need not agree. A node that has restarted since the founding no longer knows its age, and the disk is asked.
+- **Its cost.** Without TLS or with an own etcd, an operator who starts the nodes slowly needs one `node admit`. The documented procedure has that step already.
+- **What no question can help.** An operator restores three copies and one live disk, and starts all four together. Every byte and message is as in a real restore of four disks, and that disk could as well be an initial member.
+  To ask there too would add a step to every restore, and a rehearsal's operator would take it as well.
 - **Tests.** `late_disk_test.go`, in `test/e2e`.

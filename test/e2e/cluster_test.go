@@ -84,7 +84,6 @@ func (c *cluster) createLog(t *testing.T, name string, layout *api.Layout, entri
 // restart starts processes that have ended, and waits until the cluster is ready.
 func (c *cluster) restart(t *testing.T, processes ...*localcluster.Process) {
 	t.Helper()
-	defer c.AdmitLateNodes()()
 	for _, p := range processes {
 		require.NoError(t, p.Start())
 	}

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 )
@@ -116,7 +116,7 @@ func TestALateDiskJoinsARestoreOnAnOwnEtcdWithTLS(t *testing.T) {
 		p.Command[slices.Index(p.Command, store)], p.Command[slices.Index(p.Command, identity)] = empty, other
 	}
 	c.startReady(t, c.Nodes()[:2])
-	c.startReady(t, c.Nodes()[2:])
+	c.startLate(t, c.Nodes()[2:]...)
 }
 
 // That etcd's certificate looks like a node's, and nobody admits it to the restored cluster.
@@ -147,7 +147,7 @@ func TestTheRealRestoreTakesALiveDiskThatHasMetARehearsal(t *testing.T) {
 	c.prepareRestore(t, c.Nodes())
 	c.startReady(t, others[:3])
 	c.command(t).ok("node", "admit", "n4", "n5") // The rehearsal follows the runbook.
-	c.startReady(t, others[3:])
+	c.startLate(t, others[3:]...)
 	requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "rehearsed", 1)
 	require.NoError(t, n5[0].Start())
 	awaitComplaint(t, n5[0], "has resumed its logs without this node")
@@ -163,26 +163,12 @@ func TestALateDiskJoinsOnceItIsAdmitted(t *testing.T) {
 	for _, kind := range []string{"embedded", "own etcd"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			config := tolerantCluster(5)
-			restore := func(c *cluster) { c.Kill(); c.prepareRestore(t, c.Nodes()) }
-			if kind == "own etcd" {
-				store := etcdtest.Start(t, etcd.Metadata)
-				config.Metadata, restore = store.Endpoints(), func(c *cluster) { c.restoreOnOwnEtcd(t, store) }
-			}
-			c := start(t, config)
-			c.createLog(t, "orders", on("n1", "n2", "n5"), "first")
-			c.awaitAllHealthy(t)
-			c.awaitManifests(t, `"orders"`)
+			c := restoredButStopped(t, kind)
 			run, n5 := c.command(t), c.Node("n5")
-
-			restore(c)
 			c.startReady(t, c.Nodes()[:4])
 			requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "second", 1)
 			require.NoError(t, n5.Start())
-			await(t, "the status asks about n5", func() bool {
-				status, _, _ := run.run([]string{"status"})
-				return strings.Contains(status, "'switchyard node admit n5'")
-			})
+			c.awaitAdmissionAdvice(t, "n5")
 			awaitComplaint(t, n5, "'switchyard node admit n5'")
 			run.ok("node", "admit", "n5")
 			require.NoError(t, n5.WaitReady(bounded(t)))
@@ -226,9 +212,6 @@ func TestADiskThatComesBeforeAnyLogHasResumedNeedsNoAdmission(t *testing.T) {
 // The rehearsal has copies of three disks, and waits for a fourth.
 func TestTheRealRestoreTakesALiveDiskThatHasMetAWaitingRehearsal(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "live-disk-joins-rehearsal") {
-		return
-	}
 	c := start(t, tolerantCluster(5))
 	c.createLog(t, "orders", on("n1", "n2", "n4"), "first")
 	c.awaitAllHealthy(t)
@@ -247,4 +230,52 @@ func TestTheRealRestoreTakesALiveDiskThatHasMetAWaitingRehearsal(t *testing.T) {
 	liveDisks(copied...)
 	c.restore(t, c.Nodes(), "--from", live)
 	c.requireAgreement(t, "orders", []string{"first"})
+}
+
+// Two of five machines are missing, so no log resumes. With an own etcd, the first node founds the cluster alone.
+func TestADiskThatStartsLongAfterTheFoundersWaitsThoughNoLogHasResumed(t *testing.T) {
+	t.Parallel()
+	for kind, founders := range map[string]int{"embedded": 3, "own etcd": 1} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			c := restoredButStopped(t, kind)
+			c.startReady(t, c.Nodes()[:founders])
+			time.Sleep(5 * time.Second) // A node that starts sooner counts as started with them.
+			admit := []string{"node", "admit"}
+			for _, p := range c.Nodes()[founders:] {
+				require.NoError(t, p.Start())
+				awaitComplaint(t, p, "has begun without this node")
+				admit = append(admit, p.Name)
+			}
+			c.awaitAdmissionAdvice(t, "n5")
+			c.command(t).ok(admit...)
+			require.NoError(t, c.WaitReady(bounded(t)))
+			requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "second", 1)
+		})
+	}
+}
+
+// restoredButStopped returns five restored nodes, whose store is "embedded" or an "own etcd". Their log "orders" has one entry.
+func restoredButStopped(t *testing.T, kind string) *cluster {
+	t.Helper()
+	config := tolerantCluster(5)
+	restore := func(c *cluster) { c.Kill(); c.prepareRestore(t, c.Nodes()) }
+	if kind == "own etcd" {
+		store := etcdtest.Start(t, etcd.Metadata)
+		config.Metadata, restore = store.Endpoints(), func(c *cluster) { c.restoreOnOwnEtcd(t, store) }
+	}
+	c := start(t, config)
+	c.createLog(t, "orders", on("n1", "n2", "n5"), "first")
+	c.awaitAllHealthy(t)
+	c.awaitManifests(t, `"orders"`)
+	restore(c)
+	return c
+}
+
+func (c *cluster) awaitAdmissionAdvice(t *testing.T, node string) {
+	t.Helper()
+	await(t, "the status asks about "+node, func() bool {
+		status, _, _ := c.command(t).run([]string{"status"})
+		return strings.Contains(status, "'switchyard node admit "+node+"'")
+	})
 }

@@ -42,7 +42,7 @@ func TestAMachineThatIsLateForARestoreErasesNoEntriesOnEtcd(t *testing.T) {
 			require.NoError(t, late.Wipe())
 			require.NoError(t, os.Rename(oldDisk, late.Dir))
 			cmd.ok("metadata", "restore", backup, "--name", late.Name, "--dir", late.Dir)
-			c.restart(t, late)
+			c.startLate(t, late)
 			c.awaitEtcdWhole(t)
 			swap(t, log, "etcd")
 			c.Kill() // Nothing is left in any cache.

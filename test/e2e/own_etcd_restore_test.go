@@ -136,9 +136,10 @@ func restoreEmptyDisksOfAnOlderEtcd(t *testing.T, oneFirst bool) {
 		require.NoError(t, rest[0].Start())
 		awaitComplaint(t, rest[0], "msg=ready")
 		outliveTheWindow()
-		rest = rest[1:]
+		c.startLate(t, rest[1:]...)
+	} else {
+		c.restart(t, rest...)
 	}
-	c.restart(t, rest...)
 	awaitProblem(t, dial(t, c.Endpoints()), "n1 or n2 may have held a later part of it")
 }
 

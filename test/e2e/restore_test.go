@@ -33,13 +33,19 @@ func (c *cluster) restore(t *testing.T, nodes []*localcluster.Process, args ...s
 // startReady starts some nodes, and waits for those alone.
 func (c *cluster) startReady(t *testing.T, nodes []*localcluster.Process) {
 	t.Helper()
-	defer c.AdmitLateNodes()()
 	for _, p := range nodes {
 		require.NoError(t, p.Start())
 	}
 	for _, p := range nodes {
 		require.NoError(t, p.WaitReady(bounded(t)))
 	}
+}
+
+// startLate is [cluster.startReady] for restored nodes that come after the others, and so may ask to be admitted.
+func (c *cluster) startLate(t *testing.T, nodes ...*localcluster.Process) {
+	t.Helper()
+	defer c.AdmitLateNodes()()
+	c.startReady(t, nodes)
 }
 
 func (c *cluster) prepareRestore(t *testing.T, nodes []*localcluster.Process, args ...string) {
@@ -149,7 +155,7 @@ func TestWritersOutlastARebuildThatWaitsForLateNodes(t *testing.T) {
 	running := command{t: t, endpoints: c.Endpoints()[:3]}
 	require.Contains(t, running.fails("trim", "orders", "--before", "1", "--timeout", undecided.String()), "read-only")
 	require.Contains(t, running.fails("log", "create", "other", "--timeout", undecided.String()), "a node that has not answered")
-	c.restart(t, c.Nodes()[3:]...)
+	c.startLate(t, c.Nodes()[3:]...)
 	load.advance()
 	c.requireAgreement(t, "orders", load.finish())
 
@@ -251,7 +257,7 @@ func TestARestoreDoesNotGoOnByTheWordOfAnOlderDisk(t *testing.T) {
 	c.prepareRestore(t, c.Nodes())
 	c.restart(t, c.Nodes()[:4]...)
 	c.awaitProblem(t, "because n5 may hold a later part of it")
-	c.restart(t, n5)
+	c.startLate(t, n5)
 	requireNoAppend(t, log)
 	c.awaitProblem(t, "n5 may have held a later part of it")
 }

@@ -390,7 +390,7 @@ var (
 		"the restored cluster refuses the certificates of nodes that you have not named",
 		"retire any that has left for good, and let the others in with 'switchyard node admit %[1]s'")
 	NodeLate = kind("NODE_LATE", Cause, Node,
-		"%[1]s has come after the restored logs resumed, and waits to be admitted",
+		"%[1]s has come after the restore began, and waits to be admitted",
 		"unless this cluster is a rehearsal, run 'switchyard node admit %[1]s'")
 	NodeRejoined = kind("NODE_REJOINED", Cause, Node,
 		"%[1]s had retired before the restore, so %[2]s refuses its certificate, but others do not",
