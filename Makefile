@@ -146,7 +146,7 @@ upgrade-from = go -C test test ./e2e -v -count 1 -parallel $(PARALLEL) -timeout 
 upgrade-check: bin/switchyard-66ff66f bin/switchyard-110b5a70 bin/switchyard-a9582569 ## Upgrade from the earlier releases, which it builds from git: cold, and from all but the first also under load and back.
 	$(call upgrade-from,66ff66f,1,DoesNotJoinTheFirstRelease)
 	$(call upgrade-from,110b5a70,1,AnUpgradeCanBeUndone|ARollingUpgrade)
-	$(call upgrade-from,a9582569,2,AnUpgradeCanBeUndone|ARollingUpgradeUnderLoad|AHalfUpgradedCluster)
+	$(call upgrade-from,a9582569,2,AnUpgradeCanBeUndone|ARollingUpgradeUnderLoad|AHalfUpgradedCluster|TheEarlierBuild)
 
 # A simulated cluster runs one goroutine at a time, so the race detector can find only what clusters share, which the
 # sweep shows. The simulator's other tests run without it: with it they take over eight minutes and 20 GB.

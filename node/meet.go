@@ -81,6 +81,9 @@ func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request
 	sameRestore := asker != "" || request.Host == askingHost && r.dataDir.has(backupFile)
 	supports, _ := strconv.ParseUint(request.Header.Get(supportsHeader), 10, 32)
 	if err := r.dataDir.checkBuild("this node", version.Version(supports)); err != nil && sameRestore {
+		if asker != "" {
+			r.outdated.note(asker)
+		}
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}

@@ -40,7 +40,10 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := dataDir.keepZone(config.Zone); err != nil {
+	if err = dataDir.keepZone(config.Zone); err == nil && config.InitialMembers[config.Name] != "" {
+		err = dataDir.prepareToFound()
+	}
+	if err != nil {
 		dataDir.close()
 		return nil, err
 	}

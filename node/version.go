@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loop"
@@ -102,4 +103,18 @@ func (f *dataDir) checkBuild(other string, supports version.Version) error {
 		return fmt.Errorf("%s was restored by a newer release than %s runs: start every node with that release, and the restore goes on", self.Node, other)
 	}
 	return nil
+}
+
+// prepareToFound treats an initial member's directory that 0.2.0 has restored as if this build had, since this node may be the one to fill the store.
+func (f *dataDir) prepareToFound() error {
+	return f.update(func(m *memory) {
+		if m.Cluster == "" && m.Descent != nil {
+			m.require(version.Newest)
+		}
+	})
+}
+
+// outdatedProblems names the nodes that seem down only because their builds are refused.
+func (r *incarnation) outdatedProblems() []finding.Finding {
+	return r.keptOut(&r.outdated, finding.NodeOutdated)
 }

@@ -168,7 +168,7 @@ func TestALateDiskJoinsOnceItIsAdmitted(t *testing.T) {
 			c.startReady(t, c.Nodes()[:4])
 			requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "second", 1)
 			require.NoError(t, n5.Start())
-			c.awaitAdmissionAdvice(t, "n5")
+			c.awaitAdvice(t, "'switchyard node admit n5'")
 			awaitComplaint(t, n5, "'switchyard node admit n5'")
 			run.ok("node", "admit", "n5")
 			require.NoError(t, n5.WaitReady(bounded(t)))
@@ -247,7 +247,7 @@ func TestADiskThatStartsLongAfterTheFoundersWaitsThoughNoLogHasResumed(t *testin
 				awaitComplaint(t, p, "has begun without this node")
 				admit = append(admit, p.Name)
 			}
-			c.awaitAdmissionAdvice(t, "n5")
+			c.awaitAdvice(t, "'switchyard node admit n5'")
 			c.command(t).ok(admit...)
 			require.NoError(t, c.WaitReady(bounded(t)))
 			requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "second", 1)
@@ -272,10 +272,11 @@ func restoredButStopped(t *testing.T, kind string) *cluster {
 	return c
 }
 
-func (c *cluster) awaitAdmissionAdvice(t *testing.T, node string) {
+// awaitAdvice waits until the status command prints a text.
+func (c *cluster) awaitAdvice(t *testing.T, text string) {
 	t.Helper()
-	await(t, "the status asks about "+node, func() bool {
+	await(t, "the status says "+text, func() bool {
 		status, _, _ := c.command(t).run([]string{"status"})
-		return strings.Contains(status, "'switchyard node admit "+node+"'")
+		return strings.Contains(status, text)
 	})
 }

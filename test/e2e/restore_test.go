@@ -50,13 +50,19 @@ func (c *cluster) startLate(t *testing.T, nodes ...*localcluster.Process) {
 
 func (c *cluster) prepareRestore(t *testing.T, nodes []*localcluster.Process, args ...string) {
 	t.Helper()
+	c.prepareRestoreWith(c.command(t), nodes, args...)
+}
+
+func (c *cluster) prepareRestoreWith(run command, nodes []*localcluster.Process, args ...string) {
+	t := run.t
+	t.Helper()
 	var initialMembers []string
 	for _, p := range nodes[:3] {
 		initialMembers = append(initialMembers, p.Name+"="+p.Endpoint)
 	}
 	for _, p := range nodes {
 		require.NoError(t, os.RemoveAll(filepath.Join(p.Dir, "metadata")))
-		c.command(t).ok(append([]string{"metadata", "restore", "--name", p.Name, "--dir", p.Dir}, args...)...)
+		run.ok(append([]string{"metadata", "restore", "--name", p.Name, "--dir", p.Dir}, args...)...)
 		p.Command[slices.Index(p.Command, "--initial-members")+1] = strings.Join(initialMembers, ",")
 	}
 }

@@ -392,6 +392,9 @@ var (
 	NodeLate = kind("NODE_LATE", Cause, Node,
 		"%[1]s has come after the restore began, and waits to be admitted",
 		"unless this cluster is a rehearsal, run 'switchyard node admit %[1]s'")
+	NodeOutdated = kind("NODE_OUTDATED", Cause, Node,
+		"%[1]s is running, but its release is too old for this cluster",
+		"start %[1]s with the release that the other nodes run, and accept no loss meanwhile")
 	NodeRejoined = kind("NODE_REJOINED", Cause, Node,
 		"%[1]s had retired before the restore, so %[2]s refuses its certificate, but others do not",
 		"run 'switchyard node retire %[1]s'")

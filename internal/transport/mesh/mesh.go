@@ -47,6 +47,8 @@ type Config struct {
 	Broken func(node string)
 	// Greeted, if set, is called likewise with the address that a node gives as it connects.
 	Greeted func(node, address string)
+	// Outdated, if set, is called likewise whenever a node is refused for its build.
+	Outdated func(node string)
 }
 
 // A Mesh is an [rpc.Transport]. It is safe for concurrent use.
@@ -130,6 +132,9 @@ func (m *Mesh) refusesBuild(p *peer, h hello) bool {
 	supports, required := max(h.Supports, 1), m.required.Load() // Builds that support only version 1 name none.
 	if supports < required && p.outdated.Swap(h.Epoch.Process) != h.Epoch.Process {
 		m.config.Logger.Warn("refused a peer whose build is too old for this cluster: upgrade it", "peer", h.From, "supports", supports, "required", required)
+	}
+	if supports < required && m.config.Outdated != nil {
+		m.config.Outdated(h.From)
 	}
 	return supports < required
 }
