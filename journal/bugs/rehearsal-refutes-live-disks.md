@@ -14,9 +14,10 @@ Found by a tester of [another fix](abandoned-restore-returns.md), leading to a l
 - **A machine that was not restored** still did the harm after that fix. The restored live disks took its cluster for their own restore, which has the same parent, and joined it.
   A restored directory now joins a cluster that it did not help to found only through a node that has reached the metadata store, which a leftover machine never does.
   If most of a rehearsal's members are started as they are, that is the rehearsal running, and a restored live disk joins it as a late machine.
+- **A machine with an empty disk** knows nobody for a rival, so it kept the rival's count. In the next restore it made the live disk of that name count as an older copy.
+  A rival that has written nothing since it started now says so, and such a machine forgets its count, which protects nothing. `TestANewMachineThatHasMetACloneRefutesNoLiveDisk`, in `test/e2e`, shows it.
 - **Tests.** `TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost`, with a case for each of those, and `TestTheLiveDisksGoOnOnceAClonesMachineHasBeenTakenAway`, in `test/sim`.
   `TestARehearsalsMachineLeavesTheLiveDisksAsTheyAre`, `TestRestoredDisksDoNotJoinARehearsalsMachineThatWasNotRestored` and `TestARehearsalsMachineIsKeptOutOfARestoreIntoAnOwnEtcd`, in `test/e2e`. `rivals_test.go`, in `internal/cluster/vouch`.
 - **Cost.** Optional fields in the counter's file and in a witness's messages.
 - **Still open, and no fix was tried.** A rival that joins late stops the whole cluster until it is taken away and the nodes start again. To serve on would be a guess, since the late disk may be the live one.
-  And a machine with an empty disk knows nobody for a rival, so it keeps the rival's count. In the next restore it makes the live disk of that name count as an older copy. That was shown in the witnesses' model, and not on real processes.
-  The marked tests are `TestARivalThatComesLateStopsNoNodeThatServes` and `TestANewMachineKeepsNoCountOfARival`.
+  A new machine still keeps the count of a rival that has written, or that it had heard before its own restart. The marked test is `TestARivalThatComesLateStopsNoNodeThatServes`.

@@ -14,6 +14,7 @@ import (
 // taken away, the other is as if the two had never met. A refutation by any node that is no rival lasts.
 //
 // No count may get round that through a third node. So after a restore a node passes on and takes no hearsay about another until it has met it.
+// And a machine with an empty disk, which can know nobody for a rival, forgets the count of one that says that it has written nothing.
 
 // An acquaintance is the part of a [State] that finds its rivals.
 type acquaintance struct {
@@ -36,6 +37,21 @@ func (l *State) Rival() string {
 		return ""
 	}
 	return l.refutedBy
+}
+
+// void is for [Message.Void].
+func (l *State) void() *Counter {
+	if l.Rival() == "" || l.wrote() {
+		return nil
+	}
+	return new(l.own.current())
+}
+
+// forgetVoid leaves this disk as if it had never heard from a void incarnation, unless that would cost it older evidence.
+func (l *State) forgetVoid(from string, m *Message) {
+	if m.Void != nil && !l.knew[from] {
+		l.heard[from] = l.heard[from].without(func(c Counter) bool { return byIncarnation(c, *m.Void) == 0 && c.Count <= m.Void.Count })
+	}
 }
 
 func (l *State) met(name string) bool { return !slices.Contains(l.unmet, name) }

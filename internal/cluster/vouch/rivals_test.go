@@ -121,9 +121,6 @@ func TestARivalThatComesLateStopsNoNodeThatServes(t *testing.T) {
 
 // d has an empty disk, so it has nothing by which to know the other c for a rival. It then takes part in the next restore.
 func TestANewMachineKeepsNoCountOfARival(t *testing.T) {
-	if knownbug.Open(t, "rehearsal-refutes-live-disks") {
-		return
-	}
 	w := newWorld("a", "b", "c", "d")
 	rehearsed := w.rehearse("c")
 	live := w.nodes["c"].disk
@@ -137,4 +134,15 @@ func TestANewMachineKeepsNoCountOfARival(t *testing.T) {
 	for _, name := range w.names {
 		assert.False(t, w.verdict(name).Refuted, name)
 	}
+}
+
+// The operator may yet choose the rival's history, and d may then be the only witness of what c wrote.
+func TestANewMachineKeepsTheCountOfARivalThatHasWritten(t *testing.T) {
+	w := newWorld("a", "b", "c", "d")
+	w.nodes["c"].disk, w.nodes["d"].disk = w.rehearse("c"), image{id: w.newID()}
+	w.restore(w.names...)
+	w.nodes["c"].state.wrote = func() bool { return true }
+	w.run(long)
+	require.NotEmpty(t, w.nodes["c"].state.Rival())
+	require.NotEmpty(t, w.nodes["d"].disk.record.Heard["c"])
 }

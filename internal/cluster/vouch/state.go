@@ -59,6 +59,8 @@ type Message struct {
 	Wants []string `cbor:",omitempty"`
 	// Histories are the sender's [Record.Own] and [Record.Before], if either node has not met the other since its restore.
 	Histories []history `cbor:",omitempty"`
+	// Void is the sender's counter, if its incarnation has a rival and has written nothing. See rivals.go.
+	Void *Counter `cbor:",omitempty"`
 
 	// Disk, in an answer, is the identity of the sender's disk, or zero if that has been refuted.
 	Disk uint64 `cbor:",omitempty"`
@@ -95,6 +97,10 @@ type State struct {
 
 	quorum
 	acquaintance
+	// knew has the nodes whose counters here may stand for those of earlier incarnations.
+	knew map[string]bool
+	// wrote reports whether this incarnation has written anything that it must not forget.
+	wrote func() bool
 
 	refutedBy string
 	// lasting is set unless only rivals have refuted the disk.
@@ -108,7 +114,7 @@ type State struct {
 // incarnation must say nothing until its first [State.Record] is on the disk.
 func NewState(name string, disk, incarnation uint64, found Record) *State {
 	l := &State{
-		name: name, heard: map[string]reports{}, peers: map[string]*peer{},
+		name: name, heard: map[string]reports{}, peers: map[string]*peer{}, knew: map[string]bool{}, wrote: func() bool { return false },
 		quorum: quorum{kept: map[string]keptCount{}, unproven: map[uint64]Witnesses{}, sealed: map[uint64][]uint64{}},
 	}
 	l.acquaintance = acquaintance{found.Restore, found.Unmet, found.Before}
@@ -120,7 +126,9 @@ func NewState(name string, disk, incarnation uint64, found Record) *State {
 		l.before = own
 	}
 	l.own = append(l.own, counter)
-	maps.Copy(l.heard, found.Heard)
+	for name, heard := range found.Heard {
+		l.heard[name], l.knew[name] = heard, len(heard) > 0
+	}
 	if slices.ContainsFunc(l.heard[name], l.own.lacks) {
 		l.refutedBy, l.lasting = name, true
 	}
@@ -172,7 +180,7 @@ func (l *State) identity() uint64 {
 
 // Ask returns the question for a node.
 func (l *State) Ask(to string) *Message {
-	question := &Message{Counters: l.counters(l.name, to)}
+	question := &Message{Counters: l.counters(l.name, to), Void: l.void()}
 	if !l.met(to) {
 		question.Histories = l.histories()
 	}
@@ -189,9 +197,10 @@ func (l *State) Answer(from string, question *Message) *Message {
 	// A question without histories does not show whether an unmet node is a rival. Its answer to this node's question will.
 	if !l.findRival(from, question) && (l.met(from) || len(question.Histories) > 0) {
 		l.absorb(from, question.Counters)
+		l.forgetVoid(from, question)
 	}
 	wants := slices.DeleteFunc(slices.Clone(question.Wants), func(name string) bool { return !l.met(name) })
-	answer := &Message{Disk: l.identity(), Counters: l.counters(append([]string{l.name, from}, wants...)...)}
+	answer := &Message{Disk: l.identity(), Counters: l.counters(append([]string{l.name, from}, wants...)...), Void: l.void()}
 	if !l.met(from) || len(question.Histories) > 0 {
 		answer.Histories = l.histories()
 	}
@@ -217,6 +226,8 @@ func (l *State) Hear(from string, answer *Message) {
 		}
 	}
 	l.heard[from] = l.heard[from].without(func(m Counter) bool { return slices.Contains(answer.Holds, m) })
+	l.knew[from] = l.knew[from] || len(answer.Holds) > 0
+	l.forgetVoid(from, answer)
 	p := l.peers[from]
 	p.tried, p.answered, p.heard, p.disk = true, true, l.now, answer.Disk
 	l.noteCompared()

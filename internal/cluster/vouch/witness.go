@@ -112,6 +112,13 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 		Endpoint: e, config: config, state: NewState(e.Name, config.Disk, config.Incarnation, found), asking: map[string]bool{},
 		found: found.Parts, parts: map[string]func() *table{},
 	}
+	if config.Writes != nil {
+		atStart, wrote := config.Writes(), false
+		w.state.wrote = func() bool {
+			wrote = wrote || config.Writes() != atStart // The number goes back when a member stops.
+			return wrote
+		}
+	}
 	w.keepFound()
 	w.state.Restored(config.Restore)
 	if config.ByHand {
@@ -204,6 +211,7 @@ func (w *Witness) count(t *loop.Task) {
 			before := writes
 			writes = w.config.Writes()
 			w.resting = writes == before
+			w.state.wrote()
 		}
 		if w.tickAckQueue() {
 			w.resting = false
@@ -226,7 +234,7 @@ func (w *Witness) advance(t *loop.Task) {
 	for _, name := range w.state.nodes {
 		w.ask(name)
 	}
-	if !w.resting {
+	if !w.resting && w.state.void() == nil {
 		w.tell(w.state.nodes, false)
 	}
 }
@@ -306,6 +314,9 @@ func (w *Witness) settle() {
 		w.save()
 	}
 	w.releaseAcknowledgements()
+	if w.state.Rival() != "" {
+		w.state.wrote() // The members are about to stop.
+	}
 	if w.state.lasting && !w.refuted {
 		w.refuted = true
 		w.config.Refuted(w.Verdict(Group{}).Why)
