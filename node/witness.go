@@ -94,12 +94,16 @@ func (r *incarnation) unrefuted(incarnation uint64, nodes []string, majority int
 	return r.witness != nil && r.witness.Unrefuted(incarnation, nodes, majority)
 }
 
-// Compared, Intact and Rival implement [recovery.Witness]. The engine starts before the witness does.
+// Compared, Intact, ProvenUpToRestore and Rival implement [recovery.Witness]. The engine starts before the witness does.
 func (r *incarnation) Compared(nodes []string) bool {
 	return r.witness != nil && r.witness.Compared(nodes)
 }
 
 func (r *incarnation) Intact(nodes []string) bool { return r.witness != nil && r.witness.Intact(nodes) }
+
+func (r *incarnation) ProvenUpToRestore() bool {
+	return r.witness != nil && r.witness.ProvenUpToRestore()
+}
 
 func (r *incarnation) Rival() string {
 	if r.witness == nil {

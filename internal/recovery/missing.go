@@ -112,7 +112,7 @@ func (r *Rebuilder) serveEpoch(t *loop.Task, _ string, req *epochRequest) (*epoc
 	if req.Incarnation != r.peers.Get(r.Name).Incarnation {
 		return nil, errors.New("the node has restarted")
 	}
-	if r.witness != nil && !r.witness.Intact(req.Roster) {
+	if r.witness != nil && !r.witness.Intact(req.Roster) && !r.witness.ProvenUpToRestore() {
 		return &epochReply{Unvouched: true}, nil
 	}
 	r.manifest.EarlierEpoch = r.manifest.unrecordedEpoch()

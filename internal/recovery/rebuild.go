@@ -115,6 +115,8 @@ type Witness interface {
 	Compared(nodes []string) bool
 	// Intact reports whether the disk is known to hold all that it acknowledged together with any of some nodes, even one that is gone.
 	Intact(nodes []string) bool
+	// ProvenUpToRestore reports whether the disk is known to hold all that it acknowledged before this restore.
+	ProvenUpToRestore() bool
 	// Rival names a node whose disk and this one refute each other, if there is one.
 	Rival() string
 }

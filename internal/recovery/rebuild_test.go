@@ -129,6 +129,8 @@ type scenario struct {
 
 func (s *scenario) Compared([]string) bool { return !s.unheard }
 
+func (s *scenario) ProvenUpToRestore() bool { return false }
+
 func (s *scenario) Rival() string { return "" }
 
 func (s *scenario) Intact([]string) bool { return !s.unheard }

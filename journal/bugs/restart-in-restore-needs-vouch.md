@@ -1,8 +1,10 @@
 # A node that restarts early in a restore without one machine needs `node vouch`
 
-Found by a tester, an outage. **Open.**
+Found by a tester, an outage. **Fixed.**
 
-- **How it shows.** Five nodes are restored without one, and another restarts in the first seconds. Every log stays read-only until the missing machine returns or `node vouch` is run. `status` names that command, and nothing is lost by it.
-- **Cause.** Read from the code, and not proven. With a machine absent, a disk counts as intact only if witnesses prove its last incarnation (`vouch.State.Intact`). An incarnation has none while the restored store has under four members.
-- **Not tried.** There was no time to test a change to what proves a disk, and a wrong one could lose entries.
-- **Tests.** `TestARestoreWithoutOneOfFiveMachinesGoesOnThoughAnotherRestarts`, in `test/sim`, which is marked.
+- **How it showed.** Five nodes are restored without one, and another restarts in the first seconds. Every log stayed read-only until the missing machine returned or `node vouch` was run.
+- **Cause.** With a machine absent, a disk counted as intact only if witnesses proved its last incarnation (`vouch.State.Intact`). An incarnation has none while the restored store has under four members.
+- **Fix.** A log that has not resumed has acknowledged nothing since the restore. So a disk records its last incarnation before the restore, and the rebuild takes a proof of that one too. The next restore records another.
+  The check of revoked tokens still needs the last incarnation, since a token may have been revoked in it.
+- **Cost.** An optional field in the counter's file.
+- **Tests.** `TestARestoreWithoutOneOfFiveMachinesGoesOnThoughAnotherRestarts`, in `test/sim`. `TestOnlyTheLastIncarnationBeforeARestoreProvesADiskForIt`, in `internal/cluster/vouch`.

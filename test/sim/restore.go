@@ -294,7 +294,7 @@ func (w *world) canRestoreWithout(missing *machine) bool {
 		}
 	}
 	for _, name := range names {
-		if m := w.machine(name); m != missing && (m.node == nil || !m.node.Intact(names)) {
+		if m := w.machine(name); m != missing && (m.node == nil || !m.node.Intact(names) && !m.node.ProvenUpToRestore()) {
 			return false
 		}
 	}

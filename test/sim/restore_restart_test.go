@@ -3,15 +3,10 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 func TestARestoreWithoutOneOfFiveMachinesGoesOnThoughAnotherRestarts(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "restart-in-restore-needs-vouch") {
-		return
-	}
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(3 * time.Second)
 		n4, lost := s.machine("n4"), s.machine("n5")

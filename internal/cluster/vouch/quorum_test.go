@@ -111,3 +111,19 @@ func TestOnlyADiskFromAfterASealAnswersForTheCopyAlone(t *testing.T) {
 	w.restartFrom("a", before)
 	require.False(t, w.nodes["a"].state.HadSealed(incarnation, 7))
 }
+
+func TestOnlyTheLastIncarnationBeforeARestoreProvesADiskForIt(t *testing.T) {
+	w, _ := fiveNodes()
+	w.kill("e")
+	w.restore(w.names[:4]...)
+	w.nodes["a"].state.SetWitnesses(nil) // The new store has three members.
+	w.run(1)
+	w.start("a")
+	w.run(1)
+	require.False(t, w.nodes["a"].state.Intact(w.names))
+	require.True(t, w.nodes["a"].state.ProvenUpToRestore())
+
+	w.restore(w.names[:4]...)
+	w.run(1)
+	require.False(t, w.nodes["a"].state.ProvenUpToRestore(), "the logs may have gone on without witnesses")
+}

@@ -22,12 +22,16 @@ type acquaintance struct {
 	restore uint64
 	unmet   []string
 	before  history
+	brought uint64
 }
 
 // Restored gives the ID of the disk's last restore, or zero. It is called before the first [State.Record].
 func (l *State) Restored(id uint64) {
 	if id != l.restore {
 		l.acquaintance = acquaintance{restore: id, unmet: without(slices.Sorted(maps.Keys(l.heard)), l.name)}
+		if len(l.own) > 1 {
+			l.brought = l.own[len(l.own)-2].Incarnation
+		}
 	}
 }
 

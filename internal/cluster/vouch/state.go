@@ -33,6 +33,8 @@ type Record struct {
 	Restore uint64    `cbor:",omitempty"`
 	Unmet   []string  `cbor:",omitempty"`
 	Before  []Counter `cbor:",omitempty"`
+	// Brought is the disk's last incarnation before that restore, if it had one.
+	Brought uint64 `cbor:",omitempty"`
 }
 
 // Counters returns what has been heard, by node.
@@ -117,7 +119,7 @@ func NewState(name string, disk, incarnation uint64, found Record) *State {
 		name: name, heard: map[string]reports{}, peers: map[string]*peer{}, knew: map[string]bool{}, wrote: func() bool { return false },
 		quorum: quorum{kept: map[string]keptCount{}, unproven: map[uint64]Witnesses{}, sealed: map[uint64][]uint64{}},
 	}
-	l.acquaintance = acquaintance{found.Restore, found.Unmet, found.Before}
+	l.acquaintance = acquaintance{found.Restore, found.Unmet, found.Before, found.Brought}
 	counter := Counter{Disk: disk, Incarnation: incarnation}
 	if own := history(found.Own); len(own) > 0 && own.current().Disk == disk {
 		l.own, l.compared, counter.Boot = own.since(found.Compared), found.Compared, own.current().Boot+1

@@ -82,6 +82,10 @@ func (l *State) Intact(names []string) bool {
 		len(l.own) > 1 && l.Proven(l.own[len(l.own)-2].Incarnation)
 }
 
+// ProvenUpToRestore is the second half of [State.Intact], for what the disk acknowledged before its last restore. That is all that counts
+// in a log which has not resumed. The incarnations since may have had no witnesses, as the new store began with three members.
+func (l *State) ProvenUpToRestore() bool { return l.Proven(l.brought) }
+
 // mayHaveRun reports whether the disk remembers an incarnation, or has forgotten its first ones.
 func (l *State) mayHaveRun(incarnation uint64) bool {
 	return l.own[0].Boot > 0 || slices.ContainsFunc(l.own, func(m Counter) bool { return m.Incarnation == incarnation })

@@ -173,6 +173,9 @@ func (w *Witness) Compared(names []string) bool { return w.state.Compared(names)
 // Intact is [State.Intact].
 func (w *Witness) Intact(names []string) bool { return w.state.Intact(names) }
 
+// ProvenUpToRestore is [State.ProvenUpToRestore].
+func (w *Witness) ProvenUpToRestore() bool { return w.state.ProvenUpToRestore() }
+
 // Err says why the count is not advancing, if it is not.
 func (w *Witness) Err() error { return w.err }
 
