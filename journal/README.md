@@ -697,7 +697,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A copier refuses an encrypted backup in which 0.2.0 has replaced a part](bugs/smaller-encrypted-part-refused.md) | Found by a model testing the fixes to backups, a refusal | Fixed |
 | [A lost archive directory blocks a new archive on another volume](bugs/lost-archive-blocks-new-one.md) | Found by a model testing the fixes to backups, a stall | Fixed |
 | [`purge-archives` waits in silence while the next archive is unreadable](bugs/purge-waits-in-silence.md) | Found by a model testing the fixes to archives, a stall | Fixed |
-| [A restore stops if two of its three initial members are older copies](bugs/older-founders-stop-restore.md) | Found by the restore stories, a stall | **Open** |
+| [A restore stops if two of its three initial members are older copies](bugs/older-founders-stop-restore.md) | Found by the restore stories, a stall | **Partly fixed** |
 | [`node retire --wait` calls a dead node's retirement stuck while all is well](bugs/retirement-called-stuck.md) | Found by a model testing the core, a wrong status | Fixed |
 | [A damaged `segments/owner` stops its node at every start](bugs/damaged-owner-stops-node.md) | Found by a model testing the core, a crash | Fixed |
 | [A swap to `etcd` raises a log to more replicas than there are nodes](bugs/etcd-swap-takes-five-replicas.md) | Found by a model testing the core, a missing refusal | Fixed |

@@ -64,6 +64,8 @@ type nodeInfo struct {
 	Heard map[string][]vouch.Counter `json:"heard,omitempty"`
 	// Own has its disk's counters, if a restored directory is asking and a log has gone on. See [incarnation.checkLateArrival].
 	Own []vouch.Counter `json:"own,omitempty"`
+	// Brought has those counters while it is restored and has no cluster. See founders.go.
+	Brought []vouch.Counter `json:"brought,omitempty"`
 	// Admissions says how long ago this node was told to admit each of some others, if a restored directory is asking.
 	Admissions map[string]time.Duration `json:"admissions,omitempty"`
 	// Joined says how long ago its directory joined the cluster, unless an earlier process did that.
@@ -101,6 +103,8 @@ func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request
 		c.Heard = recorded.Counters()
 		if late {
 			c.Own = recorded.Own
+		} else if self.Cluster == "" && self.Backup != "" {
+			c.Brought = brought(self.Disk, recorded)
 		}
 	}
 	if asker != "" {
@@ -240,7 +244,16 @@ func (r *incarnation) findCluster() error {
 				tickets[nodeInfo.Node], retired = nodeInfo.Ticket, append(retired, nodeInfo.Retired...)
 			}
 		}
-		if _, initialMember := c.InitialMembers[c.Name]; initialMember && len(tickets) == len(c.InitialMembers) {
+		_, initialMember := c.InitialMembers[c.Name]
+		switch older := olderFounders(nodeInfos); {
+		case !initialMember || len(tickets) != len(c.InitialMembers):
+		case slices.Contains(older, c.Name):
+			if err := r.renewBeforeFounding(); err != nil {
+				return err
+			}
+		case len(older) > 0:
+			errs = append(errs, fmt.Errorf("%s is an older copy, and takes a new identity once it reaches all the initial members", older[0]))
+		default:
 			founded := found(c.InitialMembers, tickets, backup)
 			if founded.Retired = retired; backup != "" {
 				founded.descend(descent)

@@ -12,10 +12,20 @@ import (
 
 func TestARestoresStoreComesUpThoughTwoInitialMembersAreOlderCopies(t *testing.T) {
 	t.Parallel()
+	restoreOlderFounders(t, 3, 2)
+}
+
+// Only n4 knows, and it speaks to the others only once they have founded the store.
+func TestARestoresStoreComesUpThoughAllInitialMembersAreOlderCopies(t *testing.T) {
+	t.Parallel()
 	if knownbug.Sometimes(t, "older-founders-stop-restore") {
 		return
 	}
-	c := start(t, tolerantCluster(3))
+	restoreOlderFounders(t, 4, 3)
+}
+
+func restoreOlderFounders(t *testing.T, nodes, copies int) {
+	c := start(t, tolerantCluster(nodes))
 	log := c.createLog(t, "orders", nil, "first")
 	older := c.copyDisks(t)
 	c.restart(t, c.Nodes()...)
@@ -23,7 +33,7 @@ func TestARestoresStoreComesUpThoughTwoInitialMembersAreOlderCopies(t *testing.T
 	outliveTheWindow()
 
 	c.Kill()
-	older(c.Nodes()[:2]...)
+	older(c.Nodes()[:copies]...)
 	c.prepareRestore(t, c.Nodes())
 	for _, p := range c.Nodes() {
 		require.NoError(t, p.Start())

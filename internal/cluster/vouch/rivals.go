@@ -28,7 +28,7 @@ type acquaintance struct {
 // Restored gives the ID of the disk's last restore, or zero. It is called before the first [State.Record].
 func (l *State) Restored(id uint64) {
 	if id != l.restore {
-		l.acquaintance = acquaintance{restore: id, unmet: without(slices.Sorted(maps.Keys(l.heard)), l.name)}
+		l.acquaintance = acquaintance{restore: id, before: l.replaced, unmet: without(slices.Sorted(maps.Keys(l.heard)), l.name)}
 		if len(l.own) > 1 {
 			l.brought = l.own[len(l.own)-2].Incarnation
 		}

@@ -146,3 +146,13 @@ func TestANewMachineKeepsTheCountOfARivalThatHasWritten(t *testing.T) {
 	require.NotEmpty(t, w.nodes["c"].state.Rival())
 	require.NotEmpty(t, w.nodes["d"].disk.record.Heard["c"])
 }
+
+// a was found to be an older copy before the restore's founding.
+func TestADiskThatIsRenewedForARestoreStillFindsItsRival(t *testing.T) {
+	w := newWorld("a", "c")
+	w.nodes["c"].disk = w.rehearse("c")
+	w.nodes["a"].disk.id = w.newID()
+	w.restore(w.names...)
+	w.run(long)
+	require.Equal(t, "a", w.nodes["c"].state.Rival())
+}

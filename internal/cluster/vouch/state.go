@@ -99,6 +99,8 @@ type State struct {
 
 	quorum
 	acquaintance
+	// replaced is the disk's history under its last identity, if this incarnation is the first under a new one.
+	replaced history
 	// knew has the nodes whose counters here may stand for those of earlier incarnations.
 	knew map[string]bool
 	// wrote reports whether this incarnation has written anything that it must not forget.
@@ -124,7 +126,7 @@ func NewState(name string, disk, incarnation uint64, found Record) *State {
 	if own := history(found.Own); len(own) > 0 && own.current().Disk == disk {
 		l.own, l.compared, counter.Boot = own.since(found.Compared), found.Compared, own.current().Boot+1
 		l.inherit(found, l.own)
-	} else if len(l.unmet) > 0 && len(l.before) == 0 {
+	} else if l.replaced = own; len(l.unmet) > 0 && len(l.before) == 0 {
 		l.before = own
 	}
 	l.own = append(l.own, counter)
@@ -155,7 +157,8 @@ func (l *State) Tick(ticks int) { l.now += ticks }
 
 // Record returns what to write next, with the count one further.
 func (l *State) Record() Record {
-	r := Record{Own: slices.Clone(l.own), Compared: l.compared, Heard: maps.Clone(l.heard), Restore: l.restore, Unmet: l.unmet, Before: l.before}
+	r := Record{Own: slices.Clone(l.own), Compared: l.compared, Heard: maps.Clone(l.heard)}
+	r.Restore, r.Unmet, r.Before, r.Brought = l.restore, l.unmet, l.before, l.brought
 	r.Own[len(r.Own)-1].Count++
 	l.recorded = history(r.Own).current().Count
 	l.record(&r)
