@@ -237,7 +237,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | What a user saw | Which | State |
 |---|---|---|
 | [One node on an older copy of its directory loses acknowledged entries, and forks Raft](bugs/older-disk-decides.md) | LIM1, a loss | Fixed |
-| [A machine that was replaced starts again, and ends or refutes its replacement](bugs/replaced-machine-returns.md) | Found by a tester, an outage | **Partly fixed** |
+| [A machine that was replaced starts again, and ends or refutes its replacement](bugs/replaced-machine-returns.md) | Found by a tester, an outage | Fixed |
 | [A moved node's address is saved before its count](bugs/address-saved-before-count.md) | Found in a review, a hang | Fixed |
 | [0.1.0 opens a later build's directories, and refuses a true retry](bugs/old-build-opens-new-directories.md) | Found in a review, a wrong answer | Fixed |
 | [Two builds that are both called "unknown" pass for one](bugs/unnamed-builds-pass-for-one.md) | Found in a review, a wrong answer | Fixed |

@@ -35,6 +35,7 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 			}
 			return r.engine.Witnesses()
 		},
+		Moved:       len(self.FormerAddresses) > 0,
 		ByHand:      r.vouchedBefore,
 		Informed:    r.engine.Store.Loaded,
 		SealExposed: func() []uint64 { return r.replica.SealOwn(r.engine.ExposedCopies()) },

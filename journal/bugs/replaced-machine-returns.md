@@ -1,6 +1,6 @@
 # A machine that was replaced starts again, and ends or refutes its replacement
 
-Found by a tester of the core, an outage that needs an operator. **Partly fixed.**
+Found by a tester of the core, an outage that needs an operator. **Fixed.**
 
 - **How it showed.** A node was replaced under its name at a new address. Later the old machine booted, with its old settings, and the healthy replacement exited.
   If the directory had been copied to the new machine, the intact copy also gave up its identity for good. With two such machines, three nodes lost their store, and a log on five needed `accept-loss`.
@@ -20,12 +20,10 @@ Found by a tester of the core, an outage that needs an operator. **Partly fixed.
   Those 5 s count from a peer's last answer. At first they did not, so one lost answer passed a peer that had long disputed the name.
 - **Third fix.** In 3 runs of 20 on busy cores, a power cut just after the move left the old machine waiting and never refused. A peer saved the new address and the copy's count in either order, and the refusal needs both.
   That is the cause by reasoning only, since 75 runs on idle cores passed. A peer now asks for the count and saves it before it saves the address.
-- **What remains, and loses nothing.** The replacement runs on a copy, neither it nor any peer that knows of the move answers, and a peer that has missed the move is up. To that peer and the old machine, this is exactly a restart.
-  The two answer nothing, since nobody vouches for their disks, and the old machine ends once an informed peer is up. The copy then counts as a replaced disk, and is filled again from the other replicas.
-  It keeps its files. If the other replicas have lost theirs, the log stops, and `accept-loss` keeps every entry that the copy holds.
-  The marked test is `TestAReplacementKeepsItsIdentityThoughTheOldMachineMeetsAPeerThatMissedTheMove`.
+- **Fourth fix.** If only a peer that had missed the move was up, the old machine told it a count, and the intact copy then counted as a lost disk. To those two, that is exactly a restart.
+  But the old machine writes nothing and never reaches the store, and [its counts now show that](../../internal/cluster/vouch/idle.go). A directory that has moved pardons such counts. Both machines must run this release.
 - **Considered.** A node could stay mute until a peer of every majority has answered. But an ordinary restart beside dead nodes looks the same, and there it must be a witness and take `node vouch`.
-  The copy could ignore a count from its old address. But that count is also the only proof against a copy that was taken before the old machine's last run.
-- **Tests.** All of `replaced_machine_test.go` and `replaced_unheard_test.go` in `test/e2e`, and of `node/namesake_test.go`.
+  The copy could ignore every count from its old address. But one of those is the only proof against a copy that was taken before the old machine's last run.
+- **Tests.** All of `replaced_machine_test.go` and `replaced_unheard_test.go` in `test/e2e`, of `node/namesake_test.go`, and of `idle_test.go` in `internal/cluster/vouch`.
 - **Cost.** With the embedded store, a request to each peer at a start, a second if one voter of three or two of five are silent, and up to a second, three times, if a node's former address is silent. `node.json` has two new optional fields, and the node info one.
   A node that is put back at its old address on a directory from before its move is refused, where it caught up. At any other address it still does.

@@ -19,7 +19,6 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -43,7 +42,7 @@ func (c *missedMove) dial(t *testing.T, endpoints ...string) *client.Client {
 	return dialed
 }
 
-func startMissedMove(t *testing.T, config localcluster.Config) *missedMove {
+func startMissedMove(t *testing.T, config localcluster.Config, beforeThePowerFails ...func(*missedMove)) *missedMove {
 	config.Nodes, config.NodeArgs = 5, []string{"--repair-after", "1h"}
 	c := &missedMove{cluster: &cluster{Cluster: localtest.Start(t, config)}}
 	c.client = c.dial(t, c.Endpoints()...)
@@ -75,6 +74,9 @@ func startMissedMove(t *testing.T, config localcluster.Config) *missedMove {
 	moveLog("n3", "n1", "n2")
 	c.awaitAddress(t, c.Node("n3"), "n1", "n2", "n4")
 	await(t, "n4 has heard the copy's count", func() bool { return refutes(t, c.Node("n4"), c.old) })
+	for _, step := range beforeThePowerFails {
+		step(c)
+	}
 	c.Kill()
 	require.NoError(t, c.Node("n5").Start())
 	return c
@@ -147,32 +149,49 @@ func TestNothingIsLostIfAReplacedMachineMeetsOnlyAPeerThatMissedTheMove(t *testi
 	}
 	t.Run("and the other replicas have lost their copies", func(t *testing.T) {
 		t.Parallel()
-		c := startMissedMove(t, localcluster.Config{})
-		c.meet(t)
-		// A replica that has no record of its copy has acknowledged only what all three had synced. The log may then rightly end where n3's copy does.
-		undecidable := c.wouldMissItsCopy(t, c.Node("n1")) && c.wouldMissItsCopy(t, c.Node("n2"))
-		// The last entries may have been acknowledged by n1 and n2 alone.
-		copies := must(filepath.Glob(filepath.Join(c.Node("n3").Dir, "segments", "*.copy")))(t)
-		for !slices.ContainsFunc(copies, func(file string) bool { return fileHas(file, entryAt(c.acknowledged.Load()-1)) }) {
-			require.Positive(t, c.acknowledged.Add(-1))
-		}
-		for _, file := range must(filepath.Glob(filepath.Join(c.Dir(), "n[12]", "segments", "*.copy")))(t) {
-			require.NoError(t, os.Remove(file))
-		}
-		c.restart(t, c.Node("n3"), c.Node("n1"), c.Node("n2"))
-		await(t, "the copy counts as a replaced disk", func() bool { return fileHas(c.Node("n3").Log, "is an older copy") })
-		var advice string
-		await(t, "accept-loss says what to run", func() (found bool) {
-			output, _, _ := c.command(t).run([]string{"log", "accept-loss", "orders", "--from", "0"})
-			_, advice, found = strings.Cut(output, "  switchyard ")
-			return found || !undecidable && strings.HasPrefix(output, "nothing is lost")
-		})
-		if advice != "" {
-			c.command(t).ok(strings.Fields(advice)...)
-		}
-		c.client = c.dial(t, c.Endpoints()...)
-		c.requireAcknowledged(t)
+		startMissedMove(t, localcluster.Config{}).loseTheOtherCopies(t)
 	})
+	t.Run("and the other replicas know that they have lost their copies", func(t *testing.T) {
+		t.Parallel()
+		c := startMissedMove(t, localcluster.Config{}, func(c *missedMove) {
+			await(t, "n1 and n2 have recorded their copies", func() bool { return c.othersWouldMissTheirCopies(t) })
+		})
+		require.True(t, c.loseTheOtherCopies(t), "no loss was reported")
+	})
+}
+
+func (c *missedMove) othersWouldMissTheirCopies(t *testing.T) bool {
+	return c.wouldMissItsCopy(t, c.Node("n1")) && c.wouldMissItsCopy(t, c.Node("n2"))
+}
+
+// loseTheOtherCopies requires every acknowledged entry, unless a loss is reported. Then it requires all that n3 holds.
+func (c *missedMove) loseTheOtherCopies(t *testing.T) (reported bool) {
+	c.meet(t)
+	// A replica that has no record of its copy has acknowledged only what all three had synced. The log may then rightly end where n3's copy does.
+	undecidable := c.othersWouldMissTheirCopies(t)
+	// The last entries may have been acknowledged by n1 and n2 alone.
+	held, copies := c.acknowledged.Load(), must(filepath.Glob(filepath.Join(c.Node("n3").Dir, "segments", "*.copy")))(t)
+	for ; !slices.ContainsFunc(copies, func(file string) bool { return fileHas(file, entryAt(held-1)) }); held-- {
+		require.Greater(t, held, int64(1))
+	}
+	for _, file := range must(filepath.Glob(filepath.Join(c.Dir(), "n[12]", "segments", "*.copy")))(t) {
+		require.NoError(t, os.Remove(file))
+	}
+	c.restart(t, c.Node("n3"), c.Node("n1"), c.Node("n2"))
+	var advice string
+	await(t, "accept-loss says what to run", func() bool {
+		output, _, _ := c.command(t).run([]string{"log", "accept-loss", "orders", "--from", "0"})
+		_, advice, reported = strings.Cut(output, "  switchyard ")
+		return reported || !undecidable && strings.HasPrefix(output, "nothing is lost")
+	})
+	if reported {
+		c.command(t).ok(strings.Fields(advice)...)
+		c.acknowledged.Store(held)
+	}
+	c.client = c.dial(t, c.Endpoints()...)
+	c.requireAcknowledged(t)
+	require.False(t, fileHas(c.Node("n3").Log, "is an older copy"), "the intact replacement counts as a lost disk")
+	return reported
 }
 
 func TestAnOwnEtcdEndsAReplacedMachineBeforeItSpeaksToAnyPeer(t *testing.T) {
@@ -195,9 +214,6 @@ func TestAnOwnEtcdEndsAReplacedMachineBeforeItSpeaksToAnyPeer(t *testing.T) {
 
 func TestAReplacementKeepsItsIdentityThoughTheOldMachineMeetsAPeerThatMissedTheMove(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "replaced-machine-returns") {
-		return
-	}
 	c := startMissedMove(t, localcluster.Config{})
 	c.meet(t)
 	c.restart(t, c.Node("n3"), c.Node("n1"), c.Node("n2"))

@@ -83,6 +83,7 @@ func (w *Witness) Flush(t *loop.Task) error {
 
 // Publish returns once each of some nodes would refute any copy of this node's disk from before the call.
 func (w *Witness) Publish(t *loop.Task, nodes []string) error {
+	w.state.Act()
 	if err := w.Flush(t); err != nil {
 		return err
 	}

@@ -96,6 +96,9 @@ type State struct {
 	compared uint64
 	// recorded is the count of the last record, which may not be on the disk yet.
 	recorded uint64
+	// floor is below the count of the next record, and moved is [Config.Moved]. See idle.go.
+	floor uint64
+	moved bool
 
 	quorum
 	acquaintance
@@ -159,8 +162,8 @@ func (l *State) Tick(ticks int) { l.now += ticks }
 func (l *State) Record() Record {
 	r := Record{Own: slices.Clone(l.own), Compared: l.compared, Heard: maps.Clone(l.heard)}
 	r.Restore, r.Unmet, r.Before, r.Brought = l.restore, l.unmet, l.before, l.brought
-	r.Own[len(r.Own)-1].Count++
-	l.recorded = history(r.Own).current().Count
+	l.recorded = max(l.own.current().Count, l.floor) + 1
+	r.Own[len(r.Own)-1].Count = l.recorded
 	l.record(&r)
 	l.news = false
 	return r
@@ -172,7 +175,7 @@ func (l *State) Saved(r Record) {
 		panic(fmt.Sprintf("vouch: the disk's counter would go from %+v back to %+v", own, saved)) // A witness would then refute an intact disk.
 	}
 	l.own = r.Own
-	l.heard[l.name] = l.heard[l.name].without(l.own.holds).with(l.own.current())
+	l.heard[l.name] = l.heard[l.name].without(l.supersedes).with(l.own.current())
 }
 
 // identity is that of the disk, or zero if it has been refuted and so can answer for nothing.
@@ -210,7 +213,7 @@ func (l *State) Answer(from string, question *Message) *Message {
 		answer.Histories = l.histories()
 	}
 	for _, m := range question.Counters[l.name] {
-		if l.own.holds(m) && m.Incarnation != l.own.current().Incarnation {
+		if l.supersedes(m) && m.Incarnation != l.own.current().Incarnation {
 			answer.Holds = append(answer.Holds, m)
 		}
 	}
@@ -264,7 +267,7 @@ func (l *State) counters(names ...string) map[string]reports {
 func (l *State) absorb(from string, counters map[string]reports) {
 	for name, heard := range counters {
 		for _, m := range heard {
-			if name == l.name && l.own.holds(m) {
+			if name == l.name && (l.own.holds(m) || l.pardons(m)) {
 				continue
 			}
 			if name == l.name && !l.lasting && l.own.lacks(m) {

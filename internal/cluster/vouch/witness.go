@@ -31,6 +31,8 @@ type Config struct {
 	Disk, Incarnation uint64
 	// Restore changes whenever the data directory is restored, and is zero if it never was.
 	Restore uint64
+	// Moved is set if the directory has taken its node's name from another address: see idle.go.
+	Moved bool
 	// Found is the last that Save was given in an earlier incarnation, if anything.
 	Found []byte
 	// Save replaces that durably and atomically. It is called away from the loop, one call at a time.
@@ -118,7 +120,9 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 			wrote = wrote || config.Writes() != atStart // The number goes back when a member stops.
 			return wrote
 		}
+		w.state.BeginIdle()
 	}
+	w.state.moved = config.Moved
 	w.keepFound()
 	w.state.Restored(config.Restore)
 	if config.ByHand {
@@ -198,6 +202,7 @@ func (w *Witness) tick() time.Duration {
 // Wake says that the node is about to write. If the count has been resting it goes on
 // at once, since until then every copy of the disk from that rest would pass for the disk.
 func (w *Witness) Wake() {
+	w.state.Act()
 	if w.resting {
 		w.resting = false
 		w.Go(w.advance)
@@ -247,6 +252,9 @@ func (w *Witness) save() {
 		return
 	}
 	w.saving = true
+	if w.state.wrote() || w.informed() {
+		w.state.Act()
+	}
 	record, parts, owed := w.state.Record(), w.measure(), w.owed
 	w.owed = nil
 	watch, timed := w.NewStopwatch(), func(time.Duration, error) {}

@@ -62,6 +62,7 @@ func (h *Host) fence(t *loop.Task, term uint64) (promised uint64) {
 		return 0
 	}
 	if term > h.State.Fence || term > 0 && (h.saving || h.unsaved) {
+		h.Witness.Wake()
 		if h.State.Fence = max(h.State.Fence, term); h.save(t) != nil {
 			return 0
 		}

@@ -1,0 +1,46 @@
+package vouch
+
+import "slices"
+
+// A node moves to another machine, on a copy of its directory. Later the old machine boots, beside a peer that has missed the move,
+// and tells that peer a count which the copy lacks. But the old machine never reaches the metadata store, and writes nothing.
+//
+// So an incarnation is idle until it does either, and its counts show that. A directory that has moved pardons the idle counts of incarnations
+// that it does not know. If one of those was its own, it has gone back by no write but the last tick's, which any count may lag behind.
+// A copy from before the old machine's last work is still refuted, because an idle incarnation keeps telling the count of that work.
+
+// Counts rise from idleCounts while an incarnation is idle, and then from activeCounts. One that starts at zero, as in 0.2.0, is never idle.
+const (
+	idleCounts   = 1 << 48
+	activeCounts = 2 << 48
+)
+
+func (m Counter) idle() bool { return idleCounts <= m.Count && m.Count < activeCounts }
+
+// BeginIdle is called before the first [State.Record].
+func (l *State) BeginIdle() {
+	l.floor = idleCounts
+	for _, m := range slices.Backward(l.own[:len(l.own)-1]) {
+		if !m.idle() {
+			l.heard[l.name] = l.heard[l.name].with(m)
+			return
+		}
+	}
+}
+
+// Act ends the idleness, from the next record on.
+func (l *State) Act() {
+	if l.floor == idleCounts {
+		l.floor = activeCounts
+	}
+}
+
+func (l *State) pardons(m Counter) bool {
+	known := func(own Counter) bool { return own.Incarnation == m.Incarnation }
+	return l.moved && m.idle() && m.Disk == l.own.current().Disk && !slices.ContainsFunc(l.own, known)
+}
+
+// supersedes reports whether a witness that has this disk's present counter has no more need of another.
+func (l *State) supersedes(m Counter) bool {
+	return l.pardons(m) || l.own.holds(m) && (m.idle() || !l.own.current().idle())
+}
