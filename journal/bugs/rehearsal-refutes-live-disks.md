@@ -19,5 +19,7 @@ Found by a tester of [another fix](abandoned-restore-returns.md), leading to a l
 - **Tests.** `TestARehearsalsMachineDoesNotMakeTheLiveDisksCountAsLost`, with a case for each of those, and `TestTheLiveDisksGoOnOnceAClonesMachineHasBeenTakenAway`, in `test/sim`.
   `TestARehearsalsMachineLeavesTheLiveDisksAsTheyAre`, `TestRestoredDisksDoNotJoinARehearsalsMachineThatWasNotRestored` and `TestARehearsalsMachineIsKeptOutOfARestoreIntoAnOwnEtcd`, in `test/e2e`. `rivals_test.go`, in `internal/cluster/vouch`.
 - **Cost.** Optional fields in the counter's file and in a witness's messages.
-- **Still open, and no fix was tried.** A rival that joins late stops the whole cluster until it is taken away and the nodes start again. To serve on would be a guess, since the late disk may be the live one.
-  A new machine still keeps the count of a rival that has written, or that it had heard before its own restart. The marked test is `TestARivalThatComesLateStopsNoNodeThatServes`.
+- **A rival that comes late** was thought to stop a cluster that serves, since it does in the witnesses' model. A real node [is refused before its witness speaks](live-disk-joins-rehearsal.md).
+  So `TestAClonesMachineThatComesLateStopsNoNodeThatServes`, in `test/e2e`, has replaced the model's marked test. A rival that joins before any log has resumed stops the restore, as it must: that disk may be the live one.
+- **Still open.** A new machine keeps the count of a rival that has written, or that it had heard before its own restart. The first may be the only proof of those writes, if the operator chooses the rival. For the second there was no time.
+  The marked test is `TestANewMachineKeepsNoCountOfARivalThatItHeardBeforeItsOwnRestart`.

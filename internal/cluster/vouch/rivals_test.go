@@ -105,27 +105,30 @@ func TestADiskThatGoesBackToARestoreIsNoRivalOfOneThatWasOlderThen(t *testing.T)
 	require.True(t, w.nodes["a"].state.lasting)
 }
 
-func TestARivalThatComesLateStopsNoNodeThatServes(t *testing.T) {
+// d has an empty disk, so it has nothing by which to know the other c for a rival. It then takes part in the next restore.
+func TestANewMachineKeepsNoCountOfARival(t *testing.T) {
+	restoreBesideARivalAndThenWithout(t, func(*world) {})
+}
+
+// c speaks to d before it has met a node that shows it for a rival.
+func TestANewMachineKeepsNoCountOfARivalThatItHeardBeforeItsOwnRestart(t *testing.T) {
 	if knownbug.Open(t, "rehearsal-refutes-live-disks") {
 		return
 	}
-	w := newWorld("a", "b", "c")
-	rehearsed := w.rehearse("c")
-	w.restore(w.names...)
-	w.run(long)
-	w.nodes["c"].disk = rehearsed
-	w.restore("c")
-	w.run(long)
-	require.False(t, w.verdict("a").Refuted)
+	restoreBesideARivalAndThenWithout(t, func(w *world) {
+		w.kill("a", "b")
+		w.run(2)
+		w.start("a", "b", "d")
+	})
 }
 
-// d has an empty disk, so it has nothing by which to know the other c for a rival. It then takes part in the next restore.
-func TestANewMachineKeepsNoCountOfARival(t *testing.T) {
+func restoreBesideARivalAndThenWithout(t *testing.T, first func(*world)) {
 	w := newWorld("a", "b", "c", "d")
 	rehearsed := w.rehearse("c")
 	live := w.nodes["c"].disk
 	w.nodes["c"].disk, w.nodes["d"].disk = rehearsed, image{id: w.newID()}
 	w.restore(w.names...)
+	first(w)
 	w.run(long)
 
 	w.nodes["c"].disk = live
