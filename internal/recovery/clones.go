@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
@@ -24,17 +25,25 @@ func (e *evidence) namesakes() string {
 	if len(strangers) == 0 {
 		return ""
 	}
-	taken := map[string]bool{}
+	taken := map[string]uint64{}
 	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
 		if l := e.logs[id]; len(l.records) > 0 && l.deletedAt == nil {
-			if taken[l.name] {
-				return fmt.Sprintf("log %q has two histories: it was made again after the metadata store had gone back, and %s had joined that on new disks. "+
-					"Stop every node, move away those data directories, and run 'switchyard metadata restore' again", l.name, strings.Join(strangers, ", "))
+			if other, ok := taken[l.name]; ok {
+				return fmt.Sprintf("log %q has two histories: one log of that name is known to %s, and another to %s, and no disk has recorded the deletion of either. "+
+					"If you deleted one, leave out the nodes that still know it. Otherwise it was made again after the metadata store had gone back, "+
+					"and %s had joined that on new disks: move away those data directories. %s",
+					l.name, e.nodesThatKnow(other), e.nodesThatKnow(id), strings.Join(strangers, ", "), lineage.Again)
 			}
-			taken[l.name] = true
+			taken[l.name] = id
 		}
 	}
 	return ""
+}
+
+func (e *evidence) nodesThatKnow(log uint64) string {
+	return strings.Join(slices.DeleteFunc(slices.Sorted(maps.Keys(e.answered)), func(name string) bool {
+		return !slices.ContainsFunc(e.answered[name].manifest.Logs, func(r LogRecord) bool { return r.ID == log })
+	}), " and ")
 }
 
 // rivalMethod answers with [Witness.Rival].

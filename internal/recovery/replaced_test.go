@@ -60,6 +60,9 @@ func TestALogThatWasMadeAgainOnAStoreThatHadGoneBackIsAnotherHistory(t *testing.
 			e.addManifest(found.manifest)
 		}
 		assert.Equal(t, c.forked, e.namesakes() != "", name)
+		if c.forked {
+			assert.Contains(t, e.namesakes(), "known to b, and another to a")
+		}
 	}
 }
 

@@ -10,3 +10,6 @@ Found by a tester of the fixes, a false refusal. **Partly fixed.** Nothing is lo
 - **Tests.** `TestALogNamesTheOneThatItHasReplaced`, in `internal/recovery`, and `TestAManifestNamesALogsForerunnerThroughARestore`, in `test/sim`. For what is left, `TestALogWhoseDeletionIsForgottenIsNoSecondHistory`, in `internal/recovery`, is marked as expected to fail.
 - **The same kind.** It stops likewise if every disk that recorded the deletion was replaced while that node was down. The manifests are then just those that a store which had gone back would leave.
   `TestALogWhoseDeletionWasOnlyOnReplacedDisksIsNoSecondHistory`, in `internal/recovery`, is marked too.
+- **Second fix.** The message stated that the store had gone back, and told the operator to move away the disks with the true log. It now names the nodes that know each log, and says what to do in either case.
+- **Why it must ask.** In both marked tests, two runs leave the same manifests. In one, b is down while the log is deleted and made again, and the other disks are replaced. In the other, b is down, the store is put back to before the log was made,
+  new disks join it, and a program makes the log again. The first log is unwanted in one run, and holds confirmed entries in the other. Only a record of the deletion tells them apart. None can be had for deletions that are past. To keep more than 16 was not tried.
