@@ -61,23 +61,38 @@ func TestAcceptingTheLossOfOneBatchKeepsTheIntactEntriesBehindIt(t *testing.T) {
 // The first batch has the segment's description, and there is no backup that has the segment.
 func TestADamagedFirstBlockInTheArchiveCostsOnlyItselfAfterARestore(t *testing.T) {
 	t.Parallel()
-	damageFirstBlockAndRestore(t, true)
+	damageFirstBlockAndRestore(t, true, false)
 }
 
 // The description is still read, so the restore misses nothing. A read meets the damage, as it would without a restore.
 func TestADamagedEntryInTheArchivesFirstBlockCostsOnlyItselfAfterARestore(t *testing.T) {
 	t.Parallel()
-	damageFirstBlockAndRestore(t, false)
+	damageFirstBlockAndRestore(t, false, false)
 }
 
-func damageFirstBlockAndRestore(t *testing.T, description bool) {
+// Only the rotten description leads to the segment that a failover has added before it. So the restore asks whether that one is a clone's.
+func TestADamagedFirstBlockInTheArchiveCostsOnlyItselfBehindAnExtraSegment(t *testing.T) {
+	t.Parallel()
+	for name, description := range map[string]bool{"description": true, "entry": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			damageFirstBlockAndRestore(t, description, true)
+		})
+	}
+}
+
+func damageFirstBlockAndRestore(t *testing.T, description, extraSegment bool) {
 	config := tolerantCluster(3)
-	// A false failover would add a segment to which only the rotten description leads, and the restore would ask whether that is a clone's.
-	config.NodeArgs = append(config.NodeArgs, localtest.NoFalseFailovers...)
+	if description { // Whether the restore asks depends on the segments, so the test makes them all.
+		config.NodeArgs = append(config.NodeArgs, localtest.NoFalseFailovers...)
+	}
 	c := start(t, config)
 	c.awaitAllHealthy(t)
 	dir, cmd := t.TempDir(), c.command(t)
 	log := c.createLog(t, "orders", on(), "before")
+	if extraSegment {
+		must(log.Swap(bounded(t), on()))(t)
+	}
 	must(log.Swap(bounded(t), &api.Layout{SegmentBytes: 1 << 20}))(t) // A roll would leave no intact entry in the segment.
 
 	rotten := strings.Repeat("x", 300<<10) // It ends the block.
@@ -115,6 +130,10 @@ func damageFirstBlockAndRestore(t *testing.T, description bool) {
 	} else {
 		cmd.start("read", "orders", "--from", "1")
 		c.awaitProblem(t, "file://"+dir+": batches 0 to 2 fail their checksum")
+	}
+	if description && extraSegment {
+		c.awaitProblem(t, "may be a clone's")
+		cmd.ok("log", "confirm", "orders")
 	}
 	cmd.acceptLoss("orders")
 	requireAppend(t, log, "restored", 5)
