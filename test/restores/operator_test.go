@@ -323,6 +323,11 @@ func (o *operator) replaceMissingMachines() {
 
 // takeArchives names each owner in turn, if there are several.
 func (s *story) takeArchives() error {
+	bounds, err := s.client.Log(logs[0]).Bounds(s.bounded())
+	if err != nil {
+		return err
+	}
+	s.takers = append(s.takers, bounds.ClusterId)
 	output, err := s.do("metadata", "take-archives", "--yes")
 	if owner := ownerID.FindStringSubmatch(output); err != nil && owner != nil {
 		_, _ = s.do("metadata", "take-archives", "--yes", "--from", owner[1])

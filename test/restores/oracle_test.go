@@ -281,8 +281,9 @@ func (o *operator) mayLeaveOut(h holding, shown *past) bool {
 	switch history := h.sentIn.history; {
 	case o.want.archives[h.log] != h.archive && !slices.Contains(o.named, h.archive): // The archive is no input.
 		return true
-	case history == shown.history: // Another past of the same history goes by one of these names.
-		return slices.Contains(o.ignore, "detached") || slices.Contains(o.ignore, "unnamed")
+	case history == shown.history: // Another past of the same history is detached, or unnamed once a third cluster has taken its archive.
+		taken := slices.ContainsFunc(o.takers, func(taker string) bool { return taker != history })
+		return slices.Contains(o.ignore, "detached") || taken && slices.Contains(o.ignore, "unnamed")
 	case shown.acked[h.slot] == h.entry:
 		return false
 	default: // The operator has turned its history down, or an earlier restore has left that.

@@ -60,6 +60,8 @@ type story struct {
 	// Each of the pasts has its disks on the shelf. live is the one that the users are on.
 	pasts []*past
 	live  *past
+	// takers are the histories that have run take-archives.
+	takers []string
 }
 
 type backup struct {

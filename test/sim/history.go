@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/recovery"
@@ -26,6 +27,9 @@ type charter struct {
 type restoreCommand struct {
 	backup       lineage.Input
 	from, ignore []string
+	// entered are the histories of the disks that have joined, and current the machines that knew every open segment as the last store was lost.
+	entered []string
+	current []*machine
 }
 
 // chooseParent names the history that is being lost, if it was itself restored. Some disk may have missed that, or may be put back to before it.
@@ -39,6 +43,9 @@ func (w *world) chooseParent(restored *store) {
 // all the parent's, or all that were up to date. It returns the absent machines that may still return.
 func (w *world) answerQuestions(t *loop.Task, absent []*machine) []*machine {
 	if parent := w.store.descent.Parent(); w.asks(t, "or with another --from") {
+		if slices.Contains(w.store.entered, parent) || w.store.backup.ID == parent {
+			w.violate("the restore asks for another parent, though it has a disk or a backup of %s", parent)
+		}
 		w.restoreAgain(t)
 		absent = slices.DeleteFunc(slices.Clone(absent), func(m *machine) bool { // The operator moves away a disk of the history that was not chosen.
 			manifest, _ := recovery.ReadManifest(m.manifest)
@@ -46,9 +53,20 @@ func (w *world) answerQuestions(t *loop.Task, absent []*machine) []*machine {
 		})
 	}
 	if len(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !w.mayBeMissing(m) })) > 1 && w.asks(t, "is of history "+lineage.Detached) {
+		if i := slices.IndexFunc(w.store.current, func(m *machine) bool { return !m.absent && !w.mayBeMissing(m) }); i >= 0 {
+			w.violate("the restore asks about a clone, though %s is up to date", w.store.current[i].name)
+		}
 		w.restoreAgain(t, lineage.Detached)
 	}
 	return absent
+}
+
+// isCurrent reports whether a machine's manifest names the open segment of every log.
+func (w *world) isCurrent(m *machine) bool {
+	manifest, _ := recovery.ReadManifest(m.manifest)
+	return !w.audit.truth.Restoring() && !slices.ContainsFunc(w.audit.truth.Chains(), func(c *chain.Chain) bool {
+		return !slices.ContainsFunc(manifest.Logs, func(r recovery.LogRecord) bool { return r.Open.ID == c.Open().ID })
+	})
 }
 
 // asks reports whether a restore gets nowhere, and some machine's status has a text.
@@ -98,6 +116,7 @@ func (m *machine) enter() bool {
 		w.tracef(Outline, m.name, "is left out: %v", m.leftOut)
 		return false
 	}
+	store.entered = append(store.entered, m.history)
 	m.charter = store.charter
 	return true
 }

@@ -180,6 +180,7 @@ func (w *world) fillStore(t *loop.Task, backup *metastore.Backup) *store {
 
 // replaceStore stops every node, and has the next start of each find another store.
 func (w *world) replaceStore(restored *store) {
+	restored.current = slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !w.isCurrent(m) })
 	w.tracef(Outline, "phase", "the metadata store is lost, and its successor begins with %d keys", len(restored.Keys()))
 	for _, m := range w.machines {
 		pick(w.dice, m.kill, m.cutPower)()
