@@ -239,7 +239,10 @@ func TestADiskThatStartsLongAfterTheFoundersWaitsThoughNoLogHasResumed(t *testin
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			c := restoredButStopped(t, kind)
-			c.startReady(t, c.Nodes()[:founders])
+			for _, p := range c.Nodes()[:founders] {
+				require.NoError(t, p.Start())
+			}
+			c.awaitAdvice(t, "has not answered")
 			time.Sleep(5 * time.Second) // A node that starts sooner counts as started with them.
 			admit := []string{"node", "admit"}
 			for _, p := range c.Nodes()[founders:] {

@@ -53,8 +53,22 @@ func (l *State) void() *Counter {
 
 // forgetVoid leaves this disk as if it had never heard from a void incarnation, unless that would cost it older evidence.
 func (l *State) forgetVoid(from string, m *Message) {
-	if m.Void != nil && !l.knew[from] {
-		l.heard[from] = l.heard[from].without(func(c Counter) bool { return byIncarnation(c, *m.Void) == 0 && c.Count <= m.Void.Count })
+	if m.Void == nil || l.knew[from] {
+		return
+	}
+	if i, found := slices.BinarySearchFunc(l.heard[from], *m.Void, byIncarnation); found && l.heard[from][i].Count <= m.Void.Count {
+		l.heard[from], l.news = nil, true
+	}
+}
+
+// noteKnown keeps [State.knew] up to date, before some counters of a node are absorbed.
+func (l *State) noteKnown(name string, counters reports) {
+	isNew := func(m Counter) bool {
+		_, found := slices.BinarySearchFunc(l.heard[name], m, byIncarnation)
+		return !found
+	}
+	if len(l.heard[name]) > 0 && slices.ContainsFunc(counters, isNew) {
+		l.knew[name] = true
 	}
 }
 

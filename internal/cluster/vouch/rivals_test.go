@@ -15,6 +15,7 @@ func (w *world) restore(names ...string) {
 		m := w.nodes[name]
 		m.state = NewState(name, m.disk.id, w.newID(), m.disk.record)
 		m.state.Restored(id)
+		m.state.BeginIdle()
 		m.state.SetNodes(w.names)
 		m.save()
 	}
@@ -158,4 +159,16 @@ func TestADiskThatIsRenewedForARestoreStillFindsItsRival(t *testing.T) {
 	w.restore(w.names...)
 	w.run(long)
 	require.Equal(t, "a", w.nodes["c"].state.Rival())
+}
+
+func TestANewMachineKeepsTheCountOfARivalsEarlierIncarnation(t *testing.T) {
+	w := newWorld("a", "b", "c", "d")
+	w.nodes["c"].disk, w.nodes["d"].disk = w.rehearse("c"), image{id: w.newID()}
+	w.restore(w.names...)
+	w.kill("a", "b")
+	w.run(2)
+	w.start("a", "b", "c")
+	w.run(long)
+	require.NotEmpty(t, w.nodes["c"].state.Rival())
+	require.NotEmpty(t, w.nodes["d"].disk.record.Heard["c"])
 }

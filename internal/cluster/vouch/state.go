@@ -104,7 +104,7 @@ type State struct {
 	acquaintance
 	// replaced is the disk's history under its last identity, if this incarnation is the first under a new one.
 	replaced history
-	// knew has the nodes whose counters here may stand for those of earlier incarnations.
+	// knew has the nodes whose counters here have not all come from one incarnation.
 	knew map[string]bool
 	// wrote reports whether this incarnation has written anything that it must not forget.
 	wrote func() bool
@@ -213,7 +213,7 @@ func (l *State) Answer(from string, question *Message) *Message {
 		answer.Histories = l.histories()
 	}
 	for _, m := range question.Counters[l.name] {
-		if l.supersedes(m) && m.Incarnation != l.own.current().Incarnation {
+		if answer.Void == nil && l.supersedes(m) && m.Incarnation != l.own.current().Incarnation {
 			answer.Holds = append(answer.Holds, m)
 		}
 	}
@@ -234,7 +234,6 @@ func (l *State) Hear(from string, answer *Message) {
 		}
 	}
 	l.heard[from] = l.heard[from].without(func(m Counter) bool { return slices.Contains(answer.Holds, m) })
-	l.knew[from] = l.knew[from] || len(answer.Holds) > 0
 	l.forgetVoid(from, answer)
 	p := l.peers[from]
 	p.tried, p.answered, p.heard, p.disk = true, true, l.now, answer.Disk
@@ -259,6 +258,9 @@ func (l *State) counters(names ...string) map[string]reports {
 	for _, name := range names {
 		counters[name] = l.heard[name]
 	}
+	if l.void() != nil {
+		delete(counters, l.name)
+	}
 	return counters
 }
 
@@ -266,6 +268,7 @@ func (l *State) counters(names ...string) map[string]reports {
 // reach the other witnesses, in case that disk is put back once more.
 func (l *State) absorb(from string, counters map[string]reports) {
 	for name, heard := range counters {
+		l.noteKnown(name, heard)
 		for _, m := range heard {
 			if name == l.name && (l.own.holds(m) || l.pardons(m)) {
 				continue

@@ -73,6 +73,7 @@ type Witness struct {
 	// lastSave is how long that took.
 	lastSave time.Duration
 	refuted  bool
+	voided   bool // the others have been sent [Message.Void]
 	resting  bool // the last tick found no writes, and none has been announced since
 	keeping  bool // a save is due, for a count that has been heard
 	// owed are the answers to the nodes that wait for the next save to keep their counts.
@@ -325,8 +326,9 @@ func (w *Witness) settle() {
 		w.save()
 	}
 	w.releaseAcknowledgements()
-	if w.state.Rival() != "" {
-		w.state.wrote() // The members are about to stop.
+	if w.state.void() != nil && !w.voided {
+		w.voided = true
+		w.Go(w.advance) // The operator may stop the nodes at any moment now.
 	}
 	if w.state.lasting && !w.refuted {
 		w.refuted = true
