@@ -11,7 +11,7 @@ Found by a model testing the operator's tools, a stall. **Partly fixed.**
 - **Cost.** Such a restore serves nothing until its initial members are upgraded. The node info has an optional field, and its request a header.
 - **Tests.** `TestTheRestoreOfAHalfUpgradedClusterWaitsForTheNewBuild` and `TestARehearsalOfTheEarlierBuildSeesALiveClusterThatWasOnceRestored`, in `test/e2e`. They need 0.2.0's build, so only `make upgrade-check` runs them.
 - **Second fix.** If 0.2.0 had run `metadata restore` everywhere, the two builds still founded the cluster together. An initial member now requires its own cluster version as it starts on a restored directory, which 0.2.0 then cannot open.
-  And `status` names the nodes whose builds are refused, as `NODE_OUTDATED`. The tests are in `mixed_restore_test.go`.
+  And `status` names the nodes whose builds are refused, as `NODE_OUTDATED`, and meanwhile does not advise `accept-loss` for the logs that wait. The tests are in `mixed_restore_test.go`.
 - **Still open.** If all the initial members run 0.2.0, only they serve a status. It calls the newer nodes down and mentions `accept-loss`, though those nodes' logs name the release.
   With an own etcd that this release has filled, a node of 0.2.0 exits over `format "4"` before it speaks to any other, so it just counts as down. Both messages are 0.2.0's, and nothing was tried. Upgrading every node mends both.
   The marked test is `TestTheStatusOfARestoreThatTheEarlierBuildHasFoundedNamesTheRelease`.

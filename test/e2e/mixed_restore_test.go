@@ -56,6 +56,8 @@ func TestTheStatusOfARestoreNamesTheNodesThatRunTheEarlierBuild(t *testing.T) {
 	for _, p := range c.Nodes()[3:] {
 		c.awaitAdvice(t, p.Name+" is running, but its release is too old")
 	}
+	status, _, _ := c.command(t).run([]string{"status"})
+	require.NotContains(t, status, "accept-loss")
 	c.requireResumesOnceUpgraded(t, c.Nodes()[3:])
 }
 

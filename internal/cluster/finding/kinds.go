@@ -17,6 +17,8 @@ var (
 	swapping = []Code{"SWAP_FAILING", "SWAP_PENDING"}
 	// Waiting does not finish a repair that cannot be made.
 	repairStuck = []Code{"ENTRIES_MISSING", "ARCHIVE_DAMAGED", "NO_SPARE_NODE", "REPAIR_FAILING"}
+	// A node that runs and is only kept out still has its copies.
+	keptOut = []Code{"NODE_LATE", "NODE_OUTDATED"}
 )
 
 // Several rows share each of these.
@@ -45,13 +47,13 @@ const (
 var (
 	NodeDown = kind("NODE_DOWN", Fault, Node,
 		downFor,
-		"start it again, or retire it if it is gone for good")
+		"start it again, or retire it if it is gone for good", keptOut)
 	NodeDownAndNeeded = kind("NODE_DOWN", Fault, Node,
 		downFor,
-		"start it again")
+		"start it again", keptOut)
 	NodeDownWithoutSpare = kind("NODE_DOWN", Fault, Node,
 		downFor,
-		"start it again, or if it is gone for good add a node and then retire it")
+		"start it again, or if it is gone for good add a node and then retire it", keptOut)
 	NodeDownAndDrained = kind("NODE_DOWN", Fault, Node,
 		downFor+", and is drained",
 		"start it again when its maintenance is done")
@@ -279,7 +281,7 @@ var (
 		"bring one of those nodes back, "+orAcceptLoss)
 	OpenMissing = kind("ENTRIES_MISSING", Fault, Log,
 		"log %[1]q may be missing positions from %[2]d on, because too few of their copies answer (%[3]s)",
-		"bring those nodes back, or if they are gone for good see 'switchyard log accept-loss %[1]s --from %[2]d'")
+		"bring those nodes back, or if they are gone for good see 'switchyard log accept-loss %[1]s --from %[2]d'", keptOut)
 	NotRestored = kind("ENTRIES_MISSING", Fault, Log,
 		"log %[1]q is missing positions %[2]d to %[3]d, because its restore found no copy of them",
 		"restore again with the node or archive that has one, "+orAcceptLoss)
@@ -373,10 +375,10 @@ var (
 		"see that every node can read the archive. If it is gone for good, or no longer has any of the log, stop every node and run 'switchyard metadata restore' again with --without-archive %[4]s")
 	RestoredUndecided = kind("LOG_READ_ONLY", Fault, Log,
 		readOnlyUpTo,
-		"if that cannot be put right, see 'switchyard log accept-loss %[1]s --from %[4]d'")
+		"if that cannot be put right, see 'switchyard log accept-loss %[1]s --from %[4]d'", keptOut)
 	RestoredWithoutMachine = kind("LOG_READ_ONLY", Fault, Log,
 		"log %[1]q was restored without one machine, and is read-only, because no copy was found of some entries from position %[2]d on",
-		"if neither that machine nor an archive can bring them back, see 'switchyard log accept-loss %[1]s --from %[2]d'")
+		"if neither that machine nor an archive can bring them back, see 'switchyard log accept-loss %[1]s --from %[2]d'", keptOut)
 	RestoredWithoutEntries = kind("LOG_READ_ONLY", Fault, Log,
 		"log %[1]q was restored, and is read-only, because no copy was found of some entries from position %[2]d on",
 		"if they are in an archive, see that every node can read it, and otherwise see 'switchyard log accept-loss %[1]s --from %[2]d'")
