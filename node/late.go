@@ -97,15 +97,15 @@ func (r *incarnation) hasGoneOn(ctx context.Context) bool {
 
 // lateProblems names the nodes whose restored directories are waiting to be admitted.
 func (r *incarnation) lateProblems() []finding.Finding {
-	return r.keptOut(&r.lateAskers, finding.NodeLate)
+	return r.keptOut(&r.lateAskers, func(name string) finding.Finding { return finding.NodeLate.With(name) })
 }
 
 // keptOut has a finding for each node that has just been turned away, and is not retired.
-func (r *incarnation) keptOut(turnedAway *lastTimes, kind *finding.Kind) (found []finding.Finding) {
+func (r *incarnation) keptOut(turnedAway *lastTimes, about func(name string) finding.Finding) (found []finding.Finding) {
 	asked := turnedAway.ages()
 	for _, name := range slices.Sorted(maps.Keys(asked)) {
 		if n, _ := r.engine.Store.Node(name); n.State != metastore.Retired && asked[name] < complainEvery && r.engine.Peers.Get(name).Down {
-			found = append(found, kind.Only(name)...)
+			found = append(found, about(name))
 		}
 	}
 	return found

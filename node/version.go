@@ -116,5 +116,5 @@ func (f *dataDir) prepareToFound() error {
 
 // outdatedProblems names the nodes that seem down only because their builds are refused.
 func (r *incarnation) outdatedProblems() []finding.Finding {
-	return r.keptOut(&r.outdated, finding.NodeOutdated)
+	return r.keptOut(&r.outdated, func(name string) finding.Finding { return finding.NodeOutdated.With(name) })
 }
