@@ -128,7 +128,9 @@ func (r *incarnation) askForAdmission(cluster string, resumed bool) {
 // beganWith reports whether this directory was restored before another node joined its cluster, and this node was started by then or just after.
 func (r *incarnation) beganWith(other nodeInfo) bool {
 	staged, err := os.Stat(r.dataDir.path(backupFile))
-	return err == nil && other.Joined > 0 && other.Joined < min(time.Since(staged.ModTime()), time.Since(r.began)+startedTogether)
+	restoredBefore := err == nil && other.Joined < time.Since(staged.ModTime())
+	ownStore := len(r.config.Metadata) > 0 // There the first node waits for no other, so a script may restore the next a moment later.
+	return (restoredBefore || ownStore) && other.Joined > 0 && other.Joined < time.Since(r.began)+startedTogether
 }
 
 // checkLateArrival keeps a restored directory out of a cluster that has begun without it, until it has been admitted. If a log has gone on,
