@@ -792,10 +792,8 @@ type WatchNodeResponse struct {
 	// Whether this node is ready, and reaches a majority of the nodes. With some links
 	// cut, every node may be in touch and none serving, since each lacks another log.
 	InTouch bool `protobuf:"varint,7,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
-	// It changes when this node learns that the loss of any log's entries has been accepted, and a watch that names a node then gets
-	// a response. While such a watch is open and its mark stays the same, a writer that has been idle need not ask whether
-	// the log still knows it. The mark is the same at every node. Zero says nothing: the node is older or out of touch,
-	// or a log is waiting for nodes that are lost.
+	// Always zero, which says nothing. A node of 0.2.0 changes it with each accepted loss, but a client
+	// must not rely on that: a watch whose node has lost power looks open.
 	LossMark      uint64 `protobuf:"varint,8,opt,name=loss_mark,json=lossMark,proto3" json:"loss_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

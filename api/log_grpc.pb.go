@@ -52,7 +52,7 @@ type LogClient interface {
 	AppendStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendStreamRequest, AppendStreamResponse], error)
 	// WatchNode is for an idle connection to a second node, which tells a client when to
 	// leave its first. Each request gets a response at once, and one more comes when the
-	// watched node is lost, the loss_mark changes, or spread_ms has grown by a quarter.
+	// watched node is lost, or spread_ms has grown by a quarter.
 	// The call ends when the client closes its side.
 	WatchNode(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchNodeRequest, WatchNodeResponse], error)
 	// Read streams entries in order, without gaps.
@@ -256,7 +256,7 @@ type LogServer interface {
 	AppendStream(grpc.BidiStreamingServer[AppendStreamRequest, AppendStreamResponse]) error
 	// WatchNode is for an idle connection to a second node, which tells a client when to
 	// leave its first. Each request gets a response at once, and one more comes when the
-	// watched node is lost, the loss_mark changes, or spread_ms has grown by a quarter.
+	// watched node is lost, or spread_ms has grown by a quarter.
 	// The call ends when the client closes its side.
 	WatchNode(grpc.BidiStreamingServer[WatchNodeRequest, WatchNodeResponse]) error
 	// Read streams entries in order, without gaps.

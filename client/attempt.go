@@ -109,7 +109,7 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 		r.active, r.sparePause = c, 0
 		r.wake(nil)
 		r.learn(first)
-		r.hearFrom(c, first)
+		c.noteTouch(first)
 		r.settle()
 		return
 	}

@@ -43,8 +43,8 @@ type conn struct {
 	watch    *watch
 	name     string
 	sameZone []string
-	// These are what the watch's last response said. The router's lock guards them.
-	tellsOfLosses, outOfTouch bool
+	// outOfTouch is what the watch's last response said. The router's lock guards it.
+	outOfTouch bool
 	// second is set if it is the second attempt of one [turn]. The router's lock guards it.
 	second bool
 	// awaited counts the writers that wait for the node to start. Meanwhile the router makes no spare.

@@ -72,27 +72,10 @@ func (w *writer) ensureEpoch() error {
 // An accepted loss makes a log forget its writers. It takes an outage of leastLossOutage.
 const leastLossOutage = 2 * time.Second
 
-// A watch whose node has lost power looks open and says nothing. So its silence stands in for the writer's
-// question only until maxUnheard after the log last knew the writer, and [Log.AcceptLoss] does not return so soon after the log has stopped.
-const maxUnheard = 4 * time.Second
-
 // wasAway reports whether a loss may have been accepted since the log last knew the writer, which should then ask before it sends
 // a new batch. If that had to be sent twice, it would be EXPIRED like one that may have landed before the loss. The lock is held.
 func (w *writer) wasAway() bool {
-	known := w.lastUse
-	if w.checked.After(known) {
-		known = w.checked
-	}
-	switch q := &w.queue; {
-	case w.named || time.Since(known) <= leastLossOutage:
-		return false
-	case time.Since(known) >= maxUnheard:
-		return true
-	case q.unresolved() && time.Since(q.batches[0].firstSent) > leastLossOutage: // This may be the outage that ends in a loss.
-		return true
-	default:
-		return !w.log.client.router.noLossSince(known)
-	}
+	return !w.named && min(time.Since(w.lastUse), time.Since(w.checked)) >= leastLossOutage
 }
 
 // mayReplay reports whether an earlier run of the program may have used the writer's next token. An epoch

@@ -8,10 +8,9 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
-// withLossMarks is [virtually] with nodes that tell of losses.
+// withLossMarks is [virtually] with nodes that tell of losses, as those of 0.2.0 do.
 func withLossMarks(t *testing.T, test func(*testing.T, *fakeCluster, *Log)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startInMemory(t, 3, 0)
@@ -45,17 +44,17 @@ func (f *fakeCluster) questionsOfWriters() (n int) {
 	return n
 }
 
-func TestAnIdleWriterAsksNothingWhileItsSpareWouldTellOfALoss(t *testing.T) {
-	for name, before := range map[string]func(*fakeCluster){
-		"where it is":  func(*fakeCluster) {},
-		"after a move": func(f *fakeCluster) { f.nodes[0].frozen.shut(); f.declareLost(f.nodes[0]) },
-	} {
+// Both of the client's machines lose power just after an answer, and a program accepts the loss as soon as a node lets it.
+func TestAnIdleWritersAppendDoesNotExpireInALossThatNoNodeCanTellOf(t *testing.T) {
+	for name, accepted := range map[string]time.Duration{"after the loss": leastLossOutage, "in the outage": leastLossOutage + 2*ms} {
 		t.Run(name, func(t *testing.T) {
 			withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {
-				before(f)
-				if appendOne(t, log); f.questionsOfWriters() != 0 {
-					t.Error("it has asked")
-				}
+				appendOne(t, log)
+				f.nodes[0].frozen.shut()
+				f.nodes[1].frozen.shut()
+				time.AfterFunc(accepted, f.forgetWriters)
+				time.Sleep(leastLossOutage + ms)
+				appendOne(t, log)
 			})
 		})
 	}
@@ -126,9 +125,6 @@ func TestAnAppendJustAfterTheQuickestLossDoesNotExpire(t *testing.T) {
 
 // The machines are dead before the append begins, so a question would have kept it unsent.
 func TestAnAppendThatBeginsInTheOutageBeforeALossDoesNotExpire(t *testing.T) {
-	if knownbug.Open(t, "silent-spare-hides-loss") {
-		return
-	}
 	withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {
 		f.nodes[0].frozen.shut()
 		f.nodes[1].frozen.shut()
@@ -137,7 +133,6 @@ func TestAnAppendThatBeginsInTheOutageBeforeALossDoesNotExpire(t *testing.T) {
 	})
 }
 
-// The shorter outage is under maxUnheard, so only the unanswered batch makes the writer ask.
 func TestAnAppendWaitsBehindOneThatMayBeCaughtInALoss(t *testing.T) {
 	for _, outage := range []time.Duration{leastLossOutage + time.Second, 10 * time.Second} {
 		t.Run(outage.String(), func(t *testing.T) { appendInAnOutageThatEndsInALoss(t, outage) })

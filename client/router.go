@@ -45,7 +45,6 @@ type router struct {
 	outage     outage
 	sparePause time.Duration // it doubles while no spare is to be had
 	suspicion  suspicion
-	losses     losses
 	// A heavy writer's router prefers the sequencer's endpoint, and keeps its spare at the standby's, which a pending swap's sequencer stands in for.
 	sequencer, standby string
 
@@ -380,7 +379,7 @@ func (r *router) doesBetter(c *conn, response *api.WatchNodeResponse) bool {
 // told acts on a response to the spare's watch.
 func (r *router) told(c *conn, response *api.WatchNodeResponse) {
 	if c == r.spare || c == r.active {
-		r.hearFrom(c, response)
+		c.noteTouch(response)
 	}
 	if c != r.spare {
 		return

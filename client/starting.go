@@ -49,5 +49,5 @@ func (r *router) blackout() time.Duration {
 func (c *conn) mayBeStarting() bool {
 	c.router.mu.Lock()
 	defer c.router.mu.Unlock()
-	return c == c.router.active && c.outOfTouch && c.watch.closed.Load() == nil
+	return c == c.router.active && c.outOfTouch && !c.watch.closed.Load()
 }

@@ -174,8 +174,7 @@ func (l *Log) Confirm(ctx context.Context) error {
 
 func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64, keep uint64) (*api.AcceptLossResponse, error) {
 	request := &api.AcceptLossRequest{Log: l.name, Segment: segment, GiveUpFrom: giveUpFrom, KeepEntries: keep}
-	began := time.Now()
-	response, err := repeatable(ctx, l.client, func() (*api.AcceptLossResponse, error) {
+	return repeatable(ctx, l.client, func() (*api.AcceptLossResponse, error) {
 		return changeLog(lengthy(ctx), l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.AcceptLossResponse, error) {
 			if giveUpFrom != nil {
 				if err := l.requireVersionGuard(ctx, to, "accept a loss"); err != nil {
@@ -186,12 +185,6 @@ func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64
 			return api.NewAdminClient(to).AcceptLoss(ctx, request)
 		})
 	})
-	// A node watches a log fail for leastLossOutage before it gives up the log's end, so a quicker answer is of a log that has not
-	// just stopped. After a slow answer, wait until every writer that the log has forgotten will ask before it appends.
-	if took := time.Since(began); giveUpFrom != nil && response.GetTo() > response.GetFrom() && took >= leastLossOutage {
-		sleep(ctx, maxUnheard-took)
-	}
-	return response, err
 }
 
 // TakeArchives makes a restored cluster the owner of its logs' segments in every archive, so that it can add to

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
@@ -23,7 +22,7 @@ type watch struct {
 	node   string // the name of the one that is watched
 
 	sending sync.Mutex
-	closed  atomic.Pointer[time.Time] // when it was, for sending
+	closed  atomic.Bool // for sending
 }
 
 // greet connects, and starts to watch a node, or none. The response is nil if
@@ -63,7 +62,7 @@ func (w *watch) listen(hear func(*api.WatchNodeResponse)) error {
 	for {
 		response := new(api.WatchNodeResponse)
 		err := w.stream.RecvMsg(response)
-		if errors.Is(err, io.EOF) || err != nil && w.closed.Load() != nil { // The call that has taken the connection reports its failure.
+		if errors.Is(err, io.EOF) || err != nil && w.closed.Load() { // The call that has taken the connection reports its failure.
 			return nil
 		} else if err != nil {
 			return err
@@ -72,10 +71,9 @@ func (w *watch) listen(hear func(*api.WatchNodeResponse)) error {
 	}
 }
 
-// openWithin reports whether the watch is open, or was no longer ago than d.
-func (w *watch) openWithin(d time.Duration) bool {
-	closed := w.closed.Load()
-	return closed == nil || time.Since(*closed) <= d
+// noteTouch takes note of a response to the connection's watch, which may be nil. The router's lock is held.
+func (c *conn) noteTouch(response *api.WatchNodeResponse) {
+	c.outOfTouch = response != nil && !response.InTouch
 }
 
 // ask has the node respond again. It does not block.
@@ -83,7 +81,7 @@ func (w *watch) ask() {
 	go func() {
 		w.sending.Lock()
 		defer w.sending.Unlock()
-		if w.closed.Load() == nil {
+		if !w.closed.Load() {
 			_ = w.stream.SendMsg(&api.WatchNodeRequest{Node: w.node}) // listen says what went wrong.
 		}
 	}()
@@ -96,10 +94,10 @@ func (w *watch) end() {
 	}
 	w.sending.Lock()
 	defer w.sending.Unlock()
-	if w.closed.Load() != nil {
+	if w.closed.Load() {
 		return
 	}
-	w.closed.Store(new(time.Now()))
+	w.closed.Store(true)
 	if own, ok := w.stream.(*direct.Stream); ok {
 		own.Yield()
 	} else {

@@ -34,20 +34,17 @@ An idle TLS client still has two goroutines, and 34 KB in about 200 objects, of 
 ## The idle writer's question
 
 The question keeps an append that begins after an accepted loss [from getting `EXPIRED`](bugs/expired-after-loss.md) when it has to be sent twice. The first guess was to send the question with the append. That cannot work: if the first
-attempt goes unanswered, so does its question, and the client cannot tell whether the loss came before that attempt or after it. The proof needs a message that reached the client before it sent. None of the losers below was built.
+attempt goes unanswered, so does its question, and the client cannot tell whether the loss came before that attempt or after it. The proof needs a message that reached the client before it sent. Only the last option below was built.
 
 | Option | Why not |
 |---|---|
 | The node says how long ago the loss was, and the client compares that with the age of its first attempt | A paused virtual machine would misjudge the age, and land an entry twice. A wrong clock must not give a wrong answer |
 | Idle writers ask in the background | Up to 30,000 more requests a second from an idle fleet |
 | A loss is accepted only after a much longer outage | It slows the operator, and a writer that was idle for longer would still ask |
-| **The spare's watch carries a mark that changes with each accepted loss** | Chosen. It costs nothing until there is a loss, and no answer depends on it |
+| The spare's watch carries a mark that changes with each accepted loss | 0.2.0 does this. It was removed, [since a spare may be silently dead](bugs/silent-spare-hides-loss.md) |
 
-The writer asks as before if it has been idle for 4 s, [since a spare may be silently dead](bugs/silent-spare-hides-loss.md), if it has no spare, if the node is older, if the mark has changed, if a log has lost a majority of its open segment's nodes, or if a batch of its own has been unanswered for 2 s.
+So a writer asks whenever it has had no answer for 2 s.
 An answer to a batch that was sent again also counts as the log's word, which saves every writer a round trip after an outage, with older nodes too.
-
-**What it gives up.** An append gets `EXPIRED`, with its outcome unknown, where the question would have saved it, in two cases. One is that the spare's node is silently dead or cut off during the loss, the append's first attempt
-goes unanswered as well, and the outage, the loss and the append all come within 4 s of the writer's last answer, which neither the command nor the Go client's `AcceptLoss` allows. The other is that an idle writer begins an append during the outage, and the nodes have not withdrawn the mark: in its first second or so, if the replicas are up on empty disks, or if most of the cluster is lost. A busy writer always got `EXPIRED` in that case.
 
 ## After a restart of all nodes
 

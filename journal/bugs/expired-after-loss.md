@@ -11,4 +11,3 @@ SUITE4, a wrong answer. **Fixed.**
   `python/tests/test_expiry.py`; `TestAnAppendAfterAnAcceptedLossIsKnownNotToHaveLanded...`, in `test/sim`.
 - **Attack.** A real loss and then a broken stream, in Go and Python. It held, where the earlier build got `EXPIRED`.
 - **Cost.** An append of a writer without a name takes two round trips if it follows 2 s of idleness or of waiting. A writer whose answers all take over 2 s sends in rounds, and its appends take up to three times as long.
-  The Go client has since [stopped asking](../client-append-path.md#the-idle-writers-question) for 5 s, while its spare would tell it of a loss.

@@ -61,7 +61,6 @@ type Server struct {
 	// misses paces the lookups of logs that this node has not heard of.
 	misses   *rate.Limiter
 	watchers watchers
-	losses   lossMark
 
 	// readAhead is the cost of the streams' requests that have been read and not let in, and refusals counts the appends that got no credit.
 	readAhead atomic.Int64
@@ -86,7 +85,6 @@ func New(config Config) *Server {
 	s.watchers.byNode = map[string]map[*watcher]struct{}{}
 	if s.Engine != nil { // Without one, a server can only list its methods.
 		s.keepalives.loop, s.flush = s.Loop.Loop, s.unflushed.Flush
-		s.Loop.Post(func() { s.Loop.Go(s.followLosses) })
 		s.Loop.Post(func() { s.Loop.Go(s.publishRoutes) })
 	}
 	if s.Keyring != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -219,6 +220,15 @@ func (ws *watchers) move(w *watcher, node string) {
 	ws.byNode[node][w] = struct{}{}
 }
 
+func (s *Server) tellAll() {
+	s.watchers.mu.Lock()
+	nodes := slices.Collect(maps.Keys(s.watchers.byNode))
+	s.watchers.mu.Unlock()
+	for _, node := range nodes {
+		s.tell(node)
+	}
+}
+
 // tell has the clients of a node leave it. A client that does not read holds up no other.
 func (s *Server) tell(node string) {
 	s.watchers.mu.Lock()
@@ -265,9 +275,6 @@ func (s *Server) news(node string) *api.WatchNodeResponse {
 	response := &api.WatchNodeResponse{
 		Node: s.Engine.Name, Serving: s.serving(), InTouch: s.inTouch(),
 		SpreadMs: uint32(s.watchers.count.Load() * int64(spread) / int64(time.Millisecond)),
-	}
-	if response.InTouch {
-		response.LossMark = s.losses.value()
 	}
 	if r := s.routing.Load(); r != nil {
 		response.Leave = response.Serving && slices.Contains(r.lost, node)

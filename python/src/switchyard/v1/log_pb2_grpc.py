@@ -132,7 +132,7 @@ class LogServicer:
     def WatchNode(self, request_iterator, context):
         """WatchNode is for an idle connection to a second node, which tells a client when to
         leave its first. Each request gets a response at once, and one more comes when the
-        watched node is lost, the loss_mark changes, or spread_ms has grown by a quarter.
+        watched node is lost, or spread_ms has grown by a quarter.
         The call ends when the client closes its side.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)

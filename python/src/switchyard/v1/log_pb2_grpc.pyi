@@ -49,7 +49,7 @@ class LogStub:
     WatchNode: _grpc.StreamStreamMultiCallable[_log_pb2.WatchNodeRequest, _log_pb2.WatchNodeResponse]
     """WatchNode is for an idle connection to a second node, which tells a client when to
     leave its first. Each request gets a response at once, and one more comes when the
-    watched node is lost, the loss_mark changes, or spread_ms has grown by a quarter.
+    watched node is lost, or spread_ms has grown by a quarter.
     The call ends when the client closes its side.
     """
     Read: _grpc.UnaryStreamMultiCallable[_log_pb2.ReadRequest, _log_pb2.ReadResponse]
@@ -103,7 +103,7 @@ class LogAsyncStub(LogStub):
     WatchNode: _aio.StreamStreamMultiCallable[_log_pb2.WatchNodeRequest, _log_pb2.WatchNodeResponse]  # type: ignore[assignment]
     """WatchNode is for an idle connection to a second node, which tells a client when to
     leave its first. Each request gets a response at once, and one more comes when the
-    watched node is lost, the loss_mark changes, or spread_ms has grown by a quarter.
+    watched node is lost, or spread_ms has grown by a quarter.
     The call ends when the client closes its side.
     """
     Read: _aio.UnaryStreamMultiCallable[_log_pb2.ReadRequest, _log_pb2.ReadResponse]  # type: ignore[assignment]
@@ -172,7 +172,7 @@ class LogServicer(metaclass=_abc_1.ABCMeta):
     ) -> _typing.Union[_abc.Iterator[_log_pb2.WatchNodeResponse], _abc.AsyncIterator[_log_pb2.WatchNodeResponse]]:
         """WatchNode is for an idle connection to a second node, which tells a client when to
         leave its first. Each request gets a response at once, and one more comes when the
-        watched node is lost, the loss_mark changes, or spread_ms has grown by a quarter.
+        watched node is lost, or spread_ms has grown by a quarter.
         The call ends when the client closes its side.
         """
 
