@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,11 +37,18 @@ type nodes struct {
 
 	mu   sync.Mutex
 	open map[*conn]struct{} // nil once closed
-	// The latest failure, and where and when it was, for error messages.
-	failure  error
-	failedAt *node
-	failed   time.Time
+	// failures has the latest of each of the last few nodes that have failed, newest first, for error messages.
+	failures []nodeFailure
 	spread   time.Duration // as the cluster last gave it: see [api.WatchNodeResponse]
+}
+
+// A node that is up says why it cannot serve, and the failures of two dead ones must not hide that.
+const keptFailures = 3
+
+type nodeFailure struct {
+	at   *node
+	why  error
+	when time.Time
 }
 
 type node struct {
@@ -187,16 +195,20 @@ func (ns *nodes) noteFailure(n *node, why error) {
 	}
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	ns.failure, ns.failedAt, ns.failed = why, n, time.Now()
+	others := slices.DeleteFunc(ns.failures, func(f nodeFailure) bool { return f.at == n })
+	ns.failures = slices.Insert(others[:min(len(others), keptFailures-1)], 0, nodeFailure{n, why, time.Now()})
 }
 
 func (ns *nodes) lastFailure() string {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	if time.Since(ns.failed) > maxConnectTimeout {
-		return ""
+	var recent []string
+	for _, f := range ns.failures {
+		if time.Since(f.when) <= maxConnectTimeout {
+			recent = append(recent, fmt.Sprintf("%s: %v", f.at.endpoint, api.AsError(f.why)))
+		}
 	}
-	return fmt.Sprintf("%s: %v", ns.failedAt.endpoint, api.AsError(ns.failure))
+	return strings.Join(recent, "; before that at ")
 }
 
 // A connector makes a connection. It may call makeWay, to let the next attempt begin beside it.

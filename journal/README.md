@@ -255,7 +255,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [With the tests' `--clock-error`, Raft's leader takes every member for mute, or removes none](bugs/clock-error-misleads-leader.md) | Found by a tester, a wrong status | Fixed |
 | [A disk that the other nodes could refute decides a tail, if every replica answers](bugs/unvouched-disk-decides.md) | LIM3, a loss | Fixed |
 | [Five nodes are shut down in turn, and four of them never start again](bugs/store-shrinks-to-two.md) | LIM5, a hang | Fixed |
-| [On three nodes, one was cut off and another dies, and the two that are left do not serve](bugs/three-nodes-shrink-to-two.md) | LIM5 on three or four nodes, a hang | **Open** |
+| [On three nodes, one was cut off and another dies, and the two that are left do not serve](bugs/three-nodes-shrink-to-two.md) | LIM5 on three or four nodes, a hang | **Partly fixed** |
 | [Nodes take another cluster's etcd for their own metadata store, and delete data on its word](bugs/foreign-store.md) | STOR1, a loss | Fixed |
 | [A late retry with a token landed a second time](bugs/late-retry-lands-twice.md) | LIM4, a wrong answer | Fixed |
 | [A named writer that renewed its epoch repeated a token of its earlier run](bugs/renewed-epoch-replays.md) | Found later, a wrong answer | Fixed |
@@ -550,7 +550,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [With an own etcd, restored live disks join a rehearsal that has stopped](bugs/live-disks-take-rehearsals-keys.md) | Found in a review, leading to a loss | Fixed |
 | [A restore from all the live disks calls their own backup or archive detached](bugs/own-inputs-called-detached.md) | Found by the simulator and in a review, an outage | Fixed |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |
-| [A log waits for `node vouch` though a majority is up on intact disks](bugs/restart-beside-dead-node.md) | Found by a model testing the core, an outage | **Open** |
+| [A log waits for `node vouch` though a majority is up on intact disks](bugs/restart-beside-dead-node.md) | Found by a model testing the core, an outage | **Partly fixed** |
 | [A swap of a log with `--retain-bytes` can outlast the command's timeout](bugs/swap-waits-for-checkpoint.md) | Found by a model reviewing the code, a stall | Fixed |
 | [Clients wait 1.5 s for a node that freezes just after another was lost](bugs/second-fault-finds-no-spare.md) | Found by a benchmark, a slowdown | **Open** |
 | [Moving to a new authority cuts off every running command for good](bugs/new-authority-strands-clients.md) | Found by a model testing the operator's tools, a stall | Fixed |

@@ -78,7 +78,7 @@ func (r *incarnation) admit(ctx context.Context, method string) error {
 		case <-time.After(statusTimeout):
 		}
 	default:
-		return status.Errorf(codes.Unavailable, "node %s has not reached the metadata store yet; see 'switchyard status'", r.config.Name)
+		return status.Errorf(codes.Unavailable, "node %s has not reached the metadata store yet%s; see 'switchyard status'", r.config.Name, r.whyNotReady())
 	}
 	return nil
 }

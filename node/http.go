@@ -23,7 +23,7 @@ func (r *incarnation) serveHTTP() error {
 	advertised, _, _ := net.SplitHostPort(r.config.Advertise)
 	r.site = httpapi.New(httpapi.Config{
 		Hosts: append([]string{advertised}, r.config.HTTPHosts...), Logger: r.config.Logger,
-		Identity: r.identity, Keyring: r.keyring, Gate: &r.gate, NodeInfo: nodesOnly(r.serveNodeInfo),
+		Identity: r.identity, Keyring: r.keyring, Gate: &r.gate, NodeInfo: nodesOnly(r.serveNodeInfo), WhyNotReady: r.whyNotReady,
 	})
 	httpServer := r.site.Server()
 	httpServer.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {

@@ -114,6 +114,7 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, c
 		b.Flush(t)
 		return &rpc.Nothing{}, b.err
 	})
+	undeletedMethod.Handle(e, b.serveUndeleted)
 	flushMethod.Serve(e, func(t *loop.Task, _ string, req *flushRequest) (*rpc.Nothing, error) {
 		if req.Choice != nil {
 			b.noteChoice(*req.Choice)

@@ -1,6 +1,6 @@
 # On three nodes, one was cut off and another dies, and the two that are left do not serve
 
-LIM5 on three or four nodes, a hang. **Open.** It is a choice between two cases that exclude each other.
+LIM5 on three or four nodes, a hang. **Partly fixed.** The rest is a choice between two cases that exclude each other.
 
 - **How it showed.** n3 was cut off for `--repair-after`, and lost its vote. n1 died before the cut ended. n2 and n3 served nothing until n1 returned or the store was restored.
   A tester also killed n1, and a second later stopped n3 to replace its disk. A node that stops has a dead voter removed at once, so n2 was left as one of two, and the store had to be restored.
@@ -9,6 +9,6 @@ LIM5 on three or four nodes, a hang. **Open.** It is a choice between two cases 
   n2 and n3 acknowledge a write, n3 dies, the cut ends, and n2 restarts on its disk from before n3 returned. n1 and n2 hold the same bytes in both, and hear the same.
   If they serve in the first run, they lose that write in the second. So either n2 never goes on with n3 alone, or a restart while n3 is dead waits for `node vouch`.
   The stop is the same choice: n3 cannot know that n1 will return, nor that its own disk is to go, and if it left n1 its vote, its own restart would wait for n1.
-- **Fix.** None. Removing a member only for a spare was tried. It passes this test, and makes "one is dead and another restarts" wait for an operator. That case is commoner, and is promised, so it was kept. Five nodes have both.
+- **Fix.** In the first case, [a read that has a `log_id` is now served](restart-beside-dead-node.md), and other callers are told which node to start. Nothing else is served. Removing a member only for a spare was tried. It passes this test, and makes "one is dead and another restarts" wait for an operator. That case is commoner, and is promised, so it was kept. Five nodes have both.
 - **Tests.** `TestTwoOfThreeServeThoughOneOfThemHadBeenCutOff` and `TestThreeServeThoughOneWasDownWhileAnotherStoppedForANewDisk`, in `test/e2e`, are marked as expected to fail. `TestARestartNeedsNoOperatorOnceThreeNodesHaveShrunk` holds the other case.
 - **Cost.** None.

@@ -22,11 +22,15 @@ pub(crate) struct Nodes {
     known: Mutex<Known>,
 }
 
+/// A node that is up says why it cannot serve, and the failures of two dead ones must not hide that.
+const KEPT_FAILURES: usize = 3;
+
 #[derive(Default)]
 struct Known {
     records: Vec<Record>,
     spread: Duration,
-    last_failure: Option<(Instant, String)>,
+    /// The latest of each of the last few nodes that have failed, newest first.
+    failures: Vec<(Authority, Instant, String)>,
 }
 
 #[derive(Clone, Default)]
@@ -103,11 +107,16 @@ impl Nodes {
     }
 
     pub fn note_failure(&self, endpoint: &Authority, why: &Error) {
-        self.known.lock().unwrap().last_failure = Some((Instant::now(), format!("{endpoint}: {why}")));
+        let failures = &mut self.known.lock().unwrap().failures;
+        failures.retain(|(at, ..)| at != endpoint);
+        failures.insert(0, (endpoint.clone(), Instant::now(), format!("{endpoint}: {why}")));
+        failures.truncate(KEPT_FAILURES);
     }
 
     pub fn failure_since(&self, time: Instant) -> Option<String> {
-        self.known.lock().unwrap().last_failure.clone().filter(|(at, _)| *at >= time).map(|(_, failure)| failure)
+        let known = self.known.lock().unwrap();
+        let recent: Vec<_> = known.failures.iter().filter(|(_, at, _)| *at >= time).map(|(.., why)| why.as_str()).collect();
+        (!recent.is_empty()).then(|| recent.join("; before that at "))
     }
 
     /// The time over which the cluster wants its clients to spread what is not urgent.

@@ -33,6 +33,8 @@ type Report struct {
 	Swamped bool `cbor:",omitempty"`
 	// Damaged has the IDs of those of its embedded etcd members whose databases fail their checksums.
 	Damaged []uint64 `cbor:",omitempty"`
+	// MemberWaits says what an operator must do before its member of the metadata store can run, in words that any caller may see.
+	MemberWaits string `cbor:",omitempty"`
 	// Draining is set once it has been told to stop, and while it is drained for maintenance.
 	Draining bool
 	// Supports is the highest cluster version that its build supports. Zero stands for version 1.

@@ -268,6 +268,14 @@ func (c *Controller) Problems(t *loop.Task) []finding.Finding {
 	return problems
 }
 
+// Stuck returns why this node's last attempt to replace a log's open segment has failed, if it has.
+func (c *Controller) Stuck(log *virtuallog.Log) error {
+	if s := c.byLog[log]; s != nil {
+		return s.stuck
+	}
+	return nil
+}
+
 // describeStuck says what ends a handover's failure. No swap helps a replay that cannot read a sealed segment,
 // since every sequencer needs the same batches, nor an open segment whose end its replicas cannot tell.
 func (s *logState) describeStuck(failure error) finding.Finding {

@@ -11,6 +11,8 @@ import (
 const (
 	// tailCheckGrace outlasts a swap, so that readers do not then all turn to the store.
 	tailCheckGrace = 100 * time.Millisecond
+	// storeGrace is how long the store has to answer, before a read that names its log asks the nodes.
+	storeGrace = 300 * time.Millisecond
 	// Thousands of reads of single entries may begin each second, and a tail check costs six messages, of which
 	// four are the sequencer's. So while one existence check is out, the next gathers reads for this long.
 	checkGathering = 3 * time.Millisecond
@@ -29,8 +31,14 @@ type existenceCheck struct {
 }
 
 // verifyExists fails if the log was deleted before now, which this node may not have heard.
-func (g *Gateway) verifyExists(t *loop.Task, log *virtuallog.Log) error {
+//
+// The nodes' word will do only for a read that names the log by its ID. One of them may have restarted on an older
+// copy of its disk, and a read by name would then get the entries of another log than the one which has that name now.
+func (g *Gateway) verifyExists(t *loop.Task, log *virtuallog.Log, byID bool) error {
 	all := &g.logState(log).existenceChecks
+	if byID {
+		all = &g.logState(log).existenceChecksByID
+	}
 	c := all.gathering
 	if c == nil {
 		c = new(existenceCheck)
@@ -41,7 +49,7 @@ func (g *Gateway) verifyExists(t *loop.Task, log *virtuallog.Log) error {
 			}
 			all.gathering = nil
 			all.out++
-			c.err, c.done = g.checkExists(t, log), true
+			c.err, c.done = g.checkExists(t, log, byID), true
 			all.out--
 			c.ended.Broadcast()
 		})
@@ -54,7 +62,7 @@ func (g *Gateway) verifyExists(t *loop.Task, log *virtuallog.Log) error {
 
 // checkExists is one existence check. A deletion seals first, so a tail check shows that there
 // was none. So does the store, and history stays readable while either answers.
-func (g *Gateway) checkExists(t *loop.Task, log *virtuallog.Log) error {
+func (g *Gateway) checkExists(t *loop.Task, log *virtuallog.Log, byID bool) error {
 	checking := loop.Spawn(t, func(t *loop.Task) (*sequencer.Tail, error) { return g.Tail(t, log) })
 	defer checking.Cancel()
 	if checking.DoneWithin(t, tailCheckGrace) {
@@ -64,7 +72,16 @@ func (g *Gateway) checkExists(t *loop.Task, log *virtuallog.Log) error {
 	}
 	asking := loop.Spawn(t, func(t *loop.Task) (*sequencer.Tail, error) { return nil, log.Refresh(t) })
 	defer asking.Cancel()
-	_, err := loop.First(t, checking, asking)
+	ways := []*loop.Future[*sequencer.Tail]{checking, asking}
+	if byID && g.CheckUndeleted != nil {
+		polling := loop.Spawn(t, func(t *loop.Task) (*sequencer.Tail, error) {
+			t.Sleep(storeGrace)
+			return nil, g.CheckUndeleted(t, log.Chain.ID)
+		})
+		defer polling.Cancel()
+		ways = append(ways, polling)
+	}
+	_, err := loop.First(t, ways...)
 	if log.Deleted {
 		return log.Gone()
 	}

@@ -26,6 +26,8 @@ package gateway
 import (
 	"cmp"
 	"container/list"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -52,6 +54,10 @@ type Gateway struct {
 	StripeBytes int
 	// Credit bounds the appends that the node holds.
 	Credit *credit.Ledger
+	// CheckUndeleted, if set, shows without the metadata store or a sequencer that the log with an ID has not been deleted.
+	CheckUndeleted func(t *loop.Task, log uint64) error
+	// WhyStopped says what a log that does not serve is waiting for, or nothing if this node does not know.
+	WhyStopped func(*virtuallog.Log) string
 
 	endpoint  *rpc.Endpoint
 	peers     *health.Table
@@ -72,9 +78,10 @@ type Gateway struct {
 
 // A logState is the gateway's state for one log.
 type logState struct {
-	existenceChecks existenceChecks
-	outbox          outbox
-	tails           tails
+	existenceChecks, existenceChecksByID existenceChecks
+
+	outbox outbox
+	tails  tails
 
 	traffic     Traffic
 	looks       []look // oldest first, and none while the log is idle here
@@ -84,6 +91,7 @@ type logState struct {
 // New returns a node's gateway.
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, headroom *headroom.Limiter) *Gateway {
 	g := &Gateway{StripeBytes: DefaultStripeBytes, endpoint: e, peers: peers, logs: logs, headroom: headroom, logStates: map[*virtuallog.Log]*logState{}}
+	g.WhyStopped = func(*virtuallog.Log) string { return "" }
 	g.Credit = credit.NewLedger(e.Loop, g.limitOf)
 	logs.OnChange(func(log *virtuallog.Log) {
 		if d := g.logStates[log]; d != nil {
@@ -178,7 +186,12 @@ func (g *Gateway) Tail(t *loop.Task, log *virtuallog.Log) (*sequencer.Tail, erro
 	return loop.Await(t, func(done func(*sequencer.Tail, error)) { g.CheckTail(log, done) })
 }
 
-func gaveUp(log *virtuallog.Log, cause error) error {
+func (g *Gateway) gaveUp(log *virtuallog.Log, cause error) error {
+	if why := g.WhyStopped(log); why != "" && cause != nil {
+		cause = fmt.Errorf("%w; %s", cause, why)
+	} else if why != "" {
+		cause = errors.New(why)
+	}
 	cause = cmp.Or(log.Chain.Refusal(), cause)
 	return api.Errorf(api.Error_UNKNOWN, "log %q has made no progress here for %v: %v", log.Name(), timeouts.GiveUp, cause)
 }

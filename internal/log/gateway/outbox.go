@@ -341,7 +341,7 @@ func (o *outbox) runWatchdog(t *loop.Task) {
 		case o.queue.Len() == 0:
 			return
 		case waited > o.peers.Stretch(timeouts.GiveUp):
-			o.failAll(gaveUp(o.log, o.lastErr))
+			o.failAll(o.gaveUp(o.log, o.lastErr))
 		case waited > resend && t.Since(o.streamBegan) > resend:
 			o.latency = waited
 			o.window.Resize(0) // The last stream may still be on the link, which must drain faster than it is sent again.

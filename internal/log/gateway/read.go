@@ -34,6 +34,8 @@ type Range struct {
 	Share  stripe.Share
 	// After, if set, asks for [Chunk.Segment]. Unless it is zero, it is that of the entry before From. See [Gateway.CheckPast].
 	After *uint64
+	// ByID is set if the reader has named the log by its ID.
+	ByID bool
 	// Client names the reader to operators. It is also a [quota.Client].
 	Client string
 	// Evict, if set, ends the read. It is called if the client has stalled over a chunk whose memory other readers need.
@@ -313,7 +315,8 @@ func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to 
 		}
 		tail = checked.CommitPoint.Position
 	} else if !r.Stripe { // The read that a stripe belongs to was confirmed when it began.
-		if err := g.verifyExists(t, log); err != nil {
+		hasEntries := r.From == nil || *r.From < tail // A follower at the tail is better told why nothing comes.
+		if err := g.verifyExists(t, log, r.ByID && hasEntries && log.Chain.Recovery == nil); err != nil {
 			return 0, 0, err
 		}
 	}

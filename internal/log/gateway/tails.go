@@ -99,8 +99,9 @@ func (c *tails) ask(t *loop.Task) {
 			c.answer(c.arrived(), nil, refusal)
 			break
 		}
-		if t.Since(c.progress) > timeouts.GiveUp {
-			c.answer(c.arrived(), nil, gaveUp(c.log, err))
+		if waited := t.Since(c.progress); waited > timeouts.GiveUp || waited > api.Keepalive && c.log.Troubled() > timeouts.GiveUp && c.WhyStopped(c.log) != "" {
+			// A client would otherwise call the node silent before it heard why.
+			c.answer(c.arrived(), nil, c.gaveUp(c.log, err))
 			break
 		}
 		c.log.Trouble()

@@ -217,6 +217,18 @@ func (h *Host) Problems() []finding.Finding {
 	return h.checkCalls(muteAfter)
 }
 
+// Waits is [Host.Problems] in words that anyone may see, if only an operator can end the wait. The host may be nil.
+func (h *Host) Waits() string {
+	switch {
+	case h == nil:
+	case h.member == nil && h.Peers.Get(h.Witness.Name).DiskState == health.DiskFull:
+		return finding.DiskFull.With(h.Witness.Name).String()
+	case h.held != "" && h.held == h.unvouched || h.doubt != "":
+		return finding.DiskUnverified.With(h.Witness.Name, h.Kind.Member, "it has restarted, and too few nodes can vouch for its disk").String()
+	}
+	return ""
+}
+
 // Unopened says why this node's member may have data that cannot be read just yet, if it may. The host may be nil.
 func (h *Host) Unopened(now time.Time) string {
 	const election = 10 * time.Second

@@ -139,7 +139,7 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 }
 
 func newRange(req *api.ReadRequest) (gateway.Range, error) {
-	r := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Last: req.Last, Limit: req.Limit, Follow: req.Follow, Stripe: req.Stripe}
+	r := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Last: req.Last, Limit: req.Limit, Follow: req.Follow, Stripe: req.Stripe, ByID: req.LogId != 0}
 	if req.From != nil && (req.Since != nil || req.Last != nil) || req.Since != nil && req.Last != nil {
 		return r, api.Errorf(api.Error_INVALID, "a read takes only one of from, since and last")
 	}

@@ -55,7 +55,7 @@ func (s *Site) call(handle func(*call) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		n := s.node.Load()
 		if n == nil {
-			fail(w, errStarting)
+			fail(w, s.starting())
 			return
 		}
 		charged := &chargedReader{Reader: http.MaxBytesReader(w, r.Body, api.MaxMessageBytes), all: &s.bodies}

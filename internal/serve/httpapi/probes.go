@@ -11,6 +11,14 @@ import (
 
 var errStarting = api.Errorf(api.Error_REFUSED, "this node is starting, and has not yet found its cluster")
 
+// starting is errStarting for a call.
+func (s *Site) starting() error {
+	if s.config.WhyNotReady == nil {
+		return errStarting
+	}
+	return api.Errorf(errStarting.Code, "%s%s", errStarting.Message, s.config.WhyNotReady())
+}
+
 // probe tells anyone whether a check passes. Why not may name logs and clients, and so is not for anyone.
 func (s *Site) probe(check func() error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {

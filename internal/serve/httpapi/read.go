@@ -31,7 +31,7 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 	n := s.node.Load()
 	req, err := readRequest(r)
 	if n == nil {
-		err = errStarting
+		err = s.starting()
 	}
 	if err != nil {
 		fail(w, err)

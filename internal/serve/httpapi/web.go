@@ -54,7 +54,9 @@ type Config struct {
 	Gate *admission.Gate
 	// NodeInfo, if set, answers the nodes that are looking for the cluster, at [NodeInfoPath]. It guards itself.
 	NodeInfo http.HandlerFunc
-	Logger   *slog.Logger
+	// WhyNotReady, if set, gives the end of the error that says that the node is starting.
+	WhyNotReady func() string
+	Logger      *slog.Logger
 }
 
 // A Site serves one node's HTTP port, from before the node has found its cluster.

@@ -33,7 +33,7 @@ class Nodes:
         self._named = False  # whether the cluster knows its nodes by the client's endpoints
         self._failed = dict.fromkeys(endpoints, -math.inf)  # when each last did
         self._passed = dict.fromkeys(endpoints, 0)  # how often `next` has taken a node that had failed since
-        self._failure, self._failed_at = "", -math.inf  # the latest, for error messages
+        self._failures: list[tuple[str, float, str]] = []  # where, when and why, newest first, for error messages
         self._dialing = asyncio.Lock()
         self._streams = 0
         self._loop: asyncio.AbstractEventLoop | None = None  # the one that first used the client
@@ -90,7 +90,9 @@ class Nodes:
         self.note_failure(endpoint, why)
 
     def note_failure(self, endpoint: str, why: object) -> None:
-        self._failure, self._failed_at = f"{endpoint}: {why}", now()
+        # A node that is up says why it cannot serve, and the failures of two dead ones must not hide that.
+        others = [failure for failure in self._failures if failure[0] != endpoint]
+        self._failures = [(endpoint, now(), str(why)), *others[:2]]
 
     def random_spread(self) -> float:
         return random.uniform(0, self.spread)
@@ -146,5 +148,6 @@ class Nodes:
             async with asyncio.timeout(None if self.timeout is None else max(began + self.timeout - now(), at_least)):
                 yield
         except TimeoutError:
-            hint = f"; the last failure was at {self._failure}" if self._failed_at >= began else ""
+            recent = "; before that at ".join(f"{at}: {why}" for at, when, why in self._failures if when >= began)
+            hint = f"; the last failure was at {recent}" if recent else ""
             raise GaveUp(f"no answer in time{hint}") from None
