@@ -397,7 +397,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A slow disk under the `etcd` protocol's leader stops its logs for half a minute](bugs/limping-etcd-leader.md) | SUITE1, an outage | Fixed |
 | [When every disk is slow, handovers go round for ever and the log serves nothing](bugs/all-disks-slow.md) | CORE6, a hang | Fixed |
 | [A directory archive that hangs stops reads, the repair of other logs, and shutdown](bugs/hung-archive.md) | STOR4, a hang | Fixed |
-| [A swap that cannot be met stays pending for ever, and blocks every repair and roll of its log](bugs/unmet-swap.md) | CORE5, a hang | **Partly fixed** |
+| [A swap that cannot be met stays pending for ever, and blocks every repair and roll of its log](bugs/unmet-swap.md) | CORE5, a hang | Fixed |
 | [A swap that loses its new sequencer and most of its new replicas blocks every handover](bugs/successor-lost-in-swap.md) | A2.4, a hang | **Partly fixed** |
 | [A successor that is stuck says for ever that it is working, and nobody takes over](bugs/stuck-successor.md) | Found later, a hang | Fixed |
 | [After a port was closed to one side, nodes stayed cut off for as long again](bugs/reopened-port.md) | CORE4, a broken promise | Fixed |

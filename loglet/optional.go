@@ -59,6 +59,17 @@ func Saturated(a Appender) bool {
 	return ok && c.Saturated()
 }
 
+// TryAppend fails if an append to a prepared placement would not commit in time. The placement is deleted afterwards, and must hold no batch
+// even if that fails. A loglet that can tell has a method of this name, and a swap that has failed then stops its log no more until this passes.
+func TryAppend(t *loop.Task, l Loglet, p Placement) error {
+	if trier, ok := l.(interface {
+		TryAppend(*loop.Task, Placement) error
+	}); ok {
+		return trier.TryAppend(t, p)
+	}
+	return nil
+}
+
 // Committed returns an offset below which a placement's batches are known to have been
 // reported committed, by whichever of its copies answer. A store that can tell has a method of
 // this name, and less is then given up when an operator accepts the loss of its majority.

@@ -1,6 +1,6 @@
 # A swap that cannot be met stays pending for ever, and blocks every repair and roll of its log
 
-CORE5, a hang. **Partly fixed.**
+CORE5, a hang. **Fixed.**
 
 - **How it showed.** `swap --nodes n1,n6,n7`, where n6 and n7 had dead or hung disks, never ended. Meanwhile a dead replica was not replaced and a full
   segment did not roll. If those disks were only slow, the log was stopped for 1.5 s in every 3, without end.
@@ -12,6 +12,6 @@ CORE5, a hang. **Partly fixed.**
 - **Tests.** `TestALostReplicaIsReplacedThoughASwapNamesNodesWithDeadDisks`, in `test/e2e`. `TestASwapOntoBadDisksHoldsUpNoOtherHandover`,
   `TestASwapThatCannotBeginDoesNotStopTheLogOverAndOver` and `TestASwapThatKeepsFailingIsSetAsideForEverLonger`, in `test/sim`.
 - **Cost.** A swap may succeed on other nodes than it named, and its answer says which. One that has long been failing is made up to 30 s after the fault has ended.
-- **What is left.** A swap whose begin never commits still stops the log for 1.5 s at each attempt, until it is called off. `TestASwapWhoseBeginNeverCommitsCeasesToStopTheLog`, in `test/sim`, is marked.
-  No fix has been tried yet. After one failure, try committing a trial batch on the swap's nodes before the open segment is sealed.
-  Those very nodes may then fail to delete it, and no sweep removes a copy that no chain names. So the trial must first be recorded as garbage, and a restore must know to ignore it.
+- **The last part.** A swap whose begin never committed still stopped the log for 1.5 s at each attempt. A node at which a swap has failed now tries it again only once an append on the swap's nodes has been acknowledged in time.
+  That append has no batches, so it takes the same connections, sync and witnesses, and leaves nothing for a sweep or a restore to find. On `etcd` the preflight's own write does that job.
+  `TestASwapWhoseBeginNeverCommitsCeasesToStopTheLog` and `TestASwapThatNeverBeginsCeasesToStopTheLogWhateverItsSequencerAndProtocol`, in `test/sim`, show it. The first attempt at each node can still stop the log once.

@@ -72,6 +72,10 @@ func (s spy) PrepareForLater(t *loop.Task, p loglet.Placement) error {
 	return q.PrepareForLater(t, p)
 }
 
+func (s spy) TryAppend(t *loop.Task, p loglet.Placement) error {
+	return loglet.TryAppend(t, s.Loglet, p)
+}
+
 func (s spy) propose(p loglet.Placement) *dossier {
 	a := s.p.w.audit
 	d := &dossier{placement: p}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -96,13 +95,22 @@ func TestASwapThatKeepsFailingIsSetAsideForEverLonger(t *testing.T) {
 
 func TestASwapWhoseBeginNeverCommitsCeasesToStopTheLog(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "unmet-swap") {
-		return
-	}
+	neverBegins(t, chain.SwapRequest{Nodes: []string{"n1", "n6", "n7"}})
+}
+
+func TestASwapThatNeverBeginsCeasesToStopTheLogWhateverItsSequencerAndProtocol(t *testing.T) {
+	t.Parallel()
+	neverBegins(t, chain.SwapRequest{Nodes: []string{"n5", "n6", "n7"}})
+	neverBegins(t, chain.SwapRequest{Nodes: []string{"n6", "n7", "n5"}})
+	neverBegins(t, chain.SwapRequest{Nodes: []string{"n1", "n6", "n7"}, Layout: chain.Layout{Protocol: "striped"}})
+}
+
+func neverBegins(t *testing.T, request chain.SwapRequest) {
+	t.Helper()
 	tell(t, setting{nodes: 7, busy: true}, func(s *scenario) {
 		s.drop(func(m *message) bool { return m.method == "quorum.append" && (m.to == "n6" || m.to == "n7") })
 		s.inBackground(func(t *loop.Task) error {
-			return s.swap(t, s.n1, chain.SwapRequest{Nodes: []string{"n1", "n6", "n7"}}, 2*time.Second)
+			return s.swap(t, s.n1, request, 2*time.Second)
 		})
 		s.wait(30 * time.Second) // Its first attempts may stop the log.
 		for began := s.now; s.now-began < 40*time.Second; s.wait(200 * time.Millisecond) {

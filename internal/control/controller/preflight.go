@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -24,13 +25,15 @@ type preflight struct {
 	passed uint64
 }
 
-// A swap can also fail where no preflight would, as when its begin never commits. It is then set aside
-// for as long as it has been failing, so that it neither stops the log over and over nor holds up other handovers.
+// A swap can also fail after it has stopped the log, as when its begin never commits. It is then set aside for as long as it has been
+// failing, and until a preflight has tried an append on its nodes. So it neither stops the log over and over nor holds up other handovers.
 type setback struct {
 	swap uint64
 	// err is its last failure, and first and last are the times of its failures.
 	err         error
 	first, last time.Time
+	// cleared is set once it has passed a preflight since.
+	cleared bool
 }
 
 // maxSetback is the longest that a swap is set aside.
@@ -41,7 +44,7 @@ func (s *logState) noteSetback(request *chain.SwapRequest, err error) {
 	if s.setback.swap != request.ID {
 		s.setback = setback{swap: request.ID, first: s.Now()}
 	}
-	s.setback.err, s.setback.last = err, s.Now()
+	s.setback.err, s.setback.last, s.setback.cleared = err, s.Now(), false
 }
 
 // hasFailed reports whether this node has tried in vain to make a swap.
@@ -62,9 +65,12 @@ func (s *logState) pendingSwap() *chain.SwapRequest {
 	return nil
 }
 
-// untried reports whether a swap to another protocol has yet to pass its preflight.
+// untried reports whether a swap to another protocol, or one that has failed, has yet to pass its preflight.
 func (s *logState) untried() bool {
 	c := s.log.Chain
+	if s.hasFailed(c.Swap) && !s.setback.cleared {
+		return true
+	}
 	return c.Swap != nil && c.Swap.Layout.Protocol != c.Open().Placement.Protocol && c.Swap.ID != s.preflight.passed
 }
 
@@ -91,9 +97,10 @@ func (s *logState) reviewPreflight() {
 	s.preflight.swap, s.preflight.err = request.ID, nil
 	s.preflight.task = s.Go(func(t *loop.Task) {
 		for backoff := (loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}); s.needsPreflight(); backoff.Wait(t) {
-			s.preflight.err = s.try(t, request)
+			failed := s.hasFailed(request)
+			s.preflight.err = s.try(t, request, failed)
 			if s.preflight.err == nil {
-				s.preflight.passed = request.ID
+				s.preflight.passed, s.setback.cleared = request.ID, failed
 				s.Soon(s.review)
 				return
 			}
@@ -101,8 +108,8 @@ func (s *logState) reviewPreflight() {
 	})
 }
 
-func (s *logState) try(t *loop.Task, request *chain.SwapRequest) error {
-	candidates := s.placer.Candidates(append([]string{s.Name}, s.usable(request)...)...)
+func (s *logState) try(t *loop.Task, request *chain.SwapRequest, withAppend bool) error {
+	candidates := s.placer.CandidatesFor(request.Layout.Pin, append([]string{s.Name}, s.usable(request)...)...)
 	if len(candidates) == 0 {
 		return errors.New("this node is not in the cluster")
 	}
@@ -111,7 +118,10 @@ func (s *logState) try(t *loop.Task, request *chain.SwapRequest) error {
 		return err
 	}
 	defer s.Go(func(t *loop.Task) { _ = protocol.Delete(t, scratch.Placement) }) // It is empty, so a failure costs little.
-	return protocol.Prepare(t, scratch.Placement)
+	if err := protocol.Prepare(t, scratch.Placement); err != nil || !withAppend {
+		return err
+	}
+	return loglet.TryAppend(t, protocol, scratch.Placement)
 }
 
 // preflightProblems says why a swap is not being made, if it is not.

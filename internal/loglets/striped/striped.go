@@ -64,6 +64,11 @@ func each(t *loop.Task, p loglet.Placement, call func(*loop.Task, loglet.Placeme
 // Prepare implements [loglet.Loglet].
 func (l *Loglet) Prepare(t *loop.Task, p loglet.Placement) error { return each(t, p, l.child.Prepare) }
 
+// TryAppend serves [loglet.TryAppend].
+func (l *Loglet) TryAppend(t *loop.Task, p loglet.Placement) error {
+	return each(t, p, func(t *loop.Task, p loglet.Placement) error { return loglet.TryAppend(t, l.child, p) })
+}
+
 // Delete implements [loglet.Store].
 func (l *Loglet) Delete(t *loop.Task, p loglet.Placement) error { return each(t, p, l.child.Delete) }
 
