@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -77,6 +78,7 @@ func openDataDir(dir, node, initialMembers string) (_ *dataDir, err error) {
 	if err := f.load(node, initialMembers); err != nil {
 		return nil, err
 	}
+	f.shedBallast()
 	var counter []byte
 	if f.counterFile, counter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
 		return nil, err
@@ -141,8 +143,11 @@ func (f *dataDir) update(edit func(*memory)) error {
 	}
 	m.Version++
 	text := m.text()
-	f.written = nil
-	if err := renameio.WriteFile(f.path(memoryFile), text, 0o600); err != nil {
+	err := renameio.WriteFile(f.path(memoryFile), text, 0o600)
+	if errors.Is(err, syscall.ENOSPC) {
+		return err // The file is as it was, so an update that changes nothing still needs no write.
+	}
+	if f.written = nil; err != nil {
 		return err
 	}
 	if err := disk.SyncDir(f.dir); err != nil {

@@ -7,12 +7,18 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"syscall"
+	"time"
 
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 // errRenewed ends an incarnation that another must follow, as when its data directory has been given a new identity.
 var errRenewed = errors.New("the node begins a new incarnation")
+
+// fullDiskPause is how long a node waits whose start needs a write for which the disk has no room.
+const fullDiskPause = time.Second
 
 // A Node is a running member of a cluster.
 type Node struct {
@@ -81,7 +87,13 @@ func (n *Node) live() error {
 		}
 		<-r.ctx.Done()
 		r.close()
-		if err := context.Cause(r.ctx); !errors.Is(err, errRenewed) || n.ctx.Err() != nil {
+		if err := context.Cause(r.ctx); errors.Is(err, syscall.ENOSPC) {
+			n.config.Logger.Warn("this node's disk is full, so it starts again in a moment: free some space", "error", err)
+			if !sleep.For(n.ctx, fullDiskPause) {
+				return err
+			}
+			n.dataDir.shedBallast()
+		} else if !errors.Is(err, errRenewed) || n.ctx.Err() != nil {
 			return err
 		}
 		if err := n.beginIncarnation(); err != nil {

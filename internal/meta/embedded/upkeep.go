@@ -40,6 +40,7 @@ func (m *Member) keepSmall() {
 		rested   time.Time
 	)
 	for {
+		m.holdRoomToGrow()
 		select {
 		case <-ticker.C:
 		case <-m.stopping.Done():
