@@ -115,7 +115,8 @@ impl Nodes {
 
     pub fn failure_since(&self, time: Instant) -> Option<String> {
         let known = self.known.lock().unwrap();
-        let recent: Vec<_> = known.failures.iter().filter(|(_, at, _)| *at >= time).map(|(.., why)| why.as_str()).collect();
+        let recent: Vec<_> =
+            known.failures.iter().filter(|(_, at, _)| *at >= time).map(|(.., why)| why.as_str()).collect();
         (!recent.is_empty()).then(|| recent.join("; before that at "))
     }
 
