@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 // withLossMarks is [virtually] with nodes that tell of losses, as those of 0.2.0 do.
@@ -126,6 +127,19 @@ func TestAnAppendJustAfterTheQuickestLossDoesNotExpire(t *testing.T) {
 // The machines are dead before the append begins, so a question would have kept it unsent.
 func TestAnAppendThatBeginsInTheOutageBeforeALossDoesNotExpire(t *testing.T) {
 	withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {
+		f.nodes[0].frozen.shut()
+		f.nodes[1].frozen.shut()
+		time.AfterFunc(leastLossOutage, f.forgetWriters)
+		appendOne(t, log)
+	})
+}
+
+func TestABusyWritersAppendDoesNotExpireInTheOutageBeforeALoss(t *testing.T) {
+	if knownbug.Open(t, "silent-spare-hides-loss") {
+		return
+	}
+	withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {
+		appendOne(t, log)
 		f.nodes[0].frozen.shut()
 		f.nodes[1].frozen.shut()
 		time.AfterFunc(leastLossOutage, f.forgetWriters)

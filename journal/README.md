@@ -425,7 +425,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Under an overload, a stream's request is neither answered nor refused for 20 s or more](bugs/request-waits-unread.md) | REC9, a broken promise | **Partly fixed** |
 | [Keys that were long idle kept every fresh one out of a node that was short of memory](bugs/idle-keys-fill-memory.md) | Found later, a hang | Fixed |
 | [A client that is cut off for longer than the window gets `EXPIRED`, which is not retryable](bugs/cut-off-writer-expires.md) | REC8, a broken promise | **Partly fixed** |
-| [An idle writer whose spare had lost power got `EXPIRED` after an accepted loss](bugs/silent-spare-hides-loss.md) | Found in a review, a broken promise | Fixed |
+| [An idle writer whose spare had lost power got `EXPIRED` after an accepted loss](bugs/silent-spare-hides-loss.md) | Found in a review, a broken promise | **Partly fixed** |
 | [The Python client left a task behind for each gRPC connection that a node ended](bugs/python-leaves-tasks.md) | Found later, a leak | Fixed |
 | [Deleting a log goes round for ever if one sound disk is slower than the rest](bugs/endless-deletion.md) | CORE9, a hang | Fixed |
 | [A deletion that was abandoned stops its log at the next restore](bugs/abandoned-deletion.md) | Found later, a loss | Fixed |
