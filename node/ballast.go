@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"golang.org/x/sys/unix"
 
 	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/process/files"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -18,7 +20,7 @@ import (
 // It frees none earlier, since that program would take it too.
 const (
 	ballastFile  = "ballast"
-	ballastBytes = 16 << 20
+	ballastBytes = 12 << 20
 	// roomToRecover is how much a node then has free.
 	roomToRecover = 4 << 20
 	refillEvery   = time.Minute
@@ -35,12 +37,35 @@ func (f *dataDir) shedBallast() {
 	}
 }
 
-// fillBallast takes nothing of the disk's reserve.
+// shedAfterStart leaves room for the handovers that follow a start, which may itself have taken all that was freed for it.
+func (r *incarnation) shedAfterStart() error {
+	r.dataDir.shedBallast()
+	return nil
+}
+
+// withBallast is a file system whose free space includes the ballast, which is thus a part of the reserve and takes no room from the logs.
+type withBallast struct {
+	disk.FS
+	dir *dataDir
+}
+
+// Free leaves the ballast out on a disk that is far into its reserve, where it is the bytes which can be written now that count.
+func (w withBallast) Free() (int64, error) {
+	free, err := w.FS.Free()
+	var ballast, segments unix.Stat_t
+	if unix.Stat(w.dir.path(ballastFile), &ballast) == nil && unix.Stat(w.dir.path(segmentsDir), &segments) == nil &&
+		ballast.Dev == segments.Dev && free > embedded.Reserve/2 {
+		free += ballast.Size
+	}
+	return free, err
+}
+
+// fillBallast waits until the disk has its whole reserve.
 func (f *dataDir) fillBallast() error {
 	if info, err := os.Stat(f.path(ballastFile)); err == nil && info.Size() >= ballastBytes {
 		return nil
 	}
-	if free, err := files.FreeSpace(f.dir); err != nil || free < embedded.Reserve+ballastBytes {
+	if free, err := files.FreeSpace(f.dir); err != nil || free < embedded.Reserve {
 		return err
 	}
 	file, err := os.OpenFile(f.path(ballastFile), os.O_WRONLY|os.O_CREATE, 0o600)

@@ -9,9 +9,9 @@ REC6, a hang. **Partly fixed.**
   A successor whose begin fails all the same now *stands in*: it answers tail checks with its boundary, if the old sequencer had published that, until somebody ends it. Nobody does while the store takes no writes.
 - **Restarts.** A model testing the core restarted two nodes of three with no byte free, and reads stopped. A member of the store cannot start without a write. One node also exited: after a failed write of `node.json`, even an update that changed nothing wrote it again.
   Such an update now writes nothing, and a node whose start does need a write waits for space.
-- **Space held back.** Each node now holds 16 MiB in the file `ballast`. When it starts, and when another node is lost, it frees enough of that to have 4 MiB, which lets the store and a handover write.
-  That alone was not enough: the members had stopped seconds earlier, when their databases needed another page, and etcd keeps a failed server's files open. So a member also allocates 2 to 16 MiB beyond its database, once a minute.
-- **Still open.** The other program may take the freed space too, the ballast lasts for four faults, and it does nothing for segments on a volume of their own. Nor does it restart a member that has used up its own margin. Then two cases remain, both with the sequencer lost.
+- **Space held back.** Each node now holds 12 MiB of its reserve in the file `ballast`. When it starts, and when another node is lost, it frees enough of that to have 4 MiB, which lets the store and a handover write.
+  That alone was not enough: the members had stopped seconds earlier, when their databases needed another page, and etcd keeps a failed server's files open. So a member also allocates 2 MiB beyond its database, once a minute.
+- **Still open.** The other program may take the freed space too, the ballast lasts for about three faults, and it does nothing for segments on a volume of their own. Nor does it restart a member that has used up its own margin. Then two cases remain, both with the sequencer lost.
   - There is no successor, as after the standby's restart, or when a handover began as the disks filled and the node that stands in is the one that is lost. Only the metadata store can name another, and it is on those disks.
   - The seal finds a batch that the standby does not know to be published. If just one survivor has it, no answer is safe without a write: the lost node may have acknowledged it, or may lack it and return in that survivor's place.
     If a majority has it, the lost sequencer could still return and close the segment below it.
@@ -25,4 +25,4 @@ REC6, a hang. **Partly fixed.**
   `TestTailChecksOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree` and `TestTailChecksOutliveASuccessorThatStandsInOnDisksWithNoByteFree` are marked. `TestReadsAndTailChecksOutlastDisksThatRefuseEveryWrite`, in `test/e2e`, met the bug in one run of five. `spec/successor.pml` has the rule.
   On real disks, `TestReadsOutlastARestartOfAllNodesOnDisksWithNoByteFree`, `TestReadsOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree` and `TestANodeWhoseStartNeedsSpaceWaitsForIt` are in `test/e2e`. The simulator has no ballast.
 - **Attack.** Disks were filled during swaps, with stand-ins seen, and the recorder's `no-space` ran twice. Nothing broke. A later run, seed 822, killed a stand-in, and reads waited the 12.5 s until space returned.
-- **Cost.** Each node takes up to 32 MiB more of its disk. A handover may take space that the metadata store would have had. The attempt after a failed begin first makes one more write to the store.
+- **Cost.** Each node takes 14 MiB more of its disk, of which only 2 MiB come out of the logs' room. A handover may take space that the metadata store would have had. The attempt after a failed begin first makes one more write to the store.

@@ -91,21 +91,17 @@ func (m *Member) mayCopy(f Footprint) bool {
 	return err == nil && uint64(free) >= f.copyBytes()+min(Reserve/8+f.Used, Reserve/2)
 }
 
-// roomToGrow is the least of the disk that a member of the metadata store holds beyond its database's last page.
+// roomToGrow is how much of the disk a member of the metadata store holds beyond its database's last page.
 const roomToGrow = 2 << 20
 
 // holdRoomToGrow keeps the metadata store going for a time if another program takes the disk's last byte. etcd allocates its
-// log ahead, but its database ends in a hole of up to 16 MiB. If this fails the member only lacks that margin.
+// log ahead, but not its database. If this fails the member only lacks that margin.
 func (m *Member) holdRoomToGrow() {
 	if m.config.Profile != etcd.Metadata {
 		return
 	}
-	file, err := os.OpenFile(datadir.ToBackendFileName(m.config.Dir), os.O_WRONLY, 0)
-	if err != nil {
-		return
-	}
-	defer file.Close()
-	if info, err := file.Stat(); err == nil {
-		_ = fileutil.Preallocate(file, max(info.Size(), m.server.Backend().Size()+roomToGrow), false)
+	if file, err := os.OpenFile(datadir.ToBackendFileName(m.config.Dir), os.O_WRONLY, 0); err == nil {
+		defer file.Close()
+		_ = fileutil.Preallocate(file, m.server.Backend().Size()+roomToGrow, false)
 	}
 }
