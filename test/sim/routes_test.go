@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // advice is where a node would send the clients of the log. Asking is also what has it watch the other nodes.
@@ -73,5 +75,36 @@ func TestNobodyIsAdvisedToLeaveWhileASequencerIsReplaced(t *testing.T) {
 			s.expect(s.advice(s.n2) == nil, "n2 advises %q", s.advice(s.n2))
 		}
 		s.expect(s.chain().Open().Sequencer == "n1", "the failover was not held up")
+	})
+}
+
+// laggingAdvice floods the log through n5, and returns the first nodes that n5 names as faster within some time.
+func (s *scenario) laggingAdvice(within time.Duration) []string {
+	flooding := s.task.Go(func(t *loop.Task) { (&scenario{client: s.client, task: t}).flood(s.n5, 8) })
+	defer s.soon(10*time.Second, "the flood is answered", func() bool { return !flooding.Running() })
+	defer s.heal()
+	for began := s.now; s.now-began < within; s.wait(time.Second) {
+		if to := s.n5.node.engine.Gateway.Routes(s.task).Faster["log"]; to != nil {
+			return to
+		}
+	}
+	return nil
+}
+
+func TestANodeWhoseOwnLinkHoldsAppendsUpNamesTheOthers(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
+		s.slowToReceive(messages("", "n5", ""), 256<<10)
+		to := s.laggingAdvice(6 * time.Second)
+		s.expect(slices.Equal(to, []string{"n1", "n2", "n3", "n4"}), "n5 advises %q", to)
+	})
+}
+
+func TestNobodyIsAdvisedToLeaveForAnOverload(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
+		s.throttle(messages("", "", ""), 1<<20)
+		to := s.laggingAdvice(10 * time.Second)
+		s.expect(to == nil, "n5 advises %q", to)
 	})
 }

@@ -321,3 +321,15 @@ func TestALogLeavesABadLinkThatLosesTheFirstComparison(t *testing.T) {
 		s.expect(s.now-began < 10*time.Second, "appends waited %v, and the log has moved %d times for slowness", s.now-began, s.handovers(chain.ForSlow))
 	})
 }
+
+// Lost packets hold back each connection by itself, so a load test's many carry far more than a log's few.
+func TestALogLeavesALinkThatCarriesMoreFillerThanBatches(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) {
+		s.throttle(messages("quorum.append", "n1", ""), 2<<20)
+		s.throttle(messages("peers.fill", "n1", ""), 16<<20)
+		began := s.now
+		s.flood(s.n2, 32)
+		s.expect(s.now-began < 10*time.Second, "appends waited %v, and the log has moved %d times for slowness", s.now-began, s.handovers(chain.ForSlow))
+	})
+}

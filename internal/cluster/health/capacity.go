@@ -12,7 +12,7 @@ import (
 // looks just the same, and moving the log would then only add a pause to the overload. An idle machine's
 // traffic shows nothing of what it could carry, so the nodes find out by a short load test:
 //
-//  1. The sequencer's node tries to deliver twice what it does now. If it can, its link is not the limit.
+//  1. The sequencer's node tries to deliver twice what it does now, or [ampleBytes] if that is more. If it can, its link is not the limit.
 //  2. Another node tries to deliver twice what the first one managed. If it can, it would do better.
 //
 // If it is the gateways' submissions that queue on their way to the sequencer, the same test measures what the nodes can receive.
@@ -25,6 +25,9 @@ const (
 	testLength = 250 * time.Millisecond
 	// minTestBytes is enough to tell a working link from one that is all but dead.
 	minTestBytes = 1 << 20
+	// ampleBytes is the least by which a link shows that it is not the limit. Lost packets hold back each connection by
+	// itself, so the test's many connections may carry twice what a log's few do, and still far less than a rival's.
+	ampleBytes = 16 << 20
 	// Each other node is sent up to testWindow frames at a time. That window opens by a frame for each one that is
 	// answered, as TCP's does: a full one would queue on a slow link for seconds, and stall the log that it is to help.
 	testFrameBytes = 128 << 10
@@ -112,10 +115,13 @@ func (t *Table) stalled() float64 {
 // Lossy reports whether most of this node's links keep stalling.
 func (t *Table) Lossy() bool { return t.stalled() > lossyShare }
 
+// Starved reports whether this node is short of processor time.
+func (t *Table) Starved() bool { return t.self.stalled > starvedShare }
+
 // Faster returns the first of some nodes that would carry this one's traffic much better, if this one's link is what limits it.
 // If none of them answered, the comparison has shown nothing: the questions cross the link that is in doubt.
 func (t *Table) Faster(task *loop.Task, way Direction, candidates []string) (name string, unanswered bool) {
-	if t.self.stalled > starvedShare {
+	if t.Starved() {
 		return "", false
 	}
 	t.Quicken()
@@ -123,8 +129,9 @@ func (t *Table) Faster(task *loop.Task, way Direction, candidates []string) (nam
 	task.Sleep(testLength)
 	want := max(t.carried(way, "")-before, minTestBytes)
 	if stalled <= lossyShare {
-		own := t.carry(task, way, 2*want, "")
-		if own >= 2*want {
+		enough := max(2*want, ampleBytes)
+		own := t.carry(task, way, enough, "")
+		if own >= enough {
 			return "", false
 		}
 		want = 2 * max(want, own)

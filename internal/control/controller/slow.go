@@ -69,6 +69,8 @@ type comparison struct {
 func (c *comparison) due() time.Time {
 	if c.unanswered {
 		return c.ended.Add(symptomBreak)
+	} else if c.faster != "" { // Over a bad link, that node may have looked lost for as long as the result counted.
+		return c.ended.Add(symptomLimit)
 	}
 	return c.ended.Add(compareEvery)
 }

@@ -86,6 +86,7 @@ type logState struct {
 	traffic     Traffic
 	looks       []look // oldest first, and none while the log is idle here
 	readFailure readFailure
+	lag         lag
 }
 
 // New returns a node's gateway.

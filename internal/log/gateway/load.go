@@ -126,6 +126,10 @@ func (g *Gateway) LoadOf(log *virtuallog.Log) (load Load) {
 			load.Backlog += uint64(r.Records[i].Count)
 		}
 	}
-	load.Saturated = now.long && !slices.ContainsFunc(d.looks, func(l look) bool { return !l.long })
+	load.Saturated = d.saturated(now)
 	return load
+}
+
+func (d *logState) saturated(now look) bool {
+	return now.long && !slices.ContainsFunc(d.looks, func(l look) bool { return !l.long })
 }

@@ -21,7 +21,7 @@ const secondOpinion = 2 * timeouts.Silence
 
 // Routes say which nodes this node's clients should know of.
 type Routes struct {
-	// Settled is set while no node is down. The routes then change only when the peers do.
+	// Settled is set while no node is down. All but Faster then change only when the peers do.
 	Settled bool
 	// Up names the nodes that answer and are not stopping.
 	Up []string
@@ -31,6 +31,8 @@ type Routes struct {
 	Elsewhere map[string][]string
 	// Otherwise is the same for the logs that are not in Elsewhere.
 	Otherwise []string
+	// Faster has the logs that this node serves, but too slowly, and names the nodes that do better.
+	Faster map[string][]string
 }
 
 // Routes works out the routes as they are now.
@@ -49,7 +51,7 @@ func (g *Gateway) Routes(t *loop.Task) Routes {
 			r.Up = append(r.Up, p.Name)
 		}
 	}
-	r.Settled = len(down) == 0
+	r.Settled, r.Faster = len(down) == 0, g.faster(r.Up)
 	if r.Settled {
 		return r
 	}

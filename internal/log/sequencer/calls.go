@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ var (
 	submitMethod = rpc.Method[submitRequest, submitReply]{Name: "sequencer.submit", Lane: rpc.Stream}
 	tailMethod   = rpc.Method[address, Tail]{Name: "sequencer.tail"}
 	probeMethod  = rpc.Method[address, rpc.Nothing]{Name: "sequencer.probe"}
+	waitMethod   = rpc.Method[address, Wait]{Name: "sequencer.wait"}
 )
 
 type address struct {
@@ -157,6 +159,17 @@ func Probe(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) error {
 	return err
 }
 
+// A Wait says how well a sequencer keeps up.
+type Wait struct {
+	// Commit is how long its batches take to commit just now.
+	Commit time.Duration
+}
+
+// AskWait calls done with the sequencer's answer. A node of cluster version 2 gives none.
+func AskWait(e *rpc.Endpoint, log *virtuallog.Log, done func(*Wait, error)) {
+	waitMethod.Go(e, log.Chain.Open().Sequencer, addressOf(log), timeouts.Ask, done)
+}
+
 func (h *Host) serve() {
 	var spare scratches
 	submitMethod.Handle(h.Endpoint, func(_ string, req *submitRequest, reply func(*submitReply, error)) {
@@ -182,6 +195,15 @@ func (h *Host) serve() {
 	})
 	commitPointMethod.Handle(h.Endpoint, func(from string, req *commitPointRequest, reply func(*commitPointReply, error)) {
 		withSequencer(h, &req.To, reply, func(s *Sequencer) { s.serveCommitPoint(from, req, reply) })
+	})
+	waitMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Wait, error)) {
+		withSequencer(h, req, reply, func(s *Sequencer) {
+			if s.Started.IsZero() {
+				reply(nil, errors.New("the sequencer has committed nothing yet"))
+			} else {
+				reply(&Wait{max(s.lastCommit, s.window.Age(h.Now()))}, s.Err)
+			}
+		})
 	})
 	committedMethod.Handle(h.Endpoint, h.takeCommitted)
 	probeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*rpc.Nothing, error)) {

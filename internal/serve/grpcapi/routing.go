@@ -25,7 +25,9 @@ type routing struct {
 	// leave has nil for a log that is served here, and otherwise applies to the logs that it lacks.
 	leave     map[string]*api.Routing
 	otherwise *api.Routing
-	serving   bool // whether there is no log that clients should leave for
+	// faster has the logs whose clients should leave even though they get answers.
+	faster  map[string]*api.Routing
+	serving bool // whether there is no log that clients should leave for
 	// lost names the nodes whose clients should leave them, and sameZone has the endpoints in this node's zone.
 	lost, sameZone []string
 }
@@ -38,7 +40,10 @@ func (s *Server) publishRoutes(t *loop.Task) {
 	for {
 		routes := s.Engine.Gateway.Routes(t)
 		r := &routing{stay: &api.Routing{Endpoints: s.endpoints(routes.Up)}, leave: map[string]*api.Routing{}, otherwise: s.leaveFor(routes.Otherwise)}
-		r.serving = r.otherwise == nil
+		r.serving, r.faster = r.otherwise == nil && len(routes.Faster) == 0, map[string]*api.Routing{}
+		for log, nodes := range routes.Faster {
+			r.faster[log] = s.leaveFor(nodes)
+		}
 		for log, nodes := range routes.Elsewhere {
 			r.leave[log] = s.leaveFor(nodes)
 			r.serving = r.serving && len(nodes) == 0
@@ -46,7 +51,7 @@ func (s *Server) publishRoutes(t *loop.Task) {
 		r.lost, r.sameZone = routes.Lost, s.endpoints(slices.DeleteFunc(routes.Up, s.inAnotherZone))
 		s.publish(r)
 		if routes.Settled {
-			changed.Wait(t)
+			changed.WaitFor(t, t.UntilBeat(api.Keepalive))
 		} else {
 			changed.WaitFor(t, reviewRoutesEvery)
 		}
@@ -107,10 +112,17 @@ func sameRouting(a, b *api.Routing) bool {
 // route returns the routing for a stream's next response, or nil if it is what the stream was last told.
 // Only a keepalive says to leave: a stream that gets answers is being served, whatever this node thinks.
 // Every keepalive says it again, since the client may have found no other node the first time.
+// A node that knows itself to be too slow says so in any response, once for each review.
 func (s *Server) route(log string, keepalive bool, told **api.Routing) *api.Routing {
 	r := s.routing.Load()
 	if r == nil {
 		return nil
+	}
+	if leave := r.faster[log]; leave != nil && *told == leave && !keepalive {
+		return nil
+	} else if leave != nil {
+		*told = leave
+		return leave
 	}
 	now := r.stay
 	if keepalive {
