@@ -507,7 +507,8 @@ type AppendStreamRequest struct {
 	// often and wherever it is sent. To go on, start a new pipeline at the number
 	// after the failed batch's. Without a writer, any new value starts one.
 	PipelineStart uint64 `protobuf:"varint,6,opt,name=pipeline_start,json=pipelineStart,proto3" json:"pipeline_start,omitempty"`
-	// These batches are no pipeline: each lands or fails by itself.
+	// These batches are no pipeline: each lands or fails by itself. A named writer
+	// may still give its first sequence number as pipeline_start; see Error.forgotten.
 	Independent   bool `protobuf:"varint,7,opt,name=independent,proto3" json:"independent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -680,7 +681,8 @@ type Routing struct {
 	// holds what it was sent, since it may be they that are dead. So leave only for a
 	// node that is serving, as WatchNode or a health check of switchyard.v1.Log says,
 	// or for one of these endpoints that WatchNode says is in touch.
-	// It is repeated in each empty response for as long as it holds.
+	// It is repeated in each empty response for as long as it holds. A node whose
+	// link holds up the log's appends also says it about once a second in other responses.
 	Leave         bool `protobuf:"varint,2,opt,name=leave,proto3" json:"leave,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -794,9 +796,12 @@ type WatchNodeResponse struct {
 	InTouch bool `protobuf:"varint,7,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
 	// Always zero, which says nothing. A node of 0.2.0 changes it with each accepted loss, but a client
 	// must not rely on that: a watch whose node has lost power looks open.
-	LossMark      uint64 `protobuf:"varint,8,opt,name=loss_mark,json=lossMark,proto3" json:"loss_mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LossMark uint64 `protobuf:"varint,8,opt,name=loss_mark,json=lossMark,proto3" json:"loss_mark,omitempty"`
+	// About how long this node needs for the TLS handshakes that are waiting. A client that has just got its
+	// first connection waits that long before it makes a spare, so that those with no connection go first.
+	HandshakeBacklogMs uint32 `protobuf:"varint,9,opt,name=handshake_backlog_ms,json=handshakeBacklogMs,proto3" json:"handshake_backlog_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WatchNodeResponse) Reset() {
@@ -881,6 +886,13 @@ func (x *WatchNodeResponse) GetInTouch() bool {
 func (x *WatchNodeResponse) GetLossMark() uint64 {
 	if x != nil {
 		return x.LossMark
+	}
+	return 0
+}
+
+func (x *WatchNodeResponse) GetHandshakeBacklogMs() uint32 {
+	if x != nil {
+		return x.HandshakeBacklogMs
 	}
 	return 0
 }
@@ -3228,7 +3240,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12\x14\n" +
 	"\x05leave\x18\x02 \x01(\bR\x05leave\"&\n" +
 	"\x10WatchNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\xe7\x01\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x99\x02\n" +
 	"\x11WatchNodeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x14\n" +
@@ -3237,7 +3249,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tsame_zone\x18\x05 \x03(\tR\bsameZone\x12\x1b\n" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x19\n" +
 	"\bin_touch\x18\a \x01(\bR\ainTouch\x12\x1b\n" +
-	"\tloss_mark\x18\b \x01(\x04R\blossMark\"Q\n" +
+	"\tloss_mark\x18\b \x01(\x04R\blossMark\x120\n" +
+	"\x14handshake_backlog_ms\x18\t \x01(\rR\x12handshakeBacklogMs\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x8d\x03\n" +

@@ -107,6 +107,7 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 	r.candidate = nil
 	if r.state == connecting {
 		r.active, r.sparePause = c, 0
+		r.noSpareUntil = time.Now().Add(jitter(min(2*time.Duration(first.GetHandshakeBacklogMs())*time.Millisecond, maxSparePause)))
 		r.wake(nil)
 		r.learn(first)
 		c.noteTouch(first)

@@ -63,6 +63,7 @@ type fakeCluster struct {
 	up        []string // if set, what the nodes say is up
 	lost      []string // the nodes whose clients are told to leave
 	spread    time.Duration
+	backlog   time.Duration // of handshakes
 	lossMark  uint64 // zero, as at an older node, unless a test sets it
 	// watches are the calls of WatchNode. Each responds if it is given the node that it watches.
 	watches map[*func(lost string)]*fakeNode
@@ -354,7 +355,7 @@ func (n *fakeNode) WatchNode(stream api.Log_WatchNodeServer) error {
 		response.Serving = response.InTouch && !n.lacksALog.Load()
 		f.locked(func() {
 			response.Leave, response.Endpoints, response.SpreadMs = slices.Contains(f.lost, node), f.up, uint32(f.spread.Milliseconds())
-			response.LossMark = f.lossMark
+			response.LossMark, response.HandshakeBacklogMs = f.lossMark, uint32(f.backlog.Milliseconds())
 		})
 		sending <- struct{}{}
 		if !ended {

@@ -44,7 +44,9 @@ type router struct {
 
 	outage     outage
 	sparePause time.Duration // it doubles while no spare is to be had
-	suspicion  suspicion
+	// noSpareUntil leaves the nodes' handshakes to the clients that have no connection at all.
+	noSpareUntil time.Time
+	suspicion    suspicion
 	// A heavy writer's router prefers the sequencer's endpoint, and keeps its spare at the standby's, which a pending swap's sequencer stands in for.
 	sequencer, standby string
 
@@ -306,7 +308,7 @@ func (r *router) settle() {
 		return
 	}
 	r.sparePause = min(max(2*r.sparePause, linger), maxSparePause)
-	now, pause, wait := time.Now(), jitter(r.sparePause), r.randomSpread()
+	now, pause, wait := time.Now(), max(jitter(r.sparePause), time.Until(r.noSpareUntil)), r.randomSpread()
 	r.active.setTurn(turn{opens: now.Add(pause + r.nodes.currentSpread()/backlogShare), due: now.Add(pause + wait)})
 	r.enter(settled, pause+wait)
 }

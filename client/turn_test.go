@@ -143,3 +143,20 @@ func TestClientsLeaveANodeSoonThatIsLostJustAfterAnother(t *testing.T) {
 		takes(t, 0, 500*ms, func() { appendWithEach(t, fleet) })
 	})
 }
+
+func TestAClientMakesNoSpareWhileOthersWaitForTheirHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlog = 10 * time.Second
+		f := startInMemory(t, 3, 1<<10)
+		f.locked(func() { f.backlog = backlog })
+		log := f.dialWith(t, WithDialer(f.dialInMemory)).Log("log")
+		appendOne(t, log)
+		before := f.accepted()
+		if time.Sleep(backlog - ms); f.accepted() != before {
+			t.Error("it has made its spare")
+		}
+		if time.Sleep(backlog + time.Second); f.accepted() != before+1 {
+			t.Errorf("it has made %d more connections", f.accepted()-before)
+		}
+	})
+}

@@ -139,6 +139,7 @@ class Node:
             endpoints=cluster.up,
             same_zone=self.same_zone,
             spread_ms=round(cluster.spread * 1000),
+            handshake_backlog_ms=round(cluster.handshake_backlog * 1000),
         )
         await self.send(pipe, response)
 
@@ -208,7 +209,7 @@ class Cluster:
         self.nodes = [Node(self, number) for number in range(size)]
         self.up: list[str] = []  # if set, what the nodes say is up
         self.lost: set[str] = set()
-        self.spread = 0.0
+        self.spread = self.handshake_backlog = 0.0
         self.reachable = asyncio.Event()
         self.reachable.set()
         self.balancer: Iterator[int] = iter(())  # where each connection to "balancer:1" goes

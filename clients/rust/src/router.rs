@@ -30,6 +30,7 @@ const MAX_SEARCH_SPREAD: Duration = Duration::from_secs(6);
 /// The least time after a move before the old connection is closed, or a new spare is made.
 const LINGER: Duration = Duration::from_millis(100);
 const MAX_SPARE_PAUSE: Duration = Duration::from_secs(10);
+const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(60);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECT_PAUSE: Duration = Duration::from_secs(1);
@@ -67,6 +68,7 @@ impl Router {
             nodes: nodes.clone(),
             route: route.clone(),
             spare: None,
+            no_spare_until: Instant::now(),
             outage: None,
             untrusted: Some(HashSet::new()),
         };
@@ -120,6 +122,8 @@ struct Steering {
     nodes: Arc<Nodes>,
     route: Arc<Route>,
     spare: Option<(Connection, Watch)>,
+    /// This leaves the nodes' handshakes to the clients that have no connection at all.
+    no_spare_until: Instant,
     outage: Option<Outage>,
     /// The nodes whose certificates were refused, until any node's has been accepted.
     untrusted: Option<HashSet<usize>>,
@@ -136,7 +140,13 @@ impl Steering {
         loop {
             let Link { connection, watch } = match self.spare.take() {
                 Some((connection, watch)) => Link { connection, watch: Some(watch) },
-                None => self.connect().await,
+                None => {
+                    let link = self.connect().await;
+                    let backlog = link.watch.as_ref().map_or(0, |watch| watch.said.handshake_backlog_ms);
+                    let wait = Duration::from_millis(2 * u64::from(backlog)).min(MAX_BACKLOG_WAIT);
+                    self.no_spare_until = Instant::now() + jitter(wait);
+                    link
+                }
             };
             let (active, greeting) = (Arc::new(connection), watch.map(|watch| watch.said).unwrap_or_default());
             self.untrusted = None;
@@ -200,7 +210,8 @@ impl Steering {
                 self.nodes.blame(connection.node, &why);
                 (self.spare, pause) = (None, LINGER);
             }
-            sleep(jitter(pause) + self.nodes.random_spread()).await;
+            let held = self.no_spare_until.saturating_duration_since(Instant::now());
+            sleep(jitter(pause).max(held) + self.nodes.random_spread()).await;
             pause = (2 * pause).min(MAX_SPARE_PAUSE + 10 * self.nodes.spread());
             let Some(node) = self.nodes.spare_for(active, &greeting.endpoints, &greeting.same_zone) else { continue };
             let limit = (CONNECT_TIMEOUT + pause).min(MAX_CONNECT_TIMEOUT);

@@ -70,6 +70,11 @@ func (l *Queue[T]) Join(c Client, request T) *Place[T] {
 // Next returns the request whose turn it is. The queue must not be empty.
 func (l *Queue[T]) Next() *Place[T] { return l.sources.first().first().order.Front().Value.(*Place[T]) }
 
+// Latest is [Queue.Next], but takes the connection that joined last, of the source whose turn it is.
+func (l *Queue[T]) Latest() *Place[T] {
+	return l.sources.first().order.Back().Value.(*turns).order.Front().Value.(*Place[T])
+}
+
 // Oldest returns the request that has waited longest. The queue must not be empty.
 func (l *Queue[T]) Oldest() T { return l.byAge.Front().Value.(*Place[T]).Request }
 

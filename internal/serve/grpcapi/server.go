@@ -41,6 +41,8 @@ type Config struct {
 	Admitted func(nodes ...string)
 	// Connections are the clients'.
 	Connections *overload.Connections
+	// HandshakeBacklog, if set, returns how long the clients' TLS handshakes that are waiting will take.
+	HandshakeBacklog func() time.Duration
 	// Gate is the one that calls have passed.
 	Gate *admission.Gate
 	// Ready, if set, reports whether the node lets calls in yet.

@@ -276,6 +276,9 @@ func (s *Server) news(node string) *api.WatchNodeResponse {
 		Node: s.Engine.Name, Serving: s.serving(), InTouch: s.inTouch(),
 		SpreadMs: uint32(s.watchers.count.Load() * int64(spread) / int64(time.Millisecond)),
 	}
+	if s.HandshakeBacklog != nil {
+		response.HandshakeBacklogMs = uint32(s.HandshakeBacklog().Milliseconds())
+	}
 	if r := s.routing.Load(); r != nil {
 		response.Leave = response.Serving && slices.Contains(r.lost, node)
 		response.Endpoints, response.SameZone = r.stay.Endpoints, r.sameZone

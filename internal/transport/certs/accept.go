@@ -59,9 +59,9 @@ type grpcServer struct {
 func (s grpcServer) Clone() credentials.TransportCredentials { return s }
 
 func (s grpcServer) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	c, err := s.id.accept(raw, nil, func() (*tls.Config, error) {
-		err := s.id.handshakes.await(raw.RemoteAddr())
-		return s.id.current().forClients, err
+	c, err := s.id.accept(raw, nil, func(whole net.Conn) (net.Conn, *tls.Config, error) {
+		whole, err := s.id.handshakes.awaitFor(whole)
+		return whole, s.id.current().forClients, err
 	})
 	if err != nil {
 		return nil, nil, err
@@ -96,15 +96,15 @@ func (l listener) Accept() (net.Conn, error) {
 	return &conn{Conn: raw, id: l.id, secured: sync.OnceValues(func() (*tls.Conn, error) { return l.id.accept(raw, caller, l.config) })}, nil
 }
 
-func (l listener) config() (*tls.Config, error) {
+func (l listener) config(whole net.Conn) (net.Conn, *tls.Config, error) {
 	config := l.id.Config()
 	l.adjust(config)
-	return config, nil
+	return whole, config, nil
 }
 
 // accept makes the server's half of a handshake, and logs why if it fails.
 // It calls begin once the caller has begun its own half.
-func (id *Identity) accept(raw net.Conn, caller *stranger, begin func() (*tls.Config, error)) (_ *tls.Conn, err error) {
+func (id *Identity) accept(raw net.Conn, caller *stranger, begin func(net.Conn) (net.Conn, *tls.Config, error)) (_ *tls.Conn, err error) {
 	defer caller.leave()
 	timer := time.AfterFunc(handshakeTimeout, func() { raw.Close() })
 	first, whole, err := tcp.Peek(raw)
@@ -120,7 +120,11 @@ func (id *Identity) accept(raw net.Conn, caller *stranger, begin func() (*tls.Co
 		if err != nil && !errors.Is(err, net.ErrClosed) {
 			host, _, _ := net.SplitHostPort(raw.RemoteAddr().String())
 			id.complaints.add("refused a connection to "+raw.LocalAddr().String(), host, err)
-			linger(raw)
+			if errors.Is(err, errBusy) { // Thousands of clients behind one address would run out of ports.
+				tcp.Reset(raw)
+			} else {
+				linger(raw)
+			}
 		}
 	}()
 
@@ -129,7 +133,7 @@ func (id *Identity) accept(raw net.Conn, caller *stranger, begin func() (*tls.Co
 		demandTLS(whole)
 		return nil, errClear
 	}
-	config, err := begin()
+	whole, config, err := begin(whole)
 	if err != nil {
 		return nil, err
 	}

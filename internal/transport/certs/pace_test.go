@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"io"
 	"net"
 	"runtime"
 	"sync"
@@ -13,6 +14,8 @@ import (
 )
 
 func host(n byte) net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0, 0, n), Port: 1} }
+
+func stays() <-chan struct{} { return nil }
 
 // paced runs a test in virtual time, with two turns for each tick.
 func paced(t *testing.T, test func(*testing.T, *pacer)) {
@@ -29,7 +32,7 @@ func TestALoneHandshakeDoesNotWait(t *testing.T) {
 	paced(t, func(t *testing.T, p *pacer) {
 		for range 3 {
 			began := time.Now()
-			require.NoError(t, p.await(host(1)))
+			require.NoError(t, p.await(host(1), stays))
 			require.Zero(t, time.Since(began))
 			time.Sleep(2 * turnEvery)
 		}
@@ -45,10 +48,10 @@ func TestAFloodOfHandshakesIsPacedAndTheRestAreRefusedInTime(t *testing.T) {
 			started = map[time.Duration]int{}
 			refused int
 		)
-		const flood, ticks = 2000, int(maxTurnWait / turnEvery)
+		const flood, ticks = 10_000, int(maxTurnWait / turnEvery)
 		for range flood {
 			callers.Go(func() {
-				err := p.await(host(1))
+				err := p.await(host(1), stays)
 				mu.Lock()
 				defer mu.Unlock()
 				if err == nil {
@@ -73,11 +76,50 @@ func TestOneHostsFloodDoesNotDelayAnothersHandshake(t *testing.T) {
 		var callers sync.WaitGroup
 		defer callers.Wait()
 		for range 2000 {
-			callers.Go(func() { _ = p.await(host(1)) })
+			callers.Go(func() { _ = p.await(host(1), stays) })
 		}
 		time.Sleep(10*turnEvery + turnEvery/2)
 		began := time.Now()
-		require.NoError(t, p.await(host(2)))
+		require.NoError(t, p.await(host(2), stays))
 		require.Less(t, time.Since(began), turnEvery)
+	})
+}
+
+// A client that is turned away comes back at once, and one that has waited longest is about to give up.
+func TestInAStormNobodyIsTurnedAwayAndTheLatestGoesFirst(t *testing.T) {
+	paced(t, func(t *testing.T, p *pacer) {
+		var callers sync.WaitGroup
+		for range 4000 {
+			callers.Go(func() { assert.NoError(t, p.await(host(1), stays)) })
+		}
+		time.Sleep(10*turnEvery + turnEvery/2)
+		require.Greater(t, time.Duration(p.backlog.Load()), 2*time.Second)
+		began := time.Now()
+		require.NoError(t, p.await(&net.TCPAddr{IP: net.IPv4(10, 0, 0, 1), Port: 2}, stays))
+		require.Less(t, time.Since(began), turnEvery)
+		callers.Wait()
+		synctest.Wait()
+		require.Zero(t, p.backlog.Load())
+	})
+}
+
+func TestACallerThatHangsUpLeavesTheQueueAndOneThatStaysKeepsItsBytes(t *testing.T) {
+	paced(t, func(t *testing.T, p *pacer) {
+		require.NoError(t, p.await(host(1), stays))
+		began := time.Now()
+		server, caller := net.Pipe()
+		go caller.Close()
+		_, err := p.awaitFor(server)
+		require.ErrorIs(t, err, errBusy)
+		require.Zero(t, time.Since(began))
+
+		server, caller = net.Pipe()
+		go io.WriteString(caller, "hello")
+		whole, err := p.awaitFor(server)
+		require.NoError(t, err)
+		caller.Close()
+		hello, err := io.ReadAll(whole)
+		require.NoError(t, err)
+		require.Equal(t, "hello", string(hello))
 	})
 }

@@ -138,3 +138,6 @@ func (l *link) RemoteAddr() net.Addr               { return l.raw.RemoteAddr() }
 func (l *link) SetDeadline(t time.Time) error      { return l.raw.SetDeadline(t) }
 func (l *link) SetReadDeadline(t time.Time) error  { return l.raw.SetReadDeadline(t) }
 func (l *link) SetWriteDeadline(t time.Time) error { return l.raw.SetWriteDeadline(t) }
+
+// NetConn returns the socket, for a handshake.
+func (l *link) NetConn() net.Conn { return l.raw }

@@ -82,6 +82,7 @@ class Router:
         self._lingering: dict[Connection, asyncio.TimerHandle] = {}  # left, and not yet closed
         self._outage = Outage()
         self._spare_pause = 0.0  # It doubles while no spare is to be had.
+        self._no_spare_until = 0.0  # It leaves the nodes' handshakes to the clients that have no connection at all.
         self._suspicion = _Suspicion()
         self._waiters: set[asyncio.Future[None]] = set()
 
@@ -215,7 +216,8 @@ class Router:
             self._enter(State.SETTLED)
             return
         self._spare_pause = min(max(2 * self._spare_pause, LINGER), MAX_SPARE_PAUSE)
-        self._enter(State.SETTLED, jitter(self._spare_pause) + self.nodes.random_spread())
+        pause = max(jitter(self._spare_pause), self._no_spare_until - asyncio.get_running_loop().time())
+        self._enter(State.SETTLED, pause + self.nodes.random_spread())
 
     def _move(self, why: str) -> None:
         """Leaves the active node for the spare's.
@@ -295,6 +297,8 @@ class Router:
             self.active, self._candidate, self._spare_pause = connection, None, 0
             if first is not None:
                 self._learn(first)
+                wait = jitter(min(2 * first.handshake_backlog_ms / 1000, MAX_SPARE_PAUSE))
+                self._no_spare_until = asyncio.get_running_loop().time() + wait
             self._wake()
             self._settle()
         elif first is None or not self._does_better(connection, first):

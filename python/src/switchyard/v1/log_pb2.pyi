@@ -227,7 +227,9 @@ class AppendStreamRequest(_message.Message):
     after the failed batch's. Without a writer, any new value starts one.
     """
     independent: _builtins.bool
-    """These batches are no pipeline: each lands or fails by itself."""
+    """These batches are no pipeline: each lands or fails by itself. A named writer
+    may still give its first sequence number as pipeline_start; see Error.forgotten.
+    """
     @_builtins.property
     def writer(self) -> Global___Writer: ...
     @_builtins.property
@@ -316,7 +318,8 @@ class Routing(_message.Message):
     holds what it was sent, since it may be they that are dead. So leave only for a
     node that is serving, as WatchNode or a health check of switchyard.v1.Log says,
     or for one of these endpoints that WatchNode says is in touch.
-    It is repeated in each empty response for as long as it holds.
+    It is repeated in each empty response for as long as it holds. A node whose
+    link holds up the log's appends also says it about once a second in other responses.
     """
     @_builtins.property
     def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -368,6 +371,7 @@ class WatchNodeResponse(_message.Message):
     SPREAD_MS_FIELD_NUMBER: _builtins.int
     IN_TOUCH_FIELD_NUMBER: _builtins.int
     LOSS_MARK_FIELD_NUMBER: _builtins.int
+    HANDSHAKE_BACKLOG_MS_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     """The name of this node."""
     serving: _builtins.bool
@@ -386,6 +390,10 @@ class WatchNodeResponse(_message.Message):
     """Always zero, which says nothing. A node of 0.2.0 changes it with each accepted loss, but a client
     must not rely on that: a watch whose node has lost power looks open.
     """
+    handshake_backlog_ms: _builtins.int
+    """About how long this node needs for the TLS handshakes that are waiting. A client that has just got its
+    first connection waits that long before it makes a spare, so that those with no connection go first.
+    """
     @_builtins.property
     def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The nodes that are up, and those of them that share this node's zone."""
@@ -403,10 +411,11 @@ class WatchNodeResponse(_message.Message):
         spread_ms: _builtins.int = ...,
         in_touch: _builtins.bool = ...,
         loss_mark: _builtins.int = ...,
+        handshake_backlog_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoints", b"endpoints", "in_touch", b"in_touch", "leave", b"leave", "loss_mark", b"loss_mark", "node", b"node", "same_zone", b"same_zone", "serving", b"serving", "spread_ms", b"spread_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoints", b"endpoints", "handshake_backlog_ms", b"handshake_backlog_ms", "in_touch", b"in_touch", "leave", b"leave", "loss_mark", b"loss_mark", "node", b"node", "same_zone", b"same_zone", "serving", b"serving", "spread_ms", b"spread_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
