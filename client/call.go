@@ -48,8 +48,17 @@ func change[T any](ctx context.Context, c *Client, call call[T]) (T, error) {
 }
 
 // changeAfter is [change] for a caller whom a node has just answered. That node needs no probe before the first attempt.
-func changeAfter[T any](ctx context.Context, c *Client, answered *conn, call call[T]) (T, error) {
-	return retryCall(ctx, c, func(ctx context.Context, to *conn, retry retrier) (none T, _ error) {
+func changeAfter[T any](ctx context.Context, c *Client, answered *conn, send call[T]) (T, error) {
+	unanswered := false
+	call := func(ctx context.Context, to *conn) (T, error) {
+		value, err := send(ctx, to)
+		if early, ok := err.(unsent); ok {
+			return value, early.error
+		}
+		unanswered = unanswered || err != nil && final(err) == nil && !errors.Is(api.AsError(err), ErrRefused)
+		return value, err
+	}
+	value, err := retryCall(ctx, c, func(ctx context.Context, to *conn, retry retrier) (none T, _ error) {
 		// A frozen node would act on the request whenever it woke, so look first. One that says that it is
 		// cut off gets the request only once all have been tried: the call may be the one that mends the cluster.
 		if to != answered {
@@ -67,6 +76,21 @@ func changeAfter[T any](ctx context.Context, c *Client, answered *conn, call cal
 		}
 		return watched(ctx, to, patience, call)
 	})
+	if unanswered {
+		err = afterUnanswered(err)
+	}
+	return value, err
+}
+
+// unsent is the error of an attempt that failed before it sent the change.
+type unsent struct{ error }
+
+// afterUnanswered is the error of a change of which an attempt had no answer. A node that turns the caller away speaks only for the last.
+func afterUnanswered(err error) error {
+	if errors.Is(err, ErrUnauthenticated) || errors.Is(err, ErrForbidden) {
+		return unknownOutcome(err)
+	}
+	return err
 }
 
 type lengthyKey struct{}

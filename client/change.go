@@ -28,7 +28,7 @@ func changeCluster[T any](ctx context.Context, c *Client, call func(context.Cont
 			if sent == 0 {
 				response, err := api.NewLogClient(to).GetRevision(ctx, &api.GetRevisionRequest{})
 				if err != nil {
-					return none, err
+					return none, unsent{err}
 				}
 				revision = response.GetRevision()
 			}
@@ -71,10 +71,13 @@ func outcomeOf(attempts int, err error) error {
 
 // repeatable is for a change that nothing undoes, so that making it twice is making it once.
 func repeatable[T any](ctx context.Context, c *Client, change func() (T, error)) (T, error) {
+	overtaken := false
 	return untilTimely(ctx, c, func() (T, error) {
 		value, err := change()
 		if err == errOvertaken {
-			err = errStale
+			overtaken, err = true, errStale
+		} else if overtaken {
+			err = afterUnanswered(err)
 		}
 		return value, err
 	})

@@ -11,6 +11,7 @@ import pytest
 from virtual import DIALS, Cluster, Dials, run
 
 from switchyard import Layout, aio, errors
+from switchyard._call import retrying
 from switchyard._timeouts import (
     CONNECT_TIMEOUT,
     FORGIVE_AFTER,
@@ -453,3 +454,32 @@ def test_attempts_at_a_dead_cluster_thin_out() -> None:
         await asyncio.gather(*itertools.starmap(caller, members))
 
     run(9, scenario)
+
+
+def test_a_client_makes_no_spare_while_others_wait_for_their_handshakes() -> None:
+    async def scenario(cluster: Cluster) -> None:
+        cluster.handshake_backlog = 10
+        await append(cluster.dial())
+        before = cluster.accepted
+        await asyncio.sleep(9)
+        assert cluster.accepted == before
+        await asyncio.sleep(12)
+        assert cluster.accepted == before + 1
+
+    run(3, scenario)
+
+
+@pytest.mark.parametrize("first, told", [(errors.Unknown, errors.Unknown), (errors.Refused, errors.Unauthenticated)])
+def test_a_change_that_may_have_been_made_is_not_reported_as_turned_away(
+    first: type[errors.Error], told: type[errors.Error]
+) -> None:
+    answers = [errors.Unauthenticated("the access token expired"), first("the first attempt")]
+
+    async def attempt(_: object) -> None:
+        raise answers.pop()
+
+    async def scenario(cluster: Cluster) -> None:
+        with pytest.raises(told, match="expired"):
+            await retrying(cluster.dial()._router, attempt, STALL, changes=True)
+
+    run(3, scenario)

@@ -98,13 +98,23 @@ impl Router {
                              changed since; see how it stands, and repeat the call if it is still wanted",
                         ));
                     }
-                    outcome => return outcome,
+                    outcome => return outcome.map_err(|error| after_attempts(attempts, error)),
                 }
                 rounds += 1;
                 sleep(backoff(rounds)).await;
             }
         })
         .await
+    }
+}
+
+/// The error of a change, given that of its last attempt. A node that turns the caller away speaks only for that one.
+fn after_attempts(attempts: usize, error: Error) -> Error {
+    match error.kind() {
+        ErrorKind::Unauthenticated | ErrorKind::Forbidden if attempts > 1 => {
+            Error::unknown(format!("the outcome is unknown: {error}"))
+        }
+        _ => error,
     }
 }
 

@@ -39,17 +39,24 @@ async def retrying(
 ) -> Response:
     """Makes attempts at the active node, one at a time, until one has a final answer."""
     nodes, retry = router.nodes, Retrier(router)
+    unanswered = False  # whether an attempt may have made the change
     while True:
-        connection = await router.acquire()
+        connection, sent = await router.acquire(), False
         try:
             # A frozen node would act on a change whenever it woke, so look first. One that says that it is cut off
             # gets the change only once all have been tried, since the change may be what mends the cluster.
             cut_off = changes and not await _is_serving(router, connection)
             if cut_off and retry.failures + retry.timeouts < len(nodes.endpoints) - 1:
                 raise errors.Unknown(CUT_OFF)
+            sent = changes
             response = await _watched(connection, attempt(connection), stretch(owed_after, retry.timeouts))
         except RETRYABLE as error:
+            unanswered |= sent and not isinstance(error, errors.Refused)
             await retry.failed(connection, error)
+        except (errors.Unauthenticated, errors.Forbidden) as refusal:
+            if unanswered:  # The refusal speaks only for the last attempt.
+                raise unknown_outcome(refusal) from None
+            raise
         else:
             retry.succeeded()
             return response
