@@ -64,7 +64,7 @@ type fakeCluster struct {
 	lost      []string // the nodes whose clients are told to leave
 	spread    time.Duration
 	backlog   time.Duration // of handshakes
-	lossMark  uint64 // zero, as at an older node, unless a test sets it
+	lossMark  uint64        // zero, as at an older node, unless a test sets it
 	// watches are the calls of WatchNode. Each responds if it is given the node that it watches.
 	watches map[*func(lost string)]*fakeNode
 	// bufferBytes is the size of each connection in memory.
