@@ -1,6 +1,9 @@
 package api
 
-import "strings"
+import (
+	"errors"
+	"strings"
+)
 
 // SnapshotsCursor is the cursor with which a database holds its log behind its snapshots.
 const SnapshotsCursor = "snapshots"
@@ -10,4 +13,21 @@ const SnapshotsCursor = "snapshots"
 func GuardsSnapshots(cursor string) bool {
 	name, _, _ := strings.Cut(cursor, ".")
 	return name == SnapshotsCursor
+}
+
+const anyOwnCursor = ".SOMETHING"
+
+// ForeignCursor refuses a principal without admin a cursor that is not its own. [CursorPrincipal] reads the
+// message, also that of a node of 0.2.0, so its last word must not change.
+func ForeignCursor(principal string) *Error {
+	return Errorf(Error_FORBIDDEN, "without admin on the log, %[1]s may change only the cursors named %[1]s or %[1]s%[2]s", principal, anyOwnCursor)
+}
+
+// CursorPrincipal returns the principal of a [ForeignCursor]. A client has no other way to learn its own.
+func CursorPrincipal(err error) (principal string, ok bool) {
+	refusal, _ := errors.AsType[*Error](err)
+	if refusal.GetCode() != Error_FORBIDDEN {
+		return "", false
+	}
+	return strings.CutSuffix(refusal.Message[strings.LastIndex(refusal.Message, " ")+1:], anyOwnCursor)
 }

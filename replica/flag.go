@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -12,7 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/client"
 )
 
 // An [enrolment] reaches only those who share its store. The rest go by the log's cursors, which are metadata and so outlive its entries.
@@ -26,12 +24,8 @@ const (
 	commonFlag = "replica-0000000000000000"
 )
 
-var (
-	// A flag follows the name of its principal if that may set no other cursors.
-	flagPattern = regexp.MustCompile(`\breplica-[0-9a-f]{16}$`)
-	// Only a refusal tells a client that name.
-	ownCursors = regexp.MustCompile(`(\S+\.)SOMETHING`)
-)
+// A flag follows the name of its principal if that may set no other cursors.
+var flagPattern = regexp.MustCompile(`\breplica-[0-9a-f]{16}$`)
 
 func flagOf(name string) string { return fmt.Sprintf("replica-%016x", xxhash.Sum64String(name)) }
 
@@ -72,8 +66,8 @@ func (r *Replica[R]) raiseFlag(ctx context.Context) error {
 		return nil
 	}
 	err = r.config.Log.SetCursor(ctx, cursor, math.MaxInt64)
-	if own := ownCursors.FindStringSubmatch(fmt.Sprint(err)); own != nil && errors.Is(err, client.ErrForbidden) {
-		cursor = own[1] + cursor
+	if principal, ok := api.CursorPrincipal(err); ok {
+		cursor = principal + "." + cursor
 		err = r.config.Log.SetCursor(ctx, cursor, math.MaxInt64)
 	}
 	if err == nil {

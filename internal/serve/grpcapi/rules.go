@@ -78,7 +78,7 @@ func ownCursor(ctx context.Context, log, cursor string) error {
 	if metastore.CursorOwner(cursor) == caller.Principal() || caller.May(auth.Admin, log) {
 		return nil
 	}
-	return api.Errorf(api.Error_FORBIDDEN, "without admin on the log, %[1]s may change only the cursors named %[1]s or %[1]s.SOMETHING", caller.Principal())
+	return api.ForeignCursor(caller.Principal())
 }
 
 // mayArchive keeps a log's admin from choosing a URL, which the nodes would write to
