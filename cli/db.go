@@ -219,7 +219,7 @@ func newDBServers(db *configdb.DB, authorizer *auth.Authorizer, connections *ove
 	if authorizer != nil {
 		connections.ExpectCredentials(maxDBStrangers)
 		authorizer.Recognized = overload.Recognize
-		handshake, admit = connections.Screen(authorizer.Identity.ForGRPC()), authorizer.Authenticate
+		handshake, admit = connections.Screen(authorizer.Identity.ForGRPC()), authorizer.AuthenticateForEtcd
 		inFront = append(inFront, grpc.ChainUnaryInterceptor(authorizer.Unary), grpc.ChainStreamInterceptor(authorizer.Stream), grpc.ReadBufferSize(1<<10)) // TLS has a buffer of its own.
 		behindGateway = authorizer.BehindGateway()
 	}
@@ -285,6 +285,7 @@ func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *c
 		for {
 			err := authorizer.Keyring.Refresh(context.WithoutCancel(ctx), cluster, f.log)
 			if errors.Is(err, client.ErrUnauthenticated) || errors.Is(err, client.ErrForbidden) {
+				authorizer.Keyring.Suspend(true) // So open streams go to another replica, and are not told that their token is wrong.
 				authorizer.Keyring.Replace(authorizer.Keyring.Cluster(), 0, nil)
 				time.Sleep(time.Second)
 			} else if err != nil {

@@ -626,6 +626,8 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Beside a replica of `110b5a70`, a skip or a loss turns transactions unasked](bugs/older-replica-obeys-unasked.md) | Found by a model testing upgrades, a loss | Fixed |
 | [`db import` and `db fork` write into another program's log](bugs/database-enters-foreign-log.md) | Found by a model reviewing the code, damage | Fixed |
 | [Two vouches for different replicas both succeed](bugs/two-vouches-succeed.md) | Found by a model testing the database, a wrong answer | Fixed |
+| [A secured replica that is cut off fails calls which the others would take](bugs/secured-replica-fails-calls.md) | Found by a model testing the clients, a stall | Fixed |
+| [After a loss, replicas pass the same commands on again and again](bugs/commands-passed-on-again.md) | Found by a model testing the database, a stall | Fixed |
 | [A database whose log has reached its quota cannot trim it](bugs/database-at-log-quota.md) | Found by models reviewing the code and testing the database, a stall | **Open** |
 | [Whoever may append to a database's log can stop its replicas](bugs/appender-stops-replicas.md) | Found by a model reviewing the code, a crash | **Partly fixed** |
 | [`db fork` leaves behind snapshots that the new database needs](bugs/fork-leaves-snapshots-behind.md) | Found by a model reviewing the code, a loss | Fixed |

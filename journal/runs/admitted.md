@@ -118,4 +118,5 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Seen once, in [the last check](promises-once-more.md).** `busy-blackout` broke B14 by 0.9 s on shared cores. `TestChaos` in `replica` did not resume after a wipe, on four busy cores, and its seed is lost.
   After a swap from five replicas to three, the old segments kept `node retire` waiting. A swap that lost two of five nodes stopped its log, probably as in [this bug](../bugs/successor-lost-in-swap.md).
 - **Seen once, in a draft of a test.** A lone embedded member was closed just after it had first started, and took no write for a minute after its restart.
+- **Seen once, by a model testing the database.** Two replicas that were paused through a loss served and logged nothing for a minute after they were resumed. Nobody recorded whether they were alive. It did not recur in about 85 more losses, 12 of them with 16 paused followers each.
 - **Two scenarios of lossy links** fail under `fast` if the simulator's founders also wait for their first count. That was not traced.

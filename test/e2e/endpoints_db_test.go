@@ -73,7 +73,7 @@ func testDatabaseEndpoint(t *testing.T, c *secureCluster, strangers map[string]a
 	c.revoke(t, own)
 	await(t, "a replica that cannot hear of revocations takes no token", func() bool {
 		_, err := pb.NewKVClient(conn).Range(writer.on(bounded(t)), &pb.RangeRequest{Key: []byte("k"), Serializable: true})
-		return status.Code(err) == codes.ResourceExhausted
+		return status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), "has not yet heard of the access token")
 	})
 	await(t, "nor does it answer anyone else", func() bool {
 		return !strings.Contains(string(must(io.ReadAll(must(web.Get("https://"+endpoint+"/health"))(t).Body))(t)), `"true"`)

@@ -146,6 +146,8 @@ func TestTheLastNodeAndItsDatabaseTakeNoAccessTokenUntilTheOthersAreBack(t *test
 		node, database := answers()
 		return strings.Contains(fmt.Sprint(node), refusal) && strings.Contains(fmt.Sprint(database), refusal)
 	})
+	_, err = atDatabase.Put(token.on(bounded(t)), &pb.PutRequest{Key: []byte("key")})
+	require.EqualError(t, err, "rpc error: code = Unavailable desc = there is no connection available", "etcd's client sends a write to another replica only after that")
 	c.restart(t, c.Node("n2"), c.Node("n3"))
 	await(t, "both take it again", accepted)
 }

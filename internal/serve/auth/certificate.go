@@ -105,7 +105,10 @@ func (a *Authorizer) GuardGateway(server *http.Server, open ...string) {
 	guarded.HandleFunc("/", func(w http.ResponseWriter, req *http.Request) {
 		certificate := certs.Shown(req.Context().Value(connKey{}).(net.Conn))
 		caller, err := a.identify(req.Header.Get("Authorization"), certificate)
-		if err != nil {
+		if cannotTell(err) {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 			return
 		}

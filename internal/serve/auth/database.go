@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -50,6 +53,18 @@ var DatabaseRules = map[string]Need{
 
 	"/grpc.health.v1.Health/Check": Known,
 	"/grpc.health.v1.Health/Watch": Known,
+}
+
+// AuthenticateForEtcd is [Authorizer.Authenticate] for etcd's clients, which it sends to another replica if this one cannot judge their token.
+// They repeat a read after any Unavailable, and a write only after exactly these words.
+func (a *Authorizer) AuthenticateForEtcd(ctx context.Context, call *tap.Info) (context.Context, error) {
+	ctx, err := a.Authenticate(ctx, call)
+	if need := a.Rules[call.FullMethodName]; !cannotTell(err) {
+		return ctx, err
+	} else if need == DBRead || need == Known {
+		return nil, status.Error(codes.Unavailable, api.AsError(err).Message)
+	}
+	return nil, status.Error(codes.Unavailable, "there is no connection available")
 }
 
 // refreshPatience outlasts a node's wait for news, and a change to another node.

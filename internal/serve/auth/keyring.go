@@ -46,6 +46,9 @@ var (
 		"ask another, or run 'switchyard status --as-node CERTS'")
 )
 
+// cannotTell reports whether a refusal says only that this process lacks news, so that another may well take the token.
+func cannotTell(err error) bool { return err == error(errBehind) || err == error(errSuspended) }
+
 // ErrTimeInDoubt refuses what depends on which of the nodes' clocks is right.
 var ErrTimeInDoubt = api.Errorf(api.Error_REFUSED, "the nodes' clocks do not agree on when an access token expires: try again, or set the clocks, or start the nodes that are down")
 
