@@ -10,8 +10,9 @@ Found later, an outage. **Partly fixed.**
   A member also committed its database back to back, and reads and applies nothing during a commit. While disks are slow it now rests three times as long as a commit takes, also between the parts of a compaction.
 - **Third fix.** At 250 ms the recorder's appends waited 11, 13 and 16 s, in three runs. The timeouts had grown by a third, a read of the store took longer than that, and so handovers failed.
   A request now gets twelve syncs for each second of its timeout. Seed 713 then held, in one run, with a longest wait of 8.1 s.
-- **What is left.** At 800 ms the test failed in 4 of 6 runs before the second fix, and in 1 of 4 after it, with no handover. A read of a whole log is several linearizable reads in a row, and each waits for the members' syncs.
-  Left to try: make only the first of them linearizable.
+- **Fourth fix.** At 800 ms the test failed in 4 of 6 runs before the second fix, and in 1 of 4 after it, with no handover. A read of a whole log was several linearizable reads in a row, and each waited for the members' syncs.
+  A client asks only for committed batches, which never change, so any member that has them now answers. The test then held in 6 runs of 6.
+- **What is left.** The longest read in those runs still took 8.8 s, which was not traced, so the test stays marked. Handovers are as slow as before.
   Nor are appends at 250 ms cured. With seed 1112, on 8 cores that two other clusters shared, a log spent 10 s on `etcd` and answered about 500 of the 2,000 appends offered each second.
   A backlog grew, and light clients waited up to 11.7 s. That was seen once: with the cores to itself the same seed held, with a longest wait of 9.2 s. The marked test shows only the reads.
 - **Tests.** `TestALogOnEtcdIsReadWithinSecondsWhileEveryDiskIsSlow`, in `test/e2e`, is marked. `TestAReadOutwaitsEverySyncThatCanHoldItUp`, in `internal/meta/etcd`.

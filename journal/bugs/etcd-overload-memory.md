@@ -20,4 +20,5 @@ A3.2, a crash. **Partly fixed.** No entry is lost and no answer is wrong.
 - **What is left.** Appends go on at 2 MiB a second while the database is sent, and the leader drops those beyond three eighths of its memory. The receiver then needs the database again.
   So on nodes of 1 GiB, a new member whose database takes over a minute and a half to send may not catch up until its logs are less busy.
   `TestALeaderKeepsWhatIsAppendedWhileItSendsItsDatabase`, in `internal/meta/embedded`, is marked. It only counts a transfer as under way, and shows the dropped entries. Nobody has run the repeated transfers.
-  No fix has been tried yet. Try slowing the appends further as the kept entries near their bound, or sending those entries from the write-ahead log.
+  No fix has been built. Slowing the appends further was rejected on paper: one transaction would wait for seconds, its log would count as stalled, and a longer transfer would still fail.
+  Try sending those entries from the write-ahead log.
