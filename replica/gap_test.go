@@ -126,7 +126,7 @@ func TestWithNoSnapshotsReplicasGoOnFromWhatTheLogStillHas(t *testing.T) {
 func TestReplicasApplyWhatIsLeftBetweenTheHolesOfASegment(t *testing.T) {
 	t.Parallel()
 	db := newFragile(t, replica.Config{})
-	first := db.start(new(tally))
+	first := db.startAs("first", new(tally)) // With no name, whether it is waited for would depend on the stripe of its last word.
 	both := []string{"n1", "n4"}
 	db.swap(&api.Layout{Protocol: "striped", Stripes: 2, Nodes: both, Pin: new(true)})
 	first.add(40)
@@ -144,7 +144,7 @@ func TestReplicasApplyWhatIsLeftBetweenTheHolesOfASegment(t *testing.T) {
 		})
 	}
 
-	a, b := db.start(new(tally)), db.start(new(tally))
+	a, b := db.startVouchedFor(), db.start(new(tally))
 	require.Greater(t, a.count(), 2, "only the commands before the first hole are left")
 	require.Less(t, a.count(), 40)
 	db.requireAlike(a.count(), a, b)
@@ -293,7 +293,7 @@ func TestALossOfOneCommandCostsADatabaseOnlyThatCommand(t *testing.T) {
 	first.Close()
 	db.lose()
 
-	for which, m := range map[string]member{"the replica that comes to the gap first": db.start(new(tally)), "a later one": db.start(new(tally))} {
+	for which, m := range map[string]member{"the replica that comes to the gap first": db.startVouchedFor(), "a later one": db.start(new(tally))} {
 		db.awaitServing(m)
 		if count := m.count(); count != intact {
 			t.Errorf("%s has %d of the %d commands that the log still holds", which, count, intact)
