@@ -49,24 +49,34 @@ func Vouch(ctx context.Context, log *client.Log, name string) error {
 	var last stuck
 	var heldBack bool // An older replica at a gap never gets to say that it waits: see older.go.
 	var waiter stuck
+	rounds := 0 // These are the replica's words since another was chosen, or last showed that it is going on.
 	end, earlier := lookAtEnd(bounds.TrimPoint, bounds.Tail), vouches{}
 	for began := time.Now(); ; {
 		err := end.extend(ctx, log, func(position uint64, k kind, body []byte) {
-			eachSaved(func(s saved) { earlier.hear(position, s) })(position, k, body)
+			eachSaved(func(s saved) {
+				if earlier.hear(position, s); s.Vouched != "" {
+					rounds = 0
+				}
+			})(position, k, body)
 			if k != kindStuck && k != kindReport {
 				return
 			}
 			if other, ok := parseMessage[stuck](body); ok && other.Name == name {
 				last, heldBack = other, k == kindStuck && !other.AsksFirst && !other.Outvoted
+				rounds++
 			} else if ok && other.Waits && other.AsksFirst {
 				waiter = other
+			} else if ok && k == kindStuck && !other.Waits && earlier[other.Name] > end.afterCorrection {
+				rounds = 0
 			}
 		})
-		switch {
+		switch rival := earlier.rival(name, end.afterCorrection); {
 		case err != nil:
 			return err
-		case earlier.rival(name, end.afterCorrection) != "" && time.Since(began) < vouchPatience:
-			sleep.For(ctx, pollInterval) // If that one is going on, this one soon stops saying that it waits.
+		case rival != "" && rounds < recoveryRounds/2:
+			if time.Since(began) >= vouchPatience || !sleep.For(ctx, pollInterval) {
+				return fmt.Errorf("%q has been vouched for, and the database is going on from there; to choose %q instead, stop that replica first", rival, name)
+			}
 		case (last.Waits || heldBack && waiter.Waits && waiter.Since >= end.afterCorrection) && last.Since >= end.afterCorrection:
 			return appendVouch(ctx, log, name, end)
 		case time.Since(began) >= vouchPatience || !sleep.For(ctx, pollInterval):
