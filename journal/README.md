@@ -562,6 +562,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A burst of small appends passes a quota by up to 256 KiB](bugs/burst-passes-quota.md) | Found by a model testing quotas, a broken promise | Partly fixed |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | Fixed |
 | [A change that was made is reported as `UNAUTHENTICATED`](bugs/made-change-reported-refused.md) | Found by a model testing the clients, a wrong answer | Fixed |
+| [A Python writer stops for good on an exception that is not the client's](bugs/python-writer-dies-silently.md) | Found by a model testing the clients, a stall | Fixed |
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |
 | [With a thousand logs, the loss of one node stops most of them for good](bugs/handover-storm.md) | Found in a review, an outage | Fixed |
 | [One append to each of thousands of idle logs sets off handovers](bugs/reopening-passes-for-stall.md) | Found by a tester, a slowdown | Fixed |

@@ -483,3 +483,27 @@ def test_a_change_that_may_have_been_made_is_not_reported_as_turned_away(
             await retrying(cluster.dial()._router, attempt, STALL, changes=True)
 
     run(3, scenario)
+
+
+def test_a_call_whose_answer_cannot_be_decoded_is_made_again() -> None:
+    answers = ["whole", None]
+
+    async def attempt(_: object) -> str | None:
+        return answers.pop()
+
+    async def scenario(cluster: Cluster) -> None:
+        assert await retrying(cluster.dial()._router, attempt, STALL, changes=False) == "whole"
+
+    run(3, scenario)
+
+
+def test_a_writer_outlives_an_exception_that_is_not_the_clients(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def scenario(cluster: Cluster) -> None:
+        log = cluster.dial()
+        await tail(log)
+        with monkeypatch.context() as patch, pytest.raises(errors.Unknown, match="ZeroDivisionError"):
+            patch.setattr(log._router.nodes.credentials, "metadata", lambda: 1 / 0)
+            await asyncio.wait_for(append(log), 5)
+        await append(log)
+
+    run(3, scenario)

@@ -77,3 +77,18 @@ def test_a_host_name_may_end_with_a_dot(secured: Cluster, only_grpc: bool, monke
     ca, admin = secured.manifest["ca"], secured.manifest["access_token_file"]
     with switchyard.Client(endpoints, ca=ca, access_token_file=admin, only_grpc=only_grpc) as client:
         assert client.create_log(f"dotted-{only_grpc}".lower()).append(b"first") == 0
+
+
+@pytest.mark.parametrize("only_grpc", [False, True])
+def test_a_writer_outlives_a_file_that_holds_no_access_token(secured: Cluster, tmp_path: Path, only_grpc: bool) -> None:
+    file, good = tmp_path / "token", Path(secured.manifest["access_token_file"]).read_text().strip()
+    file.write_text(good)
+    ca = secured.manifest["ca"]
+    for junk in f"{good}\n{good}".encode(), good.encode("utf-16"):
+        with switchyard.Client(secured.endpoints(), ca=ca, access_token_file=file, only_grpc=only_grpc) as client:
+            orders = client.log("orders")
+            file.write_bytes(junk)
+            with pytest.raises(errors.Unauthenticated):
+                orders.append(b"turned away")
+            file.write_text(good)
+            orders.append(b"let in")

@@ -88,5 +88,7 @@ async def _watched(connection: Connection, attempt: Awaitable[Response], owed_af
         if not isinstance(error, RETRYABLE):
             connection.hear()
         raise
+    if response is None:  # That is what gRPC makes of a message which it cannot decode.
+        raise errors.Unknown("the answer cannot be decoded")
     connection.hear()
     return response

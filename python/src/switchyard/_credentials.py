@@ -1,6 +1,7 @@
 """Whom the client trusts, and who it says it is."""
 
 import os
+import re
 import ssl
 from pathlib import Path
 from typing import cast
@@ -12,6 +13,15 @@ from switchyard import _dial, _direct, _grpc, errors
 StrPath = str | os.PathLike[str]
 
 
+def _as_header(text: str) -> str:
+    """What no header may hold is no access token either. It is replaced, so that a node says so."""
+    return re.sub(r"[^ -~]", "?", text.strip())
+
+
+def _read(file: Path) -> str:
+    return _as_header(file.read_text("utf-8", "replace"))
+
+
 class Credentials:
     def __init__(
         self, ca: StrPath | None, access_token: str | None, access_token_file: StrPath | None, only_grpc: bool = False
@@ -19,7 +29,7 @@ class Credentials:
         if access_token and access_token_file:
             raise errors.Invalid("give an access token or a file that holds one, not both")
         self._file = Path(access_token_file) if access_token_file else None
-        self._text = (self._file.read_text() if self._file else access_token or "").strip()
+        self._text = _read(self._file) if self._file else _as_header(access_token or "")
         if self._file and not self._text:
             raise errors.Invalid(f"{self._file} holds no access token")
         self._only_grpc = only_grpc
@@ -42,7 +52,7 @@ class Credentials:
     def metadata(self) -> tuple[tuple[str, str], ...]:
         if self._file:
             try:
-                fresh = self._file.read_text().strip()
+                fresh = _read(self._file)
             except OSError:
                 fresh = ""  # The file is just being replaced.
             self._text = fresh or self._text

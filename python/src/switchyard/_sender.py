@@ -109,7 +109,10 @@ class Sender:
                 self.identity.writer = None
                 await asyncio.sleep(backoff(epochs))
                 epochs += 1
-            except errors.Error as error:
+            except Exception as failure:  # Whatever it is, the callers must hear of it, and the writer must go on.
+                error = (
+                    failure if isinstance(failure, errors.Error) else errors.Unknown(f"the writer failed: {failure!r}")
+                )
                 self._fail_all(self.queue.uncertain_if_named(error))
                 self.identity.writer = None
 
