@@ -563,7 +563,6 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | Fixed |
 | [A change that was made is reported as `UNAUTHENTICATED`](bugs/made-change-reported-refused.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [A Python writer stops for good on an exception that is not the client's](bugs/python-writer-dies-silently.md) | Found by a model testing the clients, a stall | Fixed |
-| [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Open** |
 | [With a thousand logs, the loss of one node stops most of them for good](bugs/handover-storm.md) | Found in a review, an outage | Fixed |
 | [One append to each of thousands of idle logs sets off handovers](bugs/reopening-passes-for-stall.md) | Found by a tester, a slowdown | Fixed |
 | [A disk that hangs while a file is reopened passes for healthy](bugs/hung-reopening-unnoticed.md) | Found by a tester, a slowdown | Fixed |
