@@ -64,4 +64,7 @@ func TestAMajorityThatWaitsForAVouchServesReadsByIDAndTellsOtherCallersWhy(t *te
 		require.Contains(t, string(must(io.ReadAll(response.Body))(t)), remedy)
 		response.Body.Close()
 	}
+	response := must(http.DefaultClient.Do(keyedAppend(t, survivor, "key", "second")))(t)
+	defer response.Body.Close()
+	require.Contains(t, string(must(io.ReadAll(response.Body))(t)), remedy)
 }

@@ -108,7 +108,11 @@ func (s *Server) writerFor(ctx context.Context, log engine.Log, callers *api.Wri
 		return callersWriter(auth.From(ctx), callers)
 	} else if w = s.writers.take(log); w == nil {
 		for again := true; again; again = worthWaiting(ctx, err) {
+			earlier := err
 			w, err = call(ctx, s, func(t *loop.Task) (*writer, error) { return newOwnWriter(t, auth.From(ctx), log) })
+			if err != nil && ctx.Err() != nil {
+				return nil, outOfTime(ctx, earlier)
+			}
 		}
 	}
 	return w, err
@@ -122,6 +126,7 @@ func (s *Server) appendOne(ctx context.Context, log engine.Log, name string, rec
 		unsent  bool // the log had been deleted already
 	}
 	isAdmin := auth.From(ctx).May(auth.Admin, name)
+	var earlier error
 	for attempt := 0; ; attempt++ {
 		share.retain() // for the gateway, which keeps the record even if ctx ends
 		done := make(chan result, 1)
@@ -141,6 +146,7 @@ func (s *Server) appendOne(ctx context.Context, log engine.Log, name string, rec
 		case r := <-done:
 			switch {
 			case worthWaiting(ctx, r.err):
+				earlier = r.err
 				continue
 			case isNoSuchLog(r.err) && (attempt > 0 || !r.unsent):
 				return dedup.Answer{}, api.Errorf(api.Error_UNKNOWN, "log %q has been deleted, and this append may have landed before that", name)
@@ -155,9 +161,17 @@ func (s *Server) appendOne(ctx context.Context, log engine.Log, name string, rec
 			}
 			return r.answers[0], nil
 		case <-ctx.Done():
-			return dedup.Answer{}, ctx.Err()
+			return dedup.Answer{}, outOfTime(ctx, earlier)
 		}
 	}
+}
+
+// outOfTime is the error of an append whose context has ended. It says why the gateway last gave up, if it has.
+func outOfTime(ctx context.Context, earlier error) error {
+	if earlier == nil {
+		return ctx.Err()
+	}
+	return api.Errorf(api.Error_UNKNOWN, "no answer in time: %v", earlier)
 }
 
 // unlessReplaced returns an append's error, but does not say that there is no log
