@@ -11,6 +11,7 @@ A2.4, a hang. **Partly fixed.**
 - **Still open.** Most guards restart too, before they are asked. No fix is possible without a write. Had they voted for it just before they restarted, every node that is left would hold the same bytes, and appends may have been answered.
   So each vote would have to be saved and witnessed first, in the guard's count or as a copy of its own. That was designed and not built. Most handovers to other nodes flee disks that are slow, hung or full, and
   would then wait for those very disks. And a mistake in it would give a position twice, where this takes five faults within milliseconds of a swap to cause a wait that `status` names.
+  A vote in the metadata store was considered too, and not built. Every swap would then stop its log for as long as the store is silent, which takes only one fault. No fix has been tried.
   A successor also has no guards if the open segment had already stopped, or among nodes of another version.
 - **Tests.** In `test/sim`: `TestALogFailsOverThoughASwapHasLostItsNewNodes`, `TestASuccessorThatItsGuardsHaveVotedAgainstNeverAnswers`, `TestASuccessorThatHasBegunIsNotVotedOut` and `TestASwapOutlivesItsGuards`.
   `TestALogFailsOverThoughASwapHasLostItsNewNodesAndItsGuardsRestart` is marked. In `spec/successor.pml` it is `GUARDS`.

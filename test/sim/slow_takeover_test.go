@@ -43,7 +43,7 @@ func TestAStandbyWhoseLinkIsSlowLeavesATakeoverToTheOthers(t *testing.T) {
 	})
 }
 
-// The seal must copy the batches in flight to the slow replica. Each attempt that times out leaves them queued there once more.
+// The seal's batches wait behind the appends that were queued for the slow replica, which take it over 15 s.
 func TestATakeoverIsPromptThoughAReplicaThatItNeedsHasASlowLink(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "slow-links-stall-log") {
