@@ -318,6 +318,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [An accepted loss lets a segment's earlier copies be deleted](bugs/loss-deletes-earlier-copies.md) | Found by a tester, a loss | Fixed |
 | [A replaced copy is deleted, though it has become the only intact one](bugs/replaced-copy-was-the-last.md) | Found by a tester, a loss | Fixed |
 | [Mending an archive overwrites batches that were given up](bugs/mending-overwrites-given-up.md) | Found by a tester, a loss | Fixed |
+| [`log backup --follow` moves its cursor past a part that is not durable](bugs/listed-is-not-durable.md) | Found by a model testing backups, a loss | Fixed |
 | [`accept-loss` says that positions are lost, and the log then finds its end](bugs/loss-that-is-not-made.md) | Found by a tester, a wrong answer | Fixed |
 | [`accept-loss` does not say that an archive is only out of reach](bugs/dry-run-hides-unreachable-archive.md) | Found by a tester, a wrong answer | Fixed |
 | [A lost or trimmed position hides a fork](bugs/gap-hides-fork.md) | Found by a tester, a wrong answer | **Partly fixed** |

@@ -32,6 +32,12 @@ func (r *Replica[R]) keepFrom(ctx context.Context, held holdings, justRead uint6
 	if err != nil || len(intact) == 0 || len(intact) < min(kept, len(held.own)+len(held.unreadable)) {
 		return 0, 0, err
 	}
+	// A snapshot's writer may not have got as far as the sync. One that is gone has been replaced by newer ones.
+	if err := blob.Confirm(ctx, r.config.Snapshots, fmt.Sprintf(snapshotName, intact[0])); errors.Is(err, blob.ErrNotFound) {
+		return 0, 0, nil
+	} else if err != nil {
+		return 0, 0, err
+	}
 	// Reading them has taken a while, in which a skip may have come to need an older one.
 	if err := r.reachTail(ctx); err != nil {
 		return 0, 0, err

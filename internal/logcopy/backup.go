@@ -77,6 +77,11 @@ func (b *Backup) listAgain(ctx context.Context) (*contents, error) {
 	if err == nil && b.idName != "" && (now == nil || !slices.Contains(now.idNames, b.idName)) {
 		return nil, b.errAway()
 	}
+	if now != nil { // The cursor will pass the parts that were listed.
+		if err := blob.Confirm(ctx, b.Store, now.lastObject()); err != nil {
+			return nil, fmt.Errorf("%s: %w", b, err)
+		}
+	}
 	return now, err
 }
 

@@ -30,6 +30,14 @@ type contents struct {
 	joints []Place
 }
 
+// lastObject names the last part, or the manifest if there is none.
+func (c *contents) lastObject() string {
+	if len(c.parts) == 0 {
+		return c.manifest.folder() + manifestName
+	}
+	return c.manifest.folder() + c.parts[len(c.parts)-1].name()
+}
+
 // list returns what the store holds now, or nil if a backup has yet to be made there. It fails if the store has anything else.
 func (b *Backup) list(ctx context.Context) (*contents, error) {
 	objects, err := b.Store.List(ctx, "")

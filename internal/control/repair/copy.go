@@ -176,6 +176,13 @@ func (k *Repairer) verify(t *loop.Task, w *logState, s *chain.Segment, p loglet.
 			return badCopy(err)
 		}
 	}
+	if archive, ok := k.logs.Protocols[p.Protocol].(interface {
+		Confirm(*loop.Task, loglet.Placement) error
+	}); ok {
+		if err := archive.Confirm(t, p); err != nil {
+			return err
+		}
+	}
 	if err := k.proveShared(t, p); err != nil {
 		return err
 	}

@@ -93,6 +93,8 @@ type node struct {
 	afterArchiving func()
 	// archivesFull is set if it can write nothing to an archive.
 	archivesFull bool
+	// archivesUnsynced is set if it can read what it has written there, but not make that durable.
+	archivesUnsynced bool
 	// archivingTakes is added to each fill of an archive.
 	archivingTakes time.Duration
 	// archivedBatchesRead counts the batches that the node has got from archives.

@@ -62,6 +62,18 @@ func (s *Store) fillSite(t *loop.Task, site loglet.Placement, length loglet.Offs
 	return err
 }
 
+// Confirm makes a placement durable at its one location. A Fill that finds every object there writes nothing, and the last Put may have failed at its sync.
+func (s *Store) Confirm(t *loop.Task, site loglet.Placement) error {
+	blobs, err := s.open(t, site)
+	if err != nil {
+		return err
+	}
+	return request(t, writePatience, func(ctx context.Context) error {
+		_, err := originalOrKept(ctx, blobs, indexName(site), func(name string) ([]byte, error) { return nil, blob.Confirm(ctx, blobs, name) })
+		return err
+	})
+}
+
 // check reads every block below length, against an index that is fetched for the purpose. In format 4 it returns the batches' digests.
 func check(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.Offset) (sums digests, _ error) {
 	x, err := fetchIndex(t, blobs, site)
