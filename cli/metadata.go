@@ -29,7 +29,8 @@ func newBackupCommand() *cobra.Command {
 If a majority of the store's members is gone for good, restart nothing, and run this
 with --store-lost. It saves what the running nodes know, and notes which logs still
 work. It says how many can be restored with nothing lost: those that work, and whose
-older segments the running nodes are sure to hold.`,
+older segments the running nodes are sure to hold. With TLS, also give --as-node,
+since a minority of the nodes soon refuses every access token.`,
 		Example: `  switchyard metadata backup today.json.gz`,
 		Args:    takes("FILE"),
 	}

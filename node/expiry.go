@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
@@ -34,7 +35,9 @@ func (r *incarnation) watchExpiries(t *loop.Task) {
 	tokens := new(auth.Outlook)
 	r.engine.AddFindings(func() []finding.Finding { return found })
 	for ; ; t.Sleep(t.UntilBeat(expiryEvery)) {
-		latest, err := loop.Block(t, time.Minute, func(context.Context) ([]finding.Finding, error) { return r.expiries(time.Now(), tokens), nil })
+		latest, err := loop.Block(t, time.Minute, func(context.Context) ([]finding.Finding, error) {
+			return append(r.expiries(time.Now(), tokens), r.metadataExpiry(time.Now())...), nil
+		})
 		if err == nil {
 			found = latest
 		}
@@ -42,6 +45,9 @@ func (r *incarnation) watchExpiries(t *loop.Task) {
 }
 
 func (r *incarnation) expiries(now time.Time, tokens *auth.Outlook) (found []finding.Finding) {
+	if r.identity == nil {
+		return nil
+	}
 	expires := r.identity.Expires()
 	if expires.Before(now) {
 		found = finding.CertificateExpired.Only(r.config.Name, stamp(expires))
@@ -60,6 +66,19 @@ func (r *incarnation) expiries(now time.Time, tokens *auth.Outlook) (found []fin
 		found = append(found, finding.TokensExpire.With(n, first, stamp(at)))
 	}
 	return found
+}
+
+func (r *incarnation) metadataExpiry(now time.Time) []finding.Finding {
+	if r.metadataIdentity == nil {
+		return nil
+	}
+	switch first := slices.MinFunc([]time.Time{r.metadataIdentity.Expires(), r.metadataIdentity.AuthorityExpires()}, time.Time.Compare); {
+	case first.Before(now):
+		return finding.MetadataCertificateExpired.Only(r.config.Name)
+	case first.Sub(now) < certificateNotice:
+		return finding.MetadataCertificateExpires.Only(r.config.Name, stamp(first))
+	}
+	return nil
 }
 
 func stamp(at time.Time) string { return at.UTC().Format(time.RFC3339) }

@@ -32,6 +32,8 @@ import (
 type security struct {
 	identity *certs.Identity
 	keyring  *auth.Keyring
+	// metadataIdentity is that of [Config.MetadataCerts].
+	metadataIdentity *certs.Identity
 
 	metadata, etcdProtocol etcd.Dialer
 }
@@ -61,7 +63,7 @@ func loadSecurity(c *Config, dataDir *dataDir) (s security, err error) {
 	if identity, err := certs.Load(c.MetadataCerts, c.Logger); err != nil {
 		return s, err
 	} else if identity != nil {
-		s.metadata = identity.Dial
+		s.metadata, s.metadataIdentity = identity.Dial, identity
 	}
 	return s, nil
 }

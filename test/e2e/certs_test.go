@@ -16,6 +16,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 )
@@ -140,6 +141,17 @@ func TestAnOperatorsEtcdHasAnAuthorityOfItsOwn(t *testing.T) {
 	log := (&cluster{client: node}).createLog(t, "a", &api.Layout{Protocol: "etcd"}, "0")
 	swap(t, log, "quorum")
 	requireAppend(t, log, "1", 1)
+}
+
+func TestTheCertificateForAnOperatorsEtcdIsWatchedToo(t *testing.T) {
+	t.Parallel()
+	store, identity := startEtcdWithTLS(t)
+	c := start(t, localcluster.Config{Nodes: 3, Metadata: []string{store}, NodeArgs: []string{"--metadata-certs", identity}})
+	warns := func() bool { return strings.Contains(strings.Join(c.status(t).Warnings, "\n"), "--metadata-certs") }
+	require.False(t, warns())
+	authority := must(certs.OpenAuthority(filepath.Dir(identity)))(t)
+	must(authority.Issue(certs.Request{Name: "user", Node: true, Hosts: []string{"127.0.0.1"}, Expires: time.Now().Add(24 * time.Hour)}))(t)
+	await(t, "status warns", warns)
 }
 
 func TestExpiriesAreWarningsUntilACertificateHasExpired(t *testing.T) {

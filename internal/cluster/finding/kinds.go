@@ -410,6 +410,12 @@ var (
 	CertificateExpires = kind("CERTIFICATE_EXPIRY", Risk, Node,
 		"the certificate of node %[1]s expires at %[2]s",
 		"renew it with 'switchyard certs'")
+	MetadataCertificateExpired = kind("CERTIFICATE_EXPIRY", Cause, Node,
+		"a certificate in the --metadata-certs of node %[1]s has expired, so it can make no new connection to etcd",
+		"renew tls.crt or ca.crt there")
+	MetadataCertificateExpires = kind("CERTIFICATE_EXPIRY", Risk, Node,
+		"a certificate in the --metadata-certs of node %[1]s expires at %[2]s",
+		"renew tls.crt or ca.crt there")
 	AuthorityExpired = kind("AUTHORITY_EXPIRY", Cause, Cluster,
 		"the authority behind the certificate of node %[1]s has expired, or is not in its ca.crt",
 		newAuthority)

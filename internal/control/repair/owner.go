@@ -30,6 +30,15 @@ type logPlace struct {
 	log uint64
 }
 
+// A placeUse says what a log has to do with a place. The record of its owner outlives its segments.
+type placeUse int
+
+const (
+	pastUse placeUse = iota
+	futureUse
+	presentUse
+)
+
 // A Claim is the outcome of claiming one log at one location.
 type Claim struct {
 	// Log is its name, or empty if it has been deleted.
@@ -42,9 +51,9 @@ type Claim struct {
 // those that the cluster named from owns, if any is named. It goes on past a location that fails.
 //
 // A location that a log has only used in the past may have been closed for good, so its failure is no error. If nobody
-// ever claimed such a location, it goes with whichever owner is named, and counts as one more only if there is no other.
+// ever claimed a location that holds no segment, it goes with whichever owner is named, and counts as one more only if there is no other.
 func (k *Repairer) ClaimArchives(t *loop.Task, from string) ([]Claim, error) {
-	places, needed, err := k.ownedPlaces(t)
+	places, uses, err := k.ownedPlaces(t)
 	if err != nil {
 		return nil, err
 	}
@@ -59,15 +68,15 @@ func (k *Repairer) ClaimArchives(t *loop.Task, from string) ([]Claim, error) {
 			if other, ok := errors.AsType[*chain.NotOwnerError](err); ok {
 				claim.Owner, err = other.Owner, nil
 			}
-			if from != "" && claim.Owner == chain.UnknownOwner && !needed[place] {
+			if from != "" && claim.Owner == chain.UnknownOwner && uses[place] != presentUse {
 				claim.Owner, err = "", k.claim(t, place, chain.UnknownOwner)
 			}
 			switch {
-			case err != nil && needed[place]:
+			case err != nil && uses[place] != pastUse:
 				return fmt.Errorf("%s: %w", place.Location, err)
 			case err != nil:
 				k.logger.Warn("an archive that a log no longer uses cannot be claimed", "log", claim.Log, "location", place.Location, "error", err)
-			case claim.Owner == chain.UnknownOwner && !needed[place]:
+			case claim.Owner == chain.UnknownOwner && uses[place] != presentUse:
 				unclaimed = append(unclaimed, claim)
 			default:
 				claims = append(claims, claim)
@@ -109,31 +118,31 @@ func (k *Repairer) placesAt(d chain.Destination, log uint64) (places []logPlace)
 }
 
 // ownedPlaces reads the chains before the garbage, which is the order in which a placement passes through them.
-// A place is needed unless the log has only used it in the past. The record of its owner outlives its segments.
-func (k *Repairer) ownedPlaces(t *loop.Task) (places []logPlace, needed map[logPlace]bool, _ error) {
-	store, found := k.logs.Store, map[logPlace]bool{}
-	add := func(d chain.Destination, log uint64) {
+func (k *Repairer) ownedPlaces(t *loop.Task) (places []logPlace, uses map[logPlace]placeUse, _ error) {
+	store, found := k.logs.Store, map[logPlace]placeUse{}
+	add := func(d chain.Destination, log uint64, use placeUse) {
 		for _, place := range k.placesAt(d, log) {
-			found[place] = true
+			found[place] = max(found[place], use)
 		}
 	}
 	if err := cmp.Or(store.Sync(t), store.Inventoried()); err != nil {
 		return nil, nil, err
 	}
 	for _, c := range store.Chains() {
-		used := k.placesAt(c.Migration.Destination, c.ID)
+		add(c.Migration.Destination, c.ID, pastUse)
 		for _, location := range c.Inherited {
-			used = append(used, k.placesAt(chain.Destination{Protocol: api.ArchiveProtocol, Location: location}, c.ID)...)
+			add(chain.Destination{Protocol: api.ArchiveProtocol, Location: location}, c.ID, pastUse)
 		}
-		for _, place := range used {
-			found[place] = false
-		}
-		add(c.Policy.Archive, c.ID)
+		add(c.Policy.Archive, c.ID, futureUse)
 	}
 	for c, s := range k.Segments(t) {
-		add(k.migrationTarget(c, s), c.ID) // A log that is recovering begins no move.
+		add(k.migrationTarget(c, s), c.ID, futureUse) // A log that is recovering begins no move.
 		for _, p := range s.Placements() {
-			add(chain.DestinationOf(p), chain.ArchivedOf(p).Log)
+			use := presentUse
+			if s.Moving != nil && p.ID == s.Moving.ID && p.ID != s.Placement.ID {
+				use = futureUse
+			}
+			add(chain.DestinationOf(p), chain.ArchivedOf(p).Log, use)
 		}
 	}
 	if err := store.SortGarbage(t); err != nil {
@@ -141,7 +150,7 @@ func (k *Repairer) ownedPlaces(t *loop.Task) (places []logPlace, needed map[logP
 	}
 	garbage, err := store.Garbage(t, metastore.Shared)
 	for _, g := range garbage {
-		add(chain.DestinationOf(g.Placement), chain.ArchivedOf(g.Placement).Log)
+		add(chain.DestinationOf(g.Placement), chain.ArchivedOf(g.Placement).Log, presentUse)
 	}
 	return slices.SortedFunc(maps.Keys(found), func(a, b logPlace) int {
 		return cmp.Or(cmp.Compare(a.Location, b.Location), cmp.Compare(a.log, b.log))

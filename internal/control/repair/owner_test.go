@@ -40,3 +40,29 @@ func TestTakingTheArchivesCoversThoseThatHoldNoSegment(t *testing.T) {
 		}
 	})
 }
+
+// The old cluster ended between its claims of the two locations.
+func TestAMirrorThatNobodyHasClaimedOrUsedIsNoSecondOwner(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{})
+		to := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir(), Mirror: "file://" + t.TempDir()}
+		site := chain.Archived{Log: r.chain().ID}
+		require.NoError(t, archive.New(r.Loop, "old").Claim(r.Task, site.At(0, to.Location), ""))
+		r.home().Logs.Protocols["archive"].(mounts).Inherited = func(uint64, func(string) bool) bool { return true }
+		require.NoError(t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) {
+			if c.Policy.Archive == to {
+				return nil, nil
+			}
+			change := &chain.Change{Head: c.Head}
+			change.Head.Policy.Archive = to
+			return change, nil
+		}))
+
+		claims, err := r.home().Repairer.ClaimArchives(r.Task, "")
+		require.NoError(t, err)
+		require.Equal(t, []repair.Claim{{Log: "log", Location: to.Location, Owner: "old"}}, claims)
+		_, err = r.home().Repairer.ClaimArchives(r.Task, "old")
+		require.NoError(t, err)
+		require.Equal(t, &chain.NotOwnerError{Location: to.Mirror, Owner: "cluster"}, archive.New(r.Loop, "other").Claim(r.Task, site.At(0, to.Mirror), ""))
+	})
+}
