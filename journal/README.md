@@ -707,6 +707,6 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A damaged `segments/owner` stops its node at every start](bugs/damaged-owner-stops-node.md) | Found by a model testing the core, a crash | Fixed |
 | [A swap to `etcd` raises a log to more replicas than there are nodes](bugs/etcd-swap-takes-five-replicas.md) | Found by a model testing the core, a missing refusal | Fixed |
 | [On busy machines, a reader of ranges gets 2 MiB/s and never catches up](bugs/polling-reader-starves.md) | The recorder, a stall | Fixed |
-| [Trims give no room back when several logs share a quota](bugs/shared-quota-never-frees.md) | A model testing the core, a stall | Fixed |
+| [Trims give no room back when several logs share a quota](bugs/shared-quota-never-frees.md) | A model testing the core, a stall | Partly fixed |
 | [`take-archives` takes a mirror that nobody has claimed for a second cluster's](bugs/unclaimed-mirror-is-second-owner.md) | A model testing the operator's tools, a refusal | Fixed |
 | [`status` gives no warning before `--metadata-certs` expire](bugs/etcd-certificate-unwatched.md) | A model testing the operator's tools, a missing warning | Fixed |

@@ -12,3 +12,5 @@ LIM5 on three or four nodes, a hang. **Partly fixed.** The rest is a choice betw
 - **Fix.** In the first case, [a read that has a `log_id` is now served](restart-beside-dead-node.md), and other callers are told which node to start. Nothing else is served. Removing a member only for a spare was tried. It passes this test, and makes "one is dead and another restarts" wait for an operator. That case is commoner, and is promised, so it was kept. Five nodes have both.
 - **Tests.** `TestTwoOfThreeServeThoughOneOfThemHadBeenCutOff` and `TestThreeServeThoughOneWasDownWhileAnotherStoppedForANewDisk`, in `test/e2e`, are marked as expected to fail. `TestARestartNeedsNoOperatorOnceThreeNodesHaveShrunk` holds the other case.
 - **Cost.** None.
+- **The same choice on five nodes.** 0.2.0 promised that an absent voter is removed even with no spare, and also that any four of five nodes serve. A fourth voter that is down is kept for the second promise, against the first.
+  The guarantees now say so, which is no fix. `TestADeadVoterOfFourIsNamedAndStaysUntilItIsRetired`, in `test/e2e`, shows it.

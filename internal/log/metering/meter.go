@@ -27,8 +27,9 @@ type Meter struct {
 	made     time.Time
 
 	// stored is what the accounts have been charged for. The chain gives the size of the sealed segments, and unsealed has that of the others.
-	stored, sealed uint64
-	unsealed       []segmentSize
+	// older is the part that is sealed, but for the last segment with entries.
+	stored, older uint64
+	unsealed      []segmentSize
 	// recent is what this node has admitted to the log in about the last burst.
 	recent fading
 
@@ -75,7 +76,7 @@ func (m *Meter) Admit(now time.Time, r *batch.Record) Refusal {
 	m.recent.add(float64(charge), now, burst)
 	m.noteAdmitted(float64(charge), now)
 	m.own.Admitted, m.own.Yielded, m.yielded = m.own.Admitted+charge, duty{}, duty{}
-	m.setStored(m.stored+charge, m.sealed) // This stands in until the batch is sent and measured.
+	m.setStored(m.stored+charge, m.older) // This stands in until the batch is sent and measured.
 	return 0
 }
 
@@ -119,15 +120,15 @@ func (m *Meter) unlist() {
 
 // SegmentLimit is the size at which the log must roll for its quotas of bytes stored. It is zero if there is none, as for a nil meter.
 //
-// A trim frees only whole segments, so all the open ones together must leave a good part of a quota. Each may take half of what
-// the others have left of its first half. A log that is alone thus rolls at a quarter, and none below an equal part of that.
+// A trim frees only whole segments, so those with the logs' last entries must leave a good part of a quota. Each may take half of what
+// the other logs' have left of its first half. A log that is alone thus rolls at a quarter, and none below an equal part of that.
 func (m *Meter) SegmentLimit() (least uint64) {
 	if m == nil {
 		return 0
 	}
 	for _, a := range m.accounts {
 		if half := a.StoredBytes / 2; half > 0 {
-			left := half - min(half, a.Stored-a.sealed-(m.stored-m.sealed))
+			left := half - min(half, a.Stored-a.older-(m.stored-m.older))
 			limit := max(left/2, half/2/uint64(a.Logs), 1)
 			least = min(cmp.Or(least, limit), limit)
 		}
@@ -146,29 +147,32 @@ func (m *Meter) learn(size segmentSize) {
 
 // recount counts each segment once. A sequencer's last word stands, even if its node has died, until the chain has the segment's end.
 func (m *Meter) recount() {
-	open, sealed := m.log.Chain.Open(), m.log.Chain.Segments.Footprint()
-	stored := sealed
+	open, older := m.log.Chain.Open(), m.log.Chain.Segments.Footprint()
+	stored := older
+	if last := m.log.Chain.Holding(max(open.Start, 1) - 1); last != nil && last.End != nil {
+		older -= last.Footprint(*last.End)
+	}
 	m.unsealed = slices.DeleteFunc(m.unsealed, func(s segmentSize) bool { return s.Number <= open.Number && s.ID != open.ID })
 	for _, s := range m.unsealed {
 		stored += s.Bytes
 	}
-	m.setStored(stored, sealed)
+	m.setStored(stored, older)
 }
 
-func (m *Meter) setStored(stored, sealed uint64) {
+func (m *Meter) setStored(stored, older uint64) {
 	for _, a := range m.accounts {
-		a.Stored, a.sealed = a.Stored-m.stored+stored, a.sealed-m.sealed+sealed
+		a.Stored, a.older = a.Stored-m.stored+stored, a.older-m.older+older
 	}
-	m.stored, m.sealed = stored, sealed
+	m.stored, m.older = stored, older
 }
 
 func (m *Meter) moveTo(accounts []*account) {
 	for _, a := range m.accounts {
-		a.Logs, a.Stored, a.sealed = a.Logs-1, a.Stored-m.stored, a.sealed-m.sealed
+		a.Logs, a.Stored, a.older = a.Logs-1, a.Stored-m.stored, a.older-m.older
 	}
 	m.accounts = accounts
 	for _, a := range m.accounts {
-		a.Logs, a.Stored, a.sealed = a.Logs+1, a.Stored+m.stored, a.sealed+m.sealed
+		a.Logs, a.Stored, a.older = a.Logs+1, a.Stored+m.stored, a.older+m.older
 	}
 }
 

@@ -57,8 +57,8 @@ type Use struct {
 // An account is a node's count for one quota.
 type account struct {
 	Use
-	// sealed is the part of Stored that is in sealed segments.
-	sealed uint64
+	// older is the sum of its meters'.
+	older uint64
 	// debt is the bytes that had been appended and that the rate had not yet paid for, as of the time paid.
 	debt float64
 	paid time.Time
