@@ -29,6 +29,7 @@ The host withheld up to a fifth of the cores, and about a fifth were idle in the
 The first needs a *fast* machine. It never showed on busy cores, where a late follower makes the nodes save their records. It showed in one run of eight with the disks in memory and the power cut moved closer to the swap.
 
 **Not fixed.** `TestEveryKindOfFaultHasATurn` and two tests of `replica` failed while they shared eight cores with each other and with floods. The first reported a healthy `status` while a probe waited six seconds, and the others ran out of their minute. All passed unchanged with the cores that they need.
+With the race detector on four cores of a busy machine, `replica` passed two tests at a time, and had timeouts at six. That run also showed [a real race between two vouches](bugs/two-vouches-succeed.md).
 Four tests of `configdb` and the property tests draw new seeds in each run. Most of the property tests passed 5,000 checks each.
 
 ## Wrong guesses

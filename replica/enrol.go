@@ -51,11 +51,13 @@ func (r *Replica[R]) putEnrolment(ctx context.Context, left bool) error {
 }
 
 // stayEnrolled enrols the replica in a store that was down when it started, or whose volume has been mounted since.
-func (r *Replica[R]) stayEnrolled() {
+func (r *Replica[R]) stayEnrolled(shared bool) {
 	for pause := time.Second; sleep.For(r.ctx, pause); {
 		if r.followMount(r.ctx) == nil && !r.enrolled.Load() && !r.enrol(r.ctx) {
 			pause = min(2*pause, time.Minute)
 		}
+		shared = shared || r.lookForPeers(r.ctx, false)
+		r.dropNeedlessFlag()
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob"
 )
 
 // An [enrolment] reaches only those who share its store. The rest go by the log's cursors, which are metadata and so outlive its entries.
@@ -32,7 +33,7 @@ func flagOf(name string) string { return fmt.Sprintf("replica-%016x", xxhash.Sum
 // beFindable returns once the other replicas would wait for this one even if the log lost all that it has said.
 func (r *Replica[R]) beFindable(ctx context.Context) error {
 	findable := func() bool {
-		return r.flag.Load() != nil || r.enrolled.Load() && api.GuardsSnapshots(r.config.Cursor) || r.config.SingleReplica
+		return r.flag.Load() != nil || r.foundByStore() || r.config.SingleReplica
 	}
 	if findable() {
 		return nil
@@ -50,6 +51,49 @@ func (r *Replica[R]) beFindable(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
 	return insist(ctx, func() error { return r.raiseFlag(ctx) })
+}
+
+func (r *Replica[R]) foundByStore() bool {
+	return r.enrolled.Load() && api.GuardsSnapshots(r.config.Cursor) && !r.apart.Load()
+}
+
+// lookForPeers finds out whether a store with the usual cursor is really the others', which a mistyped URL or a volume that is not mounted is not.
+// It reports whether that is settled. The store's list counts only at the start, since this replica may write it later.
+func (r *Replica[R]) lookForPeers(ctx context.Context, starting bool) (shared bool) {
+	if r.config.Cursor != api.SnapshotsCursor || r.config.SingleReplica {
+		return true
+	}
+	r.mu.RLock()
+	alone := len(r.Peers) == 0
+	r.mu.RUnlock()
+	if alone && !starting || !r.enrolled.Load() {
+		return false
+	}
+	ctx = blob.WithPatience(ctx, restartPatience)
+	var names []string
+	if starting {
+		for _, object := range []string{rollName, rollOf(r.lineage.Load().own)} {
+			list, _ := r.readObject(ctx, object) // Whatever fails here only costs a flag.
+			listed, _ := parseMessage[[]string](list)
+			names = append(names, listed...)
+		}
+	}
+	enrolled, _ := r.enrolments(ctx)
+	for _, e := range enrolled {
+		names = append(names, e.Name)
+	}
+	shared = slices.ContainsFunc(names, func(name string) bool { return name != r.config.Name })
+	r.apart.Store(!shared && !alone)
+	return shared
+}
+
+// dropNeedlessFlag lowers the flag once the store has taken its place.
+func (r *Replica[R]) dropNeedlessFlag() {
+	if r.flag.Load() != nil && r.foundByStore() {
+		r.flagging <- struct{}{}
+		defer func() { <-r.flagging }()
+		r.lowerFlag(r.ctx)
+	}
 }
 
 func (r *Replica[R]) raiseFlag(ctx context.Context) error {
@@ -88,9 +132,8 @@ func (r *Replica[R]) flags(ctx context.Context) (map[string]string, error) {
 	return raised, err
 }
 
-// lowerFlag is for a replica that can never return.
 func (r *Replica[R]) lowerFlag(ctx context.Context) {
-	if cursor := r.flag.Load(); cursor != nil && flagPattern.FindString(*cursor) != commonFlag {
+	if cursor := r.flag.Swap(nil); cursor != nil && flagPattern.FindString(*cursor) != commonFlag {
 		_ = r.config.Log.DeleteCursor(ctx, *cursor) // One that stays only makes a replica at a gap wait.
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -475,7 +476,7 @@ func TestALossTakesNothingUnaskedFromAReplicaWithoutANameOrAStore(t *testing.T) 
 func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 	t.Parallel()
 	const cursorsLost = "it has no store, and a restore has lost its cursor"
-	for _, name := range []string{"it shares the store", "it has no store", "it has a store of its own", "it cannot write to the store", cursorsLost} {
+	for _, name := range []string{"it shares the store", "it has no store", "it has a store of its own", "it cannot write to the store", "it takes another store for theirs", cursorsLost} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if name == cursorsLost {
@@ -486,6 +487,7 @@ func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 			db, d := newFragileWithStore(t), &disk{tally: new(tally)}
 			old, store := db.startAs("old", new(tally)), db.config.Snapshots
 			old.add(1)
+			db.await("it has reported", func() bool { names, _ := replica.AppliedBy(db.ctx, db.config.Log, 0); return len(names) > 0 })
 			old.Close()
 			db.expose()
 			switch name {
@@ -493,8 +495,10 @@ func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 				db.config.Snapshots = nil
 			case "it has a store of its own":
 				db.config.Snapshots, db.config.Cursor = blob.Directory(t.TempDir()), "snapshots.new"
+			case "it takes another store for theirs":
+				db.config.Snapshots = blob.Directory(t.TempDir())
 			case "it cannot write to the store":
-				db.config.Snapshots = readOnly{store}
+				db.config.Snapshots = &mended{Store: store}
 			}
 			newcomer := db.startDisk("new", d)
 			newcomer.add(2)
@@ -519,14 +523,33 @@ func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 	}
 }
 
-type readOnly struct{ blob.Store }
+// A mended store is read-only at first.
+type mended struct {
+	blob.Store
+	writable atomic.Bool
+}
 
-func (readOnly) Put(context.Context, string, io.Reader) error { return syscall.EROFS }
+func (m *mended) Put(ctx context.Context, name string, body io.Reader) error {
+	if !m.writable.Load() {
+		return syscall.EROFS
+	}
+	return m.Store.Put(ctx, name, body)
+}
 
 func (db *database) flags() []string {
 	cursors, err := db.config.Log.Cursors(db.ctx, "replica-")
 	require.NoError(db, err)
 	return slices.Collect(maps.Keys(cursors))
+}
+
+func TestAReplicaDeletesItsCursorOnceItHasEnrolled(t *testing.T) {
+	t.Parallel()
+	store := &mended{Store: blob.Directory(t.TempDir())}
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store})
+	db.startAs("a", new(tally)).add(1)
+	require.Len(t, db.flags(), 1)
+	store.writable.Store(true)
+	db.await("the cursor has gone", func() bool { return len(db.flags()) == 0 })
 }
 
 func TestTheCursorsOfReplicasWithoutAStoreStayFewAndHoldNoTrim(t *testing.T) {

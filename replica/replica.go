@@ -112,7 +112,9 @@ type Replica[R any] struct {
 	volume volume
 	// enrolled says that the store has the replica's [enrolment].
 	enrolled atomic.Bool
-	// flag is the cursor that stands in for that, and flagging holds a value while it is being set. See flag.go.
+	// apart says that it has no sign of the other replicas, though they may take it for theirs.
+	apart atomic.Bool
+	// flag is the cursor that stands in for the store, and flagging holds a value while it is being set. See flag.go.
 	flag     atomic.Pointer[string]
 	flagging chan struct{}
 	// known says that others may expect the replica, and that it has not told them at a gap where it is.
@@ -223,7 +225,8 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	r.running.Go(r.callChecks)
 	if config.Snapshots != nil {
 		r.enrol(ctx)
-		r.running.Go(r.stayEnrolled)
+		shared := r.lookForPeers(ctx, true)
+		r.running.Go(func() { r.stayEnrolled(shared) })
 		r.running.Go(r.takeTurns)
 		r.running.Go(r.watchSnapshots)
 	}

@@ -1,6 +1,6 @@
 # Writes that only one replica holds are taken back after a loss
 
-Found in a review, a loss. **Partly fixed.** It stays for a new replica that cannot write to the others' store, if the log loses all that it has said and a restore loses its cursor too.
+Found in a review, a loss. **Partly fixed.** It stays for a new replica that cannot write to the others' store, if the log loses all that it has said and it has no cursor of its own.
 
 - **How it showed.** After `log accept-loss`, a correction took acknowledged commands from a replica that still had them, and nobody was asked. That replica was (a) alone beyond the gap, where `db vouch` could not
   choose it, (b) alone inside it, (c) too far ahead of two that agreed, (d) in a tie from before the loss, or (e) paused, cut off or restarting for longer than `--recovery-delay`.
@@ -14,7 +14,11 @@ Found in a review, a loss. **Partly fixed.** It stays for a new replica that can
   A rehearsal that shared the store also replaced the live replicas' names there, so each cluster now has its own list too: `TestARehearsalHidesNoLiveReplicaFromTheStoresList`.
 - **Third fix.** A new replica that had no store, another store, or one that was down, enrolled nowhere that the others look. They now go by [the log's cursors](../../replica/flag.go) too, which outlive its entries.
   They wait for a replica of each store that has a cursor. One that is enrolled in no such store proposes nothing until it has set a cursor of its own.
-- **What is left.** A restore that lacks two machines, or has only a backup, can lose that cursor. These two runs then look the same to every node and replica that is up:
+- **Attack.** A model testing the fix gave a new replica another store under the same cursor, by a wrong URL or an unmounted volume. One whose store has no sign of the replicas that it hears now sets a cursor too.
+  A replica also deletes its cursor once it has enrolled after all.
+- **What is left.** Another store under the same cursor still hides a replica if it is a copy of the others', as after `cp -r` of a `--dir`, or if the replica has heard of no other. There was no time for that. Try having every replica set a cursor.
+
+  And a restore that lacks two machines, or has only a backup, can lose a cursor. These two runs then look the same to every node and replica that is up:
   1. Replica A stops. The metadata is backed up. The cluster loses all its disks, and is restored. A starts.
   2. The same, but after the backup a new replica B, which cannot write to A's store, takes a write and is then cut off.
 
