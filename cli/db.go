@@ -153,7 +153,7 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	if err := configdb.CheckLog(ctx, config.Replica.Log); err != nil {
 		return err
 	}
-	if identity != nil {
+	if secured, _ := f.credentials.options(); len(secured) > 0 { // Without access control everyone is an admin.
 		reserving, stop := context.WithCancel(ctx)
 		defer stop()
 		reserveLog(reserving, config.Replica.Log.Only(bounds.LogId), logger)

@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -32,4 +34,13 @@ func TestAReplicaWithoutAStoreNeedsNoAdminToBeFoundAfterALoss(t *testing.T) {
 	db := must(configdb.Start(bounded(t), configdb.Config{Replica: replica.Config{Log: log}, ClientURL: "http://127.0.0.1:1"}))(t)
 	defer db.Close()
 	await(t, "it has set a cursor", func() bool { return len(must(log.Cursors(bounded(t), "app.replica-"))(t)) == 1 })
+}
+
+func TestAReplicaOnLoopbackAlsoKeepsAppendersOutOfItsLog(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, small)
+	log := c.createLog(t, "config", nil)
+	c.command(t).start("db", "--log", "config", "--dir", t.TempDir(), "--listen", fmt.Sprint("127.0.0.1:", localtest.Ports(t)),
+		"--ca", c.Manifest().CA, "--access-token", c.issue(t, "db", "admin:config").text)
+	await(t, "only admins may append", func() bool { return must(log.Outline(bounded(t)))(t).Policy.AdminsOnly })
 }
