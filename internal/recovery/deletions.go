@@ -12,8 +12,8 @@ import (
 // AnnounceDeletion has the nodes record that a log is about to be deleted. Its copies outlive
 // it for a while, and a rebuild would otherwise take them for a log that is still wanted.
 //
-// It fails unless two nodes have saved it, since a restore may do without either of them, or three of five or more, for
-// [Recorder.CheckUndeleted]. It waits for a bad disk only to make up that number: a handover meanwhile would make the announcement void.
+// It fails unless two nodes have saved it, since a restore may do without either of them. It waits for a bad
+// disk only to make up the two: a handover meanwhile would make the announcement void.
 func (b *Recorder) AnnounceDeletion(t *loop.Task, log, open uint64) error {
 	var sound, degraded []string
 	for _, p := range b.peers.All() {
@@ -23,7 +23,7 @@ func (b *Recorder) AnnounceDeletion(t *loop.Task, log, open uint64) error {
 			sound = append(sound, p.Name)
 		}
 	}
-	recorded, need := 0, announcedTo(len(b.logs.Store.Nodes()))
+	recorded := 0
 	announce := func(t *loop.Task, _ int, node string) error {
 		_, err := deletionMethod.Call(t, b.Endpoint, node, &Deletion{log, open}, announceTimeout)
 		if err == nil {
@@ -32,13 +32,13 @@ func (b *Recorder) AnnounceDeletion(t *loop.Task, log, open uint64) error {
 		return err
 	}
 	_ = loop.Each(t, sound, announce)
-	if recorded < max(need, 2) {
+	if recorded < 2 {
 		_ = loop.Each(t, degraded, announce)
 	} else {
 		b.Go(func(t *loop.Task) { _ = loop.Each(t, degraded, announce) })
 	}
-	if recorded < need {
-		return fmt.Errorf("%d nodes must record a log's deletion, and %s found only %d that could", need, b.Name, recorded)
+	if recorded < 2 && len(b.logs.Store.Nodes()) >= 3 {
+		return fmt.Errorf("two nodes must record a log's deletion, and %s found only %d that could", b.Name, recorded)
 	}
 	return nil
 }

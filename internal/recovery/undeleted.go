@@ -4,7 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -13,31 +14,20 @@ import (
 var undeletedMethod = rpc.Method[undeletedRequest, bool]{Name: "rebuild.undeleted"}
 
 type undeletedRequest struct {
-	Log uint64
+	Log          uint64
+	Trim, LostTo batch.Position
 	// Nodes are all that the caller knows of.
 	Nodes []string
 }
 
-// announcedTo is how many of a cluster's nodes must save a deletion before it happens.
-func announcedTo(nodes int) int {
-	switch {
-	case nodes >= 5:
-		return 3
-	case nodes >= 3:
-		return 2
+// CheckUndeleted succeeds only if a chain's log had not been deleted when it was called, nor been trimmed further at a caller's request.
+// It needs neither the metadata store nor a sequencer, and writes nothing. Two nodes save each such change, and it hears all nodes but one.
+func (b *Recorder) CheckUndeleted(t *loop.Task, c *chain.Chain) error {
+	nodes, spare := b.logs.Store.Nodes(), 1
+	if len(nodes) < 3 {
+		spare = 0
 	}
-	return 0
-}
-
-// CheckUndeleted succeeds only if the log with an ID had not been deleted when it was called. It needs neither the metadata
-// store nor a sequencer, and writes nothing: it hears so many nodes that one of them would have saved the announcement.
-func (b *Recorder) CheckUndeleted(t *loop.Task, log uint64) error {
-	nodes := b.logs.Store.Nodes()
-	spare := max(announcedTo(len(nodes))-1, 0)
-	if b.logs.Store.ClusterVersion() < version.V3 { // 0.2.0 never waits for more than two.
-		spare = min(spare, 1)
-	}
-	need, request := len(nodes)-spare, &undeletedRequest{Log: log}
+	need, request := len(nodes)-spare, &undeletedRequest{Log: c.ID, Trim: c.Trim, LostTo: c.LostTo}
 	for _, n := range nodes {
 		request.Nodes = append(request.Nodes, n.Name)
 	}
@@ -60,10 +50,12 @@ func (b *Recorder) CheckUndeleted(t *loop.Task, log uint64) error {
 }
 
 // serveUndeleted says no on a disk that is known to be empty or older, since that may have lost the announcement.
-// So it does to a caller that has not heard of some node, which may be one of those that saved it.
+// So it does to a caller that knows other nodes than this one, or has missed a trim or a loss.
 func (b *Recorder) serveUndeleted(_ string, req *undeletedRequest, reply func(*bool, error)) {
-	known := slices.ContainsFunc(b.manifest.Logs, func(record LogRecord) bool { return record.ID == req.Log })
+	known := slices.ContainsFunc(b.manifest.Logs, func(record LogRecord) bool {
+		return record.ID == req.Log && record.Trim <= req.Trim && record.LostTo <= req.LostTo
+	})
 	announced := slices.ContainsFunc(b.manifest.Deletions, func(d Deletion) bool { return d.Log == req.Log })
 	unasked := slices.ContainsFunc(b.manifest.Nodes, func(n NodeRecord) bool { return !slices.Contains(req.Nodes, n.Name) })
-	reply(new(b.manifest.Disk == b.disk && known && !announced && !unasked), nil)
+	reply(new(b.manifest.Disk == b.disk && known && !announced && !unasked && len(req.Nodes) == len(b.manifest.Nodes)), nil)
 }

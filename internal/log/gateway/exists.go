@@ -76,7 +76,7 @@ func (g *Gateway) checkExists(t *loop.Task, log *virtuallog.Log, byID bool) erro
 	if byID && g.CheckUndeleted != nil {
 		polling := loop.Spawn(t, func(t *loop.Task) (*sequencer.Tail, error) {
 			t.Sleep(storeGrace)
-			return nil, g.CheckUndeleted(t, log.Chain.ID)
+			return nil, g.CheckUndeleted(t, log.Chain)
 		})
 		defer polling.Cancel()
 		ways = append(ways, polling)

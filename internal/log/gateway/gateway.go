@@ -39,6 +39,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
@@ -54,8 +55,8 @@ type Gateway struct {
 	StripeBytes int
 	// Credit bounds the appends that the node holds.
 	Credit *credit.Ledger
-	// CheckUndeleted, if set, shows without the metadata store or a sequencer that the log with an ID has not been deleted.
-	CheckUndeleted func(t *loop.Task, log uint64) error
+	// CheckUndeleted, if set, shows without the metadata store or a sequencer that a chain's log has not been deleted.
+	CheckUndeleted func(*loop.Task, *chain.Chain) error
 	// WhyStopped says what a log that does not serve is waiting for, or nothing if this node does not know.
 	WhyStopped func(*virtuallog.Log) string
 
