@@ -54,6 +54,6 @@ build)
 	"${repository[@]}" commit --quiet --no-gpg-sign --no-verify --message check
 	install_from git "--git file://$outside/switchyard.git"
 	;;
-test) cargo test --locked --workspace --test '*' --no-fail-fast -- --test-threads 1 ;;
+test) cargo test --locked --workspace --lib --test '*' --no-fail-fast -- --test-threads 1 ;;
 *) echo "usage: $0 driver|bench|build|test" >&2 && exit 2 ;;
 esac

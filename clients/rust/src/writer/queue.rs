@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -29,6 +30,10 @@ const FULL_BATCHES: usize = 512;
 /// request, so batching needs no timer.
 const FEW_REQUESTS: usize = 4;
 const MAX_SENT_BYTES: usize = 16 << 20;
+/// A writer sends a crowded node up to this much at a time. A batch cannot be split later, so a writer whose answer is
+/// slow joins the start of its backlog in pieces of that size.
+const TURN_BYTES: usize = 8 << 10;
+const SLOW_ANSWER: Duration = Duration::from_millis(200);
 /// The most that an entry takes in a request beside its data.
 const ENTRY_OVERHEAD: usize = 4;
 /// What a batch takes in memory beside its entries.
@@ -129,6 +134,8 @@ pub(super) struct Queue {
     allowance: usize,
     /// So many of the oldest batches were queued before the writer last asked whether the log knows it.
     pub covered: usize,
+    /// Whether the node says that its writers queue for seconds.
+    pub crowded: bool,
     /// So many of the oldest batches have gone on the current stream, in so many requests.
     pub sent: usize,
     requests: usize,
@@ -177,7 +184,7 @@ impl Queue {
     pub fn push(&mut self, batch: &Batch, size: usize) -> Receipt {
         let count = batch.entries.len();
         let size = size + count * ENTRY_OVERHEAD;
-        let may_join = !self.named && self.len() > self.covered;
+        let may_join = !self.named && self.len() > self.covered && !self.passes_turn(size);
         if !self.batches.back().is_some_and(|last| may_join && last.can_take(batch, size, self.independent)) {
             // After a batch that has filled up, the next will likely be as large.
             let full = self.batches.back().filter(|last| last.sends > 1 && last.size + size > FULL_BYTES);
@@ -197,6 +204,19 @@ impl Queue {
         receipt
     }
 
+    /// Whether so many more bytes would make the last batch too large for a turn that it may have to take.
+    fn passes_turn(&self, size: usize) -> bool {
+        let slow = || self.batches[0].first_sent.is_some_and(|sent| sent.elapsed() >= SLOW_ANSWER);
+        self.is_light()
+            && self.batches.back().is_some_and(|last| last.size + size > TURN_BYTES)
+            && (self.crowded || slow())
+    }
+
+    /// A heavy writer's batches and requests are always large.
+    fn is_light(&self) -> bool {
+        self.bytes < FULL_BYTES
+    }
+
     /// How many more batches may be sent before one is answered.
     fn room(&self) -> usize {
         let replays = self.replay_end.saturating_sub(self.sequence).min(self.allowance as u64) as usize;
@@ -205,6 +225,9 @@ impl Queue {
 
     /// Whether a request should go now.
     pub fn ready(&self) -> bool {
+        if self.crowded && self.sent > 0 {
+            return false;
+        }
         let due = self.len() - self.sent;
         let full = due >= FULL_BATCHES || self.bytes - self.sent_bytes >= FULL_BYTES;
         due > 0 && self.room() > 0 && self.sent_bytes < MAX_SENT_BYTES && (full || self.requests < FEW_REQUESTS)
@@ -221,8 +244,9 @@ impl Queue {
         request.head.pipeline_start = self.pipeline_start;
         request.head.independent = self.independent;
         let (mut size, now) = (0, Some(Instant::now()));
+        let most = if self.crowded && self.is_light() { TURN_BYTES } else { FULL_BYTES };
         for _ in 0..(self.len() - self.sent).min(FULL_BATCHES).min(self.room()) {
-            if self.must_wait(may_begin) || size > 0 && size + self.batches[self.sent].size > FULL_BYTES {
+            if self.must_wait(may_begin) || size > 0 && size + self.batches[self.sent].size > most {
                 break;
             }
             let batch = &mut self.batches[self.sent];
@@ -374,5 +398,28 @@ impl Queue {
     pub fn restart(&mut self) {
         (self.sequence, self.pipeline_start) = (0, 0);
         self.batches.iter_mut().for_each(|batch| batch.attempts = 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_light_writer_takes_turns_at_a_crowded_node() {
+        for (crowded, turns) in [(false, 1), (true, 5)] {
+            let mut queue = Queue { crowded, ..Queue::new(&WriterOptions::default()) };
+            for _ in 0..10 {
+                drop(queue.push(&Batch::new([vec![0; 3000]]), 3000));
+            }
+            for _ in 0..turns {
+                assert!(queue.ready());
+                let mut request = Request { head: Default::default(), batches: Vec::new() };
+                queue.take(&mut request, usize::MAX, |_| 0);
+                assert_eq!((request.batches.len(), queue.ready()), (1, false));
+                queue.pop();
+            }
+            assert!(queue.is_empty());
+        }
     }
 }

@@ -144,7 +144,7 @@ async fn exchange(
             let closing = state.attempt.closing;
             return Err(if closing { End::Restart } else { Error::unknown("the node ended the stream").into() });
         };
-        state.attempt.heard = true;
+        (state.attempt.heard, state.queue.crowded) = (true, response.crowded);
         connection.hear(response.routing.take());
         let (outcomes, held) = (mem::take(&mut response.outcomes), state.queue.memory());
         let answers = !outcomes.is_empty();
