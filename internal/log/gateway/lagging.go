@@ -15,7 +15,7 @@ import (
 
 // A lag is what is known of why a log's appends queue at this gateway.
 type lag struct {
-	asking bool
+	asked time.Time
 	// keptUp is when the sequencer last said that it keeps up.
 	keptUp time.Time
 }
@@ -26,16 +26,25 @@ func (g *Gateway) faster(up []string) map[string][]string {
 	prompt := slices.DeleteFunc(slices.Clone(up), func(name string) bool {
 		return name == g.endpoint.Name || g.peers.Get(name).AppendP99 > standingAge
 	})
-	if 2*len(prompt) <= len(up) || g.peers.Starved() {
+	if g.peers.Starved() {
 		return nil
 	}
 	faster := map[string][]string{}
 	for _, log := range g.used {
-		if d := g.logStates[log]; d != nil && g.lags(log, d) {
+		// The sequencer is asked while the others still work off a failover's backlog, so that its answer is here when they have.
+		if d := g.logStates[log]; d != nil && g.lags(log, d) && 2*len(prompt) > len(up) {
 			faster[log.Name()] = prompt
 		}
 	}
 	return faster
+}
+
+// queueing reports whether some log's appends have lately queued here.
+func (g *Gateway) queueing() bool {
+	return slices.ContainsFunc(g.used, func(log *virtuallog.Log) bool {
+		d := g.logStates[log]
+		return d != nil && d.looks[0].long
+	})
 }
 
 // lags goes by the sequencer's last answer, and asks it again. If the sequencer is here, it is the log that must leave.
@@ -43,10 +52,10 @@ func (g *Gateway) lags(log *virtuallog.Log, d *logState) bool {
 	if !d.looks[0].long || !d.saturated(g.look(log, d)) || log.Chain.Open().Sequencer == g.endpoint.Name {
 		return false
 	}
-	if !d.lag.asking {
-		d.lag.asking = true
+	if g.endpoint.Since(d.lag.asked) >= timeouts.Backlog {
+		d.lag.asked = g.endpoint.Now()
 		sequencer.AskWait(g.endpoint, log, func(wait *sequencer.Wait, err error) {
-			if d.lag.asking = false; err == nil && wait.Commit <= standingAge/2 {
+			if err == nil && wait.Commit <= standingAge/2 {
 				d.lag.keptUp = g.endpoint.Now()
 			} else if err == nil {
 				d.lag.keptUp = time.Time{}

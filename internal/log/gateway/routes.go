@@ -21,7 +21,7 @@ const secondOpinion = 2 * timeouts.Silence
 
 // Routes say which nodes this node's clients should know of.
 type Routes struct {
-	// Settled is set while no node is down. All but Faster then change only when the peers do.
+	// Settled is set while no node is down, and no appends queue. The routes then change only when the peers do, or within seconds.
 	Settled bool
 	// Up names the nodes that answer and are not stopping.
 	Up []string
@@ -51,8 +51,8 @@ func (g *Gateway) Routes(t *loop.Task) Routes {
 			r.Up = append(r.Up, p.Name)
 		}
 	}
-	r.Settled, r.Faster = len(down) == 0, g.faster(r.Up)
-	if r.Settled {
+	r.Settled, r.Faster = len(down) == 0 && !g.queueing(), g.faster(r.Up)
+	if len(down) == 0 {
 		return r
 	}
 	if g.peers.CutOff() {
