@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 // A frozen node accepts a connection and never answers, so the attempt at it takes its whole timeout.
@@ -84,6 +86,23 @@ func TestAClientGetsPastTwoFrozenNodesSoonAfterALongCut(t *testing.T) {
 				return f.dialInMemory(ctx, endpoint)
 			})).Log("log")
 			takes(t, cut, cut+10*time.Second, func() { _, err := log.Tail(t.Context()); must(t, err) })
+		})
+	}
+}
+
+func TestAClientGetsPastEightFrozenNodesSoonAfterALongPauseOfAll(t *testing.T) {
+	if knownbug.Open(t, "silent-endpoints-tried-in-turn") {
+		return
+	}
+	for pause := 15 * time.Second; pause < 45*time.Second; pause += time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			f := startInMemory(t, 11, 0)
+			for i, n := range f.nodes {
+				if n.frozen.shut(); i < 3 {
+					time.AfterFunc(pause, n.frozen.open)
+				}
+			}
+			takes(t, pause, pause+10*time.Second, func() { _, err := f.dial(t).Log("log").Tail(t.Context()); must(t, err) })
 		})
 	}
 }

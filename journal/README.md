@@ -173,7 +173,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Findings with codes](findings.md) | One table has every sentence of `status`, and says which advice takes precedence |
 | [Metrics and probes](watching.md) | Counting on the loop, and few series for each log |
 | [The field's words](vocabulary.md) | A private vocabulary was replaced, and a stranger's ten worst stumbles were mended |
-| [Appends wait while thousands of clients connect](reconnection-storms.md) | An open problem under large loads, and the commands that showed it |
+| [Appends wait while thousands of clients connect](reconnection-storms.md) | How the storm fed on itself, and what is left of it under large loads |
 | [Readers fall behind, or wait, on busy machines](readers-fall-behind.md) | An open problem under large loads, and the commands that showed it |
 | [Ten thousand logs take over 10 s to recover](many-logs-recover-slowly.md) | An open problem under large loads, and the commands that showed it |
 | [Smaller choices](smaller-choices.md) | The command line, the OpenAPI description, and documents whose commands are tested |
@@ -564,6 +564,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | Fixed |
 | [A change that was made is reported as `UNAUTHENTICATED`](bugs/made-change-reported-refused.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [A Python writer stops for good on an exception that is not the client's](bugs/python-writer-dies-silently.md) | Found by a model testing the clients, a stall | Fixed |
+| [After a long outage, each silent endpoint costs a client over 2 s](bugs/silent-endpoints-tried-in-turn.md) | Found by a model testing restores, a stall | **Open** |
 | [With a thousand logs, the loss of one node stops most of them for good](bugs/handover-storm.md) | Found in a review, an outage | Fixed |
 | [One append to each of thousands of idle logs sets off handovers](bugs/reopening-passes-for-stall.md) | Found by a tester, a slowdown | Fixed |
 | [A disk that hangs while a file is reopened passes for healthy](bugs/hung-reopening-unnoticed.md) | Found by a tester, a slowdown | Fixed |

@@ -9,7 +9,8 @@ REC9, a broken promise. **Partly fixed.**
 - **Second fix.** The clients sent a refused request again, with all that their writer had gathered, and it queued from the back. So a caller could wait for as long as the overload lasted.
   Now writers [take turns](../taking-turns.md), and keep their places. `overload_test.go`, in `internal/flow/credit`, has the tests.
 - **Still open.** The recorder's `overload` still reports G20 in two runs of four, with waits of 11 and 12 s in place of 50. A round of turns takes about 4 s there, and a swap to another node [costs seconds](../rolls-under-overload.md) besides.
-  Clients of `110b5a70` keep their places, but send their whole backlogs.
+  Clients of `110b5a70` keep their places, but send their whole backlogs. So did the Rust client, which now takes turns: `a_light_writer_takes_turns_at_a_crowded_node`.
+  Three later runs, on four cores, had longest waits of under 10, 10.3 and 11.3 s. There was no time to trace them, or to give each gateway a share by its number of writers.
 - **Tests.** `TestAStreamWaitsForAsLongAsItsQueueMoves`, `TestARequestThatCostsFarMoreThanItsSizeDoesNotWaitAsLongAgain` and `TestALogHasAsMuchCreditAsItsLimitSaysNow`, in `internal/flow/credit`.
   `TestAWriterThatRetriesHasAnAnswerWithinSecondsInADeepOverload` is marked. No order of [credit](../credit.md) can pass it, since its requests take the link 25 s. Only clients that send less at a time can.
 - **Attack.** Two small overloads, side by side with the earlier build, carried 52 to 55 appends a second against 31 to 33, though that one had false failovers. Each byte was sent up to 3.6 times.
