@@ -120,18 +120,36 @@ func TestAReaderOfTheSourceIsToldOfAPromotionThoughItsPositionIsTrimmed(t *testi
 		s.wait(10 * time.Second)
 		s.expect(s.audit.truth.Chain("standby").First > 1, "the segments are not dropped")
 
-		resume := func(p batch.Position, segment uint64, want api.Error_Code) {
-			_, err := ask(s.task, s.n4, time.Minute, func(t *loop.Task, n *node) (any, error) {
-				for _, err := range n.engine.Gateway.Read(t, n.engine.Logs.Get("standby"), gateway.Range{From: &p, After: &segment}) {
-					return nil, err
-				}
-				return nil, nil
-			})
-			s.expect(api.AsError(err).GetCode() == want, "a reader that resumes at %d after segment %d gets %v", p, segment, err)
-		}
-		resume(sourceStart+1, 7, api.Error_TRIMMED) // The source's entries are from segment 7.
-		resume(sourceStart+2, 7, api.Error_FORKED)
-		resume(sourceStart+2, own[0], api.Error_TRIMMED)
-		resume(sourceStart+3, own[1], api.Error_TRIMMED)
+		s.resumeInStandby(sourceStart+1, 7, api.Error_TRIMMED) // The source's entries are from segment 7.
+		s.resumeInStandby(sourceStart+2, 7, api.Error_FORKED)
+		s.resumeInStandby(sourceStart+2, own[0], api.Error_TRIMMED)
+		s.resumeInStandby(sourceStart+3, own[1], api.Error_TRIMMED)
 	})
+}
+
+func TestAReaderOfTheSourceIsNotBeyondAForkInATrimmedStandby(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.createStandby("standby")
+		for range 6 {
+			s.importEntry()
+		}
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
+			_, err := e.Trim(t, engine.Ref{Name: "standby"}, sourceStart+2)
+			return err
+		})
+		s.wait(time.Second)
+		s.resumeInStandby(sourceStart+1, 7, api.Error_TRIMMED)
+		s.resumeInStandby(sourceStart+1, 8, api.Error_FORKED)
+	})
+}
+
+func (s *scenario) resumeInStandby(p batch.Position, segment uint64, want api.Error_Code) {
+	_, err := ask(s.task, s.n4, time.Minute, func(t *loop.Task, n *node) (any, error) {
+		for _, err := range n.engine.Gateway.Read(t, n.engine.Logs.Get("standby"), gateway.Range{From: &p, After: &segment}) {
+			return nil, err
+		}
+		return nil, nil
+	})
+	s.expect(api.AsError(err).GetCode() == want, "a reader that resumes at %d after segment %d gets %v", p, segment, err)
 }

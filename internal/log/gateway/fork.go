@@ -70,6 +70,19 @@ func refuted(t *loop.Task, c *chain.Chain, p batch.Position, claimed uint64) boo
 	return false
 }
 
+// forkedOrTrimmed is the error for a claim below the trim point that the chain refutes. In a copy, the claim may yet name the source's segment.
+func forkedOrTrimmed(t *loop.Task, log *virtuallog.Log, p batch.Position, claimed uint64) error {
+	if source := log.Chain.Open().Source; source != nil && (source.Left == nil || p <= *source.Left) {
+		copied, err := log.SourceSegmentBefore(t, p)
+		if copied == claimed || err != nil && p <= log.Chain.Segments.At(0).Start { // The segment may have been dropped meanwhile.
+			return log.Chain.Trimmed(p)
+		} else if err != nil {
+			return err
+		}
+	}
+	return forked(t, log.Chain, p, claimed)
+}
+
 // forked is the error for a claim that the chain does not bear out. A log that is still being rebuilt may yet find the segment.
 func forked(t *loop.Task, c *chain.Chain, p batch.Position, claimed uint64) error {
 	if claimed == 0 {

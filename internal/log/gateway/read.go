@@ -328,7 +328,7 @@ func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to 
 	}
 	switch {
 	case from < log.Chain.Trim && r.After != nil && refuted(t, log.Chain, from, *r.After):
-		return 0, 0, forked(t, log.Chain, from, *r.After)
+		return 0, 0, forkedOrTrimmed(t, log, from, *r.After)
 	case from < log.Chain.Trim:
 		return 0, 0, log.Chain.Trimmed(from)
 	case r.From != nil && from > to:
