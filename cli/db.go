@@ -288,7 +288,7 @@ func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *c
 				authorizer.Keyring.Suspend(true) // So open streams go to another replica, and are not told that their token is wrong.
 				authorizer.Keyring.Replace(authorizer.Keyring.Cluster(), 0, nil)
 				time.Sleep(time.Second)
-			} else if err != nil {
+			} else if err != nil && !errors.Is(err, client.ErrUnknown) { // A lapse cuts the waiting call off, and only the next gets a plain refusal.
 				failed <- fmt.Errorf("cannot follow the access tokens: %w", err)
 				return
 			}
