@@ -558,11 +558,13 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Moving to a new authority cuts off every running command for good](bugs/new-authority-strands-clients.md) | Found by a model testing the operator's tools, a stall | Fixed |
 | [With one node down, a node with a wrong clock takes expired access tokens and refuses valid ones](bugs/tokens-judged-by-wrong-clock.md) | Found by a model testing the core, access | Fixed |
 | [A restore of a half-upgraded cluster splits it](bugs/mixed-builds-split-restore.md) | Found by a model testing the operator's tools, a stall | **Partly fixed** |
+| [A replaced machine that still runs makes a second majority](bugs/replaced-machine-still-runs.md) | Found by a model testing the core, a loss | **Open** |
+| [The replacement of a hung node does not join](bugs/frozen-machine-keeps-links.md) | Found by a model testing the core, a stall | **Open** |
 | [A sequencer whose link has loss and jitter holds appends up for over 10 s](bugs/lossy-link-keeps-log.md) | Found by a model testing the core, a stall | Fixed |
 | [The balancer moves no copy while appends exceed 32 MiB a second](bugs/busy-cluster-stays-uneven.md) | Found by a benchmark, uneven disks | Fixed |
 | [`status` says that a log cannot keep up when only one node is slow](bugs/slow-gateway-blames-log.md) | Found by the recorder, a wrong status | Fixed |
 | [A burst of small appends passes a quota by up to 256 KiB](bugs/burst-passes-quota.md) | Found by a model testing quotas, a broken promise | Partly fixed |
-| [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | Fixed |
+| [A node that restarts early in a restore without one machine needs `node vouch`](bugs/restart-in-restore-needs-vouch.md) | Found by a tester, an outage | **Partly fixed** |
 | [A change that was made is reported as `UNAUTHENTICATED`](bugs/made-change-reported-refused.md) | Found by a model testing the clients, a wrong answer | Fixed |
 | [A Python writer stops for good on an exception that is not the client's](bugs/python-writer-dies-silently.md) | Found by a model testing the clients, a stall | Fixed |
 | [After a long outage, each silent endpoint costs a client over 2 s](bugs/silent-endpoints-tried-in-turn.md) | Found by a model testing restores, a stall | **Open** |

@@ -22,7 +22,7 @@ The host withheld up to a fifth of the cores, and about a fifth were idle in the
 
 | Test | Cause | Whose fault |
 |---|---|---|
-| `TestNothingIsLostIfAReplacedMachineMeetsOnlyAPeerThatMissedTheMove` | If the power failed within 250 ms of a swap, and all three replicas had synced every batch, two of them had no record of the copies that the test removed. The log then rightly ended at the third's copy and lost nothing, while the test waited for a loss | The test's. It now reads the records |
+| `TestNothingIsLostIfAReplacedMachineMeetsOnlyAPeerThatMissedTheMove` | If the power failed within 250 ms of a swap, and all three replicas had synced every batch, two of them had no record of the copies that the test removed. The log then rightly ended at the third's copy and lost nothing, while the test waited for a loss | The test's. It now reads the records, requires every entry unless a loss is reported, and has a case in which one must be |
 | `TestADatabaseCrossesAGapAfterARestoreHasBeenRehearsed` | [A snapshot that nobody confirmed was never claimed again](bugs/snapshot-after-correction-dropped.md) | The system's |
 | `TestALogThatMayHaveBeenDeletedStaysDisabled` | After a false failover it put an older file in the place of a copy that had grown, on every node. That cause is read from one run's output, and was not reproduced | The test's |
 

@@ -206,6 +206,15 @@ func (f *dataDir) counter() (found []byte, save func([]byte) error) {
 	}
 }
 
+// recorded is what the witness last saved. A damaged record counts as none, since it gives the disk a new identity anyway.
+func (f *dataDir) recorded() vouch.Record {
+	record, err := vouch.Parse(*f.lastCounter.Load())
+	if err != nil {
+		return vouch.Record{}
+	}
+	return record
+}
+
 func (f *dataDir) path(name string) string { return filepath.Join(f.dir, name) }
 
 func (f *dataDir) close() {

@@ -18,7 +18,14 @@ func brought(disk uint64, recorded vouch.Record) []vouch.Counter {
 }
 
 func (c nodeInfo) refutes(other nodeInfo) bool {
-	return len(other.Brought) > 0 && vouch.Record{Own: other.Brought}.Lacks(other.Brought[0].Disk, 0, c.Heard[other.Node])
+	if len(other.Brought) == 0 {
+		return false
+	}
+	own, disk := vouch.Record{Own: other.Brought}, other.Brought[0].Disk
+	if other.Pardons {
+		return own.LacksWork(disk, c.Heard[other.Node])
+	}
+	return own.Lacks(disk, 0, c.Heard[other.Node])
 }
 
 // olderFounders names those whose disks are older copies. It names none if two refute each other, since their witnesses must find them as they are.

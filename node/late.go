@@ -140,13 +140,10 @@ func (r *incarnation) checkLateArrival(cluster string, addresses []string) error
 	if self.Cluster != "" || self.Left.ID == "" {
 		return nil
 	}
-	own, err := vouch.Parse(*r.dataDir.lastCounter.Load())
-	if err != nil {
-		own = vouch.Record{} // A damaged record gives the disk a new identity anyway.
-	}
+	own := r.dataDir.recorded()
 	var (
-		asking                            errgroup.Group
-		answered, late, resumed, admitted atomic.Bool
+		asking                                      errgroup.Group
+		answered, late, together, resumed, admitted atomic.Bool
 	)
 	for _, address := range addresses {
 		asking.Go(func() error {
@@ -160,6 +157,8 @@ func (r *incarnation) checkLateArrival(cluster string, addresses []string) error
 			}
 			if !r.beganWith(other) {
 				late.Store(true)
+			} else if other.Tickets[other.Node] == other.Ticket { // A founder's word outweighs a node that has restarted.
+				together.Store(true)
 			}
 			if answered.Store(true); len(other.Own) == 0 {
 				return nil
@@ -167,9 +166,9 @@ func (r *incarnation) checkLateArrival(cluster string, addresses []string) error
 			resumed.Store(true)
 			var why string
 			switch {
-			case own.Lacks(self.Disk, 0, other.Heard[self.Node]):
+			case own.LacksWork(self.Disk, other.Heard[self.Node]):
 				why = other.Node + " has heard from another copy of it"
-			case vouch.Record{Own: other.Own}.Lacks(other.Own[0].Disk, 0, own.Counters()[other.Node]):
+			case vouch.Record{Own: other.Own}.LacksWork(other.Own[0].Disk, own.Counters()[other.Node]):
 				why = "it has heard from another copy of the disk of " + other.Node
 			default:
 				return nil
@@ -183,7 +182,7 @@ func (r *incarnation) checkLateArrival(cluster string, addresses []string) error
 		return err
 	case !answered.Load():
 		return errNobodyAnswers
-	case (late.Load() || resumed.Load()) && !admitted.Load():
+	case (late.Load() && !together.Load() || resumed.Load()) && !admitted.Load():
 		r.askForAdmission(cluster, resumed.Load())
 		return errNotAdmitted
 	}

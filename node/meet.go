@@ -64,8 +64,10 @@ type nodeInfo struct {
 	Heard map[string][]vouch.Counter `json:"heard,omitempty"`
 	// Own has its disk's counters, if a restored directory is asking and a log has gone on. See [incarnation.checkLateArrival].
 	Own []vouch.Counter `json:"own,omitempty"`
-	// Brought has those counters while it is restored and has no cluster. See founders.go.
+	// Brought always has those counters. See founders.go.
 	Brought []vouch.Counter `json:"brought,omitempty"`
+	// Pardons is set if its witness pardons idle counts.
+	Pardons bool `json:"pardons,omitempty"`
 	// Admissions says how long ago this node was told to admit each of some others, if a restored directory is asking.
 	Admissions map[string]time.Duration `json:"admissions,omitempty"`
 	// Joined says how long ago its directory joined the cluster, unless an earlier process did that.
@@ -103,9 +105,8 @@ func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request
 		c.Heard = recorded.Counters()
 		if late {
 			c.Own = recorded.Own
-		} else if self.Cluster == "" && self.Backup != "" {
-			c.Brought = brought(self.Disk, recorded)
 		}
+		c.Brought, c.Pardons = brought(self.Disk, recorded), r.hasMoved()
 	}
 	if asker != "" {
 		c.Admissions = r.admissions.ages()

@@ -35,7 +35,7 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 			}
 			return r.engine.Witnesses()
 		},
-		Moved:       len(self.FormerAddresses) > 0,
+		Moved:       r.hasMoved(),
 		ByHand:      r.vouchedBefore,
 		Informed:    r.engine.Store.Loaded,
 		SealExposed: func() []uint64 { return r.replica.SealOwn(r.engine.ExposedCopies()) },
@@ -69,6 +69,12 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 	})
 	r.engine.AddFindings(r.witnessProblems)
 	return nil
+}
+
+// hasMoved is for [vouch.Config.Moved]. A directory records a move only as it registers.
+func (r *incarnation) hasMoved() bool {
+	self := r.dataDir.get()
+	return len(self.FormerAddresses) > 0 || self.Address != r.config.Advertise
 }
 
 func (r *incarnation) witnessProblems() (problems []finding.Finding) {

@@ -14,8 +14,8 @@ Found by a tester, a loss. **Fixed.**
 - **Its cost.** One more command for a machine that is over five seconds late for a real restore. The cluster serves meanwhile, and `status` and the node's log name the command.
 - **Attack.** A model testing the fix saw `status` advise `node admit` for a retired node, which it no longer does. Noting the admission before the store is asked was tried and undone: a refused command then admitted the disk.
 - **Third fix.** A live disk was not asked if the rehearsal had resumed no log, as when it lacked two machines. Now every disk is asked but those with which the operator began the restore:
-  the ones that were restored before its founding, and started at most five seconds after. With an own etcd only the start counts, since a loop that restored and started each node in turn was asked needlessly. Each node measures only ages, so their clocks need not agree. A node that has restarted since the founding no longer knows its age, and the disk is asked.
-- **Its cost.** Without TLS or with an own etcd, an operator who starts the nodes slowly needs one `node admit`. The documented procedure has that step already.
+  the ones that were restored before its founding, and started at most five seconds after. With an own etcd only the start counts, since a loop that restored and started each node in turn was asked needlessly. Each node measures only ages, so their clocks need not agree. A node that has restarted since the founding no longer knows its age, and the disk is asked unless a founder does.
+- **Its cost.** Without TLS or with an own etcd, an operator who starts the nodes slowly needs one `node admit`. The documented procedure has that step for the nodes that are no initial members. With an own etcd it must name all but the first.
 - **What no question can help.** An operator restores three copies and one live disk, and starts all four together. Every byte and message is as in a real restore of four disks, and that disk could as well be an initial member.
   To ask there too would add a step to every restore, and a rehearsal's operator would take it as well.
 - **Tests.** `late_disk_test.go`, in `test/e2e`.

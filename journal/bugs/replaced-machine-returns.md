@@ -19,9 +19,10 @@ Found by a tester of the core, an outage that needs an operator. **Fixed.**
   Two nodes of three that restarted beside a third whose clients had taken every connection were not ready after 20 s. A node now speaks to a peer that has given no answer for 5 s, and they take 5.6 s. Before the second fix they took 0.14 s.
   Those 5 s count from a peer's last answer. At first they did not, so one lost answer passed a peer that had long disputed the name.
 - **Third fix.** In 3 runs of 20 on busy cores, a power cut just after the move left the old machine waiting and never refused. A peer saved the new address and the copy's count in either order, and the refusal needs both.
-  That is the cause by reasoning only, since 75 runs on idle cores passed. A peer now asks for the count and saves it before it saves the address.
+  That is the cause by reasoning only, since 75 runs on idle cores passed. A peer now asks for the count and saves it before it saves the address. With that undone, 20 more runs on busy cores passed, so the cause stays unproven.
 - **Fourth fix.** If only a peer that had missed the move was up, the old machine told it a count, and the intact copy then counted as a lost disk. To those two, that is exactly a restart.
   But the old machine writes nothing and never reaches the store, and [its counts now show that](../../internal/cluster/vouch/idle.go). A directory that has moved pardons such counts. Both machines must run this release.
+  A model testing that fix found that the pardon was missing until the copy's first restart, and in the comparisons of a restore. It applies there too now.
 - **Considered.** A node could stay mute until a peer of every majority has answered. But an ordinary restart beside dead nodes looks the same, and there it must be a witness and take `node vouch`.
   The copy could ignore every count from its old address. But one of those is the only proof against a copy that was taken before the old machine's last run.
 - **Tests.** All of `replaced_machine_test.go` and `replaced_unheard_test.go` in `test/e2e`, of `node/namesake_test.go`, and of `idle_test.go` in `internal/cluster/vouch`.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -282,4 +283,18 @@ func (c *cluster) awaitAdvice(t *testing.T, text string) {
 		status, _, _ := c.command(t).run([]string{"status"})
 		return strings.Contains(status, text)
 	})
+}
+
+func TestADiskThatWasStartedFirstNeedsNoAdmissionThoughAFounderRestarts(t *testing.T) {
+	t.Parallel()
+	c := restoredButStopped(t, "embedded")
+	n4 := c.Node("n4")
+	require.NoError(t, n4.Start())
+	awaitComplaint(t, n4, "waiting for a node that has a cluster")
+	freeze(t, n4)
+	c.startReady(t, c.Nodes()[:3])
+	c.Node("n1").Kill()
+	c.startReady(t, c.Nodes()[:1])
+	require.NoError(t, n4.Signal(syscall.SIGCONT))
+	require.NoError(t, n4.WaitReady(bounded(t)))
 }

@@ -3,13 +3,35 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 func TestARestoreWithoutOneOfFiveMachinesGoesOnThoughAnotherRestarts(t *testing.T) {
 	t.Parallel()
+	interruptARestoreOfFourOfFive(t, func(s *scenario) {
+		s.machine("n4").kill()
+		s.machine("n4").start()
+	})
+}
+
+func TestARestoreWithoutOneOfFiveMachinesGoesOnThoughItIsRepeated(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "restart-in-restore-needs-vouch") {
+		return
+	}
+	interruptARestoreOfFourOfFive(t, func(s *scenario) {
+		s.replaceStore(s.fillStore(s.task, nil))
+		for _, m := range s.machines[:4] {
+			m.start()
+		}
+	})
+}
+
+func interruptARestoreOfFourOfFive(t *testing.T, interrupt func(*scenario)) {
 	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(3 * time.Second)
-		n4, lost := s.machine("n4"), s.machine("n5")
+		lost := s.machine("n5")
 		lost.cutPower()
 		s.record.Restored(s.now, forever)
 		s.replaceStore(s.fillStore(s.task, nil))
@@ -18,8 +40,7 @@ func TestARestoreWithoutOneOfFiveMachinesGoesOnThoughAnotherRestarts(t *testing.
 			m.start()
 		}
 		s.wait(time.Second)
-		n4.kill()
-		n4.start()
+		interrupt(s)
 		s.wait(rebuildLimit)
 		s.expect(s.chain().Recovery == nil, "the log does not go on: %v", s.chain().Refusal())
 		s.bringBack(s.machines)

@@ -35,9 +35,16 @@ func (l *State) Act() {
 	}
 }
 
-func (l *State) pardons(m Counter) bool {
+// LacksWork is [Record.Lacks] without the counts that a directory which has moved would pardon.
+func (r Record) LacksWork(disk uint64, counters []Counter) bool {
+	return r.Lacks(disk, 0, reports(counters).without(history(r.Own).mayPardon))
+}
+
+func (l *State) pardons(m Counter) bool { return l.moved && l.own.mayPardon(m) }
+
+func (h history) mayPardon(m Counter) bool {
 	known := func(own Counter) bool { return own.Incarnation == m.Incarnation }
-	return l.moved && m.idle() && m.Disk == l.own.current().Disk && !slices.ContainsFunc(l.own, known)
+	return len(h) > 0 && m.idle() && m.Disk == h.current().Disk && !slices.ContainsFunc(h, known)
 }
 
 // supersedes reports whether a witness that has this disk's present counter has no more need of another.

@@ -33,6 +33,9 @@ func TestACopyIsRefutedOnlyByWorkThatItsOldMachineHasDone(t *testing.T) {
 			w.run(2)
 		}
 
+		heard := w.nodes["c"].disk.record.Counters()["a"]
+		assert.Equal(t, c.copiedEarly || c.writes, copied.record.LacksWork(copied.id, heard), name)
+
 		w.start("b")
 		for range 2 {
 			w.restartFrom("a", copied)

@@ -109,6 +109,11 @@ func TestADiskThatGoesBackToARestoreIsNoRivalOfOneThatWasOlderThen(t *testing.T)
 // d has an empty disk, so it has nothing by which to know the other c for a rival. It then takes part in the next restore.
 func TestANewMachineKeepsNoCountOfARival(t *testing.T) {
 	restoreBesideARivalAndThenWithout(t, func(*world) {})
+	restoreBesideARivalAndThenWithout(t, func(w *world) {
+		w.kill("a", "b")
+		w.run(2)
+		w.start("a", "b")
+	})
 }
 
 // c speaks to d before it has met a node that shows it for a rival.

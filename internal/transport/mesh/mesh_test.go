@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 )
@@ -343,4 +344,26 @@ func TestTheLargestCheckpointFitsAFrame(t *testing.T) {
 	case <-time.After(testTimeout):
 		t.Fatal("nothing came")
 	}
+}
+
+// The old machine's kernel keeps its connections open, and the new machine's frames keep the peer from seeming silent.
+func TestFramesGoToAPeersNewAddressThoughTheOldStaysConnected(t *testing.T) {
+	if knownbug.Sometimes(t, "frozen-machine-keeps-links") {
+		return
+	}
+	a, old, moved := start(t, "c", "a"), start(t, "c", "b"), start(t, "c", "b")
+	a.SetAddress("b", old.address)
+	reach(t, a, old, "b")
+	a.SetAddress("b", moved.address)
+	moved.SetAddress("a", a.address)
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
+		a.Send("b", rpc.Frame{Head: []byte("hello")})
+		reach(t, moved, a, "a")
+		select {
+		case <-moved.frames:
+			return
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	t.Fatal("the frames still go to the old address")
 }
