@@ -84,7 +84,7 @@ func (r *incarnation) lookAround(t *loop.Task) {
 // askAt learns what it can from the node info at an address.
 func (r *incarnation) askAt(t *loop.Task, address string) {
 	nodeInfo, err := loop.Block(t, nodeInfoTimeout, func(ctx context.Context) (nodeInfo, error) { return r.fetchNodeInfo(ctx, address) })
-	if err != nil || nodeInfo.Cluster != r.dataDir.get().Cluster || !r.members.Lost() {
+	if err != nil || nodeInfo.Cluster != r.dataDir.get().Cluster || !r.members.Lost() || r.superseded(nodeInfo) {
 		return
 	}
 	r.sighted(nodeInfo.Node, nodeInfo.Address)

@@ -64,7 +64,7 @@ type nodeInfo struct {
 	Heard map[string][]vouch.Counter `json:"heard,omitempty"`
 	// Own has its disk's counters, if a restored directory is asking and a log has gone on. See [incarnation.checkLateArrival].
 	Own []vouch.Counter `json:"own,omitempty"`
-	// Brought always has those counters. See founders.go.
+	// Brought always has those counters. See founders.go and superseded.go.
 	Brought []vouch.Counter `json:"brought,omitempty"`
 	// Pardons is set if its witness pardons idle counts.
 	Pardons bool `json:"pardons,omitempty"`

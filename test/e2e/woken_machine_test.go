@@ -43,9 +43,6 @@ func (c *cuttable) separate(some []*localcluster.Process, others ...*localcluste
 // The old n3 is only suspended, and it wakes beside n1 once the other two are gone.
 func TestAReplacedMachineThatWakesMakesNoSecondMajority(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "replaced-machine-still-runs") {
-		return
-	}
 	c := startCuttable(t, 3)
 	n1, n2, old := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	freeze(t, old)
@@ -71,6 +68,7 @@ func TestAReplacedMachineThatWakesMakesNoSecondMajority(t *testing.T) {
 	_, err := at(t, n1).Log("orders").Tail(ctx)
 	require.Error(t, err)
 	require.NotEqual(t, api.Error_NO_SUCH_LOG, api.AsError(err).GetCode(), "n1 has found a majority that lacks the log")
+	awaitComplaint(t, n1, "refused a machine that has been replaced")
 }
 
 // The sequencer n1 and the old n3 are cut off together, so neither hears of the replacement.

@@ -47,6 +47,8 @@ type Config struct {
 	Broken func(node string)
 	// Greeted, if set, is called likewise with the address that a node gives as it connects.
 	Greeted func(node, address string)
+	// Accept, if set, is called before Greeted, and may block. Nothing is taken from a connection that it refuses.
+	Accept func(node, address string) bool
 	// Outdated, if set, is called likewise whenever a node is refused for its build.
 	Outdated func(node string)
 }
@@ -121,8 +123,15 @@ func (m *Mesh) Close() {
 	m.workers.Wait()
 }
 
-// SetAddress says where a node listens.
-func (m *Mesh) SetAddress(node, address string) { m.peer(node).address.Store(&address) }
+// SetAddress says where a node listens. It ends the connections to any other address, where a frozen machine may hold them open for ever.
+func (m *Mesh) SetAddress(node, address string) {
+	p := m.peer(node)
+	if was := p.address.Swap(&address); was != nil && *was != address {
+		for _, l := range p.links {
+			l.reset()
+		}
+	}
+}
 
 // Require refuses from now on every frame of a peer whose build does not support a cluster version.
 // A lower version than before changes nothing. Calls must not overlap.
@@ -245,7 +254,7 @@ func (m *Mesh) receive(conn net.Conn) {
 	}
 	conn.SetDeadline(time.Time{})
 	p := m.peer(h.From)
-	if m.refusesBuild(p, h) {
+	if m.refusesBuild(p, h) || m.config.Accept != nil && !m.config.Accept(h.From, h.Address) {
 		return
 	}
 	current, ok := p.latest.enter(m.ctx, h.Epoch)

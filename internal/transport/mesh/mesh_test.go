@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 )
@@ -348,9 +347,6 @@ func TestTheLargestCheckpointFitsAFrame(t *testing.T) {
 
 // The old machine's kernel keeps its connections open, and the new machine's frames keep the peer from seeming silent.
 func TestFramesGoToAPeersNewAddressThoughTheOldStaysConnected(t *testing.T) {
-	if knownbug.Sometimes(t, "frozen-machine-keeps-links") {
-		return
-	}
 	a, old, moved := start(t, "c", "a"), start(t, "c", "b"), start(t, "c", "b")
 	a.SetAddress("b", old.address)
 	reach(t, a, old, "b")
