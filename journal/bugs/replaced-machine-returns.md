@@ -22,7 +22,7 @@ Found by a tester of the core, an outage that needs an operator. **Fixed.**
   That is the cause by reasoning only, since 75 runs on idle cores passed. A peer now asks for the count and saves it before it saves the address. With that undone, 20 more runs on busy cores passed, so the cause stays unproven.
 - **Fourth fix.** If only a peer that had missed the move was up, the old machine told it a count, and the intact copy then counted as a lost disk. To those two, that is exactly a restart.
   But the old machine writes nothing and never reaches the store, and [its counts now show that](../../internal/cluster/vouch/idle.go). A directory that has moved pardons such counts. Both machines must run this release.
-  A model testing that fix found that the pardon was missing until the copy's first restart, and in the comparisons of a restore. It applies there too now.
+  A model testing that fix found that the pardon was missing until the copy's first restart, and in the comparisons of a restore. It applies there too now, among founders only for one that has moved. An old machine that never stops is [another bug](replaced-machine-still-runs.md).
 - **Considered.** A node could stay mute until a peer of every majority has answered. But an ordinary restart beside dead nodes looks the same, and there it must be a witness and take `node vouch`.
   The copy could ignore every count from its old address. But one of those is the only proof against a copy that was taken before the old machine's last run.
 - **Tests.** All of `replaced_machine_test.go` and `replaced_unheard_test.go` in `test/e2e`, of `node/namesake_test.go`, and of `idle_test.go` in `internal/cluster/vouch`.
