@@ -36,6 +36,8 @@ type placeUse int
 const (
 	pastUse placeUse = iota
 	futureUse
+	// garbageUse is that of a place where the log has nothing but garbage.
+	garbageUse
 	presentUse
 )
 
@@ -50,7 +52,7 @@ type Claim struct {
 // ClaimArchives claims each log wherever it has segments or garbage, is to have segments, or has had some. It takes over
 // those that the cluster named from owns, if any is named. It goes on past a location that fails.
 //
-// A location that a log has only used in the past may have been closed for good, so its failure is no error. If nobody
+// A location that a log has only used in the past, even if garbage is left there, may have been closed for good, so its failure is no error. If nobody
 // ever claimed a location that holds no segment, it goes with whichever owner is named, and counts as one more only if there is no other.
 func (k *Repairer) ClaimArchives(t *loop.Task, from string) ([]Claim, error) {
 	places, uses, err := k.ownedPlaces(t)
@@ -68,15 +70,15 @@ func (k *Repairer) ClaimArchives(t *loop.Task, from string) ([]Claim, error) {
 			if other, ok := errors.AsType[*chain.NotOwnerError](err); ok {
 				claim.Owner, err = other.Owner, nil
 			}
-			if from != "" && claim.Owner == chain.UnknownOwner && uses[place] != presentUse {
+			if from != "" && claim.Owner == chain.UnknownOwner && uses[place] < garbageUse {
 				claim.Owner, err = "", k.claim(t, place, chain.UnknownOwner)
 			}
 			switch {
-			case err != nil && uses[place] != pastUse:
+			case err != nil && uses[place] != pastUse && uses[place] != garbageUse:
 				return fmt.Errorf("%s: %w", place.Location, err)
 			case err != nil:
 				k.logger.Warn("an archive that a log no longer uses cannot be claimed", "log", claim.Log, "location", place.Location, "error", err)
-			case claim.Owner == chain.UnknownOwner && uses[place] != presentUse:
+			case claim.Owner == chain.UnknownOwner && uses[place] < garbageUse:
 				unclaimed = append(unclaimed, claim)
 			default:
 				claims = append(claims, claim)
@@ -150,7 +152,12 @@ func (k *Repairer) ownedPlaces(t *loop.Task) (places []logPlace, uses map[logPla
 	}
 	garbage, err := store.Garbage(t, metastore.Shared)
 	for _, g := range garbage {
-		add(chain.DestinationOf(g.Placement), chain.ArchivedOf(g.Placement).Log, presentUse)
+		for _, place := range k.placesAt(chain.DestinationOf(g.Placement), chain.ArchivedOf(g.Placement).Log) {
+			if found[place] == futureUse {
+				found[place] = presentUse
+			}
+			found[place] = max(found[place], garbageUse)
+		}
 	}
 	return slices.SortedFunc(maps.Keys(found), func(a, b logPlace) int {
 		return cmp.Or(cmp.Compare(a.Location, b.Location), cmp.Compare(a.log, b.log))

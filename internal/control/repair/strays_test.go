@@ -61,3 +61,14 @@ func TestARestoreCondemnsNoGarbageThatMayBeALastCopy(t *testing.T) {
 		require.Empty(t, r.archivedGarbage())
 	})
 }
+
+func TestAClosedArchiveThatHasOnlyGarbageStopsNoTakeover(t *testing.T) {
+	scenario(t, repair.Options{ArchiveDeleteAfter: time.Hour}, nodes(5), func(r *rig) {
+		left, _ := r.leaveArchive()
+		r.restore(metastore.NoBackup())
+		require.NoError(t, os.RemoveAll(left))
+		require.NoError(t, os.WriteFile(left, nil, 0o600))
+		_, err := r.home().Repairer.ClaimArchives(r.Task, "old")
+		require.NoError(t, err)
+	})
+}
