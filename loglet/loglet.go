@@ -33,6 +33,9 @@ const BulkRead = 1 << 20
 // ErrSealed means that the segment takes no more appends.
 var ErrSealed = errors.New("the segment is sealed")
 
+// ErrUnwitnessed may be part of the error of a [Loglet.CheckOpen]. A majority of the copies says that it is unsealed, but too few other nodes answer.
+var ErrUnwitnessed = errors.New("a replica may have been replaced, since fewer than two other nodes keep its count")
+
 // ErrUndecidable may be part of the error of a [Loglet.Seal]. Every copy has answered, and
 // too many have lost data to tell where the segment ends. Status then names 'log accept-loss'.
 var ErrUndecidable = errors.New("every copy has answered")

@@ -2,17 +2,21 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/recovery"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -25,9 +29,49 @@ const resumeTimeout = 15 * time.Second
 // fillAttempts allows for repair, which revises a segment just after its seal and so can overtake the filling of its holes.
 const fillAttempts = 4
 
+// works is for an operator, who has said that the missing machines stay off. So it needs no witnesses, of which two survivors have too few.
 func (e *Engine) works(t *loop.Task, log *virtuallog.Log) bool {
-	_, err := loop.Within(t, lossTimeout, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) })
-	return err == nil
+	if _, err := loop.Within(t, lossTimeout, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) }); err == nil {
+		return true
+	}
+	open, up := log.Chain.Open(), 0
+	for _, p := range e.Peers.All() {
+		if p.Up {
+			up++
+		}
+	}
+	if up > 2 || len(e.Witnesses()) == 0 || !e.Peers.Get(open.Sequencer).Up {
+		return false
+	}
+	placements := open.Placement.Children
+	if len(placements) == 0 {
+		placements = []loglet.Placement{open.Placement}
+	}
+	err := loop.Each(t, placements, func(t *loop.Task, _ int, p loglet.Placement) error {
+		protocol, err := e.Logs.Protocols.Loglet(p.Protocol)
+		if err == nil && !errors.Is(protocol.CheckOpen(t, p), loglet.ErrUnwitnessed) {
+			return errors.New("the tail check has failed for another reason")
+		}
+		return err
+	})
+	if err != nil {
+		return false
+	}
+	segment, err := unclosedMethod.Call(t, e.Endpoint, open.Sequencer, new(log.Name()), lossTimeout)
+	return err == nil && *segment == open.ID
+}
+
+// unclosedMethod asks which segment of the log with a name a node sequences, and has not closed. Zero is none.
+var unclosedMethod = rpc.Method[string, uint64]{Name: "engine.unclosed"}
+
+func (e *Engine) serveUnclosed(_ string, name *string, reply func(*uint64, error)) {
+	var segment uint64
+	if log := e.Logs.Get(*name); log != nil {
+		if own := e.Sequencers.Sequencer(log); own != nil && (own.State() == sequencer.Open || own.State() == sequencer.Failed) {
+			segment = own.Segment.ID
+		}
+	}
+	reply(&segment, nil)
 }
 
 // MoveSegments has the segments before a position moved to a destination. With no position it takes the whole

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
@@ -44,6 +45,9 @@ func (e *Engine) Witnesses() vouch.Witnesses {
 	}
 	return witnesses
 }
+
+// WitnessNames is [Engine.Witnesses] as a sorted list.
+func (e *Engine) WitnessNames() []string { return slices.Sorted(maps.Keys(e.Witnesses())) }
 
 // lopsided reports whether some nodes span three zones, of which one has all but two of them. Those two must
 // serve alone when that zone is lost. An embedded store stays at three members in such a cluster, to the same effect.

@@ -7,8 +7,11 @@ Found by a model testing the core, a loss. **Partly fixed.**
 - **Cause.** The copy has the same Raft member IDs, and a member took their messages from any process. Only a machine that boots [checks its name](replaced-machine-returns.md). The cut-off node even took the old process's word for its address.
 - **Fix.** A member of either cluster hears another only from the address at which it would call it. And a node [checks a peer that calls from another address](../../node/superseded.go) than the one that it has saved.
   It refuses a process that has registered and whose disk lacks a count which this node has heard. Both the address and the count outlast a restart.
-- **Cost.** A request to a moved node's HTTP port for each connection, until the move is saved. A moved member is not heard until its peers follow the move.
+- **Fix for `quorum` and `striped`.** A sequencer that was cut off together with the old machine answered with stale tails. The witnesses had vouched for the copy, which then sealed the segment, while the old machine still said that it was unsealed.
+  Each node that answers a tail check now says which boots of the replicas' disks it has heard of, and a replica with a later boot does not count. Where there are witnesses, three nodes must answer.
+- **Cost.** A tail check waits for a third node, so two nodes of five answer no tail checks or reads. `metadata backup --store-lost` and `accept-loss` still need only the two, since their operator keeps the rest off.
+  A request to a moved node's HTTP port for each connection, until the move is saved. A moved member is not heard until its peers follow the move.
 - **Still open, for lack of time.** A peer that has not heard of the replacement, or runs 0.2.0, still takes the old process for the node. By reading, so does any peer if the replacement has the same address.
-  A sequencer that is cut off together with the old machine then answers with stale tails, and by reading Raft can split as before.
-  Try a new membership after each move, and a tail check that counts a bare majority only if two witnesses of each replica know of no later incarnation.
-- **Tests.** `TestAReplacedMachineThatWakesMakesNoSecondMajority`, in `test/e2e`. The marked one is `TestAReplacedMachineConfirmsNoStaleTailToAPeerThatMissedTheMove`.
+  By reading, Raft can then split as before.
+  Try a new membership after each move.
+- **Tests.** `TestAReplacedMachineThatWakesMakesNoSecondMajority`, in `test/e2e`, and `TestAMachineThatHasBeenReplacedConfirmsNoCheck`, in `internal/loglets/quorum`. The marked one is `TestAReplacedMachineConfirmsNoStaleTailToAPeerThatMissedTheMove`.

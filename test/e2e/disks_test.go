@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -275,6 +276,9 @@ func TestTwoReplicasAloneAcknowledgeNothingOnFiveNodesOrMore(t *testing.T) {
 	_, err := at(t, b).Log("orders").Append(ctx, []byte("unwitnessed"))
 	requireError(t, api.Error_UNKNOWN, err)
 	awaitProblem(t, at(t, b), "fewer than two other nodes keep its count")
+	// That writer waited for its tail check. An append with a key needs none, and so reaches the replicas.
+	_, err = (&http.Client{Timeout: undecided}).Do(keyedAppend(t, b, "key", "unwitnessed"))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	a.Kill()
 	b.Kill()

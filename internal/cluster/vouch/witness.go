@@ -181,6 +181,19 @@ func (w *Witness) Intact(names []string) bool { return w.state.Intact(names) }
 // ProvenUpToRestore is [State.ProvenUpToRestore].
 func (w *Witness) ProvenUpToRestore() bool { return w.state.ProvenUpToRestore() }
 
+// LatestBoot returns the last boot of another node's disk that this node has heard of, or this node's present boot.
+func (w *Witness) LatestBoot(name string, disk uint64) (boot uint64) {
+	if name == w.Name {
+		return w.state.own.current().Boot
+	}
+	for _, m := range w.state.heard[name] {
+		if m.Disk == disk {
+			boot = max(boot, m.Boot)
+		}
+	}
+	return boot
+}
+
 // Err says why the count is not advancing, if it is not.
 func (w *Witness) Err() error { return w.err }
 

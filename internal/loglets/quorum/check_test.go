@@ -1,0 +1,34 @@
+package quorum
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// The members are a, b and c. The sequencer a reaches c, whose disk may since have been started elsewhere and have sealed the segment with b.
+func TestAMachineThatHasBeenReplacedConfirmsNoCheck(t *testing.T) {
+	relayScenario(t, 5, func(s *relayStage) {
+		p := loglet.Placement{Members: s.placement.Members[:3]}
+		s.caller.Witnesses = func() []string { return []string{"b", "c", "d", "e"} }
+		reached := map[string]bool{"a": true, "c": true}
+		s.link = func(_, to string, f rpc.Frame, deliver func()) {
+			if _, _, method, _ := f.Parse(); string(method) != checkMethod.Name || reached[to] {
+				deliver()
+			}
+		}
+		for _, r := range s.replicas {
+			r.LatestBoot = func(string, uint64) uint64 { return 1 }
+		}
+		assert.ErrorIs(t, s.caller.CheckOpen(s.Task, p), loglet.ErrUnwitnessed)
+
+		reached["d"] = true
+		assert.NoError(t, s.caller.CheckOpen(s.Task, p))
+
+		s.replicas[3].LatestBoot = func(node string, _ uint64) uint64 { return map[string]uint64{"a": 1, "c": 2}[node] }
+		assert.ErrorContains(t, s.caller.CheckOpen(s.Task, p), "has been started on another machine")
+	})
+}
