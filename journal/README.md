@@ -474,7 +474,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Clients cannot connect through HAProxy's gRPC mode](bugs/proxy-that-hangs-up.md) | Found in a review, a broken promise | Fixed |
 | [An operator's own etcd fills while `status` says healthy](bugs/own-etcd-fills-unnoticed.md) | Found in a review, an outage | Fixed |
 | [Reading a restored, read-only log waits 30 s and fails](bugs/read-only-log-called-silent.md) | Found in a review, a hang and a misleading error | Fixed |
-| [An append of 6 MB by gRPC is retried for ever](bugs/oversized-request-retried.md) | Found in a review, a hang | **Fixed** |
+| [An append of 6 MB by gRPC is retried for ever](bugs/oversized-request-retried.md) | Found in a review, a hang | Fixed |
 | [A log's ID does not survive jq, nor a binary entry the command line](bugs/ids-and-entries-do-not-round-trip.md) | Found in a review, misleading answers | Fixed |
 | [A modest client loses its connection along with the greedy ones](bugs/modest-client-evicted.md) | Found later, a broken promise | Fixed |
 | [While every disk is slow, a log on `etcd` answers no read for over 10 s](bugs/etcd-on-slow-disks.md) | Found later, an outage | **Partly fixed** |
@@ -711,6 +711,6 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A damaged `segments/owner` stops its node at every start](bugs/damaged-owner-stops-node.md) | Found by a model testing the core, a crash | Fixed |
 | [A swap to `etcd` raises a log to more replicas than there are nodes](bugs/etcd-swap-takes-five-replicas.md) | Found by a model testing the core, a missing refusal | Fixed |
 | [On busy machines, a reader of ranges gets 2 MiB/s and never catches up](bugs/polling-reader-starves.md) | The recorder, a stall | Fixed |
-| [Trims give no room back when several logs share a quota](bugs/shared-quota-never-frees.md) | A model testing the core, a stall | Partly fixed |
+| [Trims give no room back when several logs share a quota](bugs/shared-quota-never-frees.md) | A model testing the core, a stall | **Partly fixed** |
 | [`take-archives` takes a mirror that nobody has claimed for a second cluster's](bugs/unclaimed-mirror-is-second-owner.md) | A model testing the operator's tools, a refusal | Fixed |
 | [`status` gives no warning before `--metadata-certs` expire](bugs/etcd-certificate-unwatched.md) | A model testing the operator's tools, a missing warning | Fixed |

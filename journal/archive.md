@@ -74,7 +74,7 @@ a part in format 5 that was searched as format 4 would yield only the made-up ba
 
 A flag on the last batch would let a restore tell a finished copy without its index. It was left out: the next segment's description gives the length, and no log goes on from such a copy.
 
-**Format 4 is not rewritten.** That would upload every archive again after an upgrade, and fail on one that is read-only. Instead its search serves only what it can prove, and a scrub stores [digests that prove each batch](bugs/batch-within-an-entry.md). Archiving to another URL, or with another mirror, writes format 5.
+**Format 4 is not rewritten.** That would upload every archive again after an upgrade, and fail on one that is read-only. Instead its search serves only what it can prove, and a scrub stores [digests that prove each batch](bugs/batch-within-an-entry.md). Archiving to another URL, or with another mirror, writes format 5, or at cluster version 3 [format 6](bugs/old-build-misreads-archive.md).
 
 ## Slow is not damaged
 

@@ -9,7 +9,7 @@ Found by a model testing the core, a stall. **Fixed.**
   2. The faster node looked lost, over the bad link, for the 2 s in which the result counted. The comparison is now repeated then, and not after 8 s.
   3. The node's clients stayed after the log had left, since they still heard from it. [A gateway now sends them away](../../internal/log/gateway/lagging.go) if its appends have queued for seconds, while the sequencer and most nodes say that theirs are prompt.
 - **What failed.** Telling a lossy link by its silences. Under load, other connections' frames fill them, and even the heartbeats alone stalled for under 2% of the time at a loss of 10%.
-- **Result.** The longest waits in three runs of three spells were 6.2, 6.7 and 6.9 s. Waits of up to 4 s go on for clients of that node while its queue keeps emptying.
+- **Result.** The longest waits in three runs of three spells were 6.2, 6.7 and 6.9 s. A model testing the fix saw 9.2 s, with 300 clients at 6,000 appends a second. Waits of up to 4 s go on for clients of that node while its queue keeps emptying.
 - **Cost.** A saturated sequencer's load test sends up to 16 MiB where it sent 2. A sequencer of 0.2.0 does not say how it fares, so nobody is sent away for its logs.
 - **Tests.** `TestALogLeavesABadLinkThatLosesTheFirstComparison`, `TestALogLeavesALinkThatCarriesMoreFillerThanBatches`, `TestANodeWhoseOwnLinkHoldsAppendsUpNamesTheOthers` and `TestNobodyIsAdvisedToLeaveForAnOverload`, in `test/sim`,
   and `TestAComparisonThatFoundAFasterNodeIsRepeatedAsSoonAsItsResultLapses`, in `internal/control/controller`.

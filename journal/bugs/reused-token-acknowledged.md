@@ -13,4 +13,4 @@ Found by a tester of the clients, a loss. **Fixed.**
 - **Second fix.** That digest had 32 bits, so one reuse in two billion went unnoticed. From cluster version 3 [it has 60](../../internal/storage/batch/digest.go), which is all that a remembered answer has room for.
   A program that reused a million tokens a second would have one missed in 36,000 years. An answer from before the upgrade keeps its digest until the log forgets it. `TestAReusedTokenIsNoticedAmongAMillionEntries` sends pairs whose narrow digests are equal.
   It costs 4 bytes in each record, and in each answer of a checkpoint.
-  A model testing the fix found that 0.2.0 does not refuse to restore an archive with such records, and crashes when it reads one. An archive format that it refuses would prevent that, and has not been tried.
+  A model testing the fix found that 0.2.0 did not refuse to restore an archive with such records, and crashed when it read one. Such archives now have [format 6, which it refuses](old-build-misreads-archive.md).
