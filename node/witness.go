@@ -138,3 +138,11 @@ func (r *incarnation) timeCount(watch *loop.Stopwatch) func(time.Duration, error
 		done(took, err)
 	}
 }
+
+// latestBoot may be asked by this node's own engine before the witness has started, if the metadata store is an operator's etcd.
+func (r *incarnation) latestBoot(node string, disk uint64) uint64 {
+	if r.witness == nil {
+		return 0
+	}
+	return r.witness.LatestBoot(node, disk)
+}
