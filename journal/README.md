@@ -714,3 +714,4 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Trims give no room back when several logs share a quota](bugs/shared-quota-never-frees.md) | A model testing the core, a stall | **Partly fixed** |
 | [`take-archives` takes a mirror that nobody has claimed for a second cluster's](bugs/unclaimed-mirror-is-second-owner.md) | A model testing the operator's tools, a refusal | Fixed |
 | [`status` gives no warning before `--metadata-certs` expire](bugs/etcd-certificate-unwatched.md) | A model testing the operator's tools, a missing warning | Fixed |
+| [The runbook's rescue backup fails on a cluster with TLS](bugs/rescue-needs-as-node.md) | A model testing the operator's tools, a wrong document | Fixed |

@@ -475,11 +475,11 @@ func TestALossTakesNothingUnaskedFromAReplicaWithoutANameOrAStore(t *testing.T) 
 
 func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 	t.Parallel()
-	const cursorsLost = "it has no store, and a restore has lost its cursor"
-	for _, name := range []string{"it shares the store", "it has no store", "it has a store of its own", "it cannot write to the store", "it takes another store for theirs", cursorsLost} {
+	const cursorsLost, mistaken, copied = "it has no store, and a restore has lost its cursor", "it takes another store for theirs", "it has a copy of the store"
+	for _, name := range []string{"it shares the store", "it has no store", "it has a store of its own", "it cannot write to the store", mistaken, cursorsLost, copied} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == cursorsLost {
+			if name == cursorsLost || name == copied {
 				if knownbug.Open(t, "lone-holder-taken-back") {
 					return
 				}
@@ -487,7 +487,9 @@ func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 			db, d := newFragileWithStore(t), &disk{tally: new(tally)}
 			old, store := db.startAs("old", new(tally)), db.config.Snapshots
 			old.add(1)
-			db.await("it has reported", func() bool { names, _ := replica.AppliedBy(db.ctx, db.config.Log, 0); return len(names) > 0 })
+			if name == mistaken || name == copied {
+				db.await("it has reported", func() bool { names, _ := replica.AppliedBy(db.ctx, db.config.Log, 0); return len(names) > 0 })
+			}
 			old.Close()
 			db.expose()
 			switch name {
@@ -495,7 +497,11 @@ func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 				db.config.Snapshots = nil
 			case "it has a store of its own":
 				db.config.Snapshots, db.config.Cursor = blob.Directory(t.TempDir()), "snapshots.new"
-			case "it takes another store for theirs":
+			case copied:
+				dir := t.TempDir()
+				require.NoError(t, os.CopyFS(dir, os.DirFS(string(store.(blob.Directory)))))
+				db.config.Snapshots = blob.Directory(dir)
+			case mistaken:
 				db.config.Snapshots = blob.Directory(t.TempDir())
 			case "it cannot write to the store":
 				db.config.Snapshots = &mended{Store: store}

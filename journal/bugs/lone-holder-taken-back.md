@@ -24,7 +24,8 @@ Found in a review, a loss. **Partly fixed.** It stays for a new replica that can
 
   B could write only to the cluster, and all of that is gone. In the first run A [must go on by itself](../../docs/replica.md#after-an-accepted-loss), and in the second it must wait.
   A fix must give up one of two documented things: going on unasked after such a restore, or taking writes at a replica without the shared store.
-- **Tests.** All of `replica/gap_holders_test.go`. `TestChaos` fails if a loss takes a command from a replica with state on disk, and `verify` if a replica gives one up unasked. `TestAReplicaWaitsForANewOneWhoseEveryWordIsLost` has the second run as a case that is marked as expected to fail.
+  A model that tried to refute this found that it holds only for a restore from a backup alone. A cursor that three nodes saved would outlive two machines.
+- **Tests.** All of `replica/gap_holders_test.go`. `TestChaos` fails if a loss takes a command from a replica with state on disk, and `verify` if a replica gives one up unasked. `TestAReplicaWaitsForANewOneWhoseEveryWordIsLost` has the second run and the copied store as cases that are marked as expected to fail.
 - **Cost.** After a loss, a database that lacks a replica waits for that one or for `db vouch`, and so does a lone replica that is not set to be the single one. So does a database with no store, or one whose nameless replica has died lately.
   Reports and the messages at a gap have new optional fields, a durable machine's applied position has its peers' names, and the store has the objects `replicas*` and `started-*`.
   A store that hangs delays a start by 5 s, and a log that is down delays a nameless replica's `Close` by 1 s.

@@ -12,6 +12,6 @@ Found by a model testing the core, a loss. **Partly fixed.**
 - **Cost.** A tail check waits for a third node, so two nodes of five answer no tail checks or reads. `metadata backup --store-lost` and `accept-loss` still need only the two, since their operator keeps the rest off.
   A request to a moved node's HTTP port for each connection, until the move is saved. A moved member is not heard until its peers follow the move.
 - **Still open, for lack of time.** A peer that has not heard of the replacement, or runs 0.2.0, still takes the old process for the node. By reading, so does any peer if the replacement has the same address.
-  By reading, Raft can then split as before.
+  Raft can then split as before: two replaced machines of five, and a peer that had missed both moves, said that a log did not exist.
   Try a new membership after each move.
-- **Tests.** `TestAReplacedMachineThatWakesMakesNoSecondMajority`, in `test/e2e`, and `TestAMachineThatHasBeenReplacedConfirmsNoCheck`, in `internal/loglets/quorum`. The marked one is `TestAReplacedMachineConfirmsNoStaleTailToAPeerThatMissedTheMove`.
+- **Tests.** `TestAReplacedMachineThatWakesMakesNoSecondMajority`, in `test/e2e`, and `TestAMachineThatHasBeenReplacedConfirmsNoCheck`, in `internal/loglets/quorum`. `TestAReplacedMachineConfirmsNoStaleTailToAPeerThatMissedTheMove` has the stale tail. The marked one is `TestTwoReplacedMachinesMakeNoMajorityWithAPeerThatMissedTheMoves`.

@@ -112,6 +112,7 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
+- **Seen in eight runs of nine, with no control.** A new cluster whose initial members run both 0.2.0 and this release is not founded. An upgrade is not affected.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, in story 18 of `test/restores`, on a busy machine.** It failed in its last restore, after a log had gone on, apparently in a wait of two minutes. Its message was not kept, and 14 later runs passed.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).

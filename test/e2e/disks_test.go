@@ -361,3 +361,9 @@ func TestADirectoryThatLostOnlyItsMetadataGetsANewMembership(t *testing.T) {
 	swap(t, log, "quorum")
 	requireAppend(t, log, "second", 1)
 }
+
+func keyedAppend(t *testing.T, node *localcluster.Process, key, entry string) *http.Request {
+	request := must(http.NewRequestWithContext(bounded(t), http.MethodPost, node.HTTP+"/v1/logs/orders/entries", strings.NewReader(`{"entries": ["`+entry+`"]}`)))(t)
+	request.Header.Set("Idempotency-Key", key)
+	return request
+}

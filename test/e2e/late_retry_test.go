@@ -36,12 +36,6 @@ func (c *cluster) createLogOfShortMemory(t *testing.T, layout *api.Layout) *clie
 	return log
 }
 
-func keyedAppend(t *testing.T, node *localcluster.Process, key, entry string) *http.Request {
-	request := must(http.NewRequestWithContext(bounded(t), http.MethodPost, node.HTTP+"/v1/logs/orders/entries", strings.NewReader(`{"entries": ["`+entry+`"]}`)))(t)
-	request.Header.Set("Idempotency-Key", key)
-	return request
-}
-
 // postWithKey returns the answer, whatever it is.
 func postWithKey(t *testing.T, node *localcluster.Process, key, entry string) string {
 	response := must(http.DefaultClient.Do(keyedAppend(t, node, key, entry)))(t)

@@ -19,10 +19,10 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/partition"
 )
 
-// twinOf returns a machine, not yet started, that has a copy of a frozen node's directory. The network knows it as "twin".
+// twinOf returns a machine, not yet started, that has a copy of a frozen node's directory. The network knows it by a name of its own.
 func (c *cuttable) twinOf(t *testing.T, p *localcluster.Process) *localcluster.Process {
 	port := localtest.Ports(t)
-	twin := &localcluster.Process{Name: "twin", HTTP: p.HTTP, Dir: p.Dir + "-twin", Log: p.Dir + "-twin.log", Command: slices.Clone(p.Command)}
+	twin := &localcluster.Process{Name: p.Name + "-twin", HTTP: p.HTTP, Dir: p.Dir + "-twin", Log: p.Dir + "-twin.log", Command: slices.Clone(p.Command)}
 	twin.MoveTo(port)
 	twin.Command[slices.Index(twin.Command, "--dir")+1] = twin.Dir
 	twin.Command[slices.Index(twin.Command, "--advertise")+1] = fmt.Sprint("127.0.0.1:", must(c.network.Front(twin.Name, port))(t))
@@ -74,9 +74,6 @@ func TestAReplacedMachineThatWakesMakesNoSecondMajority(t *testing.T) {
 // The sequencer n1 and the old n3 are cut off together, so neither hears of the replacement.
 func TestAReplacedMachineConfirmsNoStaleTailToAPeerThatMissedTheMove(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "replaced-machine-still-runs") {
-		return
-	}
 	c := startCuttable(t, 5)
 	n1, old := c.Node("n1"), c.Node("n3")
 	c.createLog(t, "orders", on("n1", "n2", "n3"), "first")
@@ -94,4 +91,34 @@ func TestAReplacedMachineConfirmsNoStaleTailToAPeerThatMissedTheMove(t *testing.
 	if tail, err := at(t, n1).Log("orders").Tail(ctx); err == nil {
 		require.EqualValues(t, 2, tail)
 	}
+}
+
+// n1 misses two moves, so it takes both old machines for their nodes.
+func TestTwoReplacedMachinesMakeNoMajorityWithAPeerThatMissedTheMoves(t *testing.T) {
+	t.Parallel()
+	if knownbug.Sometimes(t, "replaced-machine-still-runs") {
+		return
+	}
+	c := startCuttable(t, 5)
+	c.awaitMembers(t, "n1", "n2", "n3", "n4", "n5")
+	n1, n2, n3, n4 := c.Node("n1"), c.Node("n2"), c.Node("n3"), c.Node("n4")
+	c.separate(c.Nodes()[:1], n2, c.Node("n5"))
+	heal := c.separate(c.Nodes()[:1], n3, n4)
+	for _, old := range []*localcluster.Process{n3, n4} {
+		freeze(t, old)
+		twin := c.twinOf(t, old)
+		c.separate([]*localcluster.Process{n1, n3, old}, n2, c.Node("n5"), twin, &localcluster.Process{Name: "n3-twin"})
+		c.revive(t, twin)
+		awaitComplaint(t, twin, "msg=ready")
+	}
+	require.NoError(t, at(t, n2).CreateLog(bounded(t), "orders", nil))
+
+	heal(true)
+	require.NoError(t, n3.Signal(syscall.SIGCONT))
+	require.NoError(t, n4.Signal(syscall.SIGCONT))
+	ctx, cancel := context.WithTimeout(t.Context(), 4*undecided)
+	defer cancel()
+	_, err := at(t, n1).Log("orders").Tail(ctx)
+	require.Error(t, err)
+	require.NotEqual(t, api.Error_NO_SUCH_LOG, api.AsError(err).GetCode(), "n1 has found a majority that lacks the log")
 }

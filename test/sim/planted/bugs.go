@@ -443,7 +443,7 @@ var bugs = []bug{
 		{"client/writer.go", "w.failUnresolved(e)", ""},
 	}},
 	{"a-stranded-node-says-nothing", "", []edit{
-		{"internal/serve/grpcapi/routing.go", "if leave != nil {", "if false {"},
+		{"internal/serve/grpcapi/routing.go", "now = leave", "_ = leave"},
 	}},
 
 	// The chain.
