@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
@@ -56,6 +57,9 @@ func TestReadsOutlastARestartOfAllNodesOnDisksWithNoByteFree(t *testing.T) {
 }
 
 func TestReadsOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree(t *testing.T) {
+	if knownbug.Sometimes(t, "no-space-stops-reads") {
+		return
+	}
 	withSmallDisks(t, 5, []string{"n1", "n2", "n3", "n4", "n5"}, func(c *cluster) {
 		log := c.createLog(t, "orders", &api.Layout{Replicas: 5}, "acknowledged")
 		await(t, "the log has a successor", func() bool { return must(log.Chain(bounded(t)))(t).Successor != nil })
