@@ -143,10 +143,11 @@ bin/switchyard-%:
 
 upgrade-from = go -C test test ./e2e -v -count 1 -parallel $(PARALLEL) -timeout $(TIMEOUT) -upgrade-from $(CURDIR)/bin/switchyard-$(1) -earlier-version $(2) -run 'AColdUpgrade|AnOlderBuildIsRefused|$(3)'
 
-upgrade-check: bin/switchyard-66ff66f bin/switchyard-110b5a70 bin/switchyard-a9582569 ## Upgrade from the earlier releases, which it builds from git: cold, and from all but the first also under load and back.
+upgrade-check: bin/switchyard-66ff66f bin/switchyard-110b5a70 bin/switchyard-a9582569 bin/switchyard-fcf9d654 ## Upgrade from the earlier releases, which it builds from git: cold, and from all but the first also under load and back.
 	$(call upgrade-from,66ff66f,1,DoesNotJoinTheFirstRelease)
 	$(call upgrade-from,110b5a70,1,AnUpgradeCanBeUndone|ARollingUpgrade)
 	$(call upgrade-from,a9582569,2,AnUpgradeCanBeUndone|ARollingUpgradeUnderLoad|AHalfUpgradedCluster|TheEarlierBuild)
+	$(call upgrade-from,fcf9d654,3,AnUpgradeCanBeUndone|ARollingUpgradeUnderLoad)
 
 # A simulated cluster runs one goroutine at a time, so the race detector can find only what clusters share, which the
 # sweep shows. The simulator's other tests run without it: with it they take over eight minutes and 20 GB.

@@ -57,7 +57,7 @@ func TestAColdUpgradeKeepsEverything(t *testing.T) {
 	c.confirmUpgrade(t)
 	c.Kill()
 	for _, p := range c.Nodes() {
-		requireEnds(t, p, old, "it has format 9")
+		requireEnds(t, p, old, "it has format 10")
 	}
 	c.install(current)
 	s.checkAfterRestore(c, run, replicas)
@@ -179,7 +179,7 @@ func TestAnOlderBuildIsRefusedOnceTheUpgradeIsConfirmed(t *testing.T) {
 	run.ok("metadata", "backup", backupIn(c))
 	require.Contains(t, run.of(old).fails("metadata", "restore", backupIn(c), "--name", "n1", "--dir", t.TempDir()), "format")
 	p.Kill()
-	requireEnds(t, p, old, "it has format 9")
+	requireEnds(t, p, old, "it has format 10")
 
 	// A copy of the disk from before the upgrade lets the older build start. Its peers refuse it.
 	require.NoError(t, rollBack())
@@ -211,7 +211,7 @@ func TestAnOlderBuildIsRefusedByAnOwnEtcdsRecords(t *testing.T) {
 	c.confirmUpgrade(t)
 	c.Kill()
 	require.NoError(t, c.Node("n3").Wipe())
-	requireEnds(t, c.Node("n3"), old, `has format "4"`)
+	requireEnds(t, c.Node("n3"), old, `has format "5"`)
 }
 
 // The earlier build must be 0.1.0.

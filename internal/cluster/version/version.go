@@ -17,9 +17,11 @@ const (
 	V1 Version = 1
 	// V2 covers every format and message that was added after 110b5a70, up to 0.2.0.
 	V2 Version = 2
-	// V3 covers every format and message that was added after 0.2.0.
+	// V3 covers every format and message that was added after 0.2.0, up to 0.2.1.
 	V3 Version = 3
+	// V4 covers every format and message that was added after 0.2.1.
+	V4 Version = 4
 
 	// Newest is the highest version that this build supports. New and restored clusters start at it.
-	Newest = V3
+	Newest = V4
 )
