@@ -27,7 +27,7 @@ const maxForkedPosition = 1 << 55
 
 // Fork raises the revision of a database in a forked, restored or promoted log beyond all that its
 // source can have given out, compacts its history, and empties its list of members.
-// It implies [Upgrade]. Call it before any replica starts.
+// It implies [Upgrade]. No replica starts in such a log until then. It keeps every key, and may be repeated.
 func Fork(ctx context.Context, log *client.Log) error {
 	bounds, err := log.Bounds(ctx)
 	if err != nil {
@@ -41,6 +41,13 @@ func Fork(ctx context.Context, log *client.Log) error {
 	}
 	_, err = replica.Submit(ctx, log, appendNumbers([]byte{byte(opFork)}, bounds.Copy.Report.GetTail()))
 	return err
+}
+
+// Forked makes the machine a [replica.ForkKeeper]. A fork counts as a correction. Any other
+// correction in a copy that was not forked brings a fork with it: see [machine.DoubtInFork].
+// An opForkByMargin leaves the version as it was, and has leaps count from a revision as an import does.
+func (m *machine) Forked(promotedAt uint64) bool {
+	return m.store.LastCorrection().Position > promotedAt && (m.store.Version() >= mvcc.ForkedVersion || m.store.Imported())
 }
 
 // fork applies an opFork. The members are the source's replicas, and this database's own add themselves.

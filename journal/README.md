@@ -657,6 +657,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A clock that was once ahead silences the warning of a policy](bugs/wrong-clock-skips-warning.md) | Found by a model testing the core, a loss | Fixed |
 | [`upgrade confirm` succeeds at a node of 0.2.0, and raises nothing](bugs/old-node-confirms-upgrade.md) | Found by `make upgrade-check`, a wrong answer in no release | Fixed |
 | [A copy of a copy tells the first log's writers NO_SUCH_LOG](bugs/copy-of-copy-denies-writer.md) | Found by a model checking the documents' claims, a wrong answer | Fixed |
+| [A database serves on a standby, or on a copy that was not forked](bugs/database-serves-on-a-standby.md) | Found by a model reviewing the code, a wrong answer | Fixed |
 | [A backup or copy of a standby cannot be made into a database](bugs/fork-of-a-copy-refused.md) | Found by a model testing the config database, a wrong refusal | Fixed |
 | [Imported gaps pass a quota](bugs/gaps-pass-quota.md) | Found by a model testing access control, a broken promise | Fixed |
 | [A read that begins as its log is deleted can crash the node](bugs/deleted-log-listed-twice.md) | Found by a model reviewing the code, a crash that was never seen in a running node | Fixed |

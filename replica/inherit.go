@@ -27,8 +27,8 @@ func Inherit(ctx context.Context, log *client.Log, from, to blob.Store) (positio
 	bounds, err := log.Bounds(ctx)
 	if err != nil {
 		return 0, err
-	} else if bounds.Copy == nil || bounds.Copy.PromotedAt == nil {
-		return 0, fmt.Errorf("log %q is neither a fork, a restored backup nor a promoted standby", log.Name())
+	} else if err := checkPromoted(log, bounds); err != nil {
+		return 0, err
 	}
 	own, held, err := takeStockOf(ctx, log, to)
 	if err = cmp.Or(err, held.failure); err != nil || held.settled() && held.newest() > *bounds.Copy.PromotedAt {

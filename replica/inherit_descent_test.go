@@ -46,6 +46,7 @@ func TestACopyOfACopyInheritsOnlyTheSnapshotsOfItsOwnHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, position, inherited)
 
+	require.NoError(t, replica.Fork(db.ctx, log))
 	db.config.Log, db.config.Snapshots = log, own
 	m := db.start(new(tally))
 	require.NoError(t, m.Sync(db.ctx))

@@ -46,6 +46,9 @@ func (r *Replica[R]) bounds(ctx context.Context) (*api.TailResponse, error) {
 			return nil, err
 		}
 	}
+	if err := refuseStandby(r.config.Log, bounds); err != nil { // A restore can undo a promotion.
+		return nil, err
+	}
 	r.learnLineage(bounds)
 	return bounds, nil
 }

@@ -180,7 +180,7 @@ type Replica[R any] struct {
 
 // Start brings machine up to the log's tail, and then keeps it there. Unless it is
 // [Durable], the machine must be in its initial state. The context bounds only the
-// catching up.
+// catching up. On a copy of a log it may fail with [ErrStandby] or [ErrUnforked].
 //
 // Start succeeds even if the other replicas contradict this one, since more
 // replicas may yet come and side with it. See [Replica.Trust].
@@ -204,6 +204,9 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 		return nil, err
 	}
 	config.Log = config.Log.Only(bounds.LogId) // A later log of the same name is another database.
+	if err := admitCopy(ctx, machine, config.Log, bounds); err != nil {
+		return nil, err
+	}
 	r := &Replica[R]{
 		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
 		snapshotting: make(chan struct{}, 1), flagging: make(chan struct{}, 1),
@@ -252,7 +255,10 @@ func (r *Replica[R]) catchUp(ctx context.Context, bounds *api.TailResponse) erro
 			r.stop(fmt.Errorf("%w: %w", ErrStopped, err))
 		}
 	})
-	return r.reachTail(ctx)
+	if err := r.reachTail(ctx); err != nil {
+		return err
+	}
+	return r.checkForked(ctx, bounds)
 }
 
 // Close stops the replica. What it has proposed may still be applied by the others.

@@ -23,6 +23,8 @@ pub struct Replica {
     snapshots: Snapshots,
     /// What the log said of itself when the database was last found to fit it.
     identity: TailResponse,
+    /// The position of the promotion at which the database was last found to be forked.
+    forked_at: Option<u64>,
     /// There is none once a trim has passed it, until a snapshot has been restored.
     reader: Option<Reader>,
     /// The position of the reader's next entry.
@@ -43,6 +45,7 @@ impl Replica {
             snapshots: Snapshots::new(snapshots)?,
             log: log.only(identity.log_id),
             identity,
+            forked_at: None,
             reader: None,
             next: 0,
             applied: Mark::default(),
@@ -122,8 +125,30 @@ impl Replica {
         Ok(bounds)
     }
 
+    /// Lets the database go on in a copy of its log, apart from the source. One replica does this for all.
+    pub async fn fork(&mut self) -> Result<()> {
+        let position = promoted_at(&self.bounds().await?)?.context("the log is not a copy of another")?;
+        Ok(self.log.set_cursor(&fork_cursor(position), i64::MAX as u64).await?)
+    }
+
+    /// A copy lacks whatever its source took later, so it is served only once someone has chosen it.
+    async fn require_fork(&mut self, bounds: &TailResponse) -> Result<()> {
+        if let Some(position) = promoted_at(bounds)?
+            && self.forked_at != Some(position)
+        {
+            ensure!(
+                self.log.chain().await?.cursors.contains_key(&fork_cursor(position)),
+                "the log is a copy, and lacks what its source took from position {position} on: \
+                 start the replica on the source, or enter .fork to go on here"
+            );
+            self.forked_at = Some(position);
+        }
+        Ok(())
+    }
+
     /// Makes this replica the leader. The log refuses whatever an earlier leader sends from now on.
     pub async fn lead(&mut self) -> Result<()> {
+        self.require_fork(&self.bounds().await?).await?;
         self.leading = Some((self.log.lead("").await?, self.log.writer()));
         Ok(())
     }
@@ -159,6 +184,7 @@ impl Replica {
 
     async fn catch_up(&mut self) -> Result<()> {
         let bounds = self.bounds().await?;
+        self.require_fork(&bounds).await?;
         let tail = bounds.tail;
         // A restore gives the cluster a new ID, and may have taken entries back. The reader would hear of that too late.
         if bounds.cluster_id != self.identity.cluster_id {
@@ -205,4 +231,16 @@ impl Replica {
         self.next += 1;
         Ok(())
     }
+}
+
+/// Where a copy's own entries begin, or nothing if the log is no copy. It fails on a standby.
+fn promoted_at(bounds: &TailResponse) -> Result<Option<u64>> {
+    let refusal = "the log is a standby, and may be behind its source: \
+                   start the replica on the source, or run 'switchyard log promote' and enter .fork";
+    bounds.copy.as_ref().map(|copy| copy.promoted_at.context(refusal)).transpose()
+}
+
+/// Names the cursor that records a fork. A cursor outlives trims, and no copy takes it along.
+fn fork_cursor(promoted_at: u64) -> String {
+    format!("forked-at-{promoted_at}")
 }

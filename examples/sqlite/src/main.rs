@@ -1,4 +1,4 @@
-//! Runs one replica. Each line of its input is a transaction, `.lead` or `.snapshot`.
+//! Runs one replica. Each line of its input is a transaction, `.lead`, `.fork` or `.snapshot`.
 
 use anyhow::{Result, bail};
 use replicated_sqlite::Replica;
@@ -35,6 +35,7 @@ async fn main() -> Result<()> {
 async fn obey(replica: &mut Replica, line: &str) -> Result<()> {
     match line {
         ".lead" => replica.lead().await?,
+        ".fork" => replica.fork().await?,
         ".snapshot" => replica.snapshot().await?,
         sql => {
             for row in replica.execute(sql).await? {

@@ -2,11 +2,11 @@
 
 mod process;
 
-use std::fs;
+use std::{fs, process::Command, time::Instant};
 
 use process::Process;
 use rusqlite::{Connection, OpenFlags};
-use switchyard_rigs::Cluster;
+use switchyard_rigs::{BINARY, Cluster, PATIENCE};
 
 /// Starts the leader of a new log, whose table has one row.
 fn bank(cluster: &Cluster) -> Process {
@@ -14,6 +14,13 @@ fn bank(cluster: &Cluster) -> Process {
     let leader = Process::start(cluster, "bank", "a");
     run_all(&leader, &[".lead", "CREATE TABLE t (a); CREATE TABLE u (a); INSERT INTO t VALUES (1)"]);
     leader
+}
+
+/// Starts a replica on a copy of a log, and has the database go on there.
+fn forked(cluster: &Cluster, log: &str, name: &str) -> Process {
+    let replica = Process::start(cluster, log, name);
+    run_all(&replica, &[".fork"]);
+    replica
 }
 
 fn run_all(replica: &Process, lines: &[&str]) {
@@ -47,7 +54,7 @@ fn a_log_and_its_forks_keep_their_own_snapshots() {
     run_all(&live, &[".snapshot", "INSERT INTO t VALUES (2)"]);
     let [trial, idle] = ["trial", "idle"].map(|fork| {
         cluster.run(&["log", "copy", "bank", fork]);
-        Process::start(&cluster, fork, fork)
+        forked(&cluster, fork, fork)
     });
     assert_eq!(rows(&idle), ["1", "2"]);
     run_all(&trial, &[".lead", "DELETE FROM t", "INSERT INTO t VALUES (99)", ".snapshot"]);
@@ -64,10 +71,10 @@ fn a_snapshot_of_entries_that_the_log_lacks_is_not_used() {
     let live = bank(&cluster);
     cluster.run(&["log", "copy", "bank", "short"]);
     cluster.run(&["log", "copy", "bank", "other"]);
-    let other = Process::start(&cluster, "other", "b");
+    let other = forked(&cluster, "other", "b");
     run_all(&other, &[".lead", "INSERT INTO u VALUES (8)", "INSERT INTO u VALUES (9)"]);
     run_all(&live, &["INSERT INTO t VALUES (2)", ".snapshot"]);
-    assert_eq!(rows(&Process::start(&cluster, "short", "c")), ["1"]);
+    assert_eq!(rows(&forked(&cluster, "short", "c")), ["1"]);
     assert_eq!(rows(&Process::start(&cluster, "other", "d")), ["1", "8", "9"]);
 
     cluster.run(&["log", "delete", "bank", "--yes"]);
@@ -90,13 +97,13 @@ fn a_copy_takes_no_snapshot_of_another_fork() {
     let cluster = Cluster::start(&[]);
     let live = bank(&cluster);
     cluster.run(&["log", "copy", "bank", "trial"]);
-    run_all(&Process::start(&cluster, "trial", "b"), &[".lead", "UPDATE t SET a = 99", ".snapshot"]);
+    run_all(&forked(&cluster, "trial", "b"), &[".lead", "UPDATE t SET a = 99", ".snapshot"]);
     run_all(&live, &[".lead", "UPDATE t SET a = 2", ".snapshot"]); // Both snapshots are at one position.
     for [source, copy] in [["bank", "of-bank"], ["trial", "of-trial"]] {
         cluster.run(&["log", "copy", source, copy]);
     }
-    assert_eq!(rows(&Process::start(&cluster, "of-bank", "c")), ["2"]);
-    assert_eq!(rows(&Process::start(&cluster, "of-trial", "d")), ["99"]);
+    assert_eq!(rows(&forked(&cluster, "of-bank", "c")), ["2"]);
+    assert_eq!(rows(&forked(&cluster, "of-trial", "d")), ["99"]);
 }
 
 #[test]
@@ -110,4 +117,31 @@ fn no_trim_relies_on_a_snapshot_under_a_bare_mount_point() {
     assert!(unmounted.unwrap_err().contains("mount"));
     assert_eq!(rows(&Process::start(&cluster, "bank", "b")), ["1"]);
     run_all(&leader, &[".snapshot"]);
+}
+
+#[test]
+fn a_copy_is_served_only_once_it_is_promoted_and_forked() {
+    let cluster = Cluster::start(&[]);
+    let live = bank(&cluster);
+    let mut copier = Command::new(BINARY);
+    copier.args(["log", "copy", "bank", "standby", "--follow", "--endpoints", &cluster.endpoints("n1")]);
+    let mut copier = copier.spawn().unwrap();
+    let tail = |log| Command::new(BINARY).args(["tail", log, "--endpoints", &cluster.endpoints("n1")]).output();
+    let began = Instant::now();
+    while tail("standby").unwrap().stdout != tail("bank").unwrap().stdout && began.elapsed() < PATIENCE {}
+    copier.kill().and_then(|()| copier.wait()).unwrap();
+
+    let refuses = |replica: &Process, lines: &[&str], advice: &str| {
+        lines.iter().for_each(|line| assert!(replica.run(line).unwrap_err().contains(advice), "{line}"));
+    };
+    let copy = Process::start(&cluster, "standby", "b");
+    refuses(&copy, &["SELECT * FROM t", ".lead", ".snapshot", ".fork"], "log promote");
+    cluster.run(&["log", "promote", "standby", "--yes"]);
+    refuses(&copy, &["SELECT * FROM t", ".lead", ".snapshot"], "enter .fork");
+    run_all(&copy, &[".fork", ".lead", "INSERT INTO t VALUES (3)", ".snapshot"]);
+    assert_eq!(rows(&Process::start(&cluster, "standby", "c")), ["1", "3"]);
+
+    cluster.run(&["log", "copy", "standby", "second"]);
+    refuses(&Process::start(&cluster, "second", "d"), &["SELECT * FROM t"], "enter .fork");
+    refuses(&live, &[".fork"], "not a copy");
 }

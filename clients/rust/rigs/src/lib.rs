@@ -13,7 +13,8 @@ use serde_json::Value;
 use switchyard_client::{Client, ClientBuilder};
 use tempfile::TempDir;
 
-const BINARY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../bin/switchyard");
+/// The program that `make build` has built.
+pub const BINARY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../bin/switchyard");
 
 /// This bounds every wait. It tells stuck from slow, and is no claim of speed.
 pub const PATIENCE: Duration = Duration::from_secs(120);
