@@ -19,12 +19,12 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
-// Each file has three data directories, an archive and a backup, as a kill left them. The directories have format 7 and the archive
-// format 4, or 8 and 5 in the last. The config database's snapshots have the formats 2, 3, 4 and 5, in that order.
+// Each file has three data directories, an archive and a backup, as a kill left them. The directories have the formats 7, 7, 7, 8 and 9, in
+// that order, the archives 4, 4, 4, 5 and 6, and the config database's snapshots 2, 3, 4, 5 and 5.
 func TestWhatEarlierBuildsStoredOpensWhole(t *testing.T) {
 	t.Parallel()
 	for build, earlier := range map[string]version.Version{
-		"66ff66f": version.V1, "5228412": version.V1, "110b5a70": version.V1, "a9582569": version.V2,
+		"66ff66f": version.V1, "5228412": version.V1, "110b5a70": version.V1, "a9582569": version.V2, "fcf9d654": version.V3,
 	} {
 		t.Run(build, func(t *testing.T) {
 			dir := claimStoredDir(t)
