@@ -143,9 +143,8 @@ type LogRecord struct {
 	Announced bool `json:"announced,omitempty"`
 	// FirstOn names the nodes of its first segment, which nobody announces, while that is open and has one replica.
 	FirstOn []string `json:"first_on,omitempty"`
-	// Dropped, Past, Branches, Restores and Forerunners are as in [chain.Head].
+	// Dropped, Branches, Restores and Forerunners are as in [chain.Head].
 	Dropped     *chain.Link    `json:"dropped,omitempty"`
-	Past        chain.Past     `json:"past,omitempty"`
 	Branches    []chain.Branch `json:"branches,omitempty"`
 	Restores    []uint64       `json:"restores,omitempty"`
 	Forerunners []uint64       `json:"forerunners,omitempty"`

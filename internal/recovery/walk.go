@@ -240,9 +240,6 @@ func (w *walk) recallPast() {
 		if d := record.Dropped; d != nil && (h.Dropped == nil || d.End.Position >= h.Dropped.End.Position) {
 			h.Dropped = d
 		}
-		if record.Past.End() > h.Past.End() {
-			h.Past = record.Past
-		}
 		if len(chain.Branched(record.Branches, h.Restores)) >= len(chain.Branched(h.Branches, h.Restores)) {
 			h.Branches = record.Branches
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -195,10 +194,15 @@ func TestAReaderIsToldOfAnUnmarkedForkThoughItsPositionIsTrimmed(t *testing.T) {
 			require.Equal(t, api.Error_FORKED, api.AsError(r.resume(7, missed)).GetCode())
 			r.grow(4, 3)
 		}
-		require.Less(t, r.chain().Past.End(), batch.Position(24), "marks take over, so the head stops growing")
+		marksFrom := *r.chain().Branches[0].From
+		require.Less(t, marksFrom, batch.Position(24), "marks take over, so the doubt ends")
 		for range 2 {
 			for p := batch.Position(1); p < 36; p++ {
-				require.Equal(t, api.Error_TRIMMED, api.AsError(r.resume(p, wrote[p-1])).GetCode(), "at %d", p)
+				want := []api.Error_Code{api.Error_TRIMMED}
+				if p <= marksFrom { // The log may have nothing left that proves this reader right.
+					want = append(want, api.Error_FORKED)
+				}
+				require.Contains(t, want, api.AsError(r.resume(p, wrote[p-1])).GetCode(), "at %d", p)
 				require.Equal(t, api.Error_FORKED, api.AsError(r.resume(p, missed)).GetCode(), "at %d", p)
 			}
 			r.Sleep(5 * time.Second)
@@ -208,13 +212,20 @@ func TestAReaderIsToldOfAnUnmarkedForkThoughItsPositionIsTrimmed(t *testing.T) {
 }
 
 func TestAReaderIsToldOfAnUnmarkedForkThoughRelease020HasTrimmedItsPosition(t *testing.T) {
-	if knownbug.Open(t, "gap-hides-fork") {
-		return
-	}
 	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
 		r.forkUnmarked()
 		r.dropBefore(12)
-		r.editHead(func(h *chain.Head) { h.Branches, h.Past = nil, nil })
+		r.editHead(func(h *chain.Head) { h.Branches = nil })
 		require.Equal(t, api.Error_FORKED, api.AsError(r.resume(7, r.NewID())).GetCode())
+	})
+}
+
+// The reader has read on in the segment that was open at the restore, to a position that the log has given out again.
+func TestAReaderThatWentOnInTheSegmentOfAnUnmarkedForkIsToldOfIt(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.forkUnmarked()
+		shared := r.chain().Holding(0).ID
+		r.dropBefore(12)
+		require.Equal(t, api.Error_FORKED, api.AsError(r.resume(7, shared)).GetCode())
 	})
 }

@@ -50,24 +50,25 @@ func (g *Gateway) CheckPast(t *loop.Task, log *virtuallog.Log, p batch.Position,
 	return 0, forked(t, log.Chain, p, claimed)
 }
 
-// refuted reports whether the chain shows a fork although the entry before a position is lost or trimmed.
-// It does if the claimed segment is of another history, or if another segment wrote that entry, or wrote an earlier one after the claimed segment had ended.
+// refuted reports whether a reader must be told of a fork although the entry before its position is lost or trimmed.
+// It must if the claimed segment is or may be of another history, or if another segment wrote that entry, or wrote an earlier one after the claimed segment had ended.
 func refuted(t *loop.Task, c *chain.Chain, p batch.Position, claimed uint64) bool {
-	if claimed != 0 && c.Disowns(claimed, p) {
+	if claimed == 0 {
+		return false
+	} else if c.Disowns(claimed, p) {
 		return true
 	}
-	ended := c.Dropped != nil && c.Dropped.ID == claimed
+	known := c.Dropped != nil && c.Dropped.ID == claimed
 	for s := range c.Segments.All() {
-		switch t.Breathe(int(s.Number - c.First)); {
-		case claimed == 0 || p <= s.Start:
-			return false
-		case s.ID == claimed:
-			ended = true
-		case s.WroteAll() && (s.End == nil || p <= s.End.Position || ended && s.Start < s.End.Position):
+		if t.Breathe(int(s.Number - c.First)); p <= s.Start {
+			break
+		} else if s.ID == claimed {
+			known = true
+		} else if s.WroteAll() && (s.End == nil || p <= s.End.Position || known && s.Start < s.End.Position) {
 			return true
 		}
 	}
-	return false
+	return !known && c.MayHideFork(claimed, p)
 }
 
 // forkedOrTrimmed is the error for a claim below the trim point that the chain refutes. In a copy, the claim may yet name the source's segment.

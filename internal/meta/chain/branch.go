@@ -21,7 +21,7 @@ type Branch struct {
 	Restore uint64 `json:"restore"`
 	// From is set once the log has gone on. Every entry from there on has a segment that is marked with this restore or a later one.
 	From *batch.Position `json:"from,omitempty"`
-	// Late is set if the marks began only some time after the fork. See past.go.
+	// Late is set if the marks began only some time after the fork. See unmarked.go.
 	Late bool `json:"late,omitempty"`
 }
 
@@ -87,7 +87,7 @@ func (c *Chain) branchesPastGaps() []Branch {
 	return branches
 }
 
-// Disowns reports whether the marks, or the IDs of the dropped segments, show that no segment with some ID wrote the log's entry before a position.
+// Disowns reports whether the marks show that no segment with some ID wrote the log's entry before a position.
 func (c *Chain) Disowns(id uint64, p batch.Position) bool {
 	for i, b := range slices.Backward(c.branchesPastGaps()) {
 		if b.From != nil && *b.From < p {
@@ -100,5 +100,5 @@ func (c *Chain) Disowns(id uint64, p batch.Position) bool {
 			})
 		}
 	}
-	return c.Past.disowns(id, p)
+	return false
 }

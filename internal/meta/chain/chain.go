@@ -39,8 +39,6 @@ type Head struct {
 	Layout Layout `json:"layout"`
 	// Dropped is the last of the segments before First that had entries, if that is known. A reader at the trim point names it.
 	Dropped *Link `json:"dropped,omitempty"`
-	// Past has the IDs of the dropped segments, where only those can tell a reader of a fork. See past.go.
-	Past Past `json:"past,omitempty"`
 	// Successor is the segment that is to follow the open one, and Attempts counts all that there have been.
 	Successor *Successor `json:"successor,omitempty"`
 	Attempts  uint64     `json:"attempts,omitempty"`

@@ -160,7 +160,6 @@ func (c *Chain) Drop(checkpoint uint64) *Change {
 			change.Head.Branches = c.branchesPastGaps()
 		}
 		change.Head.First++
-		change.Head.Past = c.pastWith(change.Head.Past, s)
 		if s.Start < s.End.Position {
 			change.Head.Dropped = nil
 			if s.WroteAll() {

@@ -1,0 +1,51 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// The IDs beyond a fork have no marks (branch.go) if the fork was made below cluster version 3, or
+// if no input of a later restore knew its position. Once such a log has lost or dropped a segment,
+// nothing can tell that segment's ID from one of the history that the log has missed. A reader that
+// names an unknown ID there is refused, since a refusal loses nothing. The log also begins to mark
+// its new segments, so that the doubt ends at some position.
+
+// MayHideFork reports whether a segment that the chain does not have could be of another history,
+// although [Chain.Disowns] cannot show that. The segment is said to have written the entry before p.
+func (c *Chain) MayHideFork(id uint64, p batch.Position) bool {
+	doubted := c.Restores
+	promoted := c.Left() != nil && *c.Left() < p && c.unmarked(promotion)
+	for _, b := range c.branchesPastGaps() {
+		if b.From != nil && *b.From < p { // The marks answer for this branch's fork, and for all earlier ones.
+			doubted, promoted = c.Restores[slices.Index(c.Restores, b.Restore)+1:], false
+		}
+	}
+	for _, restore := range slices.Backward(doubted) {
+		if c.marked(id, restore) {
+			return false
+		} else if c.unmarked(restore) {
+			return true
+		}
+	}
+	return promoted
+}
+
+// unmarked reports whether no branch of its own begins at a restore, or at the promotion.
+func (c *Chain) unmarked(restore uint64) bool {
+	return !slices.ContainsFunc(c.Branches, func(b Branch) bool { return b.Restore == restore && !b.Late })
+}
+
+// BeginMarks adds to a change, if there is one, that a log which has a fork and no marks gets them
+// from now on. It needs cluster version 3.
+func (c *Chain) BeginMarks(change *Change) *Change {
+	if change != nil && len(c.Branches) == 0 && (len(c.Restores) > 0 || c.Left() != nil) {
+		late := Branch{Restore: promotion, Late: true}
+		if n := len(c.Restores); n > 0 {
+			late.Restore = c.Restores[n-1]
+		}
+		change.Head.Branches = []Branch{late}
+	}
+	return change
+}
